@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <stdexcept>
+#include <string_view>
+
+#include <tl/expected.hpp>
+
+namespace tetherfs {
+
+// The values are wire and disk numbers: never renumber one. Zero means success on the wire.
+enum class Error : std::uint32_t {
+  kNotFound = 1,  // The directory has no entry with that name.
+  kStale = 2,     // The object was deleted. Its ObjectId never names another object.
+  kExists = 3,
+  kNotDirectory = 4,
+  kIsDirectory = 5,
+  kNotEmpty = 6,
+  kInvalidArgument = 7,  // Includes moving a directory below itself.
+  kNameTooLong = 8,
+  kAccessDenied = 9,
+  kNotPermitted = 10,
+  kFileTooLarge = 11,
+  kTooManyLinks = 12,
+  kNoSpace = 13,
+  kInvalidHandle = 14,  // The handle is damaged or has an unknown format version.
+  kUnsupported = 15,
+  kUnavailable = 16,     // No majority answered before the timeout. A mutation was not applied.
+  kOutcomeUnknown = 17,  // The mutation was applied once or not at all.
+  kIncompatible = 18,    // The server belongs to another file system or protocol version.
+
+  // The library retries the following errors and never returns them.
+  kNotLeader = 100,
+  kOverloaded = 101,
+  kInterrupted = 102,  // A connection or leadership was lost while the request was in progress.
+  kConflict = 103,     // The transaction attempt must release its intents and restart.
+};
+
+// Returns a short lower-case description, such as "stale handle".
+[[nodiscard]] std::string_view get_message(Error error);
+
+[[nodiscard]] int to_errno(Error error);
+
+// A value or an Error. Converts implicitly from both.
+template <typename T>
+class [[nodiscard]] Result : public tl::expected<T, Error> {
+ public:
+  using tl::expected<T, Error>::expected;
+  Result() = default;
+  Result(Error error) : tl::expected<T, Error>(tl::unexpect, error) {}
+
+  [[nodiscard]] bool has_error(Error expected) const {
+    return !this->has_value() && this->error() == expected;
+  }
+};
+
+// Thrown during start-up for an unusable config file, data directory or address. The message names
+// the file and the cause. Request paths return Result and never throw.
+class SetupError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+}  // namespace tetherfs

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tetherfs {
+
+// Names one object for its whole life and is never reused within a file system. It is also st_ino.
+enum class ObjectId : std::uint64_t {};
+inline constexpr ObjectId kRootId{1};
+
+// Chosen at random when a file system is formatted.
+enum class FileSystemId : std::uint64_t {};
+
+using Timestamp = std::chrono::sys_time<std::chrono::nanoseconds>;
+
+// The values are wire and disk numbers, equal to the file type bits of st_mode shifted right by 12.
+enum class ObjectType : std::uint8_t {
+  kDirectory = 4,
+  kFile = 8,
+  kSymlink = 10,
+};
+
+struct Credentials {
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::vector<std::uint32_t> supplementary_groups;
+
+  bool operator==(const Credentials&) const = default;
+};
+
+struct Attributes {
+  ObjectId id{};
+  ObjectType type = ObjectType::kFile;
+  std::uint32_t mode = 0;  // Permission, setuid, setgid and sticky bits.
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  // For a directory, 2 plus its subdirectory count. 0 once the last name is removed.
+  std::uint32_t link_count = 0;
+  std::uint64_t size = 0;  // For a directory, its entry count.
+  Timestamp access_time;   // Reads do not update it.
+  Timestamp modification_time;
+  Timestamp change_time;  // Strictly increases with every change to the object.
+
+  bool operator==(const Attributes&) const = default;
+};
+
+// Sets a timestamp to `value`, or to the server's time if `value` is empty.
+struct TimeChange {
+  std::optional<Timestamp> value;
+
+  bool operator==(const TimeChange&) const = default;
+};
+
+struct AttributeChanges {
+  std::optional<std::uint32_t> mode;
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+  std::optional<std::uint64_t> size;
+  std::optional<TimeChange> access_time;
+  std::optional<TimeChange> modification_time;
+
+  bool operator==(const AttributeChanges&) const = default;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  ObjectId id{};
+  ObjectType type = ObjectType::kFile;
+  // Position of the entry in every listing of its directory, in [3, 2^63).
+  std::uint64_t cookie = 0;
+
+  bool operator==(const DirectoryEntry&) const = default;
+};
+
+struct DirectoryPage {
+  std::vector<DirectoryEntry> entries;  // In ascending cookie order, without "." and "..".
+  bool is_last = false;
+};
+
+// Attributes and bytes that were read at the same instant.
+struct FileContent {
+  Attributes attributes;
+  std::string data;
+};
+
+// The values are wire numbers.
+enum class RenameMode : std::uint8_t {
+  kReplace = 0,
+  kNoReplace = 1,
+  kExchange = 2,
+};
+
+// How a call reaches its object.
+enum class Via : std::uint8_t {
+  // Permissions are checked, and an object without a name is stale.
+  kHandle,
+  // The caller has opened the object, so read and write permissions are not checked again, and the
+  // object stays usable after its last name is removed.
+  kDescriptor,
+};
+
+// Bits of an access mask, equal to R_OK, W_OK and X_OK.
+inline constexpr std::uint32_t kAccessRead = 4;
+inline constexpr std::uint32_t kAccessWrite = 2;
+inline constexpr std::uint32_t kAccessExecute = 1;
+
+}  // namespace tetherfs

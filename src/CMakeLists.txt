@@ -1,0 +1,37 @@
+# Builds the sources below `directory` as the library tetherfs_<directory>.
+function(add_layer directory)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  if(NOT sources)
+    set(sources ${CMAKE_CURRENT_BINARY_DIR}/empty.cpp)
+    file(CONFIGURE OUTPUT ${sources} CONTENT "")
+  endif()
+  add_library(tetherfs_${directory} STATIC ${sources})
+  target_link_libraries(tetherfs_${directory} PUBLIC ${ARGN})
+endfunction()
+
+add_layer(base absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
+          absl::function_ref absl::inlined_vector absl::node_hash_map absl::strings fmt::fmt
+          spdlog::spdlog PkgConfig::tomlplusplus PkgConfig::xxhash Threads::Threads)
+target_include_directories(tetherfs_base PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
+
+add_subdirectory(protocol)
+add_layer(runtime tetherfs_base)
+add_layer(rpc tetherfs_protocol tetherfs_runtime)
+add_layer(raft tetherfs_protocol)
+add_layer(storage tetherfs_protocol tetherfs_runtime rocksdb)
+add_layer(replication tetherfs_raft tetherfs_rpc tetherfs_storage)
+add_layer(metadata tetherfs_replication)
+add_layer(control tetherfs_replication)
+add_layer(server tetherfs_control tetherfs_metadata)
+add_layer(client tetherfs_rpc)
+add_layer(mount tetherfs_client PkgConfig::fuse3)
+add_layer(verify tetherfs_client)
+add_layer(bench tetherfs_client tetherfs_verify)
+
+file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
+add_executable(tetherfs ${cli_sources})
+target_link_libraries(tetherfs PRIVATE tetherfs_bench tetherfs_mount tetherfs_server)
+target_compile_definitions(tetherfs PRIVATE TETHERFS_VERSION="${PROJECT_VERSION}")
+if(NOT TETHERFS_SANITIZERS)
+  target_link_libraries(tetherfs PRIVATE PkgConfig::jemalloc)
+endif()

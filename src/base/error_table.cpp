@@ -1,0 +1,63 @@
+#include "base/error_table.h"
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+
+namespace tetherfs {
+namespace {
+
+struct ErrorRow {
+  Error error;
+  int error_number;
+  std::string_view message;
+  RetryClass retry_class = RetryClass::kFinal;
+};
+
+constexpr auto kErrorTable = std::to_array<ErrorRow>({
+    {Error::kIncompatible, EPROTO, "server has another file system id or protocol version"},
+    {Error::kNotFound, ENOENT, "no such file or directory"},
+    {Error::kStale, ESTALE, "stale handle"},
+    {Error::kExists, EEXIST, "name exists"},
+    {Error::kNotDirectory, ENOTDIR, "not a directory"},
+    {Error::kIsDirectory, EISDIR, "is a directory"},
+    {Error::kNotEmpty, ENOTEMPTY, "directory not empty"},
+    {Error::kInvalidArgument, EINVAL, "invalid argument"},
+    {Error::kNameTooLong, ENAMETOOLONG, "name too long"},
+    {Error::kAccessDenied, EACCES, "permission denied"},
+    {Error::kNotPermitted, EPERM, "operation not permitted"},
+    {Error::kFileTooLarge, EFBIG, "file too large"},
+    {Error::kTooManyLinks, EMLINK, "too many links"},
+    {Error::kNoSpace, ENOSPC, "no space left"},
+    {Error::kInvalidHandle, EINVAL, "invalid handle"},
+    {Error::kUnsupported, EOPNOTSUPP, "operation not supported"},
+    {Error::kUnavailable, EIO, "unavailable", RetryClass::kNotApplied},
+    {Error::kOutcomeUnknown, EIO, "outcome unknown"},
+    {Error::kNotLeader, EIO, "server is not the leader", RetryClass::kNotApplied},
+    {Error::kOverloaded, EIO, "server is overloaded", RetryClass::kNotApplied},
+    {Error::kInterrupted, EIO, "request interrupted", RetryClass::kMaybeApplied},
+    {Error::kConflict, EIO, "transaction conflict"},
+});
+
+// Returns the first row for an unknown error.
+const ErrorRow& find_row(Error error) {
+  const auto* row = std::ranges::find(kErrorTable, error, &ErrorRow::error);
+  return row != kErrorTable.end() ? *row : kErrorTable.front();
+}
+
+}  // namespace
+
+std::string_view get_message(Error error) { return find_row(error).message; }
+
+int to_errno(Error error) { return find_row(error).error_number; }
+
+RetryClass get_retry_class(Error error) { return find_row(error).retry_class; }
+
+Error decode_error(std::uint32_t number) { return find_row(Error{number}).error; }
+
+Result<void> decode_status(std::uint32_t number) {
+  if (number == 0) return {};
+  return decode_error(number);
+}
+
+}  // namespace tetherfs

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tetherfs {
+
+// Defects that a test enables to show that a checker detects them. Without TETHERFS_PLANTED_BUGS,
+// which CMake refuses in a release build, each branch on one is removed at compile time.
+enum class PlantedBug : std::uint8_t {
+  kNone,
+  kNoAncestorValidation,
+  kReadIgnoresIntent,
+  kNoStoredReply,
+  kNoGenerationCheck,
+  kAcknowledgeBeforeSync,
+};
+
+#ifdef TETHERFS_PLANTED_BUGS
+inline PlantedBug planted_bug = PlantedBug::kNone;
+[[nodiscard]] inline bool is_planted(PlantedBug bug) { return planted_bug == bug; }
+#else
+[[nodiscard]] constexpr bool is_planted(PlantedBug /*bug*/) { return false; }
+#endif
+
+}  // namespace tetherfs

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "protocol/rpc.pb.h"
+#include "replication/replica.h"
+#include "rpc/caller.h"
+#include "runtime/event_loop.h"
+
+namespace tetherfs::metadata {
+
+// One replica of a metadata partition: its state machine, and the request handling of its leader.
+class Partition : public replication::StateMachine {
+ public:
+  // Answers a mutation, query, report_open, scan or server-to-server request addressed to this
+  // partition. Returns Error::kNotLeader, with no effect, unless this replica leads. Sets every
+  // field of the response except call_id and leader_hint. `request` is untrusted.
+  virtual Task<proto::Response> handle_request(const proto::Request& request) = 0;
+
+  [[nodiscard]] virtual std::uint64_t get_object_count() const = 0;
+};
+
+struct ServiceOptions {
+  // A partition forgets the stored replies of a client that has been idle for this long.
+  runtime::Duration session_timeout = std::chrono::hours(1);
+  // A participant asks the home partition about an intent that is older than this.
+  runtime::Duration intent_timeout = std::chrono::milliseconds(100);
+  // A received timestamp that is further ahead of the local clock is ignored.
+  runtime::Duration max_clock_skew = std::chrono::minutes(1);
+};
+
+// The metadata service of one shard. It must outlive its partitions.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // `replica` must outlive the result.
+  [[nodiscard]] virtual std::unique_ptr<Partition> create_partition(
+      replication::Replica& replica) = 0;
+
+  // Answers a resolve_paths request, on any server.
+  virtual Task<proto::Response> resolve_paths(const proto::Request& request) = 0;
+
+  // Returns the shard's hybrid logical clock, for Response.time.
+  [[nodiscard]] virtual Timestamp get_time() = 0;
+  [[nodiscard]] virtual std::map<std::string, std::uint64_t> get_counters() const = 0;
+};
+
+// The references must outlive the result. The owner may update `cluster_map` in place.
+[[nodiscard]] std::unique_ptr<Service> create_service(runtime::EventLoop& loop, rpc::Caller& caller,
+                                                      const proto::ClusterMap& cluster_map,
+                                                      ServiceOptions options);
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <any>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "storage/row_store.h"
+#include "tetherfs/result.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::replication {
+
+// The deterministic state of one group, kept in the replica's RowStore. All calls run on the
+// group's event loop and never from within a call to Replica.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Rebuilds memory from the store: before the first apply, and after a snapshot replaced the
+  // store. The store of a new group is empty. Must not write.
+  virtual void load() = 0;
+
+  // Applies a committed command. The result goes to the proposer, if that is this replica.
+  virtual std::any apply(LogIndex index, std::string_view command) = 0;
+
+  // This replica leads `term` and has applied every entry of earlier terms.
+  virtual void on_leadership_gained(Term term) = 0;
+  // Follows each on_leadership_gained, before any entry of a later term is applied. Pending
+  // proposals and barriers fail after this call.
+  virtual void on_leadership_lost() = 0;
+};
+
+// One member of a Raft group, as its state machine's service sees it.
+class Replica {
+ public:
+  virtual ~Replica() = default;
+
+  [[nodiscard]] virtual GroupId get_group() const = 0;
+  [[nodiscard]] virtual storage::RowStore& get_store() = 0;
+  [[nodiscard]] virtual LogIndex get_applied_index() const = 0;
+  [[nodiscard]] virtual std::optional<ServerId> get_leader() const = 0;
+  // Has a value between on_leadership_gained and on_leadership_lost.
+  [[nodiscard]] virtual std::optional<Term> get_leader_term() const = 0;
+
+  // Appends `command` if this replica leads `term`, and returns the result of applying it. Commands
+  // are appended in the order in which their Tasks start. Error::kNotLeader and Error::kOverloaded
+  // mean that nothing was appended; after Error::kInterrupted the command may still commit.
+  virtual Task<Result<std::any>> propose(Term term, std::string command) = 0;
+
+  // Succeeds once a majority has confirmed, after the Task started, that this replica leads, and it
+  // has applied every entry that was committed at that start. Otherwise Error::kNotLeader.
+  virtual Task<Result<void>> wait_for_read_barrier() = 0;
+};
+
+}  // namespace tetherfs::replication

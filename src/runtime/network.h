@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include <absl/functional/any_invocable.h>
+
+#include "base/ids.h"
+
+namespace tetherfs::runtime {
+
+// Callbacks run on the connection's event loop, never from within a call to the connection. They
+// may destroy the connection.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  // `frame` is valid until the callback returns.
+  virtual void on_frame(std::string_view frame) = 0;
+  // The last callback: the connection failed, the peer closed it, or a frame was oversized.
+  virtual void on_close() = 0;
+};
+
+// Carries frames of at most kMaxFrameBytes. Users must stay correct if frames are lost, duplicated
+// or reordered; the simulator does all three. Destruction closes the connection and ends callbacks.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Begins delivery. Call once. `handler` must outlive the connection.
+  virtual void start(ConnectionHandler& handler) = 0;
+  // Copies and queues `frame`. Frames queued in one loop iteration share a system call.
+  virtual void send(std::string_view frame) = 0;
+  // Returns the size of the frames that the kernel has not accepted yet.
+  [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
+  // While paused, no frame is delivered and the peer eventually blocks.
+  virtual void set_receive_paused(bool is_paused) = 0;
+};
+
+using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;
+
+// The network as seen from one event loop.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Returns at once; frames queue until the connection is established. The server at `address`
+  // ("host:port") hands the connection to its event loop number `shard` modulo its loop count.
+  [[nodiscard]] virtual std::unique_ptr<Connection> connect(const std::string& address,
+                                                            ShardIndex shard) = 0;
+
+  // Sets the receiver of the inbound connections that are addressed to this event loop.
+  virtual void set_accept_handler(AcceptHandler handler) = 0;
+};
+
+}  // namespace tetherfs::runtime

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
+
+namespace tetherfs::storage {
+
+// Cells that are cached and evicted together, such as an object's record and directory entries.
+struct RowKey {
+  std::uint8_t table = 0;  // 0 is reserved for the replica's own records.
+  std::uint64_t id = 0;
+
+  auto operator<=>(const RowKey&) const = default;
+};
+
+// The applied state of one replica: rows of cells, each row ordered by column bytes. Results never
+// depend on what is cached or flushed, so every replica computes the same state.
+//
+// Belongs to one event loop. Writes are allowed only while a command is applied, and become durable
+// atomically with that command's log index.
+class RowStore {
+ public:
+  // Visitors return false to end the scan. They must not call the store.
+  using CellVisitor = absl::FunctionRef<bool(std::string_view column, std::string_view value)>;
+  using TableVisitor = absl::FunctionRef<bool(std::uint64_t row_id, std::string_view column,
+                                              std::string_view value)>;
+
+  virtual ~RowStore() = default;
+
+  // The result is valid until the next call to the store.
+  [[nodiscard]] virtual std::optional<std::string_view> get(RowKey row,
+                                                            std::string_view column) = 0;
+  virtual void put(RowKey row, std::string_view column, std::string value) = 0;
+  // A cell that is erased before it was ever flushed costs no disk write.
+  virtual void erase(RowKey row, std::string_view column) = 0;
+
+  // Declares that `row` has no cell, so that reads of it need no disk access while it is cached.
+  virtual void declare_row_empty(RowKey row) = 0;
+
+  // Visits the cells of `row` from `first_column` on.
+  virtual void scan_row(RowKey row, std::string_view first_column, CellVisitor visitor) = 0;
+  // Visits the cells of first_row.table from (first_row.id, first_column) on, without caching them.
+  virtual void scan_table(RowKey first_row, std::string_view first_column,
+                          TableVisitor visitor) = 0;
+};
+
+}  // namespace tetherfs::storage
