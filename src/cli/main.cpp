@@ -1,1 +1,41 @@
-int main() { return 0; }
+#include <exception>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+
+namespace tetherfs::cli {
+namespace {
+
+void add_commands([[maybe_unused]] CLI::App& app) {}
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App app("TetherFS, a replicated network file system with persistent handles", "tetherfs");
+  app.set_version_flag("--version", "tetherfs " TETHERFS_VERSION);
+  app.require_subcommand(1);
+  add_commands(app);
+  set_examples(app, {"tetherfs cluster start /tmp/cluster",
+                     "tetherfs mount --config /tmp/cluster/client.toml /mnt/tetherfs",
+                     "tetherfs COMMAND --help"});
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kExitSuccess : kExitUsage;
+  }
+  return kExitSuccess;
+}
+
+}  // namespace
+}  // namespace tetherfs::cli
+
+int main(int argument_count, char** arguments) {
+  try {
+    return tetherfs::cli::run_command_line(argument_count, arguments);
+  } catch (const std::exception& error) {
+    tetherfs::cli::print_error(error.what());
+    return tetherfs::cli::kExitFailure;
+  }
+}

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <initializer_list>
+#include <string_view>
+
+#include <CLI/CLI.hpp>
+
+namespace tetherfs::cli {
+
+inline constexpr int kExitSuccess = 0;
+inline constexpr int kExitFailure = 1;
+inline constexpr int kExitUsage = 2;
+inline constexpr int kExitStale = 3;
+inline constexpr int kExitUnavailable = 4;
+
+// Runs `action` if `command` is selected, after all arguments are parsed. Its result is the exit
+// status. An exception is printed as "tetherfs: <message>" and gives kExitFailure. The variables
+// that receive the options must live until then, so `action` usually holds them in a shared_ptr.
+void set_action(CLI::App& command, std::function<int()> action);
+
+// Appends one command line per element of `examples` to the --help text.
+void set_examples(CLI::App& command, std::initializer_list<std::string_view> examples);
+
+// Adds the required option --config FILE.
+void add_config_option(CLI::App& command, std::filesystem::path& config_path,
+                       std::string_view description = "Client config file");
+
+void add_json_flag(CLI::App& command, bool& is_json);
+
+// Prints "tetherfs: <message>" to standard error.
+void print_error(std::string_view message);
+
+}  // namespace tetherfs::cli
