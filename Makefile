@@ -1,0 +1,52 @@
+# Entry points for Debian 12. Each target installs the packages that it needs and that are missing.
+JOBS ?= $(shell nproc)
+
+CXX_FILES = $(shell find include src tests -name '*.cpp' -o -name '*.h')
+SHELL_FILES = .ci/run $(shell find scripts tests -name '*.sh')
+
+# The labels of the tests that run in each CMake preset.
+LABELS_release = unit|simulation|cluster
+LABELS_asan = unit|simulation
+LABELS_tsan = unit
+PRESET_TESTS = test-release test-asan test-tsan
+
+# Each step uses JOBS cores by itself.
+.NOTPARALLEL:
+.PHONY: build demo test lint format clean test-packages $(PRESET_TESTS)
+
+build:
+	@scripts/install_packages.sh build
+	@test -f build/release/build.ninja || \
+	  cmake --preset release -DTETHERFS_BUILD_TESTS=OFF --log-level=WARNING
+	@cmake --build build/release -j $(JOBS) --target tetherfs
+
+demo: build
+	@scripts/demo.sh build/release/tetherfs
+
+test: lint $(PRESET_TESTS)
+	scripts/check_planted_bugs.sh build/release/tetherfs build/asan/tetherfs
+
+$(PRESET_TESTS): test-%: test-packages
+	cmake --preset $* -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
+	cmake --build build/$* -j $(JOBS)
+	ctest --test-dir build/$* -j $(JOBS) -L '$(LABELS_$*)' --no-tests=error --output-on-failure
+
+# clang-tidy needs the compilation database and the generated headers.
+lint: test-packages
+	@echo clang-format; clang-format-19 --dry-run --Werror $(CXX_FILES)
+	@echo shellcheck; shellcheck $(SHELL_FILES)
+	scripts/check_layers_test.sh
+	scripts/check_layers.sh .
+	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
+	cmake --build build/release -j $(JOBS) --target tetherfs_protocol
+	@echo clang-tidy; printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | \
+	  xargs -n 1 -P $(JOBS) clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+
+format: test-packages
+	@clang-format-19 -i $(CXX_FILES)
+
+clean:
+	rm -rf build
+
+test-packages:
+	@scripts/install_packages.sh test

@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Usage: install_packages.sh build|test
+# Installs those Debian 12 packages for building, or for building and testing, that are missing.
+set -euo pipefail
+
+packages=(
+  clang-19 lld-19 cmake ninja-build pkgconf protobuf-compiler fuse3
+  libabsl-dev libasio-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libjemalloc-dev
+  libprotobuf-dev librocksdb-dev libspdlog-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev
+)
+case "${1:-}" in
+  build) ;;
+  test)
+    packages+=(
+      binutils clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
+      shellcheck
+    )
+    ;;
+  *)
+    echo "usage: $0 build|test" >&2
+    exit 2
+    ;;
+esac
+
+missing_packages=()
+for package in "${packages[@]}"; do
+  if [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>&1) != installed ]]; then
+    missing_packages+=("$package")
+  fi
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet --yes)
+((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+echo "Installing ${missing_packages[*]}"
+"${apt_get[@]}" update
+"${apt_get[@]}" install --no-install-recommends "${missing_packages[@]}"
