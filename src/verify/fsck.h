@@ -1,0 +1,70 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/cluster.pb.h"
+#include "rpc/caller.h"
+#include "runtime/event_loop.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::verify {
+
+enum class DefectKind : std::uint8_t {
+  kMissingRoot,
+  kDanglingEntry,            // An entry names an object that does not exist.
+  kLinkMismatch,             // An entry lacks its parent link, or a parent link its entry.
+  kWrongType,                // An entry's type differs from its object's.
+  kWrongLinkCount,           // link_count disagrees with the links or the subdirectories.
+  kWrongDirectorySize,       // A directory's size is not its entry count.
+  kWrongCookieOrder,         // A directory's cookies do not ascend within [3, 2^63).
+  kContentSizeMismatch,      // An object's size is not that of its stored content.
+  kUnreachableDirectory,     // A directory's parent links form a cycle or end outside the root.
+  kEntryInRemovedDirectory,  // An entry belongs to no existing, named directory.
+};
+
+// Returns the name used in reports, such as "dangling_entry".
+[[nodiscard]] std::string_view get_name(DefectKind kind);
+
+struct Defect {
+  DefectKind kind = DefectKind::kMissingRoot;
+  ObjectId object{};
+  std::string description;  // Printable ASCII: names are escaped.
+};
+
+struct FsckOptions {
+  // How long to retry one request before its partition counts as unavailable.
+  runtime::Duration request_timeout = std::chrono::seconds(30);
+};
+
+struct FsckReport {
+  // Records seen by the scan. Under load they belong to no single instant.
+  std::uint64_t object_count = 0;  // Includes directories and orphans.
+  std::uint64_t directory_count = 0;
+  std::uint64_t entry_count = 0;
+  std::uint64_t orphan_count = 0;
+  std::uint64_t intent_count = 0;
+
+  std::vector<Defect> defects;
+  // If any partition is listed, the check is incomplete.
+  std::vector<GroupId> unavailable_partitions;
+
+  [[nodiscard]] bool is_consistent() const {
+    return defects.empty() && unavailable_partitions.empty();
+  }
+};
+
+// Scans every partition of `map` in parallel and checks the tree. Changes nothing, and reports no
+// false defect while clients change the tree.
+Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
+                          FsckOptions options = {});
+
+// Returns the counts and one line per defect and unavailable partition.
+[[nodiscard]] std::string format_report(const FsckReport& report);
+
+}  // namespace tetherfs::verify

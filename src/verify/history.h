@@ -1,0 +1,157 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "tetherfs/client.h"
+
+namespace tetherfs::verify {
+
+// The arguments of each Client method. A batch is recorded as one call per item.
+namespace calls {
+
+struct LookupEntry {
+  ObjectId directory{};
+  std::string name;
+};
+
+struct Lookup {
+  ObjectId directory{};
+  std::string name;
+};
+
+struct LookupPath {
+  std::string path;
+};
+
+struct ReadDirectory {
+  ObjectId directory{};
+  std::uint64_t after_cookie = 0;
+  std::uint32_t max_entries = 0;
+};
+
+struct CreateFile {
+  ObjectId directory{};
+  std::string name;
+  CreateOptions options;
+};
+
+struct CreateDirectory {
+  ObjectId directory{};
+  std::string name;
+  DirectoryOptions options;
+};
+
+struct CreateSymlink {
+  ObjectId directory{};
+  std::string name;
+  std::string target;
+};
+
+struct CreateLink {
+  ObjectId object{};
+  ObjectId directory{};
+  std::string name;
+};
+
+struct Unlink {
+  ObjectId directory{};
+  std::string name;
+};
+
+struct RemoveDirectory {
+  ObjectId directory{};
+  std::string name;
+};
+
+struct Rename {
+  ObjectId source_directory{};
+  std::string source_name;
+  ObjectId target_directory{};
+  std::string target_name;
+  RenameMode mode = RenameMode::kReplace;
+};
+
+// Also records an item of open_handles, with Via::kHandle.
+struct GetAttributes {
+  ObjectId object{};
+  Via via = Via::kHandle;
+};
+
+struct SetAttributes {
+  ObjectId object{};
+  AttributeChanges changes;
+  Via via = Via::kHandle;
+};
+
+struct CheckAccess {
+  ObjectId object{};
+  std::uint32_t access_mask = 0;
+};
+
+struct Read {
+  ObjectId object{};
+  std::uint64_t offset = 0;
+  std::uint32_t length = 0;
+  Via via = Via::kHandle;
+};
+
+struct ReadFile {
+  ObjectId directory{};
+  std::string name;
+};
+
+struct Write {
+  ObjectId object{};
+  std::optional<std::uint64_t> offset;
+  std::string data;
+  Via via = Via::kHandle;
+};
+
+struct ReadSymlink {
+  ObjectId object{};
+};
+
+struct GetParent {
+  ObjectId directory{};
+};
+
+struct ResolvePath {
+  ObjectId object{};
+};
+
+}  // namespace calls
+
+using Call =
+    std::variant<calls::LookupEntry, calls::Lookup, calls::LookupPath, calls::ReadDirectory,
+                 calls::CreateFile, calls::CreateDirectory, calls::CreateSymlink, calls::CreateLink,
+                 calls::Unlink, calls::RemoveDirectory, calls::Rename, calls::GetAttributes,
+                 calls::SetAttributes, calls::CheckAccess, calls::Read, calls::ReadFile,
+                 calls::Write, calls::ReadSymlink, calls::GetParent, calls::ResolvePath>;
+
+// The value that the Client method returned; std::monostate stands for void.
+using Reply = std::variant<std::monostate, DirectoryEntry, Attributes, DirectoryPage, CreateResult,
+                           FileContent, std::string, ObjectId>;
+
+// A position in the total order of all invocations and returns.
+using EventIndex = std::uint64_t;
+inline constexpr EventIndex kNeverReturned = std::numeric_limits<EventIndex>::max();
+
+struct Operation {
+  std::uint32_t client = 0;  // Only labels the operation in reports.
+  Credentials credentials;
+  Call call;
+  // An abandoned or still running call keeps these defaults.
+  Result<Reply> result = Error::kOutcomeUnknown;
+  EventIndex invoked_at = 0;
+  EventIndex returned_at = kNeverReturned;
+};
+
+// Every operation since the file system was formatted, in the order of invocation.
+using History = std::vector<Operation>;
+
+}  // namespace tetherfs::verify

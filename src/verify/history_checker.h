@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "verify/history.h"
+
+namespace tetherfs::verify {
+
+struct CheckOptions {
+  // The root's owner, from FileSystemParameters.
+  std::uint32_t root_uid = 0;
+  std::uint32_t root_gid = 0;
+  // Accepts Error::kNoSpace from any create. Set it when the object number space is narrow.
+  bool allow_no_space = false;
+  // Lets a mutation that returned Error::kUnavailable take effect, like Error::kOutcomeUnknown.
+  bool unavailable_is_unknown = false;
+  // Bounds the time and memory of the search. A step evaluates one operation in one state.
+  std::uint64_t max_step_count = 200'000'000;
+};
+
+enum class Verdict : std::uint8_t {
+  kLinearizable,
+  kViolation,
+  kBudgetExhausted,  // The search reached max_step_count. This proves nothing and is not a pass.
+};
+
+struct CheckResult {
+  Verdict verdict = Verdict::kBudgetExhausted;
+  std::uint64_t step_count = 0;
+  // Unless the history is linearizable: the operation that no order explains, and the operations
+  // that concern it, one per line.
+  std::string explanation;
+};
+
+// Searches for an order of the operations that respects real time and in which a sequential POSIX
+// tree, starting from an empty root, gives every recorded result. Timestamps are not checked.
+// Deterministic.
+//
+// A mutation of unknown outcome may take effect at any time after its invocation, or never, and
+// each one widens the search. Unique file contents and frequent reads narrow it.
+[[nodiscard]] CheckResult check_history(const History& history, const CheckOptions& options);
+
+}  // namespace tetherfs::verify

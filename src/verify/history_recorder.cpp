@@ -1,0 +1,33 @@
+#include "verify/history_recorder.h"
+
+#include <utility>
+
+namespace tetherfs::verify {
+
+std::size_t HistoryRecorder::record_invocation(std::uint32_t client, Credentials credentials,
+                                               Call call) {
+  const std::lock_guard lock(mutex_);
+  history_.push_back({.client = client,
+                      .credentials = std::move(credentials),
+                      .call = std::move(call),
+                      .invoked_at = next_event_++});
+  return history_.size() - 1;
+}
+
+void HistoryRecorder::record_return(std::size_t index, Result<Reply> result) {
+  const std::lock_guard lock(mutex_);
+  history_[index].result = std::move(result);
+  history_[index].returned_at = next_event_++;
+}
+
+History HistoryRecorder::get_history() const {
+  const std::lock_guard lock(mutex_);
+  return history_;
+}
+
+std::size_t HistoryRecorder::get_operation_count() const {
+  const std::lock_guard lock(mutex_);
+  return history_.size();
+}
+
+}  // namespace tetherfs::verify

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tetherfs/client.h"
+#include "verify/history_recorder.h"
+
+namespace tetherfs::verify {
+
+// Passes every call to `client` and records it in `recorder`, labelled with `client_label`. Both
+// must outlive this object. Destroying it, or one of its Tasks, leaves the calls that were in
+// progress in the history with an unknown outcome.
+class RecordingClient final : public Client {
+ public:
+  RecordingClient(Client& client, HistoryRecorder& recorder, std::uint32_t client_label)
+      : client_(client), recorder_(recorder), client_label_(client_label) {}
+
+  Task<Result<DirectoryEntry>> lookup_entry(Context context, ObjectId directory,
+                                            std::string name) override;
+  Task<Result<Attributes>> lookup(Context context, ObjectId directory, std::string name) override;
+  Task<Result<Attributes>> lookup_path(Context context, std::string path) override;
+  Task<Result<DirectoryPage>> read_directory(Context context, ObjectId directory,
+                                             std::uint64_t after_cookie,
+                                             std::uint32_t max_entries) override;
+  Task<Result<CreateResult>> create_file(Context context, ObjectId directory, std::string name,
+                                         CreateOptions options) override;
+  Task<Result<Attributes>> create_directory(Context context, ObjectId directory, std::string name,
+                                            DirectoryOptions options) override;
+  Task<Result<Attributes>> create_symlink(Context context, ObjectId directory, std::string name,
+                                          std::string target) override;
+  Task<Result<Attributes>> create_link(Context context, ObjectId object, ObjectId directory,
+                                       std::string name) override;
+  Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) override;
+  Task<Result<void>> remove_directory(Context context, ObjectId directory,
+                                      std::string name) override;
+  Task<Result<void>> rename(Context context, ObjectId source_directory, std::string source_name,
+                            ObjectId target_directory, std::string target_name,
+                            RenameMode mode) override;
+
+  Task<Result<Attributes>> get_attributes(Context context, ObjectId object, Via via) override;
+  Task<Result<Attributes>> set_attributes(Context context, ObjectId object,
+                                          AttributeChanges changes, Via via) override;
+  Task<Result<Attributes>> check_access(Context context, ObjectId object,
+                                        std::uint32_t access_mask) override;
+  Task<Result<FileContent>> read(Context context, ObjectId file, std::uint64_t offset,
+                                 std::uint32_t length, Via via) override;
+  Task<Result<FileContent>> read_file(Context context, ObjectId directory,
+                                      std::string name) override;
+  Task<Result<Attributes>> write(Context context, ObjectId file,
+                                 std::optional<std::uint64_t> offset, std::string data,
+                                 Via via) override;
+  Task<Result<std::string>> read_symlink(Context context, ObjectId symlink) override;
+  Task<Result<ObjectId>> get_parent(Context context, ObjectId directory) override;
+
+  void retain(ObjectId object) override { client_.retain(object); }
+  void release(ObjectId object) override { client_.release(object); }
+
+  [[nodiscard]] Handle get_handle(ObjectId object) const override {
+    return client_.get_handle(object);
+  }
+  Task<std::vector<Result<Attributes>>> open_handles(Context context,
+                                                     std::vector<Handle> handles) override;
+  Task<std::vector<Result<std::string>>> resolve_paths(Context context,
+                                                       std::vector<Handle> handles) override;
+
+ private:
+  template <typename T>
+  Task<Result<T>> record_call(Credentials credentials, Call call, Task<Result<T>> task);
+  template <typename ItemCall, typename T>
+  Task<std::vector<Result<T>>> record_batch(Credentials credentials, std::vector<Handle> handles,
+                                            Task<std::vector<Result<T>>> task);
+
+  Client& client_;
+  HistoryRecorder& recorder_;
+  std::uint32_t client_label_;
+};
+
+}  // namespace tetherfs::verify
