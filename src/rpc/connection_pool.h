@@ -1,0 +1,113 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/any_invocable.h>
+
+#include "base/limits.h"
+#include "protocol/rpc.pb.h"
+#include "rpc/endpoint.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+#include "tetherfs/result.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::rpc {
+
+// The largest payload of send_peer_batch. The rest of a frame is the Envelope's tag and length.
+inline constexpr std::size_t kMaxPeerBatchBytes = kMaxFrameBytes - 16;
+
+struct PoolOptions {
+  // A server that sends nothing for this long, although it is pinged, is unresponsive: calls to it
+  // fail, new ones at once, until it sends a frame.
+  runtime::Duration silence_timeout = std::chrono::milliseconds(200);
+  // A connection that has been silent for this long is closed.
+  runtime::Duration close_timeout = std::chrono::seconds(1);
+  // An unanswered request is sent again at this interval, in case a frame was lost.
+  runtime::Duration retransmit_interval = std::chrono::seconds(2);
+  // The delay before a reconnect doubles from the first to the second value, with jitter.
+  runtime::Duration min_reconnect_delay = std::chrono::milliseconds(5);
+  runtime::Duration max_reconnect_delay = std::chrono::milliseconds(100);
+  // Nothing is sent on a connection that has more than this queued.
+  std::size_t max_queued_bytes = 32 * kMebibyte;
+};
+
+class Channel;
+
+// The outbound connections of one shard or one client. Connections open on first use and carry no
+// traffic while idle. The pool and its unfinished Tasks may be destroyed in either order.
+class ConnectionPool {
+ public:
+  using EndpointHandler = absl::AnyInvocable<void(Endpoint)>;
+
+  // `loop` and `network` must outlive the pool.
+  ConnectionPool(runtime::EventLoop& loop, runtime::Network& network, Identity identity,
+                 PoolOptions options = {});
+  ConnectionPool(const ConnectionPool&) = delete;
+  ConnectionPool& operator=(const ConnectionPool&) = delete;
+  ~ConnectionPool();
+
+  // Sets the address for new connections to `server`. A Router does this for each server of its
+  // map. A server without an address is unavailable.
+  void set_address(ServerId server, const std::string& address);
+
+  // Returns the count from the server's latest handshake. It may be out of date after a restart, so
+  // a receiver must tolerate traffic for a group of another shard.
+  [[nodiscard]] std::optional<std::uint32_t> get_shard_count(ServerId server) const;
+  // Returns the shard of `server` that hosts `group`, or shard 0 while the shard count is unknown.
+  [[nodiscard]] Endpoint get_endpoint(ServerId server, GroupId group) const;
+
+  // Begins to connect, unless a connection exists or the reconnect delay has not passed.
+  void connect(Endpoint endpoint);
+
+  // Sets request.call_id and has `endpoint` execute `request` at most once. Response.error is not
+  // interpreted. `request` must outlive the Task. The errors, which also apply at `deadline`:
+  //   kUnavailable      the request was certainly not delivered;
+  //   kInterrupted      the request may have been delivered;
+  //   kIncompatible     the server refused the handshake, and the cause was logged;
+  //   kInvalidArgument  the request does not fit in a frame.
+  Task<Result<proto::Response>> call(Endpoint endpoint, proto::Request& request,
+                                     runtime::MonotonicTime deadline);
+
+  // Sends `payload`, of at most kMaxPeerBatchBytes, one way and connects if necessary. Only for a
+  // server's pool. Returns false if `payload` was dropped at once, because the reconnect delay has
+  // not passed or the queue is full. Otherwise it may still be lost, duplicated or reordered.
+  bool send_peer_batch(Endpoint endpoint, std::string_view payload);
+
+  // Returns the bytes for `endpoint` that the kernel has not accepted yet.
+  [[nodiscard]] std::size_t get_queued_bytes(Endpoint endpoint) const;
+
+  // `handler` runs after each handshake, when get_shard_count is current. Neither handler runs from
+  // within a call to the pool. They may use the pool but must not destroy it.
+  void set_connect_handler(EndpointHandler handler);
+  // `handler` runs after a connection, or an attempt to connect, has ended. Frames may be lost.
+  void set_close_handler(EndpointHandler handler);
+
+ private:
+  friend class Channel;
+
+  struct Server {
+    std::string address;
+    std::optional<std::uint32_t> shard_count;
+  };
+
+  Channel& get_channel(Endpoint endpoint);
+
+  runtime::EventLoop& loop_;
+  runtime::Network& network_;
+  Identity identity_;
+  PoolOptions options_;
+  EndpointHandler connect_handler_;
+  EndpointHandler close_handler_;
+  absl::btree_map<ServerId, Server> servers_;
+  absl::btree_map<Endpoint, std::unique_ptr<Channel>> channels_;
+};
+
+}  // namespace tetherfs::rpc

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.h"
+
+namespace tetherfs::rpc {
+
+// One shard of one server.
+struct Endpoint {
+  ServerId server{};
+  ShardIndex shard = 0;
+
+  auto operator<=>(const Endpoint&) const = default;
+};
+
+// What the opener of a connection states in its handshake.
+struct Identity {
+  std::uint64_t file_system_id = 0;  // A server with another id refuses the connection.
+  std::optional<Endpoint> endpoint;  // Empty for a client.
+};
+
+}  // namespace tetherfs::rpc

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/any_invocable.h>
+
+#include "protocol/cluster.pb.h"
+#include "rpc/caller.h"
+#include "rpc/connection_pool.h"
+#include "runtime/task_scope.h"
+
+namespace tetherfs::rpc {
+
+// Immutable, so Routers on any threads may share one.
+using SharedClusterMap = std::shared_ptr<const proto::ClusterMap>;
+
+struct SeedServer {
+  ServerId id{};
+  std::string address;
+};
+
+// Returns a map of version 0 that lists `seeds` and no groups. A client builds its Router on it and
+// calls refresh_cluster_map.
+[[nodiscard]] SharedClusterMap make_seed_map(std::span<const SeedServer> seeds);
+
+struct RouterOptions {
+  // Every request goes to this server only.
+  std::optional<ServerId> pinned_server;
+  // For a server's Router: call sets Request.no_forward and tries only the group's replicas.
+  bool no_forward = false;
+  // The delay between rounds of attempts doubles from the first to the second value, with jitter.
+  runtime::Duration min_backoff = std::chrono::milliseconds(1);
+  runtime::Duration max_backoff = std::chrono::milliseconds(25);
+};
+
+// Chooses the server for each request, and retries. Every call follows the contract of
+// Caller::call, and gives Error::kIncompatible once every candidate server has refused the
+// handshake.
+//
+// A server that forwards a request with call must answer Error::kInterrupted in place of
+// Error::kOutcomeUnknown, so that the client retries.
+class Router final : public Caller {
+ public:
+  // Returns the Task that answers `request` on this shard, or nothing if this shard does not lead
+  // request.group(). `request` outlives the Task.
+  using LocalHandler =
+      absl::AnyInvocable<std::optional<Task<proto::Response>>(const proto::Request& request)>;
+
+  // `loop` and `pool` must outlive the Router. No Task of the Router may resume after its
+  // destruction, but a suspended one may be destroyed then.
+  Router(runtime::EventLoop& loop, ConnectionPool& pool, SharedClusterMap cluster_map,
+         RouterOptions options = {});
+
+  // Tries the cached leader (at first the preferred one), leader hints, the other replicas, and
+  // then a server outside the group.
+  Task<Result<proto::Response>> call(proto::Request request,
+                                     runtime::MonotonicTime deadline) override;
+  // For a request that every server answers, such as resolve_paths. Stays with one server until it
+  // fails. request.group() selects the shard.
+  Task<Result<proto::Response>> call_any_server(proto::Request request,
+                                                runtime::MonotonicTime deadline);
+  // Asks only `endpoint`, until `deadline`. ConnectionPool::call makes a single attempt.
+  Task<Result<proto::Response>> call_endpoint(Endpoint endpoint, proto::Request request,
+                                              runtime::MonotonicTime deadline);
+
+  // Fetches the map from any server, and adopts it if it is newer or the current map has no groups.
+  Task<Result<void>> refresh_cluster_map(runtime::MonotonicTime deadline);
+  void set_cluster_map(SharedClusterMap cluster_map);
+  [[nodiscard]] const SharedClusterMap& get_cluster_map() const { return cluster_map_; }
+
+  // Returns the server that last answered for `group` or was last named as its leader.
+  [[nodiscard]] std::optional<ServerId> get_cached_leader(GroupId group) const;
+  void set_cached_leader(GroupId group, ServerId leader);
+
+  // call offers each attempt to `handler` first. Its Tasks run in `scope`, to completion like those
+  // of remote requests, even if the caller is cancelled or its deadline passes.
+  void set_local_handler(runtime::TaskScope& scope, LocalHandler handler);
+
+  // Raises the observed time to `time`. The Router does so with each Response.time, and raises each
+  // Request.observed_time to the result.
+  void observe_time(Timestamp time);
+  [[nodiscard]] Timestamp get_observed_time() const { return observed_time_; }
+  // Returns the observed time plus the monotonic time since it rose, or nothing before the first
+  // observation. A later observation may lower the estimate.
+  [[nodiscard]] std::optional<Timestamp> estimate_server_time() const;
+
+ private:
+  runtime::EventLoop& loop_;
+  ConnectionPool& pool_;
+  SharedClusterMap cluster_map_;
+  RouterOptions options_;
+  absl::flat_hash_map<GroupId, ServerId> leaders_;
+  runtime::TaskScope* local_scope_ = nullptr;
+  LocalHandler local_handler_;
+  Timestamp observed_time_{};
+  runtime::MonotonicTime observed_at_;
+};
+
+}  // namespace tetherfs::rpc
