@@ -1,0 +1,112 @@
+#pragma once
+
+#include <filesystem>
+#include <utility>
+
+#include "tetherfs/client.h"
+#include "tetherfs/client_options.h"
+#include "tetherfs/client_thread.h"
+
+namespace tetherfs {
+
+// Runs the operations of Client, which documents them, and waits for each result. Thread-safe:
+// concurrent calls share connections and do not wait for each other.
+class BlockingClient {
+ public:
+  // Every call uses `context`. Throws SetupError for an unusable config file.
+  explicit BlockingClient(const std::filesystem::path& config_path, Context context = {},
+                          const ClientOptions& options = {})
+      : context_(std::move(context)), thread_(config_path, options) {}
+
+  Result<DirectoryEntry> lookup_entry(ObjectId directory, std::string name) {
+    return call(&Client::lookup_entry, directory, std::move(name));
+  }
+  Result<Attributes> lookup(ObjectId directory, std::string name) {
+    return call(&Client::lookup, directory, std::move(name));
+  }
+  Result<Attributes> lookup_path(std::string path) {
+    return call(&Client::lookup_path, std::move(path));
+  }
+  Result<DirectoryPage> read_directory(ObjectId directory, std::uint64_t after_cookie,
+                                       std::uint32_t max_entries) {
+    return call(&Client::read_directory, directory, after_cookie, max_entries);
+  }
+  Result<CreateResult> create_file(ObjectId directory, std::string name,
+                                   CreateOptions options = {}) {
+    return call(&Client::create_file, directory, std::move(name), std::move(options));
+  }
+  Result<Attributes> create_directory(ObjectId directory, std::string name,
+                                      DirectoryOptions options = {}) {
+    return call(&Client::create_directory, directory, std::move(name), options);
+  }
+  Result<Attributes> create_symlink(ObjectId directory, std::string name, std::string target) {
+    return call(&Client::create_symlink, directory, std::move(name), std::move(target));
+  }
+  Result<Attributes> create_link(ObjectId object, ObjectId directory, std::string name) {
+    return call(&Client::create_link, object, directory, std::move(name));
+  }
+  Result<void> unlink(ObjectId directory, std::string name) {
+    return call(&Client::unlink, directory, std::move(name));
+  }
+  Result<void> remove_directory(ObjectId directory, std::string name) {
+    return call(&Client::remove_directory, directory, std::move(name));
+  }
+  Result<void> rename(ObjectId source_directory, std::string source_name, ObjectId target_directory,
+                      std::string target_name, RenameMode mode = RenameMode::kReplace) {
+    return call(&Client::rename, source_directory, std::move(source_name), target_directory,
+                std::move(target_name), mode);
+  }
+
+  Result<Attributes> get_attributes(ObjectId object, Via via = Via::kHandle) {
+    return call(&Client::get_attributes, object, via);
+  }
+  Result<Attributes> set_attributes(ObjectId object, AttributeChanges changes,
+                                    Via via = Via::kHandle) {
+    return call(&Client::set_attributes, object, changes, via);
+  }
+  Result<Attributes> check_access(ObjectId object, std::uint32_t access_mask) {
+    return call(&Client::check_access, object, access_mask);
+  }
+  Result<FileContent> read(ObjectId file, std::uint64_t offset, std::uint32_t length,
+                           Via via = Via::kHandle) {
+    return call(&Client::read, file, offset, length, via);
+  }
+  Result<FileContent> read_file(ObjectId directory, std::string name) {
+    return call(&Client::read_file, directory, std::move(name));
+  }
+  Result<Attributes> write(ObjectId file, std::optional<std::uint64_t> offset, std::string data,
+                           Via via = Via::kHandle) {
+    return call(&Client::write, file, offset, std::move(data), via);
+  }
+  Result<std::string> read_symlink(ObjectId symlink) {
+    return call(&Client::read_symlink, symlink);
+  }
+  Result<ObjectId> get_parent(ObjectId directory) { return call(&Client::get_parent, directory); }
+
+  void retain(ObjectId object);
+  void release(ObjectId object);
+
+  [[nodiscard]] Handle get_handle(ObjectId object) const {
+    return thread_.get_client().get_handle(object);
+  }
+  std::vector<Result<Attributes>> open_handles(std::vector<Handle> handles) {
+    return call(&Client::open_handles, std::move(handles));
+  }
+  std::vector<Result<std::string>> resolve_paths(std::vector<Handle> handles) {
+    return call(&Client::resolve_paths, std::move(handles));
+  }
+
+ private:
+  template <typename Value, typename... Parameters, typename... Arguments>
+  Value call(Task<Value> (Client::*operation)(Context, Parameters...), Arguments&&... arguments) {
+    const auto start_operation = [&](Client& client) {
+      return (client.*operation)(context_, std::forward<Arguments>(arguments)...);
+    };
+    return thread_.submit(start_operation).get();
+  }
+
+  const Context context_;
+  ClientThread thread_;
+};
+
+}  // namespace tetherfs

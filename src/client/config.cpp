@@ -1,0 +1,37 @@
+#include "client/config.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include <fmt/core.h>
+
+#include "base/config_file.h"
+
+namespace tetherfs::client {
+
+ClientConfig load_client_config(const std::filesystem::path& path) {
+  const ConfigTable root = ConfigTable::load(path, {"file_system_id", "servers"});
+  ClientConfig config{.file_system = FileSystemId{root.get_id("file_system_id")}};
+  for (const ConfigTable& server : root.get_tables("servers", {"id", "address"})) {
+    const ServerId id{
+        server.get_integer<std::uint32_t>("id", 1, std::numeric_limits<std::uint32_t>::max())};
+    if (std::ranges::count(config.servers, id, &SeedServer::id) != 0) {
+      server.throw_error("id", fmt::format("server {} is listed twice", to_underlying(id)));
+    }
+    config.servers.push_back({.id = id, .address = server.get_address("address")});
+  }
+  return config;
+}
+
+void write_client_config(const std::filesystem::path& path, const ClientConfig& config) {
+  toml::array servers;
+  for (const SeedServer& server : config.servers) {
+    servers.push_back(toml::table{{"id", to_underlying(server.id)}, {"address", server.address}});
+  }
+  write_config_file(
+      path, toml::table{{"file_system_id", format_config_id(to_underlying(config.file_system))},
+                        {"servers", std::move(servers)}});
+}
+
+}  // namespace tetherfs::client

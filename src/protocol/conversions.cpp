@@ -1,0 +1,57 @@
+#include "protocol/conversions.h"
+
+namespace tetherfs::protocol {
+namespace {
+
+void encode(const TimeChange& change, proto::TimeChange& message) {
+  if (change.value) message.set_value(encode_time(*change.value));
+}
+
+}  // namespace
+
+void encode(const Credentials& credentials, proto::Credentials& message) {
+  message.set_uid(credentials.uid);
+  message.set_gid(credentials.gid);
+  message.mutable_supplementary_groups()->Assign(credentials.supplementary_groups.begin(),
+                                                 credentials.supplementary_groups.end());
+}
+
+Credentials decode(const proto::Credentials& message) {
+  const auto& groups = message.supplementary_groups();
+  return {.uid = message.uid(),
+          .gid = message.gid(),
+          .supplementary_groups = {groups.begin(), groups.end()}};
+}
+
+Attributes decode(const proto::Attributes& message) {
+  return {.id = ObjectId{message.id()},
+          .type = static_cast<ObjectType>(message.type()),
+          .mode = message.mode(),
+          .uid = message.uid(),
+          .gid = message.gid(),
+          .link_count = message.link_count(),
+          .size = message.size(),
+          .access_time = decode_time(message.access_time()),
+          .modification_time = decode_time(message.modification_time()),
+          .change_time = decode_time(message.change_time())};
+}
+
+DirectoryEntry decode(const proto::Entry& message) {
+  return {.name = message.name(),
+          .id = ObjectId{message.id()},
+          .type = static_cast<ObjectType>(message.type()),
+          .cookie = message.cookie()};
+}
+
+void encode(const AttributeChanges& changes, proto::SetAttributesRequest& message) {
+  if (changes.mode) message.set_mode(*changes.mode);
+  if (changes.uid) message.set_uid(*changes.uid);
+  if (changes.gid) message.set_gid(*changes.gid);
+  if (changes.size) message.set_size(*changes.size);
+  if (changes.access_time) encode(*changes.access_time, *message.mutable_access_time());
+  if (changes.modification_time) {
+    encode(*changes.modification_time, *message.mutable_modification_time());
+  }
+}
+
+}  // namespace tetherfs::protocol
