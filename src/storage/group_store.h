@@ -1,0 +1,108 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "runtime/task_scope.h"
+#include "storage/change_set.h"
+#include "storage/log_types.h"
+#include "storage/row_store.h"
+#include "storage/shard_store.h"
+#include "storage/snapshot_reader.h"
+#include "tetherfs/result.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::storage {
+
+// The applied state of one replica, as a write-back cache over the server's KeyValueStore. After a
+// crash it holds the cells and replica metadata of one applied position, which is at least the last
+// durable position.
+//
+// Belongs to the loop of its ShardStore. The stores of a shard share one cache, so a call to any of
+// them invalidates the result of get. A cache miss blocks the loop for one KeyValueStore read.
+// Between a write and the next set_applied_position, only RowStore methods and
+// set_replica_metadata may be called.
+class GroupStore final : public RowStore {
+ public:
+  // Opens the group's state, which is empty at position {0, 0} for a new group. Throws SetupError
+  // for a newer format. A group is opened at most once per StoreWriter.
+  GroupStore(ShardStore& shard, GroupId group);
+  GroupStore(const GroupStore&) = delete;
+  GroupStore& operator=(const GroupStore&) = delete;
+  ~GroupStore() override;
+
+  [[nodiscard]] std::optional<std::string_view> get(RowKey row, std::string_view column) override;
+  void put(RowKey row, std::string_view column, std::string value) override;
+  void erase(RowKey row, std::string_view column) override;
+  void declare_row_empty(RowKey row) override;
+  void scan_row(RowKey row, std::string_view first_column, CellVisitor visitor) override;
+  void scan_table(RowKey first_row, std::string_view first_column, TableVisitor visitor) override;
+
+  // Call after applying each entry, even one without writes. Starts flushes as the budgets require.
+  void set_applied_position(LogPosition position);
+  [[nodiscard]] LogPosition get_applied_position() const { return applied_position_; }
+
+  // Opaque and small, such as the membership. Setting it counts as a write.
+  void set_replica_metadata(std::string metadata);
+  [[nodiscard]] const std::string& get_replica_metadata() const { return replica_metadata_; }
+
+  // The log may be compacted up to this position. Cheap enough to poll on every tick.
+  [[nodiscard]] LogPosition get_durable_position();
+
+  // Makes the durable position reach min(index, applied index) within about
+  // StoreOptions::sync_interval. Repeating the call with the same `index` is cheap.
+  void request_sync(LogIndex index);
+
+  // Syncs at once. Completes when the position that was applied at its start is durable.
+  Task<void> sync_applied_state();
+
+  // Returns the state at the current applied position.
+  [[nodiscard]] std::unique_ptr<SnapshotReader> create_snapshot_reader();
+
+  // Starts receiving a snapshot and discards any unfinished one. Until commit_snapshot, the old
+  // state stays in use and entries may still be applied to it.
+  void begin_snapshot();
+
+  // Stores the next SnapshotChunk::data in the background, or returns Error::kInvalidArgument if it
+  // is malformed. The chunk belongs to the snapshot that is being received when the Task starts.
+  Task<Result<void>> write_snapshot_chunk(std::string data);
+
+  // Replaces the state by the received snapshot, whose write_snapshot_chunk calls must all have
+  // completed. The caller then reloads its state machine, and awaits sync_applied_state before it
+  // writes reset_log or acknowledges the snapshot: until then a crash may restore the old state.
+  void commit_snapshot(LogPosition position, std::string replica_metadata);
+
+  // Hashes all cells, whatever is cached or flushed. Blocks for a scan of the whole group.
+  [[nodiscard]] std::uint64_t compute_digest() const;
+
+ private:
+  friend class ShardStore;
+
+  struct WrittenPosition {
+    WriteSequence sequence = 0;
+    LogPosition position;
+  };
+
+  RowCache::Row& acquire_row(RowKey key);
+  void load_row(RowKey key, RowCache::Row& row, std::uint32_t limit_bytes);
+  std::optional<std::string_view> find_cell(RowCache::Row& row, CellKey key);
+  void set_cell(CellKey key, std::optional<std::string> value);
+  [[nodiscard]] std::optional<std::string> read_uncached(CellKey key) const;
+  void scan_uncached(CellKey first, RowKey last_row, CellKeyVisitor visitor) const;
+
+  void start_flush();
+
+  ShardStore& shard_;
+  KeySpace keys_;
+  LogPosition applied_position_;
+  std::string replica_metadata_;
+  runtime::TaskScope flush_tasks_;
+};
+
+}  // namespace tetherfs::storage

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+namespace tetherfs::storage {
+
+// Every key has at least this length. A scan of the keys that share such a prefix can use a filter.
+inline constexpr std::size_t kKeyPrefixBytes = 17;
+
+struct Mutation {
+  enum class Type : std::uint8_t { kPut, kErase, kEraseRange };
+
+  Type type = Type::kPut;
+  std::string key;
+  std::string operand;  // kPut: the value. kEraseRange: the exclusive end key.
+};
+
+// Applied in order and atomically.
+using WriteBatch = std::vector<Mutation>;
+
+// Ordered by key bytes. Every method is thread-safe and may block. An I/O error or damaged data
+// stops the process, and is never reported as an absent key.
+class KeyValueReader {
+ public:
+  // Returns false to end the scan. Must not write to the store.
+  using Visitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
+
+  virtual ~KeyValueReader() = default;
+
+  [[nodiscard]] virtual std::optional<std::string> get(std::string_view key) const = 0;
+
+  // Visits the keys in [first_key, end_key) as of one instant.
+  virtual void scan(std::string_view first_key, std::string_view end_key,
+                    Visitor visitor) const = 0;
+};
+
+// The applied state of all groups of a server.
+class KeyValueStore : public KeyValueReader {
+ public:
+  // `batch` is visible on return. A crash keeps a prefix of the sequence of batches.
+  virtual void write(const WriteBatch& batch) = 0;
+
+  // Makes every batch durable whose write has returned. Slow: StoreWriter coalesces the calls.
+  virtual void sync() = 0;
+
+  // Returns the current state, unaffected by later writes. Must be destroyed before the store.
+  [[nodiscard]] virtual std::shared_ptr<const KeyValueReader> create_snapshot() = 0;
+};
+
+}  // namespace tetherfs::storage

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+
+#include "base/limits.h"
+#include "storage/key_value_store.h"
+
+namespace tetherfs::storage {
+
+struct RocksDbOptions {
+  // Shared by all groups. Includes index and filter blocks.
+  std::size_t block_cache_bytes = 256 * kMebibyte;
+  // Up to four memtables exist at once.
+  std::size_t memtable_bytes = 64 * kMebibyte;
+};
+
+// Opens or creates the database in `directory`, whose parent must exist. Throws SetupError if it is
+// damaged or another process has it open.
+[[nodiscard]] std::unique_ptr<KeyValueStore> open_rocksdb_store(
+    const std::filesystem::path& directory, const RocksDbOptions& options);
+
+}  // namespace tetherfs::storage

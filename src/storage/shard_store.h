@@ -1,0 +1,65 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <map>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "runtime/event_loop.h"
+#include "runtime/task_scope.h"
+#include "storage/row_cache.h"
+#include "storage/store_writer.h"
+
+namespace tetherfs::storage {
+
+class GroupStore;
+
+// Every budget is per shard, and any value is correct.
+struct StoreOptions {
+  // For cached rows, with their bookkeeping.
+  std::size_t cache_bytes = 256 * kMebibyte;
+  // For changes that have not reached the KeyValueStore. See ShardStore::is_backlogged.
+  std::size_t dirty_bytes = 32 * kMebibyte;
+  // A group starts a flush when its changes reach this size.
+  std::size_t flush_bytes = kMebibyte;
+  // GroupStore::request_sync waits for the next multiple of this interval, so that the groups of
+  // all shards share one sync.
+  runtime::Duration sync_interval = std::chrono::milliseconds(500);
+};
+
+// What the GroupStores of one event loop share: the cache, the budget for changes and the sync
+// schedule. Must outlive them.
+class ShardStore {
+ public:
+  ShardStore(runtime::EventLoop& loop, StoreWriter& writer, const StoreOptions& options);
+
+  // Callers must stop applying entries while this holds. It ends without further calls.
+  [[nodiscard]] bool is_backlogged() const;
+
+  // `callback` runs on the loop whenever is_backlogged stops holding because a flush completed.
+  void set_drain_callback(runtime::Callback callback);
+
+  [[nodiscard]] std::size_t get_cached_bytes() const { return cache_.get_byte_count(); }
+  [[nodiscard]] std::size_t get_dirty_bytes() const { return unflushed_bytes_ + flushing_bytes_; }
+
+ private:
+  friend class GroupStore;
+
+  void limit_unflushed_bytes();
+  void release_flushing_bytes(std::size_t byte_count);
+  void schedule_sync();
+  Task<void> sync_at_next_interval();
+
+  runtime::EventLoop& loop_;
+  StoreWriter& writer_;
+  const StoreOptions options_;
+  RowCache cache_;
+  std::map<GroupId, GroupStore*> groups_;
+  std::size_t unflushed_bytes_ = 0;
+  std::size_t flushing_bytes_ = 0;
+  runtime::Callback drain_callback_;
+  runtime::TaskScope sync_task_;
+};
+
+}  // namespace tetherfs::storage

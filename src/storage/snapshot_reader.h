@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+
+#include "runtime/event_loop.h"
+#include "runtime/future.h"
+#include "storage/log_types.h"
+#include "storage/store_keys.h"
+#include "storage/store_writer.h"
+
+namespace tetherfs::storage {
+
+struct SnapshotChunk {
+  std::string data;  // For GroupStore::write_snapshot_chunk.
+  bool is_last = false;
+};
+
+// A group's cells at one applied position, from GroupStore::create_snapshot_reader. Later changes
+// to the group do not affect it. Belongs to the group's loop and may be destroyed at any time.
+class SnapshotReader {
+ public:
+  // Reads `keys` as of the writes that `writer` has been given so far.
+  SnapshotReader(runtime::EventLoop& loop, StoreWriter& writer, KeySpace keys, LogPosition position,
+                 std::string replica_metadata);
+
+  [[nodiscard]] LogPosition get_position() const { return position_; }
+  [[nodiscard]] const std::string& get_replica_metadata() const { return replica_metadata_; }
+
+  // Reads the next chunk in the background. It exceeds `max_bytes` by at most one cell. An empty
+  // group has one chunk.
+  runtime::Future<SnapshotChunk> read_chunk(std::size_t max_bytes);
+
+ private:
+  struct Cursor;
+
+  runtime::EventLoop& loop_;
+  runtime::Executor& executor_;
+  LogPosition position_;
+  std::string replica_metadata_;
+  std::shared_ptr<Cursor> cursor_;  // Used only on `executor_`.
+};
+
+}  // namespace tetherfs::storage

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "storage/row_store.h"
+
+namespace tetherfs::storage {
+
+struct CellKey {
+  RowKey row;
+  std::string_view column;
+
+  auto operator<=>(const CellKey&) const = default;
+};
+
+// The KeyValueStore keys of one generation of one group. Key order equals CellKey order. Each
+// installed snapshot gets a new generation, and generation 0 holds only the group's manifest.
+struct KeySpace {
+  GroupId group{};
+  std::uint32_t generation = 0;
+
+  [[nodiscard]] std::string encode_key(CellKey cell) const;
+
+  [[nodiscard]] std::string get_first_key() const { return encode_key({}); }
+
+  // Each of these is the exclusive upper bound of a range.
+  [[nodiscard]] std::string get_end_key() const;
+  [[nodiscard]] std::string get_table_end_key(std::uint8_t table) const;
+  [[nodiscard]] std::string get_row_end_key(RowKey row) const;
+};
+
+// The result refers to `key`.
+[[nodiscard]] CellKey decode_key(std::string_view key);
+
+}  // namespace tetherfs::storage

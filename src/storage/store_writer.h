@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include <absl/functional/any_invocable.h>
+
+#include "runtime/event_loop.h"
+#include "runtime/future.h"
+#include "storage/key_value_store.h"
+
+namespace tetherfs::storage {
+
+// Counts the writes of a StoreWriter from 1, in the order in which they reach the store.
+using WriteSequence = std::uint64_t;
+
+// Moves the blocking writes and syncs of a server's KeyValueStore off the event loops. One per
+// server. Every method is thread-safe, and each Future belongs to the calling `loop`.
+class StoreWriter {
+ public:
+  // A sync takes up to seconds, so in production each executor is a thread of its own. They may be
+  // the same executor. Callbacks that are pending on them or on an event loop may own snapshots of
+  // `store`, so `store` must outlive all of these.
+  StoreWriter(KeyValueStore& store, runtime::Executor& write_executor,
+              runtime::Executor& sync_executor)
+      : store_(store), write_executor_(write_executor), sync_executor_(sync_executor) {}
+
+  [[nodiscard]] KeyValueStore& get_store() const { return store_; }
+
+  // A callback posted here sees every earlier write and no later one.
+  [[nodiscard]] runtime::Executor& get_write_executor() const { return write_executor_; }
+
+  // Calls `build_batch` on the write executor and writes the result.
+  runtime::Future<WriteSequence> write(runtime::EventLoop& loop,
+                                       absl::AnyInvocable<WriteBatch()> build_batch);
+
+  // Completes once all earlier calls of write are durable. Concurrent calls share one sync.
+  runtime::Future<WriteSequence> sync(runtime::EventLoop& loop);
+
+  [[nodiscard]] WriteSequence get_durable_sequence() const { return durable_sequence_; }
+
+ private:
+  KeyValueStore& store_;
+  runtime::Executor& write_executor_;
+  runtime::Executor& sync_executor_;
+  std::atomic<WriteSequence> written_sequence_ = 0;
+  std::atomic<WriteSequence> durable_sequence_ = 0;
+};
+
+}  // namespace tetherfs::storage

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "runtime/disk.h"
+#include "runtime/event_loop.h"
+#include "runtime/future.h"
+#include "storage/log_batch.h"
+#include "storage/log_types.h"
+
+namespace tetherfs::storage {
+
+class SegmentedLog;
+
+struct LogOptions {
+  // A segment ends with the first frame that reaches this offset.
+  std::size_t segment_bytes = 32 * kMebibyte;
+  // Entries in segments beyond this total are reported by get_compaction_requests. It also bounds
+  // the work of a restart.
+  std::size_t budget_bytes = 256 * kMebibyte;
+  // is_backlogged holds while this many bytes wait for a sync.
+  std::size_t backlog_bytes = 64 * kMebibyte;
+};
+
+// The Raft logs and hard states of all groups of a server, with group commit. Every method is
+// thread-safe. A failed read, write or sync stops the process.
+//
+// PlantedBug::kAcknowledgeBeforeSync is implemented here.
+class WriteAheadLog {
+ public:
+  // Recovers the files named "wal-*" on the calling thread, and makes what it found durable. Throws
+  // SetupError, naming the file and offset, for a newer format or for damage to synced data.
+  //
+  // All later I/O runs on `executor`, which should run nothing else. `random_seed` must be fresh
+  // for each start (EventLoop::generate_random).
+  WriteAheadLog(runtime::Disk& disk, runtime::Executor& executor, const LogOptions& options,
+                std::uint64_t random_seed);
+  ~WriteAheadLog();
+
+  // Returns, in ascending order, the recovered groups that have not been taken.
+  [[nodiscard]] std::vector<GroupId> list_recovered_groups() const;
+
+  // Moves out what recovery found for `group`: the log of a new group if it found nothing.
+  //
+  // The store and the log become durable independently. If the store's applied position is not in
+  // this log, the caller must write reset_log(applied position) before it appends.
+  [[nodiscard]] RecoveredLog take_recovered_log(GroupId group);
+
+  // Copies the records of `batch`, and posts `on_durable` to `loop` once they and all earlier
+  // batches are durable. Callbacks are posted in the order of the calls. `batch` may be empty.
+  void write_batch(const LogBatch& batch, runtime::EventLoop& loop, runtime::Callback on_durable);
+
+  // Callers must stop accepting proposals and entries while this holds.
+  [[nodiscard]] bool is_backlogged() const;
+
+  // Reads consecutive entries from `first_index` up to at most `last_index`. Stops early after
+  // about `max_bytes`, but returns at least one entry unless the log does not hold `first_index`.
+  // Call on `loop`.
+  //
+  // Sees every batch that was reported durable before the call, and possibly later ones, so a
+  // caller whose log may have been overwritten meanwhile must discard the result.
+  runtime::Future<std::vector<LogEntry>> read_entries(runtime::EventLoop& loop, GroupId group,
+                                                      LogIndex first_index, LogIndex last_index,
+                                                      std::size_t max_bytes);
+
+  // Cheap enough to poll on every tick. For each of its own groups, a shard calls
+  // GroupStore::request_sync(index), then compact_log once the durable position has advanced.
+  // Segments are freed only by compaction, and a group without entries holds none.
+  [[nodiscard]] std::vector<CompactionRequest> get_compaction_requests() const;
+
+ private:
+  struct Waiter {
+    runtime::EventLoop* loop;
+    runtime::Callback on_durable;
+  };
+
+  // The batches of one group commit.
+  struct Commit {
+    std::string records;
+    std::vector<Waiter> waiters;
+  };
+
+  void write_commit();
+  void sync_commit();
+  void notify_waiters();
+
+  runtime::Executor& executor_;
+  const std::size_t backlog_bytes_;
+  std::atomic<std::size_t> unsynced_bytes_ = 0;
+
+  mutable std::mutex mutex_;  // Guards the next four members.
+  std::map<GroupId, RecoveredLog> recovered_logs_;
+  std::vector<CompactionRequest> compaction_requests_;
+  Commit next_commit_;
+  bool is_committing_ = false;
+
+  // Used only on `executor_`.
+  std::unique_ptr<SegmentedLog> log_;
+  Commit current_commit_;
+};
+
+}  // namespace tetherfs::storage

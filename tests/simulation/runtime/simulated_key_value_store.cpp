@@ -1,0 +1,94 @@
+#include "simulation/runtime/simulated_key_value_store.h"
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace tetherfs::simulation {
+namespace {
+
+using Contents = SimulatedKeyValueStore::Contents;
+
+std::optional<std::string> find_value(const Contents& contents, std::string_view key) {
+  const auto found = contents.find(key);
+  if (found == contents.end()) return std::nullopt;
+  return found->second;
+}
+
+void scan_contents(const Contents& contents, std::string_view first_key, std::string_view end_key,
+                   storage::KeyValueReader::Visitor visitor) {
+  for (auto pair = contents.lower_bound(first_key); pair != contents.end(); ++pair) {
+    if (pair->first >= end_key || !visitor(pair->first, pair->second)) return;
+  }
+}
+
+void apply_batch(Contents& contents, const storage::WriteBatch& batch) {
+  for (const auto& [type, key, operand] : batch) {
+    check(key.size() >= storage::kKeyPrefixBytes, "a key has at least kKeyPrefixBytes bytes");
+    switch (type) {
+      case storage::Mutation::Type::kPut:
+        contents.insert_or_assign(key, operand);
+        break;
+      case storage::Mutation::Type::kErase:
+        contents.erase(key);
+        break;
+      case storage::Mutation::Type::kEraseRange:
+        check(key <= operand, "a range does not end before its first key");
+        contents.erase(contents.lower_bound(key), contents.lower_bound(operand));
+        break;
+    }
+  }
+}
+
+class Snapshot final : public storage::KeyValueReader {
+ public:
+  explicit Snapshot(Contents contents) : contents_(std::move(contents)) {}
+
+  std::optional<std::string> get(std::string_view key) const override {
+    return find_value(contents_, key);
+  }
+
+  void scan(std::string_view first_key, std::string_view end_key, Visitor visitor) const override {
+    scan_contents(contents_, first_key, end_key, visitor);
+  }
+
+ private:
+  Contents contents_;
+};
+
+}  // namespace
+
+std::optional<std::string> SimulatedKeyValueStore::get(std::string_view key) const {
+  ++read_count_;
+  return find_value(contents_, key);
+}
+
+void SimulatedKeyValueStore::scan(std::string_view first_key, std::string_view end_key,
+                                  Visitor visitor) const {
+  ++read_count_;
+  scan_contents(contents_, first_key, end_key, visitor);
+}
+
+void SimulatedKeyValueStore::write(const storage::WriteBatch& batch) {
+  mutation_count_ += batch.size();
+  apply_batch(contents_, batch);
+  unsynced_batches_.push_back(batch);
+}
+
+void SimulatedKeyValueStore::sync() {
+  ++sync_count_;
+  for (const storage::WriteBatch& batch : unsynced_batches_) apply_batch(synced_contents_, batch);
+  unsynced_batches_.clear();
+}
+
+std::shared_ptr<const storage::KeyValueReader> SimulatedKeyValueStore::create_snapshot() {
+  return std::make_shared<Snapshot>(contents_);
+}
+
+void SimulatedKeyValueStore::crash(std::uint64_t random_value) {
+  unsynced_batches_.resize(random_value % (unsynced_batches_.size() + 1));
+  sync();
+  contents_ = synced_contents_;
+}
+
+}  // namespace tetherfs::simulation
