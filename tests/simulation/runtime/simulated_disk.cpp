@@ -1,0 +1,177 @@
+#include "simulation/runtime/simulated_disk.h"
+
+#include <algorithm>
+#include <set>
+#include <system_error>
+#include <utility>
+
+namespace tetherfs::simulation {
+
+namespace {
+
+constexpr std::size_t kSectorBytes = 512;
+
+// Copies the part of sector `index` that lies within `target`. `source` is zero beyond its end.
+void copy_sector(const std::string& source, std::size_t index, std::string& target) {
+  const std::size_t offset = index * kSectorBytes;
+  if (offset >= target.size()) return;
+  const std::size_t length = std::min(kSectorBytes, target.size() - offset);
+  const std::size_t copied =
+      offset < source.size() ? source.copy(&target[offset], length, offset) : 0;
+  std::fill_n(&target[offset + copied], length - copied, '\0');
+}
+
+}  // namespace
+
+struct SimulatedDisk::Inode {
+  void mark_unsynced(std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin / kSectorBytes; index * kSectorBytes < end; ++index) {
+      unsynced_sectors.insert(unsynced_sectors.end(), index);
+    }
+  }
+
+  std::string content;
+  std::string synced_content;
+  std::set<std::size_t> unsynced_sectors;
+};
+
+class SimulatedDisk::SimulatedFile final : public runtime::File {
+ public:
+  SimulatedFile(SimulatedDisk& disk, const std::string& name)
+      : disk_(disk), name_(name), inode_(disk.get_inode(name)) {}
+
+  std::size_t read_at(std::uint64_t offset, std::span<char> buffer) override {
+    return offset < get_size() ? inode_->content.copy(buffer.data(), buffer.size(), offset) : 0;
+  }
+
+  void write_at(std::uint64_t offset, std::string_view data) override {
+    if (offset + data.size() > get_size()) inode_->content.resize(offset + data.size());
+    data.copy(&inode_->content[offset], data.size());
+    inode_->mark_unsynced(offset, offset + data.size());
+  }
+
+  void sync() override {
+    disk_.begin_sync(name_);
+    inode_->synced_content.resize(get_size());
+    for (const std::size_t index : std::exchange(inode_->unsynced_sectors, {})) {
+      copy_sector(inode_->content, index, inode_->synced_content);
+    }
+  }
+
+  void truncate(std::uint64_t size) override {
+    if (size < get_size()) inode_->mark_unsynced(size, get_size());
+    inode_->content.resize(size);
+  }
+
+  [[nodiscard]] std::uint64_t get_size() override { return inode_->content.size(); }
+
+ private:
+  SimulatedDisk& disk_;
+  std::string name_;
+  std::shared_ptr<Inode> inode_;
+};
+
+std::unique_ptr<runtime::File> SimulatedDisk::open_file(const std::string& name) {
+  if (!directory_.contains(name)) add_operation({{name, std::make_shared<Inode>()}});
+  return std::make_unique<SimulatedFile>(*this, name);
+}
+
+std::vector<std::string> SimulatedDisk::list_files() {
+  std::vector<std::string> names;
+  names.reserve(directory_.size());
+  for (const auto& [name, inode] : directory_) names.push_back(name);
+  return names;
+}
+
+void SimulatedDisk::rename_file(const std::string& old_name, const std::string& new_name) {
+  add_operation({{new_name, get_inode(old_name)}, {old_name, nullptr}});
+}
+
+void SimulatedDisk::remove_file(const std::string& name) {
+  static_cast<void>(get_inode(name));
+  add_operation({{name, nullptr}});
+}
+
+void SimulatedDisk::sync_directory() {
+  begin_sync("");
+  synced_directory_ = directory_;
+  unsynced_operations_.clear();
+}
+
+std::string SimulatedDisk::get_path(const std::string& name) const { return "/simulated/" + name; }
+
+void SimulatedDisk::crash() {
+  if (!crash_image_) crash_image_ = generate_crash_image();
+  directory_ = synced_directory_ = *std::exchange(crash_image_, std::nullopt);
+  unsynced_operations_.clear();
+  on_power_loss_ = nullptr;
+}
+
+void SimulatedDisk::schedule_power_loss(std::uint32_t skipped_sync_count, Callback on_power_loss) {
+  syncs_until_power_loss_ = skipped_sync_count;
+  on_power_loss_ = std::move(on_power_loss);
+}
+
+void SimulatedDisk::apply_operation(const DirectoryOperation& operation, Directory& directory) {
+  for (const auto& [name, inode] : operation) {
+    if (inode) {
+      directory[name] = inode;
+    } else {
+      directory.erase(name);
+    }
+  }
+}
+
+void SimulatedDisk::add_operation(DirectoryOperation operation) {
+  apply_operation(operation, directory_);
+  unsynced_operations_.push_back(std::move(operation));
+}
+
+std::shared_ptr<SimulatedDisk::Inode> SimulatedDisk::get_inode(const std::string& name) const {
+  const auto entry = directory_.find(name);
+  if (entry == directory_.end()) {
+    throw std::system_error(ENOENT, std::generic_category(), get_path(name));
+  }
+  return entry->second;
+}
+
+void SimulatedDisk::begin_sync(const std::string& name) {
+  if (is_sync_failing_) throw std::system_error(EIO, std::generic_category(), get_path(name));
+  if (!on_power_loss_ || syncs_until_power_loss_-- > 0) return;
+  crash_image_ = generate_crash_image();
+  std::exchange(on_power_loss_, nullptr)();
+}
+
+SimulatedDisk::Directory SimulatedDisk::generate_crash_image() {
+  Directory image = synced_directory_;
+  for (const DirectoryOperation& operation : unsynced_operations_) {
+    if (random_.generate_bool(0.5)) apply_operation(operation, image);
+  }
+  for (auto& [name, inode] : image) {
+    const std::string content = generate_surviving_content(*inode);
+    inode = std::make_shared<Inode>(Inode{.content = content, .synced_content = content});
+  }
+  return image;
+}
+
+std::string SimulatedDisk::generate_surviving_content(const Inode& inode) {
+  std::string content = inode.synced_content;
+  const bool is_size_kept = random_.generate_bool(0.5);
+  if (is_size_kept) content.resize(inode.content.size());
+  const double survival_probability = random_.choose_value({0.0, 0.5, 0.5, 0.9, 1.0});
+  std::size_t surviving_count = 0;
+  for (const std::size_t index : inode.unsynced_sectors) {
+    // A truncation that is lost leaves the sectors beyond the new end unchanged.
+    if (!is_size_kept && (index + 1) * kSectorBytes > inode.content.size() &&
+        content.size() > inode.content.size()) {
+      break;
+    }
+    if (!random_.generate_bool(survival_probability)) continue;
+    copy_sector(inode.content, index, content);
+    ++surviving_count;
+  }
+  if (surviving_count > 0 && surviving_count < inode.unsynced_sectors.size()) ++torn_write_count_;
+  return content;
+}
+
+}  // namespace tetherfs::simulation

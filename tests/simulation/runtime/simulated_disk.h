@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/disk.h"
+#include "simulation/runtime/random.h"
+
+namespace tetherfs::simulation {
+
+// An in-memory directory that outlives the processes that use it.
+class SimulatedDisk final : public runtime::Disk {
+ public:
+  // `random` must outlive the disk.
+  explicit SimulatedDisk(Random& random) : random_(random) {}
+
+  [[nodiscard]] std::unique_ptr<runtime::File> open_file(const std::string& name) override;
+  [[nodiscard]] std::vector<std::string> list_files() override;
+  void rename_file(const std::string& old_name, const std::string& new_name) override;
+  void remove_file(const std::string& name) override;
+  void sync_directory() override;
+  [[nodiscard]] std::string get_path(const std::string& name) const override;
+
+  // Simulates a power loss: a random subset of the unsynced sectors, size changes and directory
+  // operations survives. Files that are still open no longer belong to the disk.
+  void crash();
+
+  // Lets `skipped_sync_count` syncs of a file or the directory complete, then loses power in the
+  // middle of the next one and calls `on_power_loss`, which should call Process::crash. The caller
+  // of that sync continues, but `crash` discards everything that it does from then on.
+  void schedule_power_loss(std::uint32_t skipped_sync_count, Callback on_power_loss);
+
+  // While set, each sync throws std::system_error with EIO.
+  void set_sync_failure(bool is_failing) { is_sync_failing_ = is_failing; }
+
+  // Returns how often a crash kept some but not all of a file's unsynced sectors.
+  [[nodiscard]] std::uint64_t get_torn_write_count() const { return torn_write_count_; }
+
+ private:
+  class SimulatedFile;
+  struct Inode;
+  using Directory = std::map<std::string, std::shared_ptr<Inode>>;
+  // The entries that one directory operation changes atomically. A null inode removes the name.
+  using DirectoryOperation = Directory;
+
+  static void apply_operation(const DirectoryOperation& operation, Directory& directory);
+
+  void add_operation(DirectoryOperation operation);
+  [[nodiscard]] std::shared_ptr<Inode> get_inode(const std::string& name) const;
+  void begin_sync(const std::string& name);
+  [[nodiscard]] Directory generate_crash_image();
+  [[nodiscard]] std::string generate_surviving_content(const Inode& inode);
+
+  Random& random_;
+  Directory directory_;
+  Directory synced_directory_;
+  std::vector<DirectoryOperation> unsynced_operations_;
+  std::optional<Directory> crash_image_;
+  Callback on_power_loss_;
+  std::uint32_t syncs_until_power_loss_ = 0;
+  bool is_sync_failing_ = false;
+  std::uint64_t torn_write_count_ = 0;
+};
+
+}  // namespace tetherfs::simulation

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "runtime/network.h"
+#include "simulation/runtime/scheduler.h"
+
+namespace tetherfs::simulation {
+
+// The first frame in each direction, the handshake, is never lost, duplicated or overtaken.
+struct NetworkOptions {
+  DurationRange latency{std::chrono::microseconds(50), std::chrono::microseconds(200)};
+  double loss_probability = 0;
+  double duplication_probability = 0;
+  double reordering_probability = 0;
+  double refusal_probability = 0;  // Per connection attempt.
+  // The additional delay of a reordered frame and of a duplicate.
+  DurationRange reordering_delay{Duration(0), std::chrono::milliseconds(20)};
+};
+
+enum class CrashKind : std::uint8_t {
+  kKill,       // The kernel closes the connections and refuses new ones.
+  kPowerLoss,  // Peers receive nothing until a new process has the address.
+};
+
+class SimulatedNetwork;
+
+// The network as seen from one event loop of the host at `address`.
+class NetworkEndpoint final : public runtime::Network {
+ public:
+  NetworkEndpoint(SimulatedNetwork& network, runtime::EventLoop& loop, std::string address)
+      : network_(network), loop_(loop), address_(std::move(address)) {}
+
+  [[nodiscard]] std::unique_ptr<runtime::Connection> connect(const std::string& address,
+                                                             ShardIndex shard) override;
+  void set_accept_handler(runtime::AcceptHandler handler) override {
+    accept_handler_ = std::move(handler);
+  }
+
+ private:
+  friend class SimulatedNetwork;
+
+  SimulatedNetwork& network_;
+  runtime::EventLoop& loop_;
+  std::string address_;
+  runtime::AcceptHandler accept_handler_;
+};
+
+// All connections between simulated hosts. Faults are off by default.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void set_options(const NetworkOptions& options) { options_ = options; }
+
+  // Holds back what `source` sends to `target`. As with TCP, it arrives after heal_partitions.
+  void block_direction(const std::string& source, const std::string& target);
+  // Blocks both directions between each address of `first` and each address of `second`.
+  void partition_hosts(const std::vector<std::string>& first,
+                       const std::vector<std::string>& second);
+  void heal_partitions();
+
+  // Discards the frames in flight on each connection of `address` with `probability`, and reports
+  // the close to both ends.
+  void reset_connections(const std::string& address, double probability = 1);
+  // Makes each connection of `address`, with `probability`, discard everything from now on without
+  // reporting a close.
+  void silence_connections(const std::string& address, double probability = 1);
+
+  // For Process. Inbound connections go to `endpoints`, in shard order, until remove_host.
+  void add_host(const std::string& address, std::vector<NetworkEndpoint*> endpoints);
+  void remove_host(const std::string& address, CrashKind kind);
+
+ private:
+  friend class NetworkEndpoint;
+  class SimulatedConnection;
+  struct Socket;
+  using SocketPointer = std::shared_ptr<Socket>;
+
+  static SocketPointer get_peer(const SocketPointer& socket);
+
+  std::unique_ptr<runtime::Connection> connect_socket(NetworkEndpoint& source,
+                                                      const std::string& address, ShardIndex shard);
+  void open_socket(const SocketPointer& socket, NetworkEndpoint& endpoint);
+  void accept_socket(const SocketPointer& socket);
+  void close_socket(const SocketPointer& socket);
+  [[nodiscard]] std::vector<SocketPointer> choose_sockets(const std::string& address,
+                                                          double probability);
+
+  void send_frame(const SocketPointer& receiver, std::string_view frame);
+  void send_close(const SocketPointer& receiver);
+  [[nodiscard]] Duration generate_arrival_time(Socket& receiver);
+  void enqueue_frame(const SocketPointer& receiver, Duration arrival_time, std::string_view frame);
+  void schedule_arrival(const SocketPointer& receiver, Duration arrival_time);
+  void process_arrival(const SocketPointer& receiver);
+  void post_delivery(const SocketPointer& receiver);
+  void deliver_frames(const SocketPointer& receiver);
+  [[nodiscard]] bool is_blocked(const Socket& receiver) const;
+  void retry_blocked_sockets();
+
+  Scheduler& scheduler_;
+  NetworkOptions options_;
+  std::uint64_t socket_count_ = 0;
+  std::map<std::string, std::vector<NetworkEndpoint*>> hosts_;
+  std::set<std::string> powered_off_hosts_;
+  std::map<std::string, std::set<std::string>> blocked_targets_by_source_;
+  std::map<std::uint64_t, SocketPointer> open_sockets_;
+  std::map<std::uint64_t, SocketPointer> blocked_sockets_;
+};
+
+}  // namespace tetherfs::simulation
