@@ -33,12 +33,12 @@ std::size_t get_printable_size(std::string_view text) {
 std::string escape_name(std::string_view name) {
   std::string escaped;
   while (!name.empty()) {
-    const std::size_t size = get_printable_size(name);
+    const std::size_t size = name.starts_with("\\x") ? 0 : get_printable_size(name);
     if (size == 0) {
       fmt::format_to(std::back_inserter(escaped), "\\x{:02x}",
                      static_cast<unsigned char>(name.front()));
     } else {
-      escaped += name.front() == '\\' ? "\\\\" : name.substr(0, size);
+      escaped += name.substr(0, size);
     }
     name.remove_prefix(std::max<std::size_t>(size, 1));
   }

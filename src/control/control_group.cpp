@@ -1,0 +1,59 @@
+#include "control/control_group.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/error_table.h"
+
+namespace tetherfs::control {
+namespace {
+
+constexpr storage::RowKey kMapRow{.table = 1, .id = 0};
+constexpr std::string_view kMapColumn = "map";
+
+}  // namespace
+
+Task<proto::Response> ControlGroup::handle_request(const proto::Request& request) {
+  proto::Response response;
+  const Result<void> status = co_await wait_for_current_map();
+  response.set_error(encode_status(status));
+  if (status && map_->version() > request.get_cluster_map().known_version()) {
+    *response.mutable_cluster_map() = *map_;
+  }
+  co_return response;
+}
+
+Task<Result<void>> ControlGroup::wait_for_current_map() {
+  const Result<void> barrier = co_await replica_.wait_for_read_barrier();
+  if (!barrier || map_) co_return barrier;
+
+  const std::optional<Term> term = replica_.get_leader_term();
+  if (!term) co_return Error::kNotLeader;
+  proto::ControlCommand command;
+  *command.mutable_seed_map() = seed_map_;
+  const Result<std::any> applied = co_await replica_.propose(*term, command.SerializeAsString());
+  if (!applied) co_return applied.error();
+  co_return Result<void>{};
+}
+
+void ControlGroup::load() {
+  map_.reset();
+  if (const auto stored = replica_.get_store().get(kMapRow, kMapColumn)) {
+    check(map_.emplace().ParseFromArray(stored->data(), static_cast<int>(stored->size())),
+          "the stored cluster map is well formed");
+  }
+}
+
+std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
+  proto::ControlCommand decoded;
+  check(decoded.ParseFromArray(command.data(), static_cast<int>(command.size())) &&
+            decoded.has_seed_map(),
+        "a committed control command is well formed");
+  if (!map_) {
+    map_ = std::move(*decoded.mutable_seed_map());
+    replica_.get_store().put(kMapRow, kMapColumn, map_->SerializeAsString());
+  }
+  return {};
+}
+
+}  // namespace tetherfs::control

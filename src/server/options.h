@@ -1,0 +1,27 @@
+#pragma once
+
+#include <chrono>
+
+#include "metadata/service.h"
+#include "rpc/connection_pool.h"
+#include "rpc/rpc_server.h"
+#include "runtime/event_loop.h"
+#include "storage/shard_store.h"
+#include "storage/write_ahead_log.h"
+
+namespace tetherfs::server {
+
+struct ServerOptions {
+  rpc::PoolOptions pool;
+  rpc::RpcServerOptions rpc_server;
+  storage::LogOptions log;
+  storage::StoreOptions store;
+  metadata::ServiceOptions metadata;
+
+  // A forwarded request that is unanswered for this long gets Error::kInterrupted.
+  runtime::Duration forward_timeout = std::chrono::seconds(10);
+  // The mean interval at which a server asks the control group for a newer map.
+  runtime::Duration map_refresh_interval = std::chrono::seconds(10);
+};
+
+}  // namespace tetherfs::server

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/cluster.pb.h"
+#include "runtime/disk.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+#include "runtime/task_scope.h"
+#include "server/options.h"
+#include "storage/key_value_store.h"
+#include "storage/store_writer.h"
+#include "storage/write_ahead_log.h"
+
+namespace tetherfs::server {
+
+class Shard;
+
+struct ShardRuntime {
+  runtime::EventLoop& loop;
+  runtime::Network& network;
+};
+
+// Everything that a server uses of its machine. The referenced objects must outlive the server.
+struct ServerRuntime {
+  std::vector<ShardRuntime> shards;
+  runtime::Disk& disk;  // Holds the write-ahead log and the newest cluster map.
+  storage::KeyValueStore& store;
+  // In production each executor is a thread of its own. They may be the same executor.
+  runtime::Executor& log_executor;
+  runtime::Executor& store_write_executor;
+  runtime::Executor& store_sync_executor;
+  // Returns the CPU time of the process, for ShardStatus. Must be thread-safe.
+  std::function<runtime::Duration()> get_cpu_time = [] { return runtime::Duration::zero(); };
+};
+
+// A whole server. It serves as soon as its event loops run. Construct and destroy it while none of
+// them runs; callbacks that are pending at its destruction must never run.
+class Server {
+ public:
+  // Recovers the replicas that `cluster_map` places on server `id`. An empty disk and store start
+  // them as new, so the caller must rule out that earlier data was lost. Throws SetupError for
+  // damaged or incompatible data.
+  Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& cluster_map,
+         const ServerOptions& options);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  ~Server();
+
+  // The inspection methods read every shard, so no event loop may run concurrently with them.
+
+  // Returns the status of each replica, ordered by shard and then by group.
+  [[nodiscard]] std::vector<proto::ReplicaStatus> get_replica_statuses() const;
+  // Replicas of one group at the same applied index have equal digests. The server must have a
+  // replica of `group`.
+  [[nodiscard]] std::uint64_t compute_store_digest(GroupId group) const;
+  // Returns the replicas and counters of one shard, as a get_shard_status request does.
+  [[nodiscard]] proto::ShardStatus get_shard_status(ShardIndex shard) const;
+
+ private:
+  Task<void> refresh_cluster_map_periodically(runtime::Duration interval);
+
+  ServerRuntime runtime_;
+  storage::WriteAheadLog log_;
+  storage::StoreWriter store_writer_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  runtime::TaskScope tasks_;  // Runs on the loop of shard 0.
+};
+
+}  // namespace tetherfs::server
