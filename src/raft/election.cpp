@@ -1,0 +1,135 @@
+// The parts of Node that elect a leader: timers, pre-votes and votes.
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+
+#include "raft/node.h"
+
+namespace tetherfs::raft {
+
+namespace {
+
+// After a leader is lost, the other voters campaign this far apart, in membership order.
+constexpr std::uint32_t kCampaignSpacingTicks = 2;
+// The range of the retry delay doubles with each attempt, this many times at most.
+constexpr std::uint32_t kMaxRetryDoublings = 3;
+
+std::uint32_t count_preceding_voters(const proto::Membership& membership, ServerId server,
+                                     ServerId excluded) {
+  const auto& voters = membership.voters();
+  return std::count_if(voters.begin(), std::ranges::find(voters, to_underlying(server)),
+                       [&](std::uint32_t id) { return ServerId{id} != excluded; });
+}
+
+}  // namespace
+
+void Node::suspect_peer(ServerId peer) {
+  if (is_leader() || get_leader() != peer) return;
+  become_follower(std::nullopt);
+  election_ticks_ =
+      kCampaignSpacingTicks * count_preceding_voters(log_.get_membership(), id_, peer);
+  if (election_ticks_ == 0) campaign();
+}
+
+void Node::wait_for_other_election() {
+  election_ticks_ = options_.election_timeout_ticks + random_() % options_.election_timeout_ticks;
+}
+
+void Node::schedule_election_retry() {
+  const std::uint32_t range = 1U << std::min(election_attempt_count_++, kMaxRetryDoublings);
+  election_ticks_ = 1 + random_() % range;
+}
+
+void Node::tick_election() {
+  // Nobody has been asked yet while the candidate's own vote is being written.
+  const auto* candidate = std::get_if<Candidate>(&role_);
+  if (candidate != nullptr && candidate->votes && candidate->votes->empty()) return;
+  if (election_ticks_ > 1) {
+    --election_ticks_;
+  } else {
+    campaign();
+  }
+}
+
+void Node::campaign() {
+  if (get_leader() || !is_voter(log_.get_membership(), id_)) return;
+  if (!std::holds_alternative<Candidate>(role_)) role_ = Candidate{};
+  schedule_election_retry();
+  request_votes(/*is_pre_vote=*/true);
+  proto::VoteResponse own_pre_vote;
+  own_pre_vote.set_is_pre_vote(true);
+  own_pre_vote.set_is_granted(true);
+  handle_vote_response(id_, own_pre_vote);
+}
+
+void Node::start_election() {
+  set_hard_state({.term = get_term() + 1, .vote = id_});
+  role_ = Candidate{.votes = ServerList{}};
+  schedule_election_retry();
+  request_votes(/*is_pre_vote=*/false);
+  proto::RaftMessage own_vote;
+  own_vote.mutable_vote_response()->set_is_granted(true);
+  send_when_durable(id_, std::move(own_vote));
+}
+
+void Node::request_votes(bool is_pre_vote) {
+  proto::RaftMessage message;
+  proto::VoteRequest& request = *message.mutable_vote_request();
+  request.set_is_pre_vote(is_pre_vote);
+  request.set_last_index(log_.get_last_index());
+  request.set_last_term(log_.get_last_term());
+  // Unreachable voters are asked too: if they hear this node, they learn that it does not lead.
+  for (const std::uint32_t id : log_.get_membership().voters()) {
+    if (ServerId{id} == id_) continue;
+    if (is_pre_vote) {
+      send(ServerId{id}, message);
+    } else {
+      send_when_durable(ServerId{id}, message);
+    }
+  }
+}
+
+void Node::handle_vote_request(ServerId sender, const proto::VoteRequest& request) {
+  // A leader that stepped down campaigns until it finds a successor, so this request is how the
+  // followers of an idle group learn of it.
+  suspect_peer(sender);
+  if (Progress* progress = find_mutable_progress(sender)) progress->commit_index.reset();
+
+  const bool is_log_current = std::tuple(request.last_term(), request.last_index()) >=
+                              std::tuple(log_.get_last_term(), log_.get_last_index());
+  const bool is_vote_free = request.is_pre_vote() || hard_state_.vote.value_or(sender) == sender;
+  if (get_leader() || !is_log_current || !is_vote_free) return;
+
+  if (!request.is_pre_vote()) {
+    set_hard_state({.term = get_term(), .vote = sender});
+    become_follower(std::nullopt);
+    wait_for_other_election();
+  }
+  proto::RaftMessage message;
+  message.mutable_vote_response()->set_is_pre_vote(request.is_pre_vote());
+  message.mutable_vote_response()->set_is_granted(true);
+  // A pre-vote waits too, so that it cannot overtake this node's vote for the same candidate.
+  send_when_durable(sender, std::move(message));
+}
+
+void Node::handle_vote_response(ServerId sender, const proto::VoteResponse& response) {
+  auto* candidate = std::get_if<Candidate>(&role_);
+  if (candidate == nullptr || !response.is_granted()) return;
+  if (!response.is_pre_vote() && !candidate->votes) return;
+
+  ServerList& supporters = response.is_pre_vote() ? candidate->pre_votes : *candidate->votes;
+  const auto is_supporter = [&](ServerId voter) {
+    return absl::c_linear_search(supporters, voter);
+  };
+  if (!is_supporter(sender)) supporters.push_back(sender);
+  if (!has_majority(log_.get_membership(), is_supporter)) return;
+  if (response.is_pre_vote()) {
+    start_election();
+  } else {
+    become_leader();
+  }
+}
+
+}  // namespace tetherfs::raft

@@ -1,0 +1,77 @@
+// The parts of Node that accept a leader's entries, commit index and snapshots.
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "raft/node.h"
+
+namespace tetherfs::raft {
+
+// Returns false for a second leader of this node's term, which only a faulty peer can claim to be.
+bool Node::follow(ServerId leader) {
+  if (get_leader()) return get_leader() == leader;
+  become_follower(leader);
+  return true;
+}
+
+void Node::handle_append_request(ServerId leader, proto::AppendRequest& request) {
+  // Committed entries equal the leader's, even if they are compacted.
+  LogIndex index = request.previous_index();
+  if (index > commit_index_ && !log_.contains(index, request.previous_term())) {
+    reject_append(leader, request);
+    return;
+  }
+  for (proto::RaftEntry& entry : *request.mutable_entries()) {
+    ++index;
+    if (index <= commit_index_ || log_.contains(index, entry.term())) continue;
+    const bool contradicts_committed_entry = entry.term() < log_.get_term(index - 1);
+    if (contradicts_committed_entry) return;
+    if (index <= log_.get_last_index()) log_.truncate_from(index);
+    append_entry(std::move(entry));
+  }
+  commit_index_ = std::max(commit_index_, std::min(request.commit_index(), index));
+
+  proto::RaftMessage message;
+  message.mutable_append_accepted()->set_match_index(std::max(index, commit_index_));
+  send_when_durable(leader, std::move(message));
+}
+
+void Node::reject_append(ServerId leader, const proto::AppendRequest& request) {
+  const LogIndex hint_index =
+      std::max(commit_index_,
+               log_.find_last_with_term_at_most(request.previous_index(), request.previous_term()));
+  proto::RaftMessage message;
+  proto::AppendRejected& response = *message.mutable_append_rejected();
+  response.set_previous_index(request.previous_index());
+  response.set_hint_index(hint_index);
+  response.set_hint_term(log_.get_term(hint_index));
+  send(leader, std::move(message));
+}
+
+void Node::handle_heartbeat_request(ServerId leader, const proto::HeartbeatRequest& request) {
+  if (request.commit_index() <= log_.get_last_index()) {
+    commit_index_ = std::max(commit_index_, request.commit_index());
+  }
+  proto::RaftMessage message;
+  message.mutable_heartbeat_response()->set_commit_index(commit_index_);
+  message.mutable_heartbeat_response()->set_read_round(request.read_round());
+  send(leader, std::move(message));
+}
+
+bool Node::commit_if_present(const proto::SnapshotMetadata& prefix) {
+  if (log_.contains(prefix.index(), prefix.term())) {
+    commit_index_ = std::max(commit_index_, prefix.index());
+  }
+  return prefix.index() <= commit_index_;
+}
+
+void Node::restore_snapshot(const proto::SnapshotMetadata& snapshot) {
+  check(!is_leader() && snapshot.index() > commit_index_ && snapshot.term() <= get_term(),
+        "a restored snapshot is ahead of the commit index and not of the term");
+  log_ = Log(snapshot);
+  commit_index_ = snapshot.index();
+  first_unwritten_index_.reset();
+  become_follower(get_leader());
+}
+
+}  // namespace tetherfs::raft

@@ -1,0 +1,141 @@
+// The parts of Node that bring each member's log in line with the leader's, and commit entries.
+#include <algorithm>
+#include <utility>
+
+#include "raft/node.h"
+
+namespace tetherfs::raft {
+
+using Mode = Progress::Mode;
+
+const Progress* Node::find_progress(ServerId member) const {
+  const auto* leader = std::get_if<Leader>(&role_);
+  if (leader == nullptr) return nullptr;
+  const auto found = leader->members.find(member);
+  return found == leader->members.end() ? nullptr : &found->second;
+}
+
+Progress* Node::find_mutable_progress(ServerId member) {
+  return const_cast<Progress*>(find_progress(member));
+}
+
+bool Node::needs_snapshot(ServerId member) const {
+  const Progress* progress = find_progress(member);
+  return progress != nullptr && progress->mode == Mode::kSnapshot;
+}
+
+void Node::on_snapshot_ended(ServerId member) {
+  if (needs_snapshot(member)) restart_replication(member);
+}
+
+// Forgets everything about `member` that a restart or a lost message could have made wrong.
+void Node::restart_replication(ServerId member) {
+  Progress* progress = find_mutable_progress(member);
+  if (progress == nullptr) return;
+  progress->reset(Mode::kProbe, log_.get_last_index() + 1);
+  progress->commit_index.reset();
+}
+
+void Node::replicate(ServerId member, Progress& progress, Output& output) {
+  if (progress.mode == Mode::kSnapshot) return;
+  if (progress.next_index <= log_.get_base_index()) {
+    progress.reset(Mode::kSnapshot, progress.next_index);
+    output.snapshot_receivers.push_back(member);
+    return;
+  }
+
+  const auto copy_entry = [this](LogIndex index) { return log_.get_entry(index); };
+  // Entries are sent again only after a probe was rejected, so a slow member gets no duplicates.
+  if (std::exchange(progress.is_probe_due, false)) {
+    progress.stalled_ticks = 0;
+    send_append(member, progress, progress.next_index - 1, copy_entry);
+  }
+  while (progress.mode == Mode::kReplicate && progress.next_index <= log_.get_last_index() &&
+         has_window(progress, 0, 0)) {
+    if (progress.next_index < log_.get_first_cached_index()) {
+      if (!std::exchange(progress.is_fetching_entries, true)) {
+        output.fetches.push_back({member, progress.next_index, log_.get_first_cached_index() - 1});
+      }
+      return;
+    }
+    send_append(member, progress, log_.get_last_index(), copy_entry);
+  }
+}
+
+void Node::on_entries_fetched(const Output::Fetch& fetch, std::vector<proto::RaftEntry> entries) {
+  Progress* progress = find_mutable_progress(fetch.member);
+  if (progress == nullptr) return;
+  progress->is_fetching_entries = false;
+  // Evicted entries are committed, so they are valid even if they were requested in another term.
+  if (entries.empty() || progress->mode != Mode::kReplicate ||
+      progress->next_index != fetch.first_index || fetch.first_index <= log_.get_base_index()) {
+    return;
+  }
+  send_append(fetch.member, *progress, fetch.first_index + entries.size() - 1,
+              [&](LogIndex index) { return std::move(entries[index - fetch.first_index]); });
+}
+
+// True if another entry may be sent after `entry_count` entries of `byte_count` bytes.
+bool Node::has_window(const Progress& progress, std::uint64_t entry_count,
+                      std::uint64_t byte_count) const {
+  const std::uint64_t inflight_entries =
+      progress.inflight_appends.empty() ? 0 : progress.next_index - 1 - progress.match_index;
+  return inflight_entries + entry_count < options_.max_inflight_entries &&
+         progress.inflight_bytes + byte_count < options_.max_inflight_bytes;
+}
+
+// Sends one request with as many of the entries in [next_index, last_index] as the limits allow.
+void Node::send_append(ServerId member, Progress& progress, LogIndex last_index,
+                       absl::FunctionRef<proto::RaftEntry(LogIndex)> get_entry) {
+  proto::RaftMessage message;
+  proto::AppendRequest& request = *message.mutable_append_request();
+  request.set_previous_index(progress.next_index - 1);
+  request.set_previous_term(log_.get_term(progress.next_index - 1));
+  request.set_commit_index(commit_index_);
+  std::uint64_t entry_count = 0;
+  std::uint64_t byte_count = 0;
+  while (progress.next_index + entry_count <= last_index &&
+         byte_count < options_.max_append_bytes && has_window(progress, entry_count, byte_count)) {
+    proto::RaftEntry& entry = *request.add_entries();
+    entry = get_entry(progress.next_index + entry_count++);
+    byte_count += get_entry_bytes(entry);
+  }
+  if (entry_count > 0) progress.record_sent(entry_count, byte_count);
+  send(member, std::move(message));
+}
+
+void Node::handle_append_accepted(ServerId sender, const proto::AppendAccepted& response) {
+  auto* leader = std::get_if<Leader>(&role_);
+  if (leader == nullptr || response.match_index() > log_.get_last_index()) return;
+  if (sender == id_) {
+    leader->durable_index = response.match_index();
+  } else if (Progress* progress = find_mutable_progress(sender)) {
+    progress->record_accepted(response.match_index());
+  }
+  advance_commit_index(*leader);
+}
+
+void Node::handle_append_rejected(ServerId sender, const proto::AppendRejected& response) {
+  Progress* progress = find_mutable_progress(sender);
+  if (progress == nullptr || progress->mode == Mode::kSnapshot) return;
+  const LogIndex rejected_index = response.previous_index();
+  const bool is_outdated =
+      rejected_index <= progress->match_index ||
+      (progress->mode == Mode::kProbe && rejected_index != progress->next_index - 1);
+  if (is_outdated) return;
+  const LogIndex possible_match = log_.find_last_with_term_at_most(
+      std::min(response.hint_index(), rejected_index - 1), response.hint_term());
+  progress->reset(Mode::kProbe, std::max(possible_match, progress->match_index) + 1);
+}
+
+void Node::advance_commit_index(const Leader& leader) {
+  const LogIndex replicated_index = get_majority_value(log_.get_membership(), [&](ServerId voter) {
+    return voter == id_ ? leader.durable_index : leader.members.at(voter).match_index;
+  });
+  // An entry of an earlier term commits only through a later entry of this term.
+  if (replicated_index > commit_index_ && log_.get_term(replicated_index) == get_term()) {
+    commit_index_ = replicated_index;
+  }
+}
+
+}  // namespace tetherfs::raft

@@ -1,0 +1,234 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <random>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "protocol/raft.pb.h"
+#include "raft/log.h"
+#include "raft/membership.h"
+#include "raft/outbox.h"
+#include "raft/progress.h"
+#include "tetherfs/result.h"
+
+namespace tetherfs::raft {
+
+struct Options {
+  // How long a node waits for the outcome of another node's election or of a leadership transfer.
+  std::uint32_t election_timeout_ticks = 8;
+  // A leader probes a member whose appends have been unacknowledged for this long.
+  std::uint32_t retransmit_ticks = 3;
+  // Each limit on bytes may be exceeded by one entry.
+  std::uint64_t max_append_bytes = 256 * kKibibyte;
+  std::uint64_t max_inflight_bytes = 2 * kMebibyte;  // Per member.
+  std::uint64_t max_inflight_entries = 8192;         // Per member.
+  std::uint64_t max_uncommitted_bytes = 8 * kMebibyte;
+};
+
+struct HardState {
+  Term term = 0;
+  std::optional<ServerId> vote;
+
+  bool operator==(const HardState&) const = default;
+};
+
+// The work that a Node leaves to its driver. The parts may be done in any order.
+struct Output {
+  // To be stored after all earlier writes, the hard state first, and reported with
+  // Node::on_write_durable.
+  struct Write {
+    WriteId id = 0;
+    std::optional<HardState> hard_state;
+    // The log's entries from this index on replace any stored entries from this index on.
+    std::optional<LogIndex> first_index;
+  };
+
+  // Evicted entries to be read back, at least one, and passed to Node::on_entries_fetched.
+  struct Fetch {
+    ServerId member;
+    LogIndex first_index;
+    LogIndex last_index;
+  };
+
+  std::optional<Write> write;
+  std::vector<OutboundMessage> messages;
+  std::vector<Fetch> fetches;
+  // Each is to be sent a snapshot while Node::needs_snapshot holds; then Node::on_snapshot_ended.
+  ServerList snapshot_receivers;
+};
+
+// One member of a Raft group, as a deterministic state machine without I/O. After any calls that
+// change it, the driver calls take_output and applies the entries up to get_commit_index.
+//
+// A follower has no timer for its leader, and a leader sends no periodic heartbeats. The driver
+// reports the liveness of peers instead, and ticks the node only while needs_tick holds.
+class Node {
+ public:
+  // `log` and `hard_state` are durable, and the entries up to `commit_index` are committed. All
+  // peers start as unreachable.
+  Node(ServerId id, Options options, HardState hard_state, Log log, LogIndex commit_index,
+       std::uint64_t random_seed);
+
+  [[nodiscard]] Term get_term() const { return hard_state_.term; }
+  [[nodiscard]] bool is_leader() const { return std::holds_alternative<Leader>(role_); }
+  [[nodiscard]] std::optional<ServerId> get_leader() const;
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  [[nodiscard]] const Log& get_log() const { return log_; }
+  [[nodiscard]] bool is_reachable(ServerId peer) const;
+
+  // `message` satisfies is_well_formed. Snapshot messages are the driver's and are ignored.
+  void receive(ServerId sender, proto::RaftMessage message);
+  void tick();
+  [[nodiscard]] bool needs_tick() const;
+  [[nodiscard]] Output take_output();
+  // All writes up to `write` are durable.
+  void on_write_durable(WriteId write);
+
+  // Sets whether messages pass in both directions. A leader sends nothing to an unreachable member,
+  // and steps down once a majority is unreachable.
+  void set_reachable(ServerId peer, bool is_reachable);
+  // If `peer` is the leader, stops waiting for it and starts or permits an election.
+  void suspect_peer(ServerId peer);
+  // `peer` lost its volatile state.
+  void on_peer_restarted(ServerId peer);
+
+  // Starts a pre-vote, if this node is a voter without a leader.
+  void campaign();
+
+  // Returns the index of the new entry. Fails with Error::kNotLeader, or with Error::kOverloaded
+  // at Options::max_uncommitted_bytes and during a leadership transfer.
+  Result<LogIndex> propose(std::string command);
+  // Also fails with Error::kOverloaded until the previous change and an entry of this term are
+  // committed, and with Error::kInvalidArgument unless is_single_step holds and the leader remains
+  // a voter.
+  Result<LogIndex> propose_membership(proto::Membership membership);
+  // Refuses proposals until the voter `target` has the whole log and has taken over, or until
+  // Options::election_timeout_ticks have passed.
+  Result<void> transfer_leadership(ServerId target);
+
+  // ReadIndex. Once get_confirmed_read_round reaches the result in the same term, the commit index
+  // covers every entry that any leader had committed before this call.
+  Result<ReadRound> request_read_round();
+  [[nodiscard]] ReadRound get_confirmed_read_round() const;
+
+  // Returns null unless this node leads and `member` is another member.
+  [[nodiscard]] const Progress* find_progress(ServerId member) const;
+  [[nodiscard]] bool needs_snapshot(ServerId member) const;
+  void on_snapshot_ended(ServerId member);
+  // `entries` is empty if they were compacted meanwhile.
+  void on_entries_fetched(const Output::Fetch& fetch, std::vector<proto::RaftEntry> entries);
+
+  // Handles the term of a message that only a leader sends. Returns false if it is outdated.
+  bool accept_leader(ServerId sender, Term term);
+  // Returns true, and commits the prefix, if the log already covers it. No snapshot is needed then.
+  bool commit_if_present(const proto::SnapshotMetadata& prefix);
+  // Replaces the log by an empty one after a durable snapshot that commit_if_present refused.
+  void restore_snapshot(const proto::SnapshotMetadata& snapshot);
+
+  // As in Log. The entries up to `max_index` and `index` are applied and were handed out to write.
+  void evict_entries(LogIndex max_index, std::uint64_t max_bytes);
+  void compact_log(LogIndex index);
+
+ private:
+  struct Follower {
+    std::optional<ServerId> leader;
+  };
+
+  // The pre-vote for the next term runs alongside the vote for this term, so an election that is
+  // slower than the retry timer is not abandoned.
+  struct Candidate {
+    ServerList pre_votes;
+    std::optional<ServerList> votes;  // Has a value if this candidacy began the current term.
+  };
+
+  struct Transfer {
+    ServerId target;
+    std::uint32_t remaining_ticks;
+    bool is_timeout_sent = false;
+  };
+
+  struct Leader {
+    absl::btree_map<ServerId, Progress> members;
+    LogIndex durable_index = 0;
+    ReadRound sent_read_round = 0;
+    bool is_read_requested = false;
+    std::optional<Transfer> transfer;
+  };
+
+  // node.cpp
+  bool accept_term(ServerId sender, const proto::RaftMessage& message);
+  void dispatch(ServerId sender, proto::RaftMessage& message);
+  void set_hard_state(HardState hard_state);
+  void append_entry(proto::RaftEntry entry);
+  void become_follower(std::optional<ServerId> leader);
+  [[nodiscard]] bool has_unwritten_state() const;
+  void send(ServerId receiver, proto::RaftMessage message);
+  void send_when_durable(ServerId receiver, proto::RaftMessage message);
+
+  // election.cpp
+  void tick_election();
+  void wait_for_other_election();
+  void schedule_election_retry();
+  void start_election();
+  void request_votes(bool is_pre_vote);
+  void handle_vote_request(ServerId sender, const proto::VoteRequest& request);
+  void handle_vote_response(ServerId sender, const proto::VoteResponse& response);
+
+  // follower.cpp
+  bool follow(ServerId leader);
+  void handle_append_request(ServerId leader, proto::AppendRequest& request);
+  void reject_append(ServerId leader, const proto::AppendRequest& request);
+  void handle_heartbeat_request(ServerId leader, const proto::HeartbeatRequest& request);
+
+  // leader.cpp
+  void become_leader();
+  void synchronize_members(Leader& leader);
+  [[nodiscard]] Result<void> check_accepts_proposals() const;
+  [[nodiscard]] bool is_majority_reachable() const;
+  [[nodiscard]] bool has_committed_in_term() const;
+  [[nodiscard]] bool needs_heartbeat(const Leader& leader, const Progress& progress) const;
+  [[nodiscard]] bool leader_needs_tick(const Leader& leader) const;
+  void tick_leader(Leader& leader);
+  void flush_leader(Leader& leader, Output& output);
+  void send_heartbeat(const Leader& leader, ServerId member, const Progress& progress);
+  void handle_heartbeat_response(ServerId sender, const proto::HeartbeatResponse& response);
+
+  // log_replication.cpp
+  [[nodiscard]] Progress* find_mutable_progress(ServerId member);
+  void restart_replication(ServerId member);
+  void replicate(ServerId member, Progress& progress, Output& output);
+  [[nodiscard]] bool has_window(const Progress& progress, std::uint64_t entry_count,
+                                std::uint64_t byte_count) const;
+  void send_append(ServerId member, Progress& progress, LogIndex last_index,
+                   absl::FunctionRef<proto::RaftEntry(LogIndex)> get_entry);
+  void handle_append_accepted(ServerId sender, const proto::AppendAccepted& response);
+  void handle_append_rejected(ServerId sender, const proto::AppendRejected& response);
+  void advance_commit_index(const Leader& leader);
+
+  ServerId id_;
+  Options options_;
+  HardState hard_state_;
+  Log log_;
+  LogIndex commit_index_;
+  std::variant<Follower, Candidate, Leader> role_;
+  ServerList reachable_peers_;
+
+  // Counts down while there is no leader.
+  std::uint32_t election_ticks_ = 0;
+  std::uint32_t election_attempt_count_ = 0;
+  std::minstd_rand random_;
+
+  bool is_hard_state_unwritten_ = false;
+  std::optional<LogIndex> first_unwritten_index_;
+  WriteId last_write_ = 0;
+  Outbox outbox_;
+};
+
+}  // namespace tetherfs::raft

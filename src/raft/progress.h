@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "base/ids.h"
+
+namespace tetherfs::raft {
+
+// Numbers a leader's rounds of heartbeats that confirm read barriers.
+using ReadRound = std::uint64_t;
+
+// What a leader knows about one other member.
+struct Progress {
+  enum class Mode : std::uint8_t {
+    kProbe,      // Empty appends search for the last entry that the logs share.
+    kReplicate,  // Appends are pipelined.
+    kSnapshot,   // The entries that the member needs are compacted.
+  };
+
+  struct InflightAppend {
+    LogIndex last_index;
+    std::uint64_t byte_count;
+  };
+
+  explicit Progress(LogIndex initial_next_index) : next_index(initial_next_index) {}
+
+  // Switches to `new_mode` and forgets the appends in flight.
+  void reset(Mode new_mode, LogIndex new_next_index);
+  void record_sent(std::uint64_t entry_count, std::uint64_t byte_count);
+  void record_accepted(LogIndex index);
+
+  Mode mode = Mode::kReplicate;
+  LogIndex match_index = 0;
+  LogIndex next_index;
+  std::deque<InflightAppend> inflight_appends;
+  std::uint64_t inflight_bytes = 0;
+  // Ticks since the last probe or the last advance of match_index.
+  std::uint32_t stalled_ticks = 0;
+  bool is_probe_due = false;
+  bool is_fetching_entries = false;
+  // Has no value until the member has confirmed that it knows this leader.
+  std::optional<LogIndex> commit_index;
+  ReadRound read_round = 0;
+};
+
+}  // namespace tetherfs::raft
