@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <random>
 #include <string>
@@ -63,7 +64,9 @@ class AsioEventLoop final : public EventLoop {
   MonotonicTime alarm_expiry_ = kNoDeadline;
   std::vector<Callback> deferred_;
   std::vector<Callback> deferred_until_idle_;
+  std::vector<Callback> running_batch_;
   bool is_drain_scheduled_ = false;
+  std::atomic<bool> is_stopped_ = false;
   std::thread thread_;
 };
 

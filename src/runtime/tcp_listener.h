@@ -37,7 +37,7 @@ class TcpListener {
  private:
   class Acceptor;
 
-  std::unique_ptr<Acceptor> acceptor_;
+  std::shared_ptr<Acceptor> acceptor_;
 };
 
 }  // namespace tetherfs::runtime

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "runtime/asio_event_loop.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/network.h"
 
 namespace tetherfs::runtime {
@@ -21,8 +22,8 @@ class TcpNetwork final : public Network {
   void set_accept_handler(AcceptHandler handler) override;
 
   // Thread-safe. Passes the accepted socket `descriptor`, whose preamble has been read, to the
-  // accept handler on this network's loop. Takes ownership of `descriptor`.
-  void adopt_socket(int descriptor);
+  // accept handler on this network's loop.
+  void adopt_socket(FileDescriptor descriptor);
 
  private:
   AsioEventLoop& loop_;

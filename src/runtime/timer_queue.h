@@ -21,6 +21,7 @@ class TimerQueue {
   [[nodiscard]] MonotonicTime get_next_expiry() const;
   // Removes the earliest timer and returns its callback. The queue must not be empty.
   [[nodiscard]] Callback take_next();
+  void clear();
 
  private:
   struct Entry {

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+
+#include "runtime/asio_event_loop.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/network.h"
+#include "runtime/receive_buffer.h"
+
+namespace tetherfs::runtime {
+
+using TcpSocket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
+
+// Returns a nonblocking, close-on-exec socket for `endpoint`'s address family, or sets errno.
+[[nodiscard]] FileDescriptor create_tcp_socket(const asio::ip::tcp::endpoint& endpoint);
+
+// Moves `descriptor` into `socket`, which is an Asio socket or acceptor.
+template <typename Socket>
+[[nodiscard]] std::error_code assign_descriptor(Socket& socket, FileDescriptor descriptor) {
+  if (!descriptor.is_open()) return {errno, std::generic_category()};
+  std::error_code error;
+  // Asio uses the protocol argument only to build endpoints for accept and open.
+  if (!socket.assign(asio::ip::tcp::v4(), descriptor.get(), error)) descriptor.release();
+  return error;
+}
+
+// The socket and buffers of one connection. Pending operations share its ownership, so it outlives
+// the Connection that exposes it.
+class TcpStream : public std::enable_shared_from_this<TcpStream> {
+ public:
+  explicit TcpStream(AsioEventLoop& loop);
+
+  // Call one of these, once.
+  void connect(const std::string& address, ShardIndex shard);
+  void adopt(FileDescriptor descriptor);
+
+  // As in Connection.
+  void start(ConnectionHandler& handler);
+  void send(std::string_view frame);
+  [[nodiscard]] std::size_t get_queued_bytes() const { return output_.size() - written_bytes_; }
+  void set_receive_paused(bool is_paused);
+
+  // Closes the socket without a further callback.
+  void close();
+
+ private:
+  enum class State : std::uint8_t { kConnecting, kOpen, kClosed };
+
+  void connect_to_next(std::vector<asio::ip::tcp::endpoint> candidates);
+  void begin_transfer();
+  void schedule_receive();
+  void receive();
+  void flush();
+  void fail(std::string_view cause);
+
+  AsioEventLoop& loop_;
+  TcpSocket socket_;
+  State state_ = State::kConnecting;
+  ConnectionHandler* handler_ = nullptr;
+
+  ReceiveBuffer input_;
+  bool is_read_pending_ = false;
+  bool is_receive_paused_ = false;
+
+  std::string output_;
+  std::size_t written_bytes_ = 0;  // The prefix of output_ that the kernel has accepted.
+  bool is_flush_pending_ = true;   // Also while connecting, since begin_transfer flushes.
+};
+
+}  // namespace tetherfs::runtime
