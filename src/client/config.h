@@ -1,28 +1,20 @@
 #pragma once
 
 #include <filesystem>
-#include <string>
 #include <vector>
 
-#include "base/ids.h"
+#include "rpc/router.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::client {
 
-struct SeedServer {
-  ServerId id{};
-  std::string address;  // "host:port"
-
-  bool operator==(const SeedServer&) const = default;
-};
+using rpc::SeedServer;
 
 // The content of client.toml and admin.toml.
 struct ClientConfig {
   FileSystemId file_system{};
   // Any one of these that is reachable supplies the placement map.
   std::vector<SeedServer> servers;
-
-  bool operator==(const ClientConfig&) const = default;
 };
 
 // Both throw a SetupError that names the file and the cause.

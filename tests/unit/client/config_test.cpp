@@ -20,6 +20,15 @@ using testing::ThrowsMessage;
 
 const std::string kIdLine = "file_system_id = \"00000000000000ff\"\n";
 
+void expect_equal(const ClientConfig& actual, const ClientConfig& expected) {
+  EXPECT_EQ(actual.file_system, expected.file_system);
+  ASSERT_EQ(actual.servers.size(), expected.servers.size());
+  for (std::size_t index = 0; index < expected.servers.size(); ++index) {
+    EXPECT_EQ(actual.servers[index].id, expected.servers[index].id);
+    EXPECT_EQ(actual.servers[index].address, expected.servers[index].address);
+  }
+}
+
 class ClientConfigTest : public testing::Test {
  protected:
   ~ClientConfigTest() override { std::filesystem::remove(path); }
@@ -41,15 +50,15 @@ TEST_F(ClientConfigTest, LoadsWhatItWrote) {
   const ClientConfig config{FileSystemId{0xfedcba9876543210},
                             {{ServerId{1}, "127.0.0.1:7001"}, {ServerId{9}, "[::1]:7009"}}};
   write_client_config(path, config);
-  EXPECT_EQ(load_client_config(path), config);
+  expect_equal(load_client_config(path), config);
 }
 
 TEST_F(ClientConfigTest, AcceptsByteOrderMarkAndCarriageReturns) {
   const ClientConfig expected{FileSystemId{255}, {{ServerId{1}, "a:1"}}};
-  EXPECT_EQ(load_text("\xEF\xBB\xBF"
-                      "file_system_id = \"00000000000000ff\"\r\n"
-                      "[[servers]]\r\nid = 1\r\naddress = \"a:1\"\r\n"),
-            expected);
+  expect_equal(load_text("\xEF\xBB\xBF"
+                         "file_system_id = \"00000000000000ff\"\r\n"
+                         "[[servers]]\r\nid = 1\r\naddress = \"a:1\"\r\n"),
+               expected);
 }
 
 TEST_F(ClientConfigTest, ErrorNamesFileLineKeyAndCause) {

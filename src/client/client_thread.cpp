@@ -1,0 +1,36 @@
+#include "tetherfs/client_thread.h"
+
+#include "client/factory.h"
+#include "runtime/asio_event_loop.h"
+#include "runtime/task_scope.h"
+#include "runtime/tcp_network.h"
+
+namespace tetherfs {
+
+struct ClientThread::State {
+  runtime::AsioEventLoop loop;
+  runtime::TcpNetwork network{loop};
+  std::unique_ptr<Client> client;
+  runtime::TaskScope scope;
+};
+
+ClientThread::ClientThread(const std::filesystem::path& config_path, const ClientOptions& options)
+    : state_(std::make_unique<State>()) {
+  state_->client = client::create_client(state_->loop, state_->network,
+                                         client::load_client_config(config_path), options);
+  state_->loop.start("tetherfs-client");
+}
+
+ClientThread::~ClientThread() {
+  state_->loop.stop();
+  state_->loop.join();
+}
+
+Client& ClientThread::get_client() const { return *state_->client; }
+
+void ClientThread::spawn(Task<void> task) {
+  state_->loop.post(
+      [&scope = state_->scope, task = std::move(task)]() mutable { scope.spawn(std::move(task)); });
+}
+
+}  // namespace tetherfs

@@ -1,0 +1,150 @@
+#include "client/mutations.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/limits.h"
+#include "client/queries.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::client {
+namespace {
+
+constexpr std::uint32_t kSymlinkMode = 0777;
+
+proto::Mutation make_create(ObjectId directory, std::string name, ObjectType type,
+                            std::uint32_t mode, std::string content) {
+  proto::Mutation mutation;
+  proto::CreateRequest& request = *mutation.mutable_create();
+  request.set_directory(to_underlying(directory));
+  request.set_name(std::move(name));
+  request.set_type(to_underlying(type));
+  request.set_mode(mode);
+  request.set_content(std::move(content));
+  return mutation;
+}
+
+// Sends `mutation` to the partition of `home`, and returns the attributes in the reply.
+Task<Result<Attributes>> mutate_object(Session& session, const Call& call, ObjectId home,
+                                       proto::Mutation mutation) {
+  const auto reply = co_await session.send_mutation(call, get_partition(home), std::move(mutation));
+  if (!reply) co_return reply.error();
+  co_return protocol::decode(reply->attributes());
+}
+
+Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId directory,
+                                    proto::Mutation mutation) {
+  const auto reply =
+      co_await session.send_mutation(call, get_partition(directory), std::move(mutation));
+  if (!reply) co_return reply.error();
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId directory,
+                                       std::string name, CreateOptions options) {
+  if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
+  if (options.content.size() > kMaxInlineFileBytes) co_return Error::kFileTooLarge;
+  proto::Mutation mutation = make_create(directory, std::move(name), ObjectType::kFile,
+                                         options.mode, std::move(options.content));
+  if (options.exclusive) {
+    const auto attributes = co_await mutate_object(session, call, directory, std::move(mutation));
+    if (!attributes) co_return attributes.error();
+    co_return CreateResult{.attributes = *attributes, .created = true};
+  }
+  mutation.mutable_create()->set_open_existing(true);
+  // Starts again if the existing object is deleted before its attributes are read.
+  while (true) {
+    const auto reply = co_await session.send_mutation(call, get_partition(directory), mutation);
+    if (!reply) co_return reply.error();
+    if (!reply->has_existing()) {
+      co_return CreateResult{.attributes = protocol::decode(reply->attributes()), .created = true};
+    }
+    const ObjectId existing{reply->existing().id()};
+    const auto attributes = co_await get_attributes(session, call, existing, Via::kHandle);
+    if (attributes) co_return CreateResult{.attributes = *attributes, .created = false};
+    if (attributes.error() != Error::kStale) co_return attributes.error();
+  }
+}
+
+Task<Result<Attributes>> create_directory(Session& session, Call call, ObjectId directory,
+                                          std::string name, DirectoryOptions options) {
+  if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
+  proto::Mutation mutation =
+      make_create(directory, std::move(name), ObjectType::kDirectory, options.mode, {});
+  if (options.partition) mutation.mutable_create()->set_partition(*options.partition);
+  co_return co_await mutate_object(session, call, directory, std::move(mutation));
+}
+
+Task<Result<Attributes>> create_symlink(Session& session, Call call, ObjectId directory,
+                                        std::string name, std::string target) {
+  if (name.size() > kMaxNameBytes || target.size() > kMaxSymlinkTargetBytes) {
+    co_return Error::kNameTooLong;
+  }
+  co_return co_await mutate_object(session, call, directory,
+                                   make_create(directory, std::move(name), ObjectType::kSymlink,
+                                               kSymlinkMode, std::move(target)));
+}
+
+Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
+                                     ObjectId directory, std::string name) {
+  if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
+  proto::Mutation mutation;
+  proto::LinkRequest& request = *mutation.mutable_link();
+  request.set_directory(to_underlying(directory));
+  request.set_name(std::move(name));
+  request.set_object(to_underlying(object));
+  co_return co_await mutate_object(session, call, directory, std::move(mutation));
+}
+
+Task<Result<void>> remove_entry(Session& session, Call call, ObjectId directory, std::string name,
+                                bool is_directory) {
+  if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
+  proto::Mutation mutation;
+  proto::RemoveRequest& request = *mutation.mutable_remove();
+  request.set_directory(to_underlying(directory));
+  request.set_name(std::move(name));
+  request.set_is_directory(is_directory);
+  co_return co_await mutate_directory(session, call, directory, std::move(mutation));
+}
+
+Task<Result<void>> rename(Session& session, Call call, ObjectId source_directory,
+                          std::string source_name, ObjectId target_directory,
+                          std::string target_name, RenameMode mode) {
+  if (std::max(source_name.size(), target_name.size()) > kMaxNameBytes) {
+    co_return Error::kNameTooLong;
+  }
+  proto::Mutation mutation;
+  proto::RenameRequest& request = *mutation.mutable_rename();
+  request.set_source_directory(to_underlying(source_directory));
+  request.set_source_name(std::move(source_name));
+  request.set_target_directory(to_underlying(target_directory));
+  request.set_target_name(std::move(target_name));
+  request.set_mode(to_underlying(mode));
+  co_return co_await mutate_directory(session, call, source_directory, std::move(mutation));
+}
+
+Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,
+                                        AttributeChanges changes, Via via) {
+  proto::Mutation mutation;
+  proto::SetAttributesRequest& request = *mutation.mutable_set_attributes();
+  request.set_object(to_underlying(object));
+  request.set_via_descriptor(via == Via::kDescriptor);
+  protocol::encode(changes, request);
+  co_return co_await mutate_object(session, call, object, std::move(mutation));
+}
+
+Task<Result<Attributes>> write(Session& session, Call call, ObjectId file,
+                               std::optional<std::uint64_t> offset, std::string data, Via via) {
+  if (data.size() > kMaxInlineFileBytes) co_return Error::kFileTooLarge;
+  proto::Mutation mutation;
+  proto::WriteRequest& request = *mutation.mutable_write();
+  request.set_object(to_underlying(file));
+  request.set_via_descriptor(via == Via::kDescriptor);
+  if (offset) request.set_offset(*offset);
+  request.set_data(std::move(data));
+  co_return co_await mutate_object(session, call, file, std::move(mutation));
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "client/session.h"
+
+// Implement the methods of Client that have the same names.
+namespace tetherfs::client {
+
+Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId directory,
+                                          std::string name);
+Task<Result<Attributes>> lookup(Session& session, Call call, ObjectId directory, std::string name);
+Task<Result<Attributes>> lookup_path(Session& session, Call call, std::string path);
+Task<Result<DirectoryPage>> read_directory(Session& session, Call call, ObjectId directory,
+                                           std::uint64_t after_cookie, std::uint32_t max_entries);
+// The caller must have the permissions in `access_mask`.
+Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId object, Via via,
+                                        std::uint32_t access_mask = 0);
+Task<Result<FileContent>> read(Session& session, Call call, ObjectId file, std::uint64_t offset,
+                               std::uint32_t length, Via via);
+Task<Result<FileContent>> read_file(Session& session, Call call, ObjectId directory,
+                                    std::string name);
+Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId symlink);
+Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory);
+
+}  // namespace tetherfs::client

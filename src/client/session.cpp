@@ -1,0 +1,135 @@
+#include "client/session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include "protocol/conversions.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::client {
+namespace {
+
+constexpr std::chrono::milliseconds kMapPollInterval{5};
+// Well below the time horizon behind which a partition refuses a request's first_send_time.
+constexpr std::chrono::seconds kRestampInterval{30};
+
+rpc::RouterOptions make_router_options(const ClientConfig& config, const ClientOptions& options) {
+  if (!options.pinned_server) return {};
+  const ServerId server{*options.pinned_server};
+  if (std::ranges::count(config.servers, server, &SeedServer::id) == 0) {
+    throw SetupError(fmt::format("server {} is not in the config file", *options.pinned_server));
+  }
+  return {.pinned_server = server};
+}
+
+}  // namespace
+
+Session::Session(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
+                 const ClientOptions& options)
+    : loop_(loop),
+      file_system_(config.file_system),
+      client_id_(loop.generate_random()),
+      pool_(loop, network, {.file_system_id = to_underlying(config.file_system)}),
+      router_(loop, pool_, rpc::make_seed_map(config.servers),
+              make_router_options(config, options)) {}
+
+Call Session::start_call(Context context) const {
+  Call call{.credentials = std::move(context.credentials)};
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  const auto max_timeout =
+      std::chrono::floor<std::chrono::milliseconds>(runtime::kNoDeadline - now);
+  if (context.timeout && *context.timeout < max_timeout) call.deadline = now + *context.timeout;
+  return call;
+}
+
+Task<Result<void>> Session::load_cluster_map(runtime::MonotonicTime deadline) {
+  // The fetching call may be cancelled or reach its own deadline, so the others poll for their
+  // turn.
+  while (!has_cluster_map() && is_fetching_map_) {
+    if (loop_.get_monotonic_time() >= deadline) co_return Error::kUnavailable;
+    co_await runtime::sleep_for(loop_, kMapPollInterval);
+  }
+  if (has_cluster_map()) co_return {};
+  is_fetching_map_ = true;
+  const absl::Cleanup end_fetch = [this] { is_fetching_map_ = false; };
+  co_return co_await router_.refresh_cluster_map(deadline);
+}
+
+runtime::Duration Session::get_orphan_grace_period() const {
+  return std::chrono::milliseconds(
+      router_.get_cluster_map()->parameters().orphan_grace_milliseconds());
+}
+
+Task<Result<proto::Response>> Session::send_request(GroupId partition, proto::Request request,
+                                                    runtime::MonotonicTime deadline) {
+  if (!is_partition(partition)) co_return Error::kStale;
+  if (!has_cluster_map()) {
+    if (const auto loaded = co_await load_cluster_map(deadline); !loaded) co_return loaded.error();
+  }
+  request.set_group(to_underlying(partition));
+  co_return co_await router_.call(std::move(request), deadline);
+}
+
+Task<Result<proto::QueryReply>> Session::send_query(const Call& call, GroupId partition,
+                                                    proto::Query query) {
+  protocol::encode(call.credentials, *query.mutable_credentials());
+  proto::Request request;
+  *request.mutable_query() = std::move(query);
+  auto response = co_await send_request(partition, std::move(request), call.deadline);
+  if (!response) co_return response.error();
+  co_return std::move(*response->mutable_query());
+}
+
+Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, GroupId partition,
+                                                          proto::Mutation mutation) {
+  // The reply that carries the map also gives the first estimate of server time.
+  if (!has_cluster_map()) {
+    const auto loaded = co_await load_cluster_map(call.deadline);
+    if (!loaded) co_return loaded.error();
+  }
+  const RequestSequencer::Reservation reservation(sequencer_, partition);
+  proto::RequestId& id = *mutation.mutable_id();
+  id.set_client(client_id_);
+  id.set_sequence(reservation.get_sequence());
+  id.set_watermark(reservation.get_watermark());
+  protocol::encode(call.credentials, *mutation.mutable_credentials());
+  proto::Request request;
+  *request.mutable_mutation() = std::move(mutation);
+  stamp_mutation(request);
+
+  auto response = co_await send_through_outage(partition, std::move(request), call.deadline);
+  if (!response) co_return response.error();
+  co_return std::move(*response->mutable_mutation());
+}
+
+bool Session::has_cluster_map() const { return router_.get_cluster_map()->partitions_size() > 0; }
+
+void Session::stamp_mutation(proto::Request& request) const {
+  const Timestamp time = router_.estimate_server_time().value_or(Timestamp{});
+  request.mutable_mutation()->mutable_id()->set_first_send_time(protocol::encode_time(time));
+}
+
+// A mutation that no server has executed gets a new stamp at intervals. Otherwise an outage that is
+// longer than the time horizon would end every waiting call with Error::kOutcomeUnknown.
+Task<Result<proto::Response>> Session::send_through_outage(GroupId partition,
+                                                           proto::Request request,
+                                                           runtime::MonotonicTime deadline) {
+  while (deadline - loop_.get_monotonic_time() > kRestampInterval) {
+    const runtime::MonotonicTime restamp_time = loop_.get_monotonic_time() + kRestampInterval;
+    auto response = co_await send_request(partition, request, restamp_time);
+    if (response.has_error(Error::kUnavailable)) {
+      stamp_mutation(request);
+      continue;
+    }
+    if (!response.has_error(Error::kOutcomeUnknown)) co_return response;
+    response = co_await send_request(partition, std::move(request), deadline);
+    if (response.has_error(Error::kUnavailable)) co_return Error::kOutcomeUnknown;
+    co_return response;
+  }
+  co_return co_await send_request(partition, std::move(request), deadline);
+}
+
+}  // namespace tetherfs::client

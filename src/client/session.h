@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+
+#include "client/config.h"
+#include "client/request_sequencer.h"
+#include "protocol/rpc.pb.h"
+#include "rpc/connection_pool.h"
+#include "rpc/router.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+#include "tetherfs/client.h"
+#include "tetherfs/client_options.h"
+
+namespace tetherfs::client {
+
+// A Context whose timeout has started. All requests of one operation share it.
+struct Call {
+  Credentials credentials;
+  runtime::MonotonicTime deadline = runtime::kNoDeadline;
+};
+
+// One client's identity and connections. It sends single requests and holds no state that a server
+// must know about, so nothing is rebuilt after a failover.
+class Session {
+ public:
+  // Throws SetupError if options.pinned_server is not in config.servers.
+  Session(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
+          const ClientOptions& options);
+
+  [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
+  [[nodiscard]] FileSystemId get_file_system() const { return file_system_; }
+
+  [[nodiscard]] Call start_call(Context context) const;
+
+  // Fetches the placement map unless the session has one. Concurrent callers share one fetch.
+  Task<Result<void>> load_cluster_map(runtime::MonotonicTime deadline);
+  // Requires a successful load_cluster_map.
+  [[nodiscard]] runtime::Duration get_orphan_grace_period() const;
+
+  // Each sends its message to the leader of `partition`, and retries until the deadline.
+  Task<Result<proto::Response>> send_request(GroupId partition, proto::Request request,
+                                             runtime::MonotonicTime deadline);
+  Task<Result<proto::QueryReply>> send_query(const Call& call, GroupId partition,
+                                             proto::Query query);
+  Task<Result<proto::MutationReply>> send_mutation(const Call& call, GroupId partition,
+                                                   proto::Mutation mutation);
+
+ private:
+  [[nodiscard]] bool has_cluster_map() const;
+  void stamp_mutation(proto::Request& request) const;
+  Task<Result<proto::Response>> send_through_outage(GroupId partition, proto::Request request,
+                                                    runtime::MonotonicTime deadline);
+
+  runtime::EventLoop& loop_;
+  const FileSystemId file_system_;
+  const std::uint64_t client_id_;
+  rpc::ConnectionPool pool_;
+  rpc::Router router_;
+  RequestSequencer sequencer_;
+  bool is_fetching_map_ = false;
+};
+
+}  // namespace tetherfs::client
