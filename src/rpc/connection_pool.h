@@ -98,7 +98,8 @@ class ConnectionPool {
     std::optional<std::uint32_t> shard_count;
   };
 
-  Channel& get_channel(Endpoint endpoint);
+  // Returns null if the server has no address.
+  Channel* find_or_create_channel(Endpoint endpoint);
 
   runtime::EventLoop& loop_;
   runtime::Network& network_;

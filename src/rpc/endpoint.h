@@ -22,4 +22,11 @@ struct Identity {
   std::optional<Endpoint> endpoint;  // Empty for a client.
 };
 
+// What an accepting shard compares a handshake with, and answers.
+struct ServerIdentity {
+  std::uint64_t file_system_id = 0;
+  Endpoint endpoint;
+  std::uint32_t shard_count = 1;
+};
+
 }  // namespace tetherfs::rpc

@@ -90,11 +90,30 @@ class Router final : public Caller {
   [[nodiscard]] std::optional<Timestamp> estimate_server_time() const;
 
  private:
+  struct Route;
+  struct Attempt;
+
+  Task<Result<proto::Response>> call_with_retries(Route route, proto::Request message,
+                                                  runtime::MonotonicTime deadline);
+  std::optional<Attempt> start_attempt(Route& route, const std::shared_ptr<proto::Request>& request,
+                                       runtime::MonotonicTime deadline);
+  Task<Result<proto::Response>> await_local_handler(std::shared_ptr<const proto::Request> request,
+                                                    Task<proto::Response> handler_task,
+                                                    runtime::MonotonicTime deadline);
+  std::optional<Endpoint> choose_endpoint(Route& route);
+  std::optional<Endpoint> choose_any_server(const Route& route);
+  [[nodiscard]] std::optional<Endpoint> find_untried_endpoint(const Route& route,
+                                                              ServerId server) const;
+  void learn_from_response(const Route& route, std::optional<ServerId> server,
+                           const proto::Response& response);
+
   runtime::EventLoop& loop_;
   ConnectionPool& pool_;
   SharedClusterMap cluster_map_;
   RouterOptions options_;
   absl::flat_hash_map<GroupId, ServerId> leaders_;
+  // Modulo the server count, the index in the map of the server that call_any_server tries first.
+  std::size_t any_server_index_;
   runtime::TaskScope* local_scope_ = nullptr;
   LocalHandler local_handler_;
   Timestamp observed_time_{};

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include <absl/container/btree_map.h>
@@ -32,12 +33,6 @@ class InboundHandler {
   [[nodiscard]] virtual bool handle_peer_batch(Endpoint sender, std::string_view payload) = 0;
 };
 
-struct ServerIdentity {
-  std::uint64_t file_system_id = 0;
-  Endpoint endpoint;
-  std::uint32_t shard_count = 1;
-};
-
 // The limits apply to each connection unless their names say otherwise.
 struct RpcServerOptions {
   runtime::Duration handshake_timeout = std::chrono::seconds(5);
@@ -49,6 +44,8 @@ struct RpcServerOptions {
   std::size_t max_active_requests_per_shard = 65536;
   // Receipt pauses while more response bytes than this are queued.
   std::size_t max_queued_bytes = 8 * kMebibyte;
+  // Requests that are already active may add to that. Above this, they answer Error::kInterrupted.
+  std::size_t max_queued_bytes_while_paused = 64 * kMebibyte;
   // A paused connection cannot read pings, so it sends a pong at this interval.
   runtime::Duration paused_pong_interval = std::chrono::milliseconds(25);
 };
@@ -80,6 +77,7 @@ class RpcServer {
   ServerIdentity identity_;
   InboundHandler& handler_;
   RpcServerOptions options_;
+  std::string last_logged_refusal_;
   std::uint64_t last_session_id_ = 0;
   absl::btree_map<std::uint64_t, std::shared_ptr<Session>> sessions_;
   runtime::TaskScope requests_;

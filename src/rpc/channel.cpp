@@ -1,0 +1,218 @@
+#include "rpc/channel.h"
+
+#include <optional>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "rpc/envelope.h"
+#include "rpc/handshake.h"
+#include "runtime/future.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+using runtime::MonotonicTime;
+
+// Each check that finds silence sends a ping, so one lost frame does not fail the calls.
+constexpr int kChecksPerSilenceTimeout = 4;
+
+}  // namespace
+
+// Lives in the frame of Channel::call.
+struct Channel::PendingCall {
+  Channel* channel;  // Null once the call is not in calls_.
+  proto::Request& request;
+  MonotonicTime deadline;
+  runtime::Promise<Result<proto::Response>> result;
+  runtime::Timer deadline_timer;
+  std::optional<MonotonicTime> transmit_time;
+};
+
+Channel::Channel(ConnectionPool& pool, Endpoint endpoint)
+    : pool_(pool),
+      loop_(pool.loop_),
+      endpoint_(endpoint),
+      reconnect_backoff_(pool.options_.min_reconnect_delay, pool.options_.max_reconnect_delay),
+      monitor_(loop_, pool.options_.silence_timeout / kChecksPerSilenceTimeout,
+               [this] { check_connection(); }) {}
+
+Channel::~Channel() {
+  while (!calls_.empty()) unregister_call(*calls_.begin()->second);
+}
+
+bool Channel::connect() {
+  if (connection_) return true;
+  const MonotonicTime now = loop_.get_monotonic_time();
+  if (now < reconnect_time_) return false;
+  connection_ =
+      pool_.network_.connect(pool_.servers_.at(endpoint_.server).address, endpoint_.shard);
+  connection_->start(*this);
+  send_envelope(*connection_, make_hello(pool_.identity_, endpoint_.server));
+  monitor_.start(now);
+  return true;
+}
+
+Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTime deadline) {
+  if (!connect()) co_return refusal_.empty() ? Error::kUnavailable : Error::kIncompatible;
+  const MonotonicTime now = loop_.get_monotonic_time();
+  if (is_unresponsive_ || is_queue_full() || now >= deadline) co_return Error::kUnavailable;
+
+  request.set_call_id(++last_call_id_);
+  PendingCall call{.channel = this,
+                   .request = request,
+                   .deadline = deadline,
+                   .result = runtime::Promise<Result<proto::Response>>(loop_),
+                   .deadline_timer = runtime::Timer(loop_)};
+  calls_.emplace_hint(calls_.end(), request.call_id(), &call);
+  const absl::Cleanup unregister_on_cancel = [&call] {
+    if (call.channel != nullptr) call.channel->unregister_call(call);
+  };
+
+  monitor_.start(now);
+  watch_deadline(call, now);
+  // A request waits for the handshake, so that a failure to connect proves it undelivered.
+  if (is_established_) transmit(call, now);
+  co_return co_await call.result.get_future();
+}
+
+bool Channel::send_peer_batch(std::string_view payload) {
+  check(payload.size() <= kMaxPeerBatchBytes, "payload size is at most kMaxPeerBatchBytes");
+  if (!connect() || is_queue_full()) return false;
+  proto::Envelope envelope;
+  envelope.set_peer_batch(payload.data(), payload.size());
+  send_envelope(*connection_, envelope);
+  // Without pings, a connection that was cut off would wait for TCP's growing retransmit timeout.
+  monitor_.start(loop_.get_monotonic_time());
+  return true;
+}
+
+std::size_t Channel::get_queued_bytes() const {
+  return connection_ ? connection_->get_queued_bytes() : 0;
+}
+
+bool Channel::is_queue_full() const { return get_queued_bytes() > pool_.options_.max_queued_bytes; }
+
+// While the queue is full, the transmission is left to a later check_connection.
+void Channel::transmit(PendingCall& call, MonotonicTime now) {
+  if (is_queue_full()) return;
+  if (!send_request(*connection_, call.request)) return finish_call(call, Error::kInvalidArgument);
+  call.transmit_time = now;
+}
+
+// Most calls finish long before their deadline, so a call gets a timer only when that is near.
+void Channel::watch_deadline(PendingCall& call, MonotonicTime now) {
+  if (call.deadline > now + 2 * monitor_.get_interval() || call.deadline_timer.is_pending()) return;
+  call.deadline_timer.start_at(call.deadline, [this, &call] { fail_call(call); });
+}
+
+void Channel::finish_call(PendingCall& call, Result<proto::Response> result) {
+  unregister_call(call);
+  call.result.set_value(std::move(result));
+}
+
+void Channel::unregister_call(PendingCall& call) {
+  calls_.erase(call.request.call_id());
+  call.deadline_timer.cancel();
+  call.channel = nullptr;
+}
+
+void Channel::fail_call(PendingCall& call) {
+  finish_call(call, call.transmit_time ? Error::kInterrupted : Error::kUnavailable);
+}
+
+void Channel::fail_all_calls() {
+  while (!calls_.empty()) fail_call(*calls_.begin()->second);
+}
+
+void Channel::on_frame(std::string_view frame) {
+  monitor_.record_input();
+  is_unresponsive_ = false;
+
+  proto::Envelope envelope;
+  const bool is_parsed = parse_envelope(frame, envelope);
+  if (is_parsed && !is_established_ && envelope.has_hello_reply()) {
+    return complete_handshake(envelope.hello_reply());
+  }
+  // A second hello_reply is a duplicated frame.
+  const bool is_expected =
+      envelope.has_response() || envelope.has_pong() || envelope.has_hello_reply();
+  if (!is_parsed || !is_established_ || !is_expected) {
+    spdlog::warn("closing the connection to server {}: malformed message",
+                 to_underlying(endpoint_.server));
+    return on_close();
+  }
+  if (envelope.has_response()) {
+    const auto entry = calls_.find(envelope.response().call_id());
+    if (entry != calls_.end()) finish_call(*entry->second, std::move(*envelope.mutable_response()));
+  }
+  if (calls_.empty()) monitor_.stop();
+}
+
+void Channel::complete_handshake(const proto::HelloReply& reply) {
+  ConnectionPool::Server& server = pool_.servers_.at(endpoint_.server);
+  if (const std::string refusal = find_refusal(reply, endpoint_.server); !refusal.empty()) {
+    if (refusal != refusal_) {
+      spdlog::error("cannot use server {} at {}: {}", to_underlying(endpoint_.server),
+                    server.address, refusal);
+    }
+    while (!calls_.empty()) finish_call(*calls_.begin()->second, Error::kIncompatible);
+    refusal_ = refusal;
+    return close_connection();
+  }
+
+  is_established_ = true;
+  refusal_.clear();
+  reconnect_backoff_.reset();
+  server.shard_count = reply.shard_count();
+  service_calls();
+  if (calls_.empty()) monitor_.stop();
+  if (pool_.connect_handler_) pool_.connect_handler_(endpoint_);
+}
+
+void Channel::on_close() {
+  refusal_.clear();
+  close_connection();
+}
+
+void Channel::close_connection() {
+  fail_all_calls();
+  connection_.reset();
+  is_established_ = false;
+  monitor_.stop();
+  reconnect_time_ = loop_.get_monotonic_time() + reconnect_backoff_.draw_delay(loop_);
+  if (pool_.close_handler_) pool_.close_handler_(endpoint_);
+}
+
+void Channel::check_connection() {
+  const runtime::Duration silence = monitor_.get_silence();
+  if (silence >= pool_.options_.silence_timeout) {
+    is_unresponsive_ = true;
+    fail_all_calls();
+  }
+  if (silence >= pool_.options_.close_timeout) return on_close();
+  if (is_established_ && silence > runtime::Duration()) {
+    proto::Envelope envelope;
+    envelope.mutable_ping();
+    send_envelope(*connection_, envelope);
+  }
+  service_calls();
+}
+
+// Transmits in the order of call ids, because the server executes only ids that rise.
+void Channel::service_calls() {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  // transmit may erase the entry, which invalidates iterators.
+  for (auto entry = calls_.begin(); entry != calls_.end();) {
+    const auto [call_id, call] = *entry;
+    watch_deadline(*call, now);
+    const bool is_due =
+        !call->transmit_time || now - *call->transmit_time >= pool_.options_.retransmit_interval;
+    if (is_established_ && is_due) transmit(*call, now);
+    entry = calls_.upper_bound(call_id);
+  }
+}
+
+}  // namespace tetherfs::rpc

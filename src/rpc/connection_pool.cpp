@@ -1,0 +1,72 @@
+#include "rpc/connection_pool.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "rpc/channel.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+Task<Result<proto::Response>> fail_as_unavailable() { co_return Error::kUnavailable; }
+
+}  // namespace
+
+ConnectionPool::ConnectionPool(runtime::EventLoop& loop, runtime::Network& network,
+                               Identity identity, PoolOptions options)
+    : loop_(loop), network_(network), identity_(identity), options_(options) {}
+
+ConnectionPool::~ConnectionPool() = default;
+
+void ConnectionPool::set_address(ServerId server, const std::string& address) {
+  servers_[server].address = address;
+}
+
+std::optional<std::uint32_t> ConnectionPool::get_shard_count(ServerId server) const {
+  const auto entry = servers_.find(server);
+  return entry != servers_.end() ? entry->second.shard_count : std::nullopt;
+}
+
+Endpoint ConnectionPool::get_endpoint(ServerId server, GroupId group) const {
+  return {server, get_shard(group, get_shard_count(server).value_or(1))};
+}
+
+void ConnectionPool::connect(Endpoint endpoint) {
+  if (Channel* channel = find_or_create_channel(endpoint)) channel->connect();
+}
+
+Task<Result<proto::Response>> ConnectionPool::call(Endpoint endpoint, proto::Request& request,
+                                                   runtime::MonotonicTime deadline) {
+  Channel* channel = find_or_create_channel(endpoint);
+  return channel != nullptr ? channel->call(request, deadline) : fail_as_unavailable();
+}
+
+bool ConnectionPool::send_peer_batch(Endpoint endpoint, std::string_view payload) {
+  check(identity_.endpoint.has_value(), "only a server sends peer batches");
+  Channel* channel = find_or_create_channel(endpoint);
+  return channel != nullptr && channel->send_peer_batch(payload);
+}
+
+std::size_t ConnectionPool::get_queued_bytes(Endpoint endpoint) const {
+  const auto entry = channels_.find(endpoint);
+  return entry != channels_.end() ? entry->second->get_queued_bytes() : 0;
+}
+
+void ConnectionPool::set_connect_handler(EndpointHandler handler) {
+  connect_handler_ = std::move(handler);
+}
+
+void ConnectionPool::set_close_handler(EndpointHandler handler) {
+  close_handler_ = std::move(handler);
+}
+
+Channel* ConnectionPool::find_or_create_channel(Endpoint endpoint) {
+  auto entry = channels_.find(endpoint);
+  if (entry == channels_.end()) {
+    if (!servers_.contains(endpoint.server)) return nullptr;
+    entry = channels_.emplace(endpoint, std::make_unique<Channel>(*this, endpoint)).first;
+  }
+  return entry->second.get();
+}
+
+}  // namespace tetherfs::rpc

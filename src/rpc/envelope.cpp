@@ -1,0 +1,46 @@
+#include "rpc/envelope.h"
+
+#include <cstdint>
+
+#include <absl/container/fixed_array.h>
+
+#include "base/limits.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+// Frames up to this size are serialized on the stack.
+constexpr std::size_t kInlineFrameBytes = 8 * kKibibyte;
+
+}  // namespace
+
+bool send_envelope(runtime::Connection& connection, const proto::Envelope& envelope) {
+  const std::size_t size = envelope.ByteSizeLong();
+  if (size > kMaxFrameBytes) return false;
+  absl::FixedArray<char, kInlineFrameBytes> frame(size);
+  envelope.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(frame.data()));
+  connection.send({frame.data(), size});
+  return true;
+}
+
+bool send_request(runtime::Connection& connection, proto::Request& request) {
+  proto::Envelope envelope;
+  envelope.unsafe_arena_set_allocated_request(&request);
+  const bool is_sent = send_envelope(connection, envelope);
+  envelope.unsafe_arena_release_request();
+  return is_sent;
+}
+
+bool send_response(runtime::Connection& connection, proto::Response& response) {
+  proto::Envelope envelope;
+  envelope.unsafe_arena_set_allocated_response(&response);
+  const bool is_sent = send_envelope(connection, envelope);
+  envelope.unsafe_arena_release_response();
+  return is_sent;
+}
+
+bool parse_envelope(std::string_view frame, proto::Envelope& envelope) {
+  return envelope.ParseFromArray(frame.data(), static_cast<int>(frame.size()));
+}
+
+}  // namespace tetherfs::rpc

@@ -1,0 +1,285 @@
+#include "rpc/router.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+#include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error_table.h"
+#include "rpc/backoff.h"
+#include "runtime/future.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+using runtime::MonotonicTime;
+using ResponsePromise = runtime::Promise<Result<proto::Response>>;
+
+// Returns null if `cluster_map` has no such group.
+const proto::GroupPlacement* find_placement(const proto::ClusterMap& cluster_map, GroupId group) {
+  if (group == kControlGroup) return &cluster_map.control_group();
+  if (std::cmp_greater_equal(to_underlying(group), cluster_map.partitions_size())) return nullptr;
+  return &cluster_map.partitions(static_cast<int>(to_underlying(group)));
+}
+
+Error get_error(const Result<proto::Response>& result) {
+  return result ? decode_error(result->error()) : result.error();
+}
+
+// The frame keeps `request` alive for `handler_task`.
+Task<void> run_local_handler([[maybe_unused]] std::shared_ptr<const proto::Request> request,
+                             Task<proto::Response> handler_task, ResponsePromise result) {
+  result.set_value(co_await handler_task);
+}
+
+}  // namespace
+
+// Where one call may go, and where it has gone in the current round. A round tries each candidate
+// once, and the backoff lies between rounds.
+struct Router::Route {
+  enum class Target : std::uint8_t { kLeader, kAnyServer, kEndpoint };
+
+  struct Round {
+    absl::InlinedVector<Endpoint, 8> tried;
+    std::size_t refusal_count = 0;
+    bool is_local_handler_tried = false;
+    bool has_response = false;
+    bool has_left_group = false;
+    bool is_overloaded = false;
+  };
+
+  Target target;
+  GroupId group;
+  Endpoint endpoint;  // For Target::kEndpoint.
+  Round round;
+  bool may_be_applied = false;
+
+  // Returns whether `result` ends the call.
+  bool record_attempt(const Result<proto::Response>& result) {
+    if (result && result->error() == 0) return true;
+    if (result.has_error(Error::kIncompatible)) {
+      ++round.refusal_count;
+      return false;
+    }
+    const RetryClass retry_class = get_retry_class(get_error(result));
+    may_be_applied |= retry_class == RetryClass::kMaybeApplied;
+    round.has_response |= result.has_value();
+    // Other servers would only forward the request to the same leader.
+    round.is_overloaded = target == Target::kLeader && get_error(result) == Error::kOverloaded;
+    return retry_class == RetryClass::kFinal;
+  }
+};
+
+struct Router::Attempt {
+  Task<Result<proto::Response>> task;
+  std::optional<ServerId> server;  // Empty for the local handler.
+};
+
+SharedClusterMap make_seed_map(std::span<const SeedServer> seeds) {
+  auto cluster_map = std::make_shared<proto::ClusterMap>();
+  for (const SeedServer& seed : seeds) {
+    proto::ServerInfo& server = *cluster_map->add_servers();
+    server.set_id(to_underlying(seed.id));
+    server.set_address(seed.address);
+  }
+  return cluster_map;
+}
+
+Router::Router(runtime::EventLoop& loop, ConnectionPool& pool, SharedClusterMap cluster_map,
+               RouterOptions options)
+    : loop_(loop),
+      pool_(pool),
+      options_(options),
+      any_server_index_(static_cast<std::uint32_t>(loop.generate_random())) {
+  set_cluster_map(std::move(cluster_map));
+}
+
+Task<Result<proto::Response>> Router::call(proto::Request request, MonotonicTime deadline) {
+  if (options_.no_forward) request.set_no_forward(true);
+  const GroupId group{request.group()};
+  return call_with_retries({.target = Route::Target::kLeader, .group = group}, std::move(request),
+                           deadline);
+}
+
+Task<Result<proto::Response>> Router::call_any_server(proto::Request request,
+                                                      MonotonicTime deadline) {
+  const GroupId group{request.group()};
+  return call_with_retries({.target = Route::Target::kAnyServer, .group = group},
+                           std::move(request), deadline);
+}
+
+Task<Result<proto::Response>> Router::call_endpoint(Endpoint endpoint, proto::Request request,
+                                                    MonotonicTime deadline) {
+  return call_with_retries({.target = Route::Target::kEndpoint, .endpoint = endpoint},
+                           std::move(request), deadline);
+}
+
+Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Request message,
+                                                        MonotonicTime deadline) {
+  if (route.target == Route::Target::kLeader && !find_placement(*cluster_map_, route.group)) {
+    co_return Error::kStale;
+  }
+  // Shared with local handlers, which may outlive this call.
+  const auto request = std::make_shared<proto::Request>(std::move(message));
+  Backoff backoff(options_.min_backoff, options_.max_backoff);
+  Error failure = Error::kUnavailable;
+
+  for (MonotonicTime now; (now = loop_.get_monotonic_time()) < deadline;) {
+    request->set_observed_time(
+        std::max(request->observed_time(), observed_time_.time_since_epoch().count()));
+    std::optional<Attempt> attempt = start_attempt(route, request, deadline);
+    if (attempt) {
+      Result<proto::Response> result = co_await attempt->task;
+      if (result) learn_from_response(route, attempt->server, *result);
+      if (!route.record_attempt(result)) continue;
+      if (!result || result->error() != 0) co_return get_error(result);
+      co_return result;
+    }
+    if (route.round.refusal_count > 0 && route.round.refusal_count == route.round.tried.size()) {
+      failure = Error::kIncompatible;
+      break;
+    }
+    route.round = {};
+    co_await runtime::sleep_for(loop_, std::min(backoff.draw_delay(loop_), deadline - now));
+  }
+  co_return route.may_be_applied && request->has_mutation() ? Error::kOutcomeUnknown : failure;
+}
+
+// Returns nothing at the end of the round.
+std::optional<Router::Attempt> Router::start_attempt(Route& route,
+                                                     const std::shared_ptr<proto::Request>& request,
+                                                     MonotonicTime deadline) {
+  if (route.round.is_overloaded) return std::nullopt;
+  if (local_handler_ && route.target == Route::Target::kLeader &&
+      !std::exchange(route.round.is_local_handler_tried, true)) {
+    if (std::optional<Task<proto::Response>> task = local_handler_(*request)) {
+      return Attempt{await_local_handler(request, std::move(*task), deadline), std::nullopt};
+    }
+  }
+  const std::optional<Endpoint> endpoint = choose_endpoint(route);
+  if (!endpoint) return std::nullopt;
+  route.round.tried.push_back(*endpoint);
+  return Attempt{pool_.call(*endpoint, *request, deadline), endpoint->server};
+}
+
+Task<Result<proto::Response>> Router::await_local_handler(
+    std::shared_ptr<const proto::Request> request, Task<proto::Response> handler_task,
+    MonotonicTime deadline) {
+  const ResponsePromise result(loop_);
+  runtime::Timer deadline_timer(loop_);
+  if (deadline != runtime::kNoDeadline) {
+    deadline_timer.start_at(deadline, [&result] { result.set_value(Error::kInterrupted); });
+  }
+  local_scope_->spawn(run_local_handler(std::move(request), std::move(handler_task), result));
+  co_return co_await result.get_future();
+}
+
+std::optional<Endpoint> Router::choose_endpoint(Route& route) {
+  if (route.target == Route::Target::kEndpoint) {
+    return route.round.tried.empty() ? std::optional(route.endpoint) : std::nullopt;
+  }
+  if (options_.pinned_server) return find_untried_endpoint(route, *options_.pinned_server);
+  if (route.target == Route::Target::kAnyServer) return choose_any_server(route);
+
+  if (const std::optional<ServerId> leader = get_cached_leader(route.group)) {
+    if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
+  }
+  if (const proto::GroupPlacement* placement = find_placement(*cluster_map_, route.group)) {
+    for (const std::uint32_t server : placement->servers()) {
+      if (const auto endpoint = find_untried_endpoint(route, ServerId{server})) return endpoint;
+    }
+  }
+  // Another server may reach replicas that this host cannot.
+  if (options_.no_forward || route.round.has_response ||
+      std::exchange(route.round.has_left_group, true)) {
+    return std::nullopt;
+  }
+  ++any_server_index_;
+  return choose_any_server(route);
+}
+
+std::optional<Endpoint> Router::choose_any_server(const Route& route) {
+  const std::size_t server_count = cluster_map_->servers_size();
+  for (std::size_t step = 0; step < server_count; ++step) {
+    const std::size_t index = (any_server_index_ + step) % server_count;
+    const ServerId server{cluster_map_->servers(static_cast<int>(index)).id()};
+    if (const auto endpoint = find_untried_endpoint(route, server)) {
+      any_server_index_ = index;
+      return endpoint;
+    }
+  }
+  return std::nullopt;
+}
+
+// A server counts as untried again once a handshake shows that the group is on another shard.
+std::optional<Endpoint> Router::find_untried_endpoint(const Route& route, ServerId server) const {
+  const Endpoint endpoint = pool_.get_endpoint(server, route.group);
+  if (absl::c_linear_search(route.round.tried, endpoint)) return std::nullopt;
+  return endpoint;
+}
+
+void Router::learn_from_response(const Route& route, std::optional<ServerId> server,
+                                 const proto::Response& response) {
+  observe_time(Timestamp(runtime::Duration(response.time())));
+  if (route.target != Route::Target::kLeader) return;
+  if (response.leader_hint() != 0) {
+    set_cached_leader(route.group, ServerId{response.leader_hint()});
+  } else if (server && (response.error() == 0 ||
+                        get_retry_class(decode_error(response.error())) == RetryClass::kFinal)) {
+    set_cached_leader(route.group, *server);
+  }
+}
+
+Task<Result<void>> Router::refresh_cluster_map(MonotonicTime deadline) {
+  proto::Request request;
+  request.mutable_get_cluster_map();
+  Result<proto::Response> response = co_await call_any_server(std::move(request), deadline);
+  if (!response) co_return response.error();
+
+  proto::ClusterMap& fetched_map = *response->mutable_cluster_map();
+  if (fetched_map.servers().empty() || fetched_map.partitions().empty()) {
+    spdlog::error("a server returned a cluster map without servers or partitions");
+    co_return Error::kIncompatible;
+  }
+  if (fetched_map.version() > cluster_map_->version() || cluster_map_->partitions().empty()) {
+    set_cluster_map(std::make_shared<const proto::ClusterMap>(std::move(fetched_map)));
+  }
+  co_return {};
+}
+
+void Router::set_cluster_map(SharedClusterMap cluster_map) {
+  cluster_map_ = std::move(cluster_map);
+  for (const proto::ServerInfo& server : cluster_map_->servers()) {
+    pool_.set_address(ServerId{server.id()}, server.address());
+  }
+}
+
+std::optional<ServerId> Router::get_cached_leader(GroupId group) const {
+  const auto entry = leaders_.find(group);
+  return entry != leaders_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+void Router::set_cached_leader(GroupId group, ServerId leader) { leaders_[group] = leader; }
+
+void Router::set_local_handler(runtime::TaskScope& scope, LocalHandler handler) {
+  local_scope_ = &scope;
+  local_handler_ = std::move(handler);
+}
+
+void Router::observe_time(Timestamp time) {
+  if (time <= observed_time_) return;
+  observed_time_ = time;
+  observed_at_ = loop_.get_monotonic_time();
+}
+
+std::optional<Timestamp> Router::estimate_server_time() const {
+  if (observed_time_ == Timestamp()) return std::nullopt;
+  const runtime::Duration elapsed = loop_.get_monotonic_time() - observed_at_;
+  // The observed time comes from the network, so the sum could overflow.
+  return observed_time_ + std::min(elapsed, Timestamp::max() - observed_time_);
+}
+
+}  // namespace tetherfs::rpc

@@ -1,0 +1,166 @@
+#include "rpc/session.h"
+
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "rpc/envelope.h"
+#include "rpc/handshake.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+// A ping may be queued behind bulk data, so this much input is answered like a ping.
+constexpr std::size_t kBytesPerPong = 256 * kKibibyte;
+
+}  // namespace
+
+Session::Session(RpcServer& server, std::uint64_t id,
+                 std::unique_ptr<runtime::Connection> connection)
+    : server_(server),
+      id_(id),
+      connection_(std::move(connection)),
+      handshake_timer_(server.loop_),
+      pause_timer_(server.loop_) {
+  handshake_timer_.start_after(server_.options_.handshake_timeout, [this] { on_close(); });
+  connection_->start(*this);
+}
+
+void Session::on_frame(std::string_view frame) {
+  // The sender closes a refused connection once it has read the cause.
+  if (state_ == State::kRefused) return;
+  if (!process_frame(frame)) {
+    spdlog::warn("closing a connection from {}: malformed message",
+                 sender_ ? fmt::format("server {}", to_underlying(sender_->server)) : "a client");
+    return on_close();
+  }
+  bytes_since_pong_ += frame.size();
+  if (bytes_since_pong_ >= kBytesPerPong) send_pong();
+  update_backpressure();
+}
+
+void Session::on_close() {
+  connection_.reset();
+  handshake_timer_.cancel();
+  pause_timer_.cancel();
+  server_.sessions_.extract(id_);  // May destroy this object.
+}
+
+bool Session::process_frame(std::string_view frame) {
+  proto::Envelope envelope;
+  if (!parse_envelope(frame, envelope)) return false;
+  if (state_ == State::kAwaitingHello) {
+    if (envelope.has_hello()) answer_hello(envelope.hello());
+    return envelope.has_hello();
+  }
+  switch (envelope.body_case()) {
+    case proto::Envelope::kRequest:
+      admit_request(*envelope.mutable_request(), frame.size());
+      return true;
+    case proto::Envelope::kPeerBatch:
+      return sender_ && server_.handler_.handle_peer_batch(*sender_, envelope.peer_batch());
+    case proto::Envelope::kPing:
+      send_pong();
+      return true;
+    case proto::Envelope::kHello:  // A duplicated frame.
+      return true;
+    default:
+      return false;
+  }
+}
+
+void Session::answer_hello(const proto::Hello& hello) {
+  const proto::Envelope reply = make_hello_reply(server_.identity_, hello);
+  send_envelope(*connection_, reply);
+  if (const std::string& refusal = reply.hello_reply().refusal(); !refusal.empty()) {
+    state_ = State::kRefused;
+    if (std::exchange(server_.last_logged_refusal_, refusal) != refusal) {
+      spdlog::warn("refused a connection: {}", refusal);
+    }
+    return;
+  }
+  state_ = State::kEstablished;
+  handshake_timer_.cancel();
+  if (hello.sender_server() != 0) {
+    sender_ = Endpoint{ServerId{hello.sender_server()}, hello.sender_shard()};
+  }
+}
+
+// A call id is executed at most once. Otherwise an error such as kNotLeader, from one copy of a
+// duplicated request, would tell the sender "not applied" although another copy was.
+void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
+  const std::uint64_t call_id = request.call_id();
+  if (call_id <= highest_call_id_) {
+    if (!active_call_ids_.contains(call_id)) send_error(call_id, Error::kInterrupted);
+    return;
+  }
+  highest_call_id_ = call_id;
+  if (has_too_many_requests() ||
+      server_.get_active_request_count() >= server_.options_.max_active_requests_per_shard) {
+    return send_error(call_id, Error::kOverloaded);
+  }
+  server_.requests_.spawn(run_request(shared_from_this(), std::move(request), frame_bytes));
+}
+
+Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request request,
+                                std::size_t frame_bytes) {
+  session->active_call_ids_.insert(request.call_id());
+  session->active_request_bytes_ += frame_bytes;
+  proto::Response response = co_await session->server_.handler_.handle_request(request);
+  session->active_call_ids_.erase(request.call_id());
+  session->active_request_bytes_ -= frame_bytes;
+
+  if (!session->connection_) co_return;
+  session->send_result(request.call_id(), response);
+  session->update_backpressure();
+}
+
+void Session::send_result(std::uint64_t call_id, proto::Response& response) {
+  if (connection_->get_queued_bytes() > server_.options_.max_queued_bytes_while_paused) {
+    return send_error(call_id, Error::kInterrupted);
+  }
+  response.set_call_id(call_id);
+  if (!send_response(*connection_, response)) {
+    spdlog::error("a response of {} bytes does not fit in a frame", response.ByteSizeLong());
+    send_error(call_id, Error::kInvalidArgument);
+  }
+}
+
+void Session::send_error(std::uint64_t call_id, Error error) {
+  proto::Envelope envelope;
+  envelope.mutable_response()->set_call_id(call_id);
+  envelope.mutable_response()->set_error(to_underlying(error));
+  send_envelope(*connection_, envelope);
+}
+
+void Session::send_pong() {
+  bytes_since_pong_ = 0;
+  proto::Envelope envelope;
+  envelope.mutable_pong();
+  send_envelope(*connection_, envelope);
+}
+
+bool Session::has_too_many_requests() const {
+  return active_call_ids_.size() >= server_.options_.max_active_requests ||
+         active_request_bytes_ >= server_.options_.max_active_request_bytes;
+}
+
+bool Session::is_queue_full() const {
+  return connection_->get_queued_bytes() > server_.options_.max_queued_bytes;
+}
+
+void Session::update_backpressure() {
+  const bool must_pause = is_queue_full() || (!sender_ && has_too_many_requests());
+  if (must_pause == pause_timer_.is_pending()) return;
+  connection_->set_receive_paused(must_pause);
+  if (!must_pause) return pause_timer_.cancel();
+
+  // The timer also polls the queue, whose draining causes no callback.
+  pause_timer_.start_after(server_.options_.paused_pong_interval, [this] {
+    if (!is_queue_full()) send_pong();
+    connection_->set_receive_paused(false);
+    update_backpressure();
+  });
+}
+
+}  // namespace tetherfs::rpc

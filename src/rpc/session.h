@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "rpc/rpc_server.h"
+#include "runtime/timer.h"
+#include "tetherfs/result.h"
+
+namespace tetherfs::rpc {
+
+// One inbound connection of an RpcServer. Its active requests share its ownership.
+class Session final : public std::enable_shared_from_this<Session>,
+                      private runtime::ConnectionHandler {
+ public:
+  Session(RpcServer& server, std::uint64_t id, std::unique_ptr<runtime::Connection> connection);
+
+ private:
+  enum class State : std::uint8_t { kAwaitingHello, kRefused, kEstablished };
+
+  void on_frame(std::string_view frame) override;
+  void on_close() override;
+
+  // Returns false if the connection must close.
+  [[nodiscard]] bool process_frame(std::string_view frame);
+  void answer_hello(const proto::Hello& hello);
+  void admit_request(proto::Request& request, std::size_t frame_bytes);
+  static Task<void> run_request(std::shared_ptr<Session> session, proto::Request request,
+                                std::size_t frame_bytes);
+  void send_result(std::uint64_t call_id, proto::Response& response);
+  void send_error(std::uint64_t call_id, Error error);
+  void send_pong();
+
+  [[nodiscard]] bool has_too_many_requests() const;
+  [[nodiscard]] bool is_queue_full() const;
+  void update_backpressure();
+
+  RpcServer& server_;
+  std::uint64_t id_;
+  std::unique_ptr<runtime::Connection> connection_;  // Null once closed.
+  State state_ = State::kAwaitingHello;
+  std::optional<Endpoint> sender_;  // Empty for a client.
+  runtime::Timer handshake_timer_;
+  runtime::Timer pause_timer_;  // Pending while receipt is paused.
+
+  std::size_t bytes_since_pong_ = 0;
+  std::uint64_t highest_call_id_ = 0;
+  absl::flat_hash_set<std::uint64_t> active_call_ids_;
+  std::size_t active_request_bytes_ = 0;
+};
+
+}  // namespace tetherfs::rpc
