@@ -89,19 +89,41 @@ class GroupStore final : public RowStore {
     LogPosition position;
   };
 
+  void load_manifest();
+  [[nodiscard]] Mutation encode_manifest() const;
+
   RowCache::Row& acquire_row(RowKey key);
   void load_row(RowKey key, RowCache::Row& row, std::uint32_t limit_bytes);
   std::optional<std::string_view> find_cell(RowCache::Row& row, CellKey key);
   void set_cell(CellKey key, std::optional<std::string> value);
   [[nodiscard]] std::optional<std::string> read_uncached(CellKey key) const;
-  void scan_uncached(CellKey first, RowKey last_row, CellKeyVisitor visitor) const;
+  void scan_uncached(CellKey first, RowKey last_row, CellKeyVisitor visitor,
+                     std::size_t depth = 0) const;
+  [[nodiscard]] const ChangeSet* find_change_set(std::size_t depth) const;
 
   void start_flush();
+  Task<void> flush_changes(std::shared_ptr<const ChangeSet> changes);
+  Task<void> write_with_manifest(absl::AnyInvocable<WriteBatch()> build_batch);
+  void discard_received_cells();
 
   ShardStore& shard_;
   KeySpace keys_;
-  LogPosition applied_position_;
+  RowCache::Namespace cache_namespace_;
   std::string replica_metadata_;
+  bool is_applying_ = false;
+  bool is_receiving_snapshot_ = false;
+
+  // The state is `changes_` over `flushing_changes_`, newest first, over the KeyValueStore.
+  ChangeSet changes_;
+  std::deque<std::shared_ptr<const ChangeSet>> flushing_changes_;
+  std::size_t flushing_bytes_ = 0;
+
+  // A position passes through these in order.
+  LogPosition applied_position_;
+  LogPosition flushed_position_;
+  std::deque<WrittenPosition> written_positions_;
+  LogPosition durable_position_;
+
   runtime::TaskScope flush_tasks_;
 };
 

@@ -51,7 +51,7 @@ class KeyValueStore : public KeyValueReader {
   // Makes every batch durable whose write has returned. Slow: StoreWriter coalesces the calls.
   virtual void sync() = 0;
 
-  // Returns the current state, unaffected by later writes. Must be destroyed before the store.
+  // Returns the current state, unaffected by later writes. It may outlive the store.
   [[nodiscard]] virtual std::shared_ptr<const KeyValueReader> create_snapshot() = 0;
 };
 

@@ -30,6 +30,11 @@ class RowCache {
   class Row {
    public:
     [[nodiscard]] const Cells& get_cells() const { return cells_; }
+    // Returns null if the row has no record of `column`.
+    [[nodiscard]] const std::optional<std::string>* find_cell(std::string_view column) const;
+    // Returns the first cell at or after `column`.
+    [[nodiscard]] Cells::const_iterator find_first_cell(std::string_view column) const;
+
     // Whether every cell that is not in get_cells is absent.
     [[nodiscard]] bool is_complete() const { return is_complete_; }
     // The row was seen to be larger than this, so loading it with that limit is pointless.
@@ -58,8 +63,8 @@ class RowCache {
 
   void set_cell(Row& row, std::string_view column, std::optional<std::string> value);
 
-  // Drops the cells of `row` and sets whether that makes it an empty or an unknown row.
-  void clear_row(Row& row, bool is_complete);
+  // Records that `row` holds all cells that exist.
+  void mark_complete(Row& row);
 
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 

@@ -7,7 +7,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "runtime/event_loop.h"
-#include "runtime/task_scope.h"
+#include "runtime/timer.h"
 #include "storage/row_cache.h"
 #include "storage/store_writer.h"
 
@@ -49,7 +49,6 @@ class ShardStore {
   void limit_unflushed_bytes();
   void release_flushing_bytes(std::size_t byte_count);
   void schedule_sync();
-  Task<void> sync_at_next_interval();
 
   runtime::EventLoop& loop_;
   StoreWriter& writer_;
@@ -59,7 +58,7 @@ class ShardStore {
   std::size_t unflushed_bytes_ = 0;
   std::size_t flushing_bytes_ = 0;
   runtime::Callback drain_callback_;
-  runtime::TaskScope sync_task_;
+  runtime::Timer sync_timer_;
 };
 
 }  // namespace tetherfs::storage

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "runtime/event_loop.h"
@@ -41,5 +42,9 @@ class SnapshotReader {
   std::string replica_metadata_;
   std::shared_ptr<Cursor> cursor_;  // Used only on `executor_`.
 };
+
+// Returns the batch that stores a SnapshotChunk::data under `keys`, or nothing if it is malformed.
+[[nodiscard]] std::optional<WriteBatch> decode_snapshot_chunk(const std::string& data,
+                                                              KeySpace keys);
 
 }  // namespace tetherfs::storage

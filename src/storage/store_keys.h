@@ -10,6 +10,8 @@
 
 namespace tetherfs::storage {
 
+inline constexpr RowKey kLastRow{UINT8_MAX, UINT64_MAX};
+
 struct CellKey {
   RowKey row;
   std::string_view column;
@@ -28,9 +30,10 @@ struct KeySpace {
   [[nodiscard]] std::string get_first_key() const { return encode_key({}); }
 
   // Each of these is the exclusive upper bound of a range.
-  [[nodiscard]] std::string get_end_key() const;
-  [[nodiscard]] std::string get_table_end_key(std::uint8_t table) const;
+  [[nodiscard]] std::string get_end_key() const { return get_row_end_key(kLastRow); }
   [[nodiscard]] std::string get_row_end_key(RowKey row) const;
+
+  [[nodiscard]] KeySpace get_next_generation() const { return {group, generation + 1}; }
 };
 
 // The result refers to `key`.

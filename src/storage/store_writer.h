@@ -19,8 +19,7 @@ using WriteSequence = std::uint64_t;
 class StoreWriter {
  public:
   // A sync takes up to seconds, so in production each executor is a thread of its own. They may be
-  // the same executor. Callbacks that are pending on them or on an event loop may own snapshots of
-  // `store`, so `store` must outlive all of these.
+  // the same executor.
   StoreWriter(KeyValueStore& store, runtime::Executor& write_executor,
               runtime::Executor& sync_executor)
       : store_(store), write_executor_(write_executor), sync_executor_(sync_executor) {}
@@ -40,6 +39,8 @@ class StoreWriter {
   [[nodiscard]] WriteSequence get_durable_sequence() const { return durable_sequence_; }
 
  private:
+  void sync_up_to(WriteSequence sequence);
+
   KeyValueStore& store_;
   runtime::Executor& write_executor_;
   runtime::Executor& sync_executor_;

@@ -1,0 +1,171 @@
+#include "storage/rocksdb_store.h"
+
+#include <utility>
+
+#include <fmt/format.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+#include <rocksdb/write_batch.h>
+
+#include "base/check.h"
+#include "tetherfs/result.h"
+
+namespace tetherfs::storage {
+namespace {
+
+rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& options) {
+  constexpr double kFilterBitsPerKey = 10;
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(options.block_cache_bytes);
+  table.checksum = rocksdb::kXXH3;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kFilterBitsPerKey));
+  // Memory stays bounded at any number of keys, and a miss loads a few KiB of a filter or index.
+  table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  return table;
+}
+
+rocksdb::Options make_database_options(const RocksDbOptions& options) {
+  rocksdb::Options database;
+  database.create_if_missing = true;
+  database.allow_fallocate = false;  // Otherwise an empty database occupies megabytes.
+  database.max_log_file_size = 4 * kMebibyte;
+  database.keep_log_file_num = 4;
+  database.write_buffer_size = options.memtable_bytes;
+  database.max_write_buffer_number = 4;
+  database.max_background_jobs = 4;
+  // Bounds the dirty pages that a sync of the write-ahead log may have to wait for.
+  database.bytes_per_sync = kMebibyte;
+  database.level_compaction_dynamic_level_bytes = true;
+  database.compression = rocksdb::kLZ4Compression;
+  database.bottommost_compression = rocksdb::kZSTD;
+  database.prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(kKeyPrefixBytes));
+  database.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
+
+  // A scan steps over every deletion marker in its range until a compaction drops it.
+  constexpr std::size_t kWindowKeyCount = 32768;
+  database.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kWindowKeyCount, kWindowKeyCount / 2));
+  return database;
+}
+
+void check_status(const rocksdb::DB& database, const rocksdb::Status& status,
+                  std::string_view operation) {
+  if (status.ok()) return;
+  abort_process(fmt::format("{}: {} failed: {}", database.GetName(), operation, status.ToString()));
+}
+
+// A null `snapshot` reads the current state.
+std::optional<std::string> read_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
+                                      std::string_view key) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  std::string value;
+  const rocksdb::Status status = database.Get(options, key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  check_status(database, status, "get");
+  return value;
+}
+
+void scan_range(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
+                std::string_view first_key, const rocksdb::Slice end_key,
+                KeyValueReader::Visitor visitor) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  options.iterate_upper_bound = &end_key;
+  options.auto_prefix_mode = true;  // Uses the prefix filter if the range is within one prefix.
+  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
+  for (iterator->Seek(first_key); iterator->Valid(); iterator->Next()) {
+    if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
+  }
+  check_status(database, iterator->status(), "scan");
+}
+
+rocksdb::Status add_mutation(rocksdb::WriteBatch& batch, const Mutation& mutation) {
+  switch (mutation.type) {
+    case Mutation::Type::kPut:
+      return batch.Put(mutation.key, mutation.operand);
+    case Mutation::Type::kErase:
+      return batch.Delete(mutation.key);
+    case Mutation::Type::kEraseRange:
+      return batch.DeleteRange(mutation.key, mutation.operand);
+  }
+  abort_process("a mutation has a valid type");
+}
+
+class RocksDbSnapshot final : public KeyValueReader {
+ public:
+  explicit RocksDbSnapshot(std::shared_ptr<rocksdb::DB> database)
+      : database_(std::move(database)), snapshot_(database_->GetSnapshot()) {}
+  RocksDbSnapshot(const RocksDbSnapshot&) = delete;
+  RocksDbSnapshot& operator=(const RocksDbSnapshot&) = delete;
+  ~RocksDbSnapshot() override { database_->ReleaseSnapshot(snapshot_); }
+
+  std::optional<std::string> get(std::string_view key) const override {
+    return read_value(*database_, snapshot_, key);
+  }
+
+  void scan(std::string_view first_key, std::string_view end_key, Visitor visitor) const override {
+    scan_range(*database_, snapshot_, first_key, end_key, visitor);
+  }
+
+ private:
+  std::shared_ptr<rocksdb::DB> database_;
+  const rocksdb::Snapshot* snapshot_;
+};
+
+// RocksDB's log is off. A crash still keeps a prefix of the batches, because there is one column
+// family, a batch never spans memtables, and memtables are committed in order.
+class RocksDbStore final : public KeyValueStore {
+ public:
+  explicit RocksDbStore(std::shared_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+
+  std::optional<std::string> get(std::string_view key) const override {
+    return read_value(*database_, nullptr, key);
+  }
+
+  void scan(std::string_view first_key, std::string_view end_key, Visitor visitor) const override {
+    scan_range(*database_, nullptr, first_key, end_key, visitor);
+  }
+
+  void write(const WriteBatch& batch) override {
+    rocksdb::WriteBatch encoded;
+    for (const Mutation& mutation : batch) {
+      check_status(*database_, add_mutation(encoded, mutation), "encoding a batch");
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    check_status(*database_, database_->Write(options, &encoded), "write");
+  }
+
+  void sync() override { check_status(*database_, database_->Flush({}), "flush"); }
+
+  std::shared_ptr<const KeyValueReader> create_snapshot() override {
+    return std::make_shared<RocksDbSnapshot>(database_);
+  }
+
+ private:
+  std::shared_ptr<rocksdb::DB> database_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& directory,
+                                                  const RocksDbOptions& options) {
+  rocksdb::DB* database = nullptr;
+  const rocksdb::Status status =
+      rocksdb::DB::Open(make_database_options(options), directory.string(), &database);
+  if (!status.ok()) {
+    throw SetupError(
+        fmt::format("{}: cannot open the store: {}", directory.string(), status.ToString()));
+  }
+  return std::make_unique<RocksDbStore>(std::shared_ptr<rocksdb::DB>(database));
+}
+
+}  // namespace tetherfs::storage

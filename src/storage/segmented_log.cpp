@@ -1,0 +1,212 @@
+#include "storage/segmented_log.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <iterator>
+#include <stdexcept>
+#include <utility>
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "base/limits.h"
+
+namespace tetherfs::storage {
+namespace {
+
+constexpr std::string_view kSegmentPrefix = "wal-";
+constexpr std::string_view kSparePrefix = "wal-spare-";
+
+// A release costs a directory sync, for which the next commit waits. Two outpace the one segment
+// that a commit can add.
+constexpr int kMaxReleasesPerCommit = 2;
+
+// The log keeps growing between a compaction request and the compaction.
+constexpr std::size_t kExtraFileCount = 2;
+
+// Commits wait behind a read, so it stops here even if other groups filled most of those bytes.
+constexpr std::uint64_t kMaxScannedBytes = kMebibyte;
+
+std::string make_name(std::string_view prefix, SegmentNumber number) {
+  return fmt::format("{}{:012}", prefix, number);
+}
+
+// Moves `record` to its slot, if it is an entry that has one. entries[0] has index `first_index`.
+void collect_entry(proto::WalRecord& record, LogIndex first_index, std::vector<LogEntry>& entries) {
+  if (record.type() != proto::WalRecord::ENTRY || record.index() < first_index) return;
+  const std::size_t slot = record.index() - first_index;
+  if (slot >= entries.size()) return;
+  entries[slot] = {record.index(), record.term(), record.kind(), std::move(*record.mutable_data())};
+}
+
+}  // namespace
+
+SegmentedLog::SegmentedLog(runtime::Disk& disk, const LogOptions& options,
+                           std::uint64_t random_seed)
+    : disk_(disk),
+      segment_bytes_(options.segment_bytes),
+      budget_segment_count_(std::max<std::size_t>(1, options.budget_bytes / options.segment_bytes)),
+      random_seed_(random_seed) {
+  // The previous process may have ended between a rename and its sync.
+  disk_.sync_directory();
+  open_files();
+  if (segments_.empty()) {
+    add_segment();
+  } else {
+    replay_segments();
+  }
+}
+
+void SegmentedLog::open_files() {
+  for (const std::string& name : disk_.list_files()) {
+    SegmentNumber number = 0;
+    if (name.starts_with(kSparePrefix)) {
+      spare_names_.insert(name);
+    } else if (name.starts_with(kSegmentPrefix) &&
+               absl::SimpleAtoi(name.substr(kSegmentPrefix.size()), &number)) {
+      const LogSegment& segment = segments_.try_emplace(number, disk_, name).first->second;
+      if (segment.get_checkpoint().segment_number() != number) {
+        throw std::runtime_error(fmt::format("{}: the file holds log segment {}",
+                                             disk_.get_path(name),
+                                             segment.get_checkpoint().segment_number()));
+      }
+    }
+  }
+}
+
+void SegmentedLog::replay_segments() {
+  const auto throw_missing = [this](SegmentNumber number) {
+    throw std::runtime_error(fmt::format("{}: the log segment is missing",
+                                         disk_.get_path(make_name(kSegmentPrefix, number))));
+  };
+
+  catalog_.load_checkpoint(segments_.begin()->second.get_checkpoint());
+  for (auto& [number, segment] : segments_) {
+    const auto apply_frame = [&](ByteRange frame, const proto::WalRecords& records) {
+      catalog_.apply_records(records, number, frame);
+    };
+    if (number == get_newest_number()) {
+      segment.replay_tail(apply_frame);
+    } else if (const auto next = segments_.find(number + 1); next != segments_.end()) {
+      segment.replay_sealed(next->second.get_checkpoint().previous_segment_end(), apply_frame);
+    } else {
+      throw_missing(number + 1);
+    }
+  }
+  if (!catalog_.find_entries_up_to(LogCatalog::kUnknownSegment).empty()) {
+    throw_missing(segments_.begin()->first - 1);
+  }
+}
+
+std::map<GroupId, RecoveredLog> SegmentedLog::read_all_logs() const {
+  std::map<GroupId, RecoveredLog> logs;
+  for (const auto& [id, group] : catalog_.get_groups()) {
+    logs[id] = {group.hard_state, group.base,
+                std::vector<LogEntry>(group.last_index - group.base.index)};
+  }
+  for (const auto& [number, segment] : segments_) {
+    segment.read_frames(segment.get_frames(), [&](ByteRange, proto::WalRecords& records) {
+      for (proto::WalRecord& record : *records.mutable_records()) {
+        if (const auto log = logs.find(GroupId{record.group()}); log != logs.end()) {
+          collect_entry(record, log->second.base.index + 1, log->second.entries);
+        }
+      }
+    });
+  }
+  return logs;
+}
+
+std::vector<LogEntry> SegmentedLog::read_entries(GroupId group, LogIndex first_index,
+                                                 LogIndex last_index, std::size_t max_bytes) const {
+  const auto found = catalog_.get_groups().find(group);
+  if (found == catalog_.get_groups().end()) return {};
+  const LogCatalog::Group& log = found->second;
+  last_index = std::min(last_index, log.last_index);
+  if (first_index <= log.base.index || first_index > last_index) return {};
+
+  std::vector<LogEntry> entries;
+  std::size_t payload_bytes = 0;
+  std::uint64_t scanned_bytes = 0;
+  auto run =
+      std::prev(std::ranges::upper_bound(log.runs, first_index, {}, &LogCatalog::Run::first_index));
+  for (; first_index + entries.size() <= last_index && scanned_bytes < kMaxScannedBytes; ++run) {
+    const LogIndex next_index = first_index + entries.size();
+    std::vector<LogEntry> run_entries(std::min(last_index, log.get_last_index(run)) + 1 -
+                                      next_index);
+    segments_.at(run->segment).read_frames(run->frames, [&](ByteRange, proto::WalRecords& records) {
+      for (proto::WalRecord& record : *records.mutable_records()) {
+        if (GroupId{record.group()} == group) collect_entry(record, next_index, run_entries);
+      }
+    });
+    scanned_bytes += run->frames.end - run->frames.begin;
+
+    for (LogEntry& entry : run_entries) {
+      payload_bytes += entry.payload.size();
+      entries.push_back(std::move(entry));
+      if (payload_bytes >= max_bytes) return entries;
+    }
+  }
+  return entries;
+}
+
+void SegmentedLog::append_records(std::string_view encoded_records) {
+  if (get_newest_segment().get_frames().end >= segment_bytes_) add_segment();
+  LogSegment& segment = get_newest_segment();
+
+  // The catalog goes first, so that an invalid record stops this process and not every later one.
+  check(parsed_records_.ParseFromArray(encoded_records.data(),
+                                       static_cast<int>(encoded_records.size())),
+        "a LogBatch encodes valid records");
+  catalog_.apply_records(parsed_records_, get_newest_number(),
+                         segment.get_next_frame(encoded_records));
+  segment.append_frame(encoded_records, segment_bytes_);
+}
+
+void SegmentedLog::sync() { get_newest_segment().sync(); }
+
+// A file gets a segment's name only once its checkpoint is durable, so a crash cannot tear that.
+void SegmentedLog::add_segment() {
+  const SegmentNumber number = segments_.empty() ? 1 : get_newest_number() + 1;
+  proto::WalCheckpoint checkpoint;
+  checkpoint.set_segment_number(number);
+  if (!segments_.empty()) {
+    checkpoint.set_previous_segment_end(get_newest_segment().get_frames().end);
+  }
+  catalog_.save_checkpoint(checkpoint);
+
+  const std::string spare_name = spare_names_.empty()
+                                     ? make_name(kSparePrefix, number)
+                                     : spare_names_.extract(spare_names_.begin()).value();
+  const std::string name = make_name(kSegmentPrefix, number);
+  const std::uint64_t salt = XXH3_64bits_withSeed(&number, sizeof number, random_seed_);
+  LogSegment::format_file(disk_, spare_name, salt, checkpoint);
+  disk_.rename_file(spare_name, name);
+  disk_.sync_directory();
+  segments_.try_emplace(number, disk_, name);
+}
+
+void SegmentedLog::release_segments() {
+  for (int count = 0; count < kMaxReleasesPerCommit && segments_.size() > 1; ++count) {
+    const SegmentNumber number = segments_.begin()->first;
+    if (!catalog_.find_entries_up_to(number).empty()) return;
+
+    segments_.erase(number);
+    const std::string name = make_name(kSegmentPrefix, number);
+    if (spare_names_.size() < budget_segment_count_ + kExtraFileCount) {
+      disk_.rename_file(name, *spare_names_.insert(make_name(kSparePrefix, number)).first);
+    } else {
+      disk_.remove_file(name);
+    }
+    // Otherwise a crash could keep a later release and leave a gap.
+    disk_.sync_directory();
+  }
+}
+
+std::vector<CompactionRequest> SegmentedLog::get_compaction_requests() const {
+  if (segments_.size() <= budget_segment_count_) return {};
+  return catalog_.find_entries_up_to(get_newest_number() - budget_segment_count_);
+}
+
+}  // namespace tetherfs::storage

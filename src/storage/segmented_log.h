@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/disk.h"
+#include "storage/log_catalog.h"
+#include "storage/log_segment.h"
+#include "storage/log_types.h"
+#include "storage/write_ahead_log.h"
+
+namespace tetherfs::storage {
+
+// The files of a WriteAheadLog: consecutively numbered segments, and spare files that were
+// segments. Single-threaded and blocking. Failures throw std::runtime_error.
+class SegmentedLog {
+ public:
+  // Replays the segments on `disk`, or creates the first, and makes the result durable.
+  SegmentedLog(runtime::Disk& disk, const LogOptions& options, std::uint64_t random_seed);
+
+  [[nodiscard]] std::map<GroupId, RecoveredLog> read_all_logs() const;
+
+  // See WriteAheadLog::read_entries.
+  [[nodiscard]] std::vector<LogEntry> read_entries(GroupId group, LogIndex first_index,
+                                                   LogIndex last_index,
+                                                   std::size_t max_bytes) const;
+
+  // Writes a serialized proto::WalRecords as one frame. The previous frame must have been synced.
+  void append_records(std::string_view encoded_records);
+  void sync();
+
+  // Turns segments without live entries into spare files. Every frame must have been synced.
+  void release_segments();
+
+  [[nodiscard]] std::vector<CompactionRequest> get_compaction_requests() const;
+
+ private:
+  void open_files();
+  void replay_segments();
+  void add_segment();
+
+  [[nodiscard]] SegmentNumber get_newest_number() const { return segments_.rbegin()->first; }
+  [[nodiscard]] LogSegment& get_newest_segment() { return segments_.rbegin()->second; }
+
+  runtime::Disk& disk_;
+  const std::size_t segment_bytes_;
+  const std::size_t budget_segment_count_;
+  const std::uint64_t random_seed_;
+  std::map<SegmentNumber, LogSegment> segments_;
+  std::set<std::string> spare_names_;
+  LogCatalog catalog_;
+  proto::WalRecords parsed_records_;  // Reused, so that an append allocates nothing per record.
+};
+
+}  // namespace tetherfs::storage

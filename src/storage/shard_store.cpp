@@ -1,0 +1,49 @@
+#include "storage/shard_store.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "storage/group_store.h"
+
+namespace tetherfs::storage {
+
+ShardStore::ShardStore(runtime::EventLoop& loop, StoreWriter& writer, const StoreOptions& options)
+    : loop_(loop),
+      writer_(writer),
+      options_(options),
+      cache_(options.cache_bytes),
+      sync_timer_(loop) {}
+
+bool ShardStore::is_backlogged() const {
+  return flushing_bytes_ > 0 && get_dirty_bytes() >= options_.dirty_bytes;
+}
+
+void ShardStore::set_drain_callback(runtime::Callback callback) {
+  drain_callback_ = std::move(callback);
+}
+
+// Leaves half of the budget to flushes in progress, so that applying need not wait for them.
+void ShardStore::limit_unflushed_bytes() {
+  while (unflushed_bytes_ > options_.dirty_bytes / 2) {
+    const auto largest = std::ranges::max_element(
+        groups_, {}, [](const auto& group) { return group.second->changes_.get_byte_count(); });
+    largest->second->start_flush();
+  }
+}
+
+void ShardStore::release_flushing_bytes(std::size_t byte_count) {
+  const bool was_backlogged = is_backlogged();
+  flushing_bytes_ -= byte_count;
+  if (was_backlogged && !is_backlogged() && drain_callback_) drain_callback_();
+}
+
+void ShardStore::schedule_sync() {
+  if (sync_timer_.is_pending()) return;
+  const runtime::Duration interval = std::max(options_.sync_interval, runtime::Duration{1});
+  const runtime::Duration delay =
+      interval - loop_.get_monotonic_time().time_since_epoch() % interval;
+  sync_timer_.start_after(delay, [this] { std::ignore = writer_.sync(loop_); });
+}
+
+}  // namespace tetherfs::storage

@@ -1,0 +1,38 @@
+#include "storage/store_keys.h"
+
+#include "base/big_endian.h"
+#include "storage/key_value_store.h"
+
+namespace tetherfs::storage {
+namespace {
+
+// A key is the group and generation, the table, the row id and the column.
+constexpr std::size_t kTableOffset = 8;
+constexpr std::size_t kRowIdOffset = 9;
+static_assert(kRowIdOffset + sizeof(RowKey::id) == kKeyPrefixBytes);
+
+}  // namespace
+
+std::string KeySpace::encode_key(CellKey cell) const {
+  std::string key;
+  key.reserve(kKeyPrefixBytes + cell.column.size());
+  append_big_endian(key, std::uint64_t{to_underlying(group)} << 32 | generation);
+  key.push_back(static_cast<char>(cell.row.table));
+  append_big_endian(key, cell.row.id);
+  key.append(cell.column);
+  return key;
+}
+
+std::string KeySpace::get_row_end_key(RowKey row) const {
+  if (row == kLastRow) return get_next_generation().get_first_key();
+  if (++row.id == 0) ++row.table;
+  return encode_key({.row = row});
+}
+
+CellKey decode_key(std::string_view key) {
+  const RowKey row{static_cast<std::uint8_t>(key[kTableOffset]),
+                   read_big_endian(key.substr(kRowIdOffset))};
+  return {row, key.substr(kKeyPrefixBytes)};
+}
+
+}  // namespace tetherfs::storage

@@ -1,0 +1,38 @@
+#include "storage/store_writer.h"
+
+#include <utility>
+
+#include "storage/background.h"
+
+namespace tetherfs::storage {
+
+runtime::Future<WriteSequence> StoreWriter::write(runtime::EventLoop& loop,
+                                                  absl::AnyInvocable<WriteBatch()> build_batch) {
+  return run_in_background(write_executor_, loop,
+                           [this, build_batch = std::move(build_batch)]() mutable {
+                             store_.write(build_batch());
+                             return ++written_sequence_;
+                           });
+}
+
+runtime::Future<WriteSequence> StoreWriter::sync(runtime::EventLoop& loop) {
+  runtime::Promise<WriteSequence> promise(loop);
+  runtime::Future<WriteSequence> future = promise.get_future();
+  write_executor_.post([this, &loop, promise = std::move(promise)]() mutable {
+    const WriteSequence sequence = written_sequence_;
+    sync_executor_.post([this, &loop, sequence, promise = std::move(promise)]() mutable {
+      sync_up_to(sequence);
+      post_result(loop, std::move(promise), sequence);
+    });
+  });
+  return future;
+}
+
+void StoreWriter::sync_up_to(WriteSequence sequence) {
+  if (durable_sequence_ >= sequence) return;
+  const WriteSequence covered_sequence = written_sequence_;
+  store_.sync();
+  durable_sequence_ = covered_sequence;
+}
+
+}  // namespace tetherfs::storage

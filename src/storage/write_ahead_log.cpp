@@ -1,0 +1,99 @@
+#include "storage/write_ahead_log.h"
+
+#include <stdexcept>
+#include <utility>
+
+#include "base/planted_bug.h"
+#include "storage/background.h"
+#include "storage/segmented_log.h"
+#include "tetherfs/result.h"
+
+namespace tetherfs::storage {
+
+WriteAheadLog::WriteAheadLog(runtime::Disk& disk, runtime::Executor& executor,
+                             const LogOptions& options, std::uint64_t random_seed)
+    : executor_(executor), backlog_bytes_(options.backlog_bytes) {
+  try {
+    log_ = std::make_unique<SegmentedLog>(disk, options, random_seed);
+    recovered_logs_ = log_->read_all_logs();
+  } catch (const std::runtime_error& error) {
+    throw SetupError(error.what());
+  }
+  compaction_requests_ = log_->get_compaction_requests();
+}
+
+WriteAheadLog::~WriteAheadLog() = default;
+
+std::vector<GroupId> WriteAheadLog::list_recovered_groups() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<GroupId> groups;
+  groups.reserve(recovered_logs_.size());
+  for (const auto& [group, log] : recovered_logs_) groups.push_back(group);
+  return groups;
+}
+
+RecoveredLog WriteAheadLog::take_recovered_log(GroupId group) {
+  const std::scoped_lock lock(mutex_);
+  auto node = recovered_logs_.extract(group);
+  return node ? std::move(node.mapped()) : RecoveredLog{};
+}
+
+void WriteAheadLog::write_batch(const LogBatch& batch, runtime::EventLoop& loop,
+                                runtime::Callback on_durable) {
+  unsynced_bytes_ += batch.get_byte_count();
+  std::unique_lock lock(mutex_);
+  next_commit_.records.append(batch.get_encoded_records());
+  next_commit_.waiters.push_back({&loop, std::move(on_durable)});
+  if (std::exchange(is_committing_, true)) return;
+  lock.unlock();
+  executor_.post([this] { write_commit(); });
+}
+
+bool WriteAheadLog::is_backlogged() const { return unsynced_bytes_ >= backlog_bytes_; }
+
+runtime::Future<std::vector<LogEntry>> WriteAheadLog::read_entries(runtime::EventLoop& loop,
+                                                                   GroupId group,
+                                                                   LogIndex first_index,
+                                                                   LogIndex last_index,
+                                                                   std::size_t max_bytes) {
+  return run_in_background(executor_, loop, [=, this] {
+    return log_->read_entries(group, first_index, last_index, max_bytes);
+  });
+}
+
+std::vector<CompactionRequest> WriteAheadLog::get_compaction_requests() const {
+  const std::scoped_lock lock(mutex_);
+  return compaction_requests_;
+}
+
+void WriteAheadLog::write_commit() {
+  {
+    const std::scoped_lock lock(mutex_);
+    std::swap(current_commit_, next_commit_);
+  }
+  if (!current_commit_.records.empty()) log_->append_records(current_commit_.records);
+  if (is_planted(PlantedBug::kAcknowledgeBeforeSync)) notify_waiters();
+  executor_.post([this] { sync_commit(); });
+}
+
+void WriteAheadLog::sync_commit() {
+  if (!current_commit_.records.empty()) log_->sync();
+  unsynced_bytes_ -= current_commit_.records.size();
+  current_commit_.records.clear();
+  notify_waiters();
+
+  log_->release_segments();
+  std::vector<CompactionRequest> requests = log_->get_compaction_requests();
+
+  const std::scoped_lock lock(mutex_);
+  compaction_requests_.swap(requests);
+  is_committing_ = !next_commit_.waiters.empty();
+  if (is_committing_) executor_.post([this] { write_commit(); });
+}
+
+void WriteAheadLog::notify_waiters() {
+  for (Waiter& waiter : current_commit_.waiters) waiter.loop->post(std::move(waiter.on_durable));
+  current_commit_.waiters.clear();
+}
+
+}  // namespace tetherfs::storage
