@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error_table.h"
+#include "protocol/cluster_map.h"
 #include "rpc/backoff.h"
 #include "runtime/future.h"
 #include "runtime/timer.h"
@@ -17,13 +18,6 @@ namespace {
 
 using runtime::MonotonicTime;
 using ResponsePromise = runtime::Promise<Result<proto::Response>>;
-
-// Returns null if `cluster_map` has no such group.
-const proto::GroupPlacement* find_placement(const proto::ClusterMap& cluster_map, GroupId group) {
-  if (group == kControlGroup) return &cluster_map.control_group();
-  if (std::cmp_greater_equal(to_underlying(group), cluster_map.partitions_size())) return nullptr;
-  return &cluster_map.partitions(static_cast<int>(to_underlying(group)));
-}
 
 Error get_error(const Result<proto::Response>& result) {
   return result ? decode_error(result->error()) : result.error();
@@ -119,7 +113,7 @@ Task<Result<proto::Response>> Router::call_endpoint(Endpoint endpoint, proto::Re
 
 Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Request message,
                                                         MonotonicTime deadline) {
-  if (route.target == Route::Target::kLeader && !find_placement(*cluster_map_, route.group)) {
+  if (route.target == Route::Target::kLeader && !protocol::find_group(*cluster_map_, route.group)) {
     co_return Error::kStale;
   }
   // Shared with local handlers, which may outlive this call.
@@ -187,7 +181,7 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
   if (const std::optional<ServerId> leader = get_cached_leader(route.group)) {
     if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
   }
-  if (const proto::GroupPlacement* placement = find_placement(*cluster_map_, route.group)) {
+  if (const proto::GroupPlacement* placement = protocol::find_group(*cluster_map_, route.group)) {
     for (const std::uint32_t server : placement->servers()) {
       if (const auto endpoint = find_untried_endpoint(route, ServerId{server})) return endpoint;
     }

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/cluster.pb.h"
+
+namespace tetherfs::protocol {
+
+// Returns null if `map` has no such group.
+[[nodiscard]] const proto::GroupPlacement* find_group(const proto::ClusterMap& map, GroupId group);
+
+// Returns the partitions in ascending order, then the control group.
+[[nodiscard]] std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& map);
+
+[[nodiscard]] bool has_replica_on(const proto::GroupPlacement& group, ServerId server);
+
+}  // namespace tetherfs::protocol
