@@ -13,6 +13,13 @@ namespace {
 // A ping may be queued behind bulk data, so this much input is answered like a ping.
 constexpr std::size_t kBytesPerPong = 256 * kKibibyte;
 
+// The handler rejects a request without a body itself.
+bool is_allowed_from_client(const proto::Request& request) {
+  return request.has_mutation() || request.has_query() || request.has_resolve_paths() ||
+         request.has_report_open() || request.has_scan() || request.has_get_cluster_map() ||
+         request.has_get_shard_status() || request.body_case() == proto::Request::BODY_NOT_SET;
+}
+
 }  // namespace
 
 Session::Session(RpcServer& server, std::uint64_t id,
@@ -95,6 +102,9 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
     return;
   }
   highest_call_id_ = call_id;
+  if (!sender_ && !is_allowed_from_client(request)) {
+    return send_error(call_id, Error::kNotPermitted);
+  }
   if (has_too_many_requests() ||
       server_.get_active_request_count() >= server_.options_.max_active_requests_per_shard) {
     return send_error(call_id, Error::kOverloaded);
