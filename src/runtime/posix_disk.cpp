@@ -11,8 +11,6 @@
 
 #include <fmt/core.h>
 
-#include "runtime/file_descriptor.h"
-
 namespace tetherfs::runtime {
 namespace {
 
@@ -27,11 +25,6 @@ auto call_or_throw(std::string_view action, const fs::path& path, SystemCall sys
   if (result >= 0) return result;
   const std::error_code error(errno, std::generic_category());
   throw std::system_error(error, fmt::format("cannot {} {}", action, path.native()));
-}
-
-FileDescriptor open_path(const fs::path& path, int flags) {
-  return FileDescriptor(static_cast<int>(call_or_throw(
-      "open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, kFileMode); })));
 }
 
 class PosixFile final : public File {
@@ -131,6 +124,11 @@ void create_directory_durably(const fs::path& directory) {
 }
 
 }  // namespace
+
+FileDescriptor open_path(const fs::path& path, int flags) {
+  return FileDescriptor(static_cast<int>(call_or_throw(
+      "open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, kFileMode); })));
+}
 
 std::unique_ptr<Disk> open_posix_disk(const fs::path& directory) {
   create_directory_durably(fs::absolute(directory));

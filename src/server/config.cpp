@@ -1,0 +1,83 @@
+#include "server/config.h"
+
+#include <algorithm>
+#include <limits>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "base/config_file.h"
+#include "base/limits.h"
+
+namespace tetherfs::server {
+namespace {
+
+constexpr std::size_t kDefaultCacheMebibytes = 1024;
+constexpr std::size_t kMaxMebibytes = std::size_t{1} << 24;
+constexpr std::size_t kSegmentsPerLogBudget = 8;
+
+spdlog::level::level_enum get_log_level(const ConfigTable& table) {
+  if (!table.has_key("log_level")) return ServerConfig{}.log_level;
+  const std::string name = table.get_string("log_level");
+  const spdlog::level::level_enum level = spdlog::level::from_str(name);
+  if (level < spdlog::level::debug || level > spdlog::level::err) {
+    table.throw_error("log_level",
+                      fmt::format("expected debug, info, warning or error, got \"{}\"", name));
+  }
+  return level;
+}
+
+std::size_t get_bytes(const ConfigTable& table, std::string_view key,
+                      std::size_t default_mebibytes) {
+  return table.get_integer<std::size_t>(key, 1, kMaxMebibytes, default_mebibytes) * kMebibyte;
+}
+
+void load_budgets(const ConfigTable& table, ServerConfig& config) {
+  const std::size_t cache_bytes = get_bytes(table, "cache_mebibytes", kDefaultCacheMebibytes);
+  config.rocksdb.block_cache_bytes = cache_bytes / 4;
+  config.options.store.cache_bytes =
+      (cache_bytes - config.rocksdb.block_cache_bytes) / config.shard_count;
+
+  storage::LogOptions& log = config.options.log;
+  log.budget_bytes = get_bytes(table, "wal_mebibytes", log.budget_bytes / kMebibyte);
+  log.segment_bytes = std::min(log.segment_bytes, log.budget_bytes / kSegmentsPerLogBudget);
+}
+
+}  // namespace
+
+ServerConfig load_server_config(const std::filesystem::path& path) {
+  const ConfigTable table =
+      ConfigTable::load(path, {"file_system_id", "server_id", "listen_address", "data_directory",
+                               "cores", "cache_mebibytes", "wal_mebibytes", "log_level"});
+  const std::uint32_t cpu_count =
+      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
+  ServerConfig config{
+      .file_system = FileSystemId{table.get_id("file_system_id")},
+      .server = ServerId{table.get_integer<std::uint32_t>(
+          "server_id", 1, std::numeric_limits<std::uint32_t>::max())},
+      .listen_address = table.get_address("listen_address"),
+      .data_directory = path.parent_path() / table.get_string("data_directory"),
+      .shard_count = table.get_integer<std::uint32_t>("cores", 1, kMaxShardCount, cpu_count),
+      .log_level = get_log_level(table),
+  };
+  load_budgets(table, config);
+  return config;
+}
+
+void write_server_config(const std::filesystem::path& path, const ServerConfig& config) {
+  write_config_file(
+      path, toml::table{{"file_system_id", format_config_id(to_underlying(config.file_system))},
+                        {"server_id", to_underlying(config.server)},
+                        {"listen_address", config.listen_address},
+                        {"data_directory", config.data_directory.string()}});
+}
+
+void set_configured_shard_count(const std::filesystem::path& path, std::uint32_t shard_count) {
+  (void)load_server_config(path);
+  toml::table table = toml::parse_file(path.string());
+  if (table["cores"].value<std::uint32_t>() == shard_count) return;
+  table.insert_or_assign("cores", shard_count);
+  write_config_file(path, table);
+}
+
+}  // namespace tetherfs::server

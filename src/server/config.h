@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include <spdlog/common.h>
+
+#include "base/ids.h"
+#include "server/options.h"
+#include "storage/rocksdb_store.h"
+
+namespace tetherfs::server {
+
+inline constexpr std::uint32_t kMaxShardCount = 256;
+
+// The content of server.toml. See docs/configuration.md.
+struct ServerConfig {
+  FileSystemId file_system{};
+  ServerId server{};
+  std::string listen_address;
+  std::filesystem::path data_directory;
+  std::uint32_t shard_count = 1;
+  spdlog::level::level_enum log_level = spdlog::level::info;
+  ServerOptions options;
+  storage::RocksDbOptions rocksdb;
+};
+
+// Each of these throws a SetupError that names the file and the cause.
+
+// A relative data_directory is resolved against the directory of `path`.
+[[nodiscard]] ServerConfig load_server_config(const std::filesystem::path& path);
+
+// Writes only the required keys, so that the others keep their defaults.
+void write_server_config(const std::filesystem::path& path, const ServerConfig& config);
+
+// Sets the key `cores` and keeps all other values.
+void set_configured_shard_count(const std::filesystem::path& path, std::uint32_t shard_count);
+
+}  // namespace tetherfs::server

@@ -1,0 +1,135 @@
+#include "server/daemon.h"
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <cstring>
+#include <ctime>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/config_file.h"
+#include "runtime/asio_event_loop.h"
+#include "runtime/tcp_listener.h"
+#include "runtime/tcp_network.h"
+#include "runtime/thread_executor.h"
+#include "server/data_directory.h"
+#include "server/server.h"
+
+namespace tetherfs::server {
+namespace {
+
+void configure_logging(spdlog::level::level_enum level) {
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %v");
+  spdlog::set_level(level);
+}
+
+// Each connection needs a descriptor, and the usual soft limit is 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Threads inherit the mask, so only sigwait receives these signals.
+sigset_t block_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+runtime::Duration get_process_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// The event loops and executors of a server, and its listening socket.
+class Threads {
+ public:
+  explicit Threads(const ServerConfig& config) : shards_(config.shard_count) {
+    std::vector<runtime::TcpNetwork*> networks;
+    networks.reserve(shards_.size());
+    for (ShardThread& shard : shards_) networks.push_back(&shard.network);
+    listener_ = std::make_unique<runtime::TcpListener>(shards_.front().loop, config.listen_address,
+                                                       networks);
+  }
+
+  ServerRuntime make_runtime(runtime::Disk& disk, storage::KeyValueStore& store) {
+    std::vector<ShardRuntime> shards;
+    shards.reserve(shards_.size());
+    for (ShardThread& shard : shards_) shards.push_back({shard.loop, shard.network});
+    return {.shards = std::move(shards),
+            .disk = disk,
+            .store = store,
+            .log_executor = log_executor_,
+            .store_write_executor = store_write_executor_,
+            .store_sync_executor = store_sync_executor_,
+            .get_cpu_time = get_process_cpu_time};
+  }
+
+  void start_shards() {
+    for (std::size_t index = 0; index < shards_.size(); ++index) {
+      shards_[index].loop.start(fmt::format("shard-{}", index));
+    }
+  }
+
+  void stop_all() {
+    for (ShardThread& shard : shards_) shard.loop.stop();
+    for (ShardThread& shard : shards_) shard.loop.join();
+    // Peers and clients fail over sooner if connections are refused while the executors finish.
+    listener_.reset();
+    log_executor_.stop();
+    store_write_executor_.stop();
+    store_sync_executor_.stop();
+  }
+
+ private:
+  struct ShardThread {
+    runtime::AsioEventLoop loop;
+    runtime::TcpNetwork network{loop};
+  };
+
+  std::deque<ShardThread> shards_;
+  std::unique_ptr<runtime::TcpListener> listener_;
+  runtime::ThreadExecutor log_executor_{"wal"};
+  runtime::ThreadExecutor store_write_executor_{"store-write"};
+  runtime::ThreadExecutor store_sync_executor_{"store-sync"};
+};
+
+}  // namespace
+
+void run_daemon(const ServerConfig& config) {
+  configure_logging(config.log_level);
+  raise_descriptor_limit();
+  std::signal(SIGPIPE, SIG_IGN);
+  const sigset_t termination_signals = block_termination_signals();
+
+  DataDirectory directory(config.data_directory, config.file_system, config.server);
+  const std::unique_ptr<storage::KeyValueStore> store =
+      storage::open_rocksdb_store(directory.get_store_path(), config.rocksdb);
+  Threads threads(config);
+  const Server server(threads.make_runtime(directory.get_disk(), *store), config.server,
+                      directory.get_cluster_map(), config.options);
+  const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
+  directory.record_storage_created();
+  threads.start_shards();
+  spdlog::info("server {} of file system {} is listening on {} with {} shards",
+               to_underlying(config.server), format_config_id(to_underlying(config.file_system)),
+               config.listen_address, config.shard_count);
+
+  int signal_number = 0;
+  sigwait(&termination_signals, &signal_number);
+  spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));
+}
+
+}  // namespace tetherfs::server

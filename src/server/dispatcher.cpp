@@ -1,0 +1,104 @@
+#include "server/dispatcher.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/cluster_map.h"
+
+namespace tetherfs::server {
+namespace {
+
+proto::Response make_error_response(Error error, std::optional<ServerId> leader = {}) {
+  proto::Response response;
+  response.set_error(to_underlying(error));
+  if (leader) response.set_leader_hint(to_underlying(*leader));
+  return response;
+}
+
+// An ObjectId that was never issued can name the control group as its partition.
+bool is_group_of_right_kind(const proto::Request& request) {
+  return request.has_get_cluster_map() == (GroupId{request.group()} == kControlGroup);
+}
+
+}  // namespace
+
+void Dispatcher::add_group(const replication::Replica& replica, Handler handler) {
+  groups_.emplace(replica.get_group(), Group{&replica, std::move(handler)});
+}
+
+std::optional<Task<proto::Response>> Dispatcher::handle_if_leader(const proto::Request& request) {
+  const auto group = groups_.find(GroupId{request.group()});
+  if (group == groups_.end() || !group->second.replica->get_leader_term() ||
+      !is_group_of_right_kind(request)) {
+    return std::nullopt;
+  }
+  return group->second.handler(request);
+}
+
+Task<proto::Response> Dispatcher::dispatch_request(const proto::Request& request) {
+  if (std::optional<Task<proto::Response>> task = handle_if_leader(request))
+    return std::move(*task);
+  return redirect_request(request);
+}
+
+Task<proto::Response> Dispatcher::redirect_request(const proto::Request& request) {
+  const ServerId self = identity_.endpoint.server;
+  const GroupId group{request.group()};
+  const proto::GroupPlacement* placement = protocol::find_group(*router_.get_cluster_map(), group);
+  if (placement == nullptr || !is_group_of_right_kind(request)) {
+    co_return make_error_response(Error::kStale);
+  }
+
+  std::optional<ServerId> target;
+  if (const auto hosted = groups_.find(group); hosted != groups_.end()) {
+    // A replica that was just elected names itself before it serves.
+    std::optional<ServerId> leader = hosted->second.replica->get_leader();
+    if (leader == self) leader.reset();
+    if (request.no_forward()) co_return make_error_response(Error::kNotLeader, leader);
+    target = leader;
+  } else if (!request.no_forward()) {
+    target = router_.get_cached_leader(group).value_or(ServerId{placement->servers(0)});
+  } else if (protocol::has_replica_on(*placement, self) &&
+             get_shard(group, identity_.shard_count) != identity_.endpoint.shard) {
+    target = self;  // The sender did not know this server's shard count.
+  }
+  if (!target) co_return make_error_response(Error::kNotLeader);
+  co_return co_await forward_request(request, *target);
+}
+
+Task<proto::Response> Dispatcher::forward_request(proto::Request request, ServerId target) {
+  ++forwarded_count_;
+  const ServerId self = identity_.endpoint.server;
+  const GroupId group{request.group()};
+  const rpc::Endpoint endpoint = target == self
+                                     ? rpc::Endpoint{self, get_shard(group, identity_.shard_count)}
+                                     : pool_.get_endpoint(target, group);
+  request.set_no_forward(true);
+  Result<proto::Response> response =
+      co_await pool_.call(endpoint, request, loop_.get_monotonic_time() + forward_timeout_);
+  if (!response) {
+    skip_replica(group, target);
+    // The sender would take kIncompatible to be about this server.
+    co_return make_error_response(response.has_error(Error::kIncompatible) ? Error::kUnavailable
+                                                                           : response.error());
+  }
+
+  if (response->leader_hint() != 0) {
+    router_.set_cached_leader(group, ServerId{response->leader_hint()});
+  } else if (response->error() == to_underlying(Error::kNotLeader)) {
+    skip_replica(group, target);
+  } else {
+    response->set_leader_hint(to_underlying(target));
+  }
+  if (ServerId{response->leader_hint()} == self) response->clear_leader_hint();
+  co_return std::move(*response);
+}
+
+// Makes the replica after `target` the cached leader of `group`.
+void Dispatcher::skip_replica(GroupId group, ServerId target) {
+  const auto& servers = protocol::find_group(*router_.get_cluster_map(), group)->servers();
+  const auto index = std::ranges::find(servers, to_underlying(target)) - servers.begin();
+  router_.set_cached_leader(group, ServerId{servers[static_cast<int>(index + 1) % servers.size()]});
+}
+
+}  // namespace tetherfs::server

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/any_invocable.h>
+
+#include "protocol/rpc.pb.h"
+#include "replication/replica.h"
+#include "rpc/connection_pool.h"
+#include "rpc/router.h"
+#include "runtime/event_loop.h"
+
+namespace tetherfs::server {
+
+// Takes each request for a group to that group's leader: directly if this shard leads, otherwise by
+// forwarding it once. Retrying is left to the sender.
+class Dispatcher {
+ public:
+  using Handler = absl::AnyInvocable<Task<proto::Response>(const proto::Request&)>;
+
+  // The references must outlive the Dispatcher, which shares the map and leader cache of `router`.
+  Dispatcher(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
+             const rpc::ServerIdentity& identity, runtime::Duration forward_timeout)
+      : loop_(loop),
+        pool_(pool),
+        router_(router),
+        identity_(identity),
+        forward_timeout_(forward_timeout) {}
+
+  // `handler` answers the requests for the group of `replica` while that leads.
+  void add_group(const replication::Replica& replica, Handler handler);
+
+  // Returns nothing unless this shard leads the group of `request`.
+  [[nodiscard]] std::optional<Task<proto::Response>> handle_if_leader(
+      const proto::Request& request);
+
+  // The response names the leader if that is known and is another server. Its error is
+  // Error::kStale if the group does not exist, and Error::kInterrupted if `request` may have been
+  // forwarded but was not answered. `request` must outlive the Task.
+  Task<proto::Response> dispatch_request(const proto::Request& request);
+
+  [[nodiscard]] std::uint64_t get_forwarded_count() const { return forwarded_count_; }
+
+ private:
+  struct Group {
+    const replication::Replica* replica;
+    Handler handler;
+  };
+
+  Task<proto::Response> redirect_request(const proto::Request& request);
+  Task<proto::Response> forward_request(proto::Request request, ServerId target);
+  void skip_replica(GroupId group, ServerId target);
+
+  runtime::EventLoop& loop_;
+  rpc::ConnectionPool& pool_;
+  rpc::Router& router_;
+  rpc::ServerIdentity identity_;
+  runtime::Duration forward_timeout_;
+  absl::flat_hash_map<GroupId, Group> groups_;
+  std::uint64_t forwarded_count_ = 0;
+};
+
+}  // namespace tetherfs::server
