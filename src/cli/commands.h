@@ -5,5 +5,8 @@
 namespace tetherfs::cli {
 
 // Each function adds one command, which is defined in the file of the same name.
+void add_cluster_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_handle_command(CLI::App& app);
 
 }  // namespace tetherfs::cli

@@ -1,6 +1,8 @@
 #include <exception>
 
 #include <CLI/CLI.hpp>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -8,7 +10,11 @@
 namespace tetherfs::cli {
 namespace {
 
-void add_commands([[maybe_unused]] CLI::App& app) {}
+void add_commands(CLI::App& app) {
+  add_cluster_command(app);
+  add_status_command(app);
+  add_handle_command(app);
+}
 
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("TetherFS, a replicated network file system with persistent handles", "tetherfs");
@@ -33,6 +39,7 @@ int run_command_line(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   try {
+    spdlog::set_default_logger(spdlog::stderr_logger_mt("tetherfs"));
     return tetherfs::cli::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {
     tetherfs::cli::print_error(error.what());

@@ -1,0 +1,180 @@
+#include "cli/cluster_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <random>
+#include <string_view>
+#include <system_error>
+
+#include <fmt/format.h>
+
+#include "base/config_file.h"
+#include "client/config.h"
+#include "protocol/conversions.h"
+#include "runtime/posix_disk.h"
+#include "server/config.h"
+#include "server/data_directory.h"
+
+namespace tetherfs::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kOptionsFileName = "cluster.toml";
+// Exists during a format, and is renamed to kOptionsFileName at its end.
+constexpr const char* kPendingOptionsFileName = "cluster.toml.pending";
+
+// Assumed for the partition count if the servers' core count is unknown.
+constexpr std::uint32_t kAssumedShardCount = 16;
+
+FormatOptions apply_defaults(const FormatOptions& options, std::uint32_t server_count,
+                             std::uint32_t shard_count) {
+  return {
+      .server_count = server_count,
+      .replica_count = options.replica_count.value_or(control::kDefaultReplicaCount),
+      .partition_count = options.partition_count.value_or(
+          control::get_default_partition_count(server_count, shard_count)),
+      .object_number_bits = options.object_number_bits.value_or(kDefaultObjectNumberBits),
+      .orphan_grace_seconds = options.orphan_grace_seconds.value_or(kDefaultOrphanGraceSeconds),
+  };
+}
+
+proto::FileSystemParameters generate_parameters(const FormatOptions& options) {
+  std::random_device device;
+  std::uniform_int_distribution<std::uint64_t> distribution(1);
+  proto::FileSystemParameters parameters;
+  parameters.set_file_system_id(distribution(device));
+  parameters.set_name_hash_seed(distribution(device));
+  parameters.set_object_number_bits(*options.object_number_bits);
+  parameters.set_orphan_grace_milliseconds(*options.orphan_grace_seconds * 1000);
+  parameters.set_format_time(protocol::encode_time(std::chrono::system_clock::now()));
+  parameters.set_root_uid(geteuid());
+  parameters.set_root_gid(getegid());
+  return parameters;
+}
+
+// Makes a file that was just created durable, with its name.
+void sync_file(const fs::path& path) {
+  const std::unique_ptr<runtime::Disk> disk = runtime::open_posix_disk(path.parent_path());
+  disk->open_file(path.filename())->sync();
+  disk->sync_directory();
+}
+
+void write_options(const fs::path& path, const FormatOptions& options) {
+  toml::table table;
+  for (const FormatOption& option : kFormatOptions)
+    table.insert(option.name, *(options.*option.member));
+  write_config_file(path, table);
+  sync_file(path);
+}
+
+void write_client_config(const fs::path& path, const proto::ClusterMap& map) {
+  client::ClientConfig config{.file_system = FileSystemId{map.parameters().file_system_id()}};
+  for (const proto::ServerInfo& server : map.servers()) {
+    config.servers.push_back({.id = ServerId{server.id()}, .address = server.address()});
+  }
+  client::write_client_config(path, config);
+  sync_file(path);
+}
+
+void format_server(const ServerFiles& files, const proto::ClusterMap& map,
+                   std::optional<std::uint32_t> shard_count) {
+  server::format_data_directory(files.get_data_path(), files.server, map);
+  server::write_server_config(
+      files.get_config_path(),
+      {.file_system = FileSystemId{map.parameters().file_system_id()},
+       .server = files.server,
+       .listen_address = map.servers(static_cast<int>(files.server) - 1).address(),
+       .data_directory = files.get_data_path().filename()});
+  if (shard_count) server::set_configured_shard_count(files.get_config_path(), *shard_count);
+  sync_file(files.get_config_path());
+}
+
+}  // namespace
+
+ClusterDirectory::ClusterDirectory(const fs::path& path)
+    : path_(fs::weakly_canonical(fs::absolute(path))),
+      lock_(runtime::open_path(path_, O_RDONLY | O_DIRECTORY)) {
+  if (flock(lock_.get(), LOCK_EX) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot lock " + path_.string());
+  }
+}
+
+bool ClusterDirectory::is_formatted() const { return fs::exists(path_ / kOptionsFileName); }
+
+void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, FormatOptions options,
+                              std::optional<std::uint32_t> shard_count) const {
+  if (is_formatted())
+    throw SetupError(fmt::format("{}: the cluster is already formatted", path_.string()));
+  options = apply_defaults(options, servers.size(), shard_count.value_or(kAssumedShardCount));
+  const proto::ClusterMap map = control::make_initial_map(
+      servers, *options.replica_count, *options.partition_count, generate_parameters(options));
+
+  discard_interrupted_format();
+  for (const fs::path& output : list_outputs(options)) {
+    if (!fs::exists(fs::symlink_status(output))) continue;
+    throw SetupError(fmt::format("{}: formatting would overwrite it, and there is no {} beside it",
+                                 output.string(), kOptionsFileName));
+  }
+  write_options(path_ / kPendingOptionsFileName, options);
+  for (const ServerFiles& files : list_servers(options)) format_server(files, map, shard_count);
+  write_client_config(get_client_config_path(), map);
+  write_client_config(get_admin_config_path(), map);
+  fs::rename(path_ / kPendingOptionsFileName, path_ / kOptionsFileName);
+  sync_file(path_ / kOptionsFileName);
+}
+
+void ClusterDirectory::validate_options(const FormatOptions& requested) const {
+  const FormatOptions stored = load_options(kOptionsFileName);
+  for (const FormatOption& option : kFormatOptions) {
+    const std::optional<std::uint32_t> value = requested.*option.member;
+    if (!value || value == stored.*option.member) continue;
+    throw SetupError(fmt::format(
+        "{0}: --{1} {2} conflicts with --{1} {3}, with which the cluster was formatted",
+        (path_ / kOptionsFileName).string(), option.name, *value, *(stored.*option.member)));
+  }
+}
+
+std::vector<ServerFiles> ClusterDirectory::list_servers() const {
+  return list_servers(load_options(kOptionsFileName));
+}
+
+FormatOptions ClusterDirectory::load_options(const char* file_name) const {
+  const ConfigTable table = std::apply(
+      [&](const auto&... options) {
+        return ConfigTable::load(path_ / file_name, {options.name...});
+      },
+      kFormatOptions);
+  FormatOptions options;
+  for (const FormatOption& option : kFormatOptions) {
+    options.*option.member =
+        table.get_integer<std::uint32_t>(option.name, option.minimum, option.maximum);
+  }
+  return options;
+}
+
+std::vector<ServerFiles> ClusterDirectory::list_servers(const FormatOptions& options) const {
+  std::vector<ServerFiles> servers;
+  for (std::uint32_t id = 1; id <= *options.server_count; ++id) {
+    servers.push_back({ServerId{id}, path_ / fmt::format("server-{}", id)});
+  }
+  return servers;
+}
+
+std::vector<fs::path> ClusterDirectory::list_outputs(const FormatOptions& options) const {
+  std::vector<fs::path> outputs = {get_client_config_path(), get_admin_config_path()};
+  for (const ServerFiles& files : list_servers(options)) outputs.push_back(files.directory);
+  return outputs;
+}
+
+// None of the removed paths existed when the pending file was written.
+void ClusterDirectory::discard_interrupted_format() const {
+  if (!fs::exists(path_ / kPendingOptionsFileName)) return;
+  for (const fs::path& output : list_outputs(load_options(kPendingOptionsFileName)))
+    fs::remove_all(output);
+}
+
+}  // namespace tetherfs::cli
