@@ -70,7 +70,8 @@ void Node::restore_snapshot(const proto::SnapshotMetadata& snapshot) {
         "a restored snapshot is ahead of the commit index and not of the term");
   log_ = Log(snapshot);
   commit_index_ = snapshot.index();
-  first_unwritten_index_.reset();
+  // Held messages may wait for the write of the discarded entries, so a write must still follow.
+  if (std::exchange(first_unwritten_index_, std::nullopt)) is_hard_state_unwritten_ = true;
   become_follower(get_leader());
 }
 

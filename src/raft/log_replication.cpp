@@ -19,6 +19,13 @@ Progress* Node::find_mutable_progress(ServerId member) {
   return const_cast<Progress*>(find_progress(member));
 }
 
+bool Node::is_in_sync(ServerId member) const {
+  const Progress* progress = find_progress(member);
+  if (progress == nullptr) return member == id_ && is_leader();
+  return is_reachable(member) && progress->mode == Mode::kReplicate && progress->match_index > 0 &&
+         progress->next_index > commit_index_;
+}
+
 bool Node::needs_snapshot(ServerId member) const {
   const Progress* progress = find_progress(member);
   return progress != nullptr && progress->mode == Mode::kSnapshot;
@@ -66,12 +73,14 @@ void Node::on_entries_fetched(const Output::Fetch& fetch, std::vector<proto::Raf
   Progress* progress = find_mutable_progress(fetch.member);
   if (progress == nullptr) return;
   progress->is_fetching_entries = false;
-  // Evicted entries are committed, so they are valid even if they were requested in another term.
   if (entries.empty() || progress->mode != Mode::kReplicate ||
       progress->next_index != fetch.first_index || fetch.first_index <= log_.get_base_index()) {
     return;
   }
-  send_append(fetch.member, *progress, fetch.first_index + entries.size() - 1,
+  // By the Log Matching property, the last entry's term vouches for all of them.
+  const LogIndex last_index = fetch.first_index + entries.size() - 1;
+  if (!log_.contains(last_index, entries.back().term())) return;
+  send_append(fetch.member, *progress, last_index,
               [&](LogIndex index) { return std::move(entries[index - fetch.first_index]); });
 }
 

@@ -120,9 +120,12 @@ class Node {
 
   // Returns null unless this node leads and `member` is another member.
   [[nodiscard]] const Progress* find_progress(ServerId member) const;
+  // True if this node leads, and `member` is reachable and lacks no committed entry but those in
+  // flight.
+  [[nodiscard]] bool is_in_sync(ServerId member) const;
   [[nodiscard]] bool needs_snapshot(ServerId member) const;
   void on_snapshot_ended(ServerId member);
-  // `entries` is empty if they were compacted meanwhile.
+  // `entries` start at fetch.first_index. They may be none, or since overwritten.
   void on_entries_fetched(const Output::Fetch& fetch, std::vector<proto::RaftEntry> entries);
 
   // Handles the term of a message that only a leader sends. Returns false if it is outdated.

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "rpc/endpoint.h"
 
 namespace tetherfs::replication {
 
@@ -18,7 +19,7 @@ class PeerTransport {
 
   // Queues `batch`, or drops it if the connection is down or its queue is full. Batches may also be
   // duplicated or reordered.
-  virtual void send_batch(ServerId server, ShardIndex shard, std::string_view batch) = 0;
+  virtual void send_batch(rpc::Endpoint receiver, std::string_view batch) = 0;
 };
 
 }  // namespace tetherfs::replication

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace tetherfs::replication {
+
+// Totals of one shard since it started.
+struct Counters {
+  std::uint64_t elections_won = 0;
+  std::uint64_t leaderships_lost = 0;
+  std::uint64_t leadership_transfers = 0;
+  std::uint64_t peer_timeouts = 0;
+  std::uint64_t proposals = 0;
+  std::uint64_t proposals_overloaded = 0;
+  std::uint64_t read_barriers = 0;
+  std::uint64_t entries_applied = 0;
+  std::uint64_t log_reads = 0;
+  std::uint64_t log_compactions = 0;
+  std::uint64_t snapshots_sent = 0;
+  std::uint64_t snapshots_installed = 0;
+  std::uint64_t peer_batches_sent = 0;
+  std::uint64_t raft_messages_sent = 0;
+
+  [[nodiscard]] std::map<std::string, std::uint64_t> to_map() const {
+    return {{"elections_won", elections_won},
+            {"leaderships_lost", leaderships_lost},
+            {"leadership_transfers", leadership_transfers},
+            {"peer_timeouts", peer_timeouts},
+            {"proposals", proposals},
+            {"proposals_overloaded", proposals_overloaded},
+            {"read_barriers", read_barriers},
+            {"entries_applied", entries_applied},
+            {"log_reads", log_reads},
+            {"log_compactions", log_compactions},
+            {"snapshots_sent", snapshots_sent},
+            {"snapshots_installed", snapshots_installed},
+            {"peer_batches_sent", peer_batches_sent},
+            {"raft_messages_sent", raft_messages_sent}};
+  }
+};
+
+}  // namespace tetherfs::replication

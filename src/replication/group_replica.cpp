@@ -1,0 +1,265 @@
+#include "replication/group_replica.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include "base/limits.h"
+#include "replication/stored_log.h"
+
+namespace tetherfs::replication {
+
+namespace {
+
+// An append with such a command still fits in a frame with the rest of its batch.
+constexpr std::size_t kMaxCommandBytes = kMaxFrameBytes / 2;
+
+}  // namespace
+
+GroupReplica::GroupReplica(ShardContext& shard, GroupId group,
+                           const proto::Membership& initial_membership, ServerId preferred_leader,
+                           StateMachineFactory& create_state_machine)
+    : shard_(shard),
+      group_(group),
+      preferred_leader_(preferred_leader),
+      store_(shard.store, group),
+      node_(recover_node(shard, group, store_, initial_membership)),
+      compactor_(get_parts()),
+      snapshot_receiver_(get_parts(), [this] {
+        end_leadership();
+        state_machine_->load();
+      }) {
+  state_machine_ = create_state_machine(*this);
+  state_machine_->load();
+  track_members();
+  if (preferred_leader == shard.server) node_.campaign();
+}
+
+Task<Result<std::any>> GroupReplica::propose(Term term, std::string command) {
+  if (leader_term_ != term || !is_leading()) co_return Error::kNotLeader;
+  if (command.size() > kMaxCommandBytes) co_return Error::kInvalidArgument;
+  const Result<LogIndex> index =
+      is_backlogged() ? Result<LogIndex>(Error::kOverloaded) : node_.propose(std::move(command));
+  if (!index) {
+    ++shard_.counters.proposals_overloaded;
+    co_return index.error();
+  }
+  ++shard_.counters.proposals;
+  proposals_.push_back({*index, runtime::Promise<Result<std::any>>(shard_.loop)});
+  shard_.schedule_output(group_);
+  co_return co_await proposals_.back().result.get_future();
+}
+
+Task<Result<void>> GroupReplica::wait_for_read_barrier() {
+  if (!is_leading()) co_return Error::kNotLeader;
+  ++shard_.counters.read_barriers;
+  barriers_.push_back({*node_.request_read_round(), node_.get_commit_index(),
+                       runtime::Promise<Result<void>>(shard_.loop)});
+  shard_.schedule_output(group_);
+  co_return co_await barriers_.back().result.get_future();
+}
+
+proto::ReplicaStatus GroupReplica::get_status() const {
+  proto::ReplicaStatus status;
+  status.set_group(to_underlying(group_));
+  status.set_term(node_.get_term());
+  status.set_leader(to_underlying(node_.get_leader().value_or(ServerId{})));
+  status.set_last_index(node_.get_log().get_last_index());
+  status.set_commit_index(node_.get_commit_index());
+  status.set_applied_index(get_applied_index());
+  for (const ServerId member : raft::get_members(node_.get_log().get_membership())) {
+    if (is_leading() && node_.is_in_sync(member)) status.add_in_sync_servers(to_underlying(member));
+  }
+  return status;
+}
+
+void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
+  if (snapshot_receiver_.is_installing()) return;
+  if (message.has_snapshot_chunk()) {
+    snapshot_receiver_.handle_chunk(sender, message.term(),
+                                    std::move(*message.mutable_snapshot_chunk()));
+  } else if (message.has_snapshot_response()) {
+    const auto transfer = snapshot_senders_.find(sender);
+    if (transfer != snapshot_senders_.end()) {
+      transfer->second.handle_response(message.snapshot_response());
+    }
+  } else {
+    // The leader sends the entries again after its next probe.
+    if (message.has_append_request() && is_backlogged()) {
+      message.mutable_append_request()->clear_entries();
+    }
+    node_.receive(sender, std::move(message));
+  }
+}
+
+void GroupReplica::handle_link_event(ServerId peer, LinkEvent event) {
+  switch (event) {
+    case LinkEvent::kReachable:
+    case LinkEvent::kUnreachable:
+      node_.set_reachable(peer, event == LinkEvent::kReachable);
+      break;
+    case LinkEvent::kSuspected:
+      node_.suspect_peer(peer);
+      break;
+    case LinkEvent::kRestarted:
+      node_.on_peer_restarted(peer);
+      break;
+  }
+  if (peer == preferred_leader_) preferred_leader_in_sync_time_ = {};
+}
+
+void GroupReplica::request_compaction(LogIndex index) {
+  if (!snapshot_receiver_.is_installing()) compactor_.request_compaction(index);
+}
+
+void GroupReplica::tick() {
+  if (snapshot_receiver_.is_installing()) return;
+  node_.tick();
+  for (auto& [member, transfer] : snapshot_senders_) {
+    if (node_.needs_snapshot(member)) transfer.tick();
+  }
+  compactor_.tick();
+  tick_leadership_return();
+}
+
+bool GroupReplica::needs_tick() const {
+  return node_.needs_tick() || compactor_.needs_tick() || can_return_leadership();
+}
+
+std::optional<raft::WriteId> GroupReplica::write_output() {
+  track_members();
+  raft::Output output = node_.take_output();
+  for (raft::OutboundMessage& outbound : output.messages) {
+    shard_.links.send(outbound.receiver, group_, std::move(outbound.message));
+  }
+  for (const raft::Output::Fetch& fetch : output.fetches) fetches_.spawn(fetch_entries(fetch));
+  std::erase_if(snapshot_senders_,
+                [&](const auto& transfer) { return !node_.needs_snapshot(transfer.first); });
+  for (const ServerId member : output.snapshot_receivers) {
+    snapshot_senders_.erase(member);
+    snapshot_senders_.try_emplace(member, get_parts(), member);
+  }
+  if (!output.write) return std::nullopt;
+  encode_write(group_, *output.write, node_.get_log(), shard_.log_batch);
+  return output.write->id;
+}
+
+bool GroupReplica::apply_committed_entries() {
+  if (snapshot_receiver_.is_installing()) return true;
+  const LogIndex last_index =
+      std::min(node_.get_commit_index(), get_applied_index() + shard_.options.max_apply_batch);
+  while (get_applied_index() < last_index && !shard_.store.is_backlogged()) {
+    apply_entry(get_applied_index() + 1);
+  }
+  if (is_leading()) {
+    complete_barriers();
+  } else {
+    end_leadership();
+  }
+  node_.evict_entries(get_applied_index(), shard_.options.cached_entry_bytes);
+  compactor_.enforce_retention();
+  return get_applied_index() == node_.get_commit_index();
+}
+
+// Unlike leader_term_, this ends as soon as the node steps down.
+bool GroupReplica::is_leading() const {
+  return node_.is_leader() && leader_term_ == node_.get_term();
+}
+
+// True while the write-ahead log or the store is too far behind to accept more entries.
+bool GroupReplica::is_backlogged() const {
+  const raft::Log& log = node_.get_log();
+  const std::uint64_t unapplied_bytes =
+      log.get_bytes_after(get_applied_index()) - log.get_bytes_after(node_.get_commit_index());
+  return unapplied_bytes >= shard_.options.raft.max_uncommitted_bytes || shard_.log.is_backlogged();
+}
+
+void GroupReplica::track_members() {
+  const proto::Membership& membership = node_.get_log().get_membership();
+  if (absl::c_equal(membership.voters(), tracked_membership_.voters()) &&
+      absl::c_equal(membership.learners(), tracked_membership_.learners())) {
+    return;
+  }
+  tracked_membership_ = membership;
+  for (const ServerId member : raft::get_members(membership)) {
+    if (member == shard_.server) continue;
+    shard_.links.track_member(member, group_);
+    node_.set_reachable(member, shard_.links.is_reachable(member, group_));
+  }
+}
+
+Task<void> GroupReplica::fetch_entries(raft::Output::Fetch fetch) {
+  ++shard_.counters.log_reads;
+  std::vector<storage::LogEntry> entries =
+      co_await shard_.log.read_entries(shard_.loop, group_, fetch.first_index, fetch.last_index,
+                                       shard_.options.raft.max_append_bytes);
+  node_.on_entries_fetched(fetch, decode_entries(group_, std::move(entries)));
+  shard_.schedule_output(group_);
+}
+
+void GroupReplica::apply_entry(LogIndex index) {
+  const proto::RaftEntry& entry = node_.get_log().get_entry(index);
+  if (leader_term_ != entry.term()) end_leadership();
+
+  std::any result;
+  if (entry.has_command()) result = state_machine_->apply(index, entry.command());
+  if (entry.has_membership()) store_.set_replica_metadata(entry.membership().SerializeAsString());
+  store_.set_applied_position({index, entry.term()});
+  ++shard_.counters.entries_applied;
+
+  if (!proposals_.empty() && proposals_.front().index == index) {
+    // A Result<std::any> would itself convert to std::any, so the value is placed explicitly.
+    proposals_.front().result.set_value(Result<std::any>(tl::in_place, std::move(result)));
+    proposals_.pop_front();
+  }
+  if (!leader_term_ && node_.is_leader() && entry.term() == node_.get_term()) {
+    leader_term_ = entry.term();
+    ++shard_.counters.elections_won;
+    spdlog::debug("server {} leads group {} in term {}", to_underlying(shard_.server),
+                  to_underlying(group_), entry.term());
+    state_machine_->on_leadership_gained(entry.term());
+  }
+}
+
+void GroupReplica::complete_barriers() {
+  if (barriers_.empty()) return;
+  const raft::ReadRound confirmed_round = node_.get_confirmed_read_round();
+  while (!barriers_.empty() && barriers_.front().round <= confirmed_round &&
+         barriers_.front().commit_index <= get_applied_index()) {
+    barriers_.front().result.set_value({});
+    barriers_.pop_front();
+  }
+}
+
+void GroupReplica::end_leadership() {
+  if (!leader_term_) return;
+  leader_term_.reset();
+  preferred_leader_in_sync_time_ = {};
+  ++shard_.counters.leaderships_lost;
+  state_machine_->on_leadership_lost();
+  for (const Proposal& proposal : proposals_) proposal.result.set_value(Error::kInterrupted);
+  for (const Barrier& barrier : barriers_) barrier.result.set_value(Error::kNotLeader);
+  proposals_.clear();
+  barriers_.clear();
+}
+
+bool GroupReplica::can_return_leadership() const {
+  return is_leading() && preferred_leader_ != shard_.server &&
+         node_.is_in_sync(preferred_leader_) &&
+         raft::is_voter(node_.get_log().get_membership(), preferred_leader_);
+}
+
+void GroupReplica::tick_leadership_return() {
+  if (!can_return_leadership()) {
+    preferred_leader_in_sync_time_ = {};
+    return;
+  }
+  preferred_leader_in_sync_time_ += shard_.options.tick_interval;
+  if (preferred_leader_in_sync_time_ < shard_.options.preferred_leader_delay) return;
+  preferred_leader_in_sync_time_ = {};
+  if (node_.transfer_leadership(preferred_leader_)) ++shard_.counters.leadership_transfers;
+}
+
+}  // namespace tetherfs::replication

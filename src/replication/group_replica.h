@@ -1,0 +1,107 @@
+#pragma once
+
+#include <any>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include <absl/functional/any_invocable.h>
+
+#include "base/ids.h"
+#include "protocol/cluster.pb.h"
+#include "protocol/raft.pb.h"
+#include "raft/node.h"
+#include "replication/log_compactor.h"
+#include "replication/replica.h"
+#include "replication/shard_context.h"
+#include "replication/snapshot_receiver.h"
+#include "replication/snapshot_sender.h"
+#include "runtime/future.h"
+#include "runtime/task_scope.h"
+#include "storage/group_store.h"
+
+namespace tetherfs::replication {
+
+// The result may keep the reference, but must not use the replica before StateMachine::load.
+using StateMachineFactory = absl::AnyInvocable<std::unique_ptr<StateMachine>(Replica&)>;
+
+// Connects one raft::Node to its log, store, peers and state machine. After each event the host
+// calls write_output, then apply_committed_entries.
+class GroupReplica final : public Replica {
+ public:
+  GroupReplica(ShardContext& shard, GroupId group, const proto::Membership& initial_membership,
+               ServerId preferred_leader, StateMachineFactory& create_state_machine);
+
+  [[nodiscard]] GroupId get_group() const override { return group_; }
+  [[nodiscard]] storage::GroupStore& get_store() override { return store_; }
+  [[nodiscard]] LogIndex get_applied_index() const override {
+    return store_.get_applied_position().index;
+  }
+  [[nodiscard]] std::optional<ServerId> get_leader() const override { return node_.get_leader(); }
+  [[nodiscard]] std::optional<Term> get_leader_term() const override { return leader_term_; }
+  Task<Result<std::any>> propose(Term term, std::string command) override;
+  Task<Result<void>> wait_for_read_barrier() override;
+
+  [[nodiscard]] StateMachine& get_state_machine() { return *state_machine_; }
+  // Sets every field except object_count.
+  [[nodiscard]] proto::ReplicaStatus get_status() const;
+
+  // Events.
+  void receive(ServerId sender, proto::RaftMessage message);
+  void handle_link_event(ServerId peer, LinkEvent event);
+  void on_write_durable(raft::WriteId write) { node_.on_write_durable(write); }
+  void request_compaction(LogIndex index);
+  void tick();
+  [[nodiscard]] bool needs_tick() const;
+
+  // Adds the node's output to the shard's batches. Returns the write to report once it is durable.
+  [[nodiscard]] std::optional<raft::WriteId> write_output();
+  // Also completes proposals and barriers. Returns false if committed entries remain.
+  [[nodiscard]] bool apply_committed_entries();
+
+ private:
+  struct Proposal {
+    LogIndex index;
+    runtime::Promise<Result<std::any>> result;
+  };
+
+  struct Barrier {
+    raft::ReadRound round;
+    LogIndex commit_index;
+    runtime::Promise<Result<void>> result;
+  };
+
+  [[nodiscard]] ReplicaParts get_parts() { return {shard_, group_, node_, store_}; }
+  [[nodiscard]] bool is_leading() const;
+  [[nodiscard]] bool is_backlogged() const;
+  void track_members();
+  Task<void> fetch_entries(raft::Output::Fetch fetch);
+  void apply_entry(LogIndex index);
+  void complete_barriers();
+  void end_leadership();
+  [[nodiscard]] bool can_return_leadership() const;
+  void tick_leadership_return();
+
+  ShardContext& shard_;
+  GroupId group_;
+  ServerId preferred_leader_;
+  storage::GroupStore store_;
+  raft::Node node_;
+  proto::Membership tracked_membership_;
+
+  // The proposals and barriers belong to this term and are in order.
+  std::optional<Term> leader_term_;
+  std::deque<Proposal> proposals_;
+  std::deque<Barrier> barriers_;
+  runtime::Duration preferred_leader_in_sync_time_{};
+
+  LogCompactor compactor_;
+  SnapshotReceiver snapshot_receiver_;
+  std::map<ServerId, SnapshotSender> snapshot_senders_;
+  runtime::TaskScope fetches_;
+  std::unique_ptr<StateMachine> state_machine_;
+};
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/limits.h"
+#include "raft/node.h"
+#include "runtime/event_loop.h"
+
+namespace tetherfs::replication {
+
+// Every count and size is at least 1. Any such value is correct, and small ones force compaction,
+// log reads and snapshots.
+struct ReplicationOptions {
+  // The unit of all timeouts, and the interval of liveness messages between idle shards. A stalled
+  // loop counts one tick however long it stalls, so it reads its input before it judges a peer.
+  runtime::Duration tick_interval = std::chrono::milliseconds(25);
+  // A remote shard that is silent for longer than this is considered dead.
+  std::uint32_t peer_timeout_ticks = 8;
+  raft::Options raft;
+
+  // Leadership returns to the preferred leader once it has been in sync for this long.
+  runtime::Duration preferred_leader_delay = std::chrono::seconds(3);
+
+  // Per group. Older applied entries are read back from the write-ahead log when they are needed.
+  std::uint64_t cached_entry_bytes = 2 * kMebibyte;
+  // A group's log is compacted to this many applied entries when it has twice as many, and sooner
+  // if the write-ahead log exceeds its budget.
+  std::uint64_t retained_entry_count = 100'000;
+  // A leader postpones compaction for at most this long for a live member that needs the entries.
+  runtime::Duration max_compaction_delay = std::chrono::minutes(1);
+  // Per group and loop iteration, so that a replay does not delay liveness messages.
+  std::uint32_t max_apply_batch = 256;
+
+  // Each transfer has one chunk in flight.
+  std::size_t snapshot_chunk_bytes = 512 * kKibibyte;
+};
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,145 @@
+#include "replication/peer_links.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/limits.h"
+
+namespace tetherfs::replication {
+
+namespace {
+
+// A batch of this size is sent before the end of the loop iteration, so that it fits in a frame.
+constexpr std::size_t kFullBatchBytes = kMebibyte;
+
+// Returns true if `ticks` has just reached zero.
+bool count_down(std::uint32_t& ticks) { return ticks > 0 && --ticks == 0; }
+
+}  // namespace
+
+PeerLinks::PeerLinks(PeerTransport& transport, Counters& counters, std::uint64_t incarnation,
+                     std::uint32_t timeout_ticks, EventHandler event_handler)
+    : transport_(transport),
+      counters_(counters),
+      incarnation_(incarnation),
+      timeout_ticks_(timeout_ticks),
+      event_handler_(std::move(event_handler)) {}
+
+void PeerLinks::track_member(ServerId server, GroupId group) {
+  Peer& peer = peers_[server];
+  peer.groups.insert(group);
+  if (peer.shard_count != 0) peer.links.try_emplace(get_shard(group, peer.shard_count));
+}
+
+bool PeerLinks::carries_group(rpc::Endpoint endpoint, GroupId group) const {
+  return find_endpoint(endpoint.server, group) == endpoint;
+}
+
+bool PeerLinks::is_reachable(ServerId server, GroupId group) const {
+  const std::optional<rpc::Endpoint> endpoint = find_endpoint(server, group);
+  return endpoint && peers_.at(server).links.at(endpoint->shard).reachable_ticks > 0;
+}
+
+bool PeerLinks::is_reachable(ServerId server) const {
+  const auto peer = peers_.find(server);
+  return peer != peers_.end() && std::ranges::any_of(peer->second.links, [](const auto& link) {
+           return link.second.reachable_ticks > 0;
+         });
+}
+
+bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch) {
+  Link* link = find_link(sender);
+  if (link == nullptr) return false;
+  // Incarnations are not ordered. A delayed batch of an earlier one costs at most an election.
+  const auto previous = std::exchange(link->remote_incarnation, batch.sender_incarnation());
+  if (previous && previous != link->remote_incarnation) {
+    event_handler_(sender, LinkEvent::kRestarted);
+  }
+  // The next tick may come at once, so it does not count.
+  const std::uint32_t ticks = timeout_ticks_ + 1;
+  if (std::exchange(link->heard_ticks, ticks) == 0) queue_link(sender, *link);
+  if (batch.is_receiver_heard() && std::exchange(link->reachable_ticks, ticks) == 0) {
+    event_handler_(sender, LinkEvent::kReachable);
+  }
+  return true;
+}
+
+void PeerLinks::send(ServerId server, GroupId group, proto::RaftMessage message) {
+  const std::optional<rpc::Endpoint> endpoint = find_endpoint(server, group);
+  if (!endpoint) return;
+  Link& link = *find_link(*endpoint);
+  if (link.batch_bytes >= kFullBatchBytes) send_batch(*endpoint, link);
+  message.set_group(to_underlying(group));
+  link.batch_bytes += message.ByteSizeLong();
+  *link.batch.add_messages() = std::move(message);
+  queue_link(*endpoint, link);
+}
+
+void PeerLinks::flush() {
+  for (const rpc::Endpoint endpoint : queued_endpoints_) {
+    Link* link = find_link(endpoint);
+    if (link != nullptr && std::exchange(link->is_queued, false)) send_batch(endpoint, *link);
+  }
+  queued_endpoints_.clear();
+}
+
+void PeerLinks::tick() {
+  for (auto& [server, peer] : peers_) {
+    refresh_shard_count(server, peer);
+    for (auto& [shard, link] : peer.links) tick_link({server, shard}, link);
+  }
+}
+
+void PeerLinks::refresh_shard_count(ServerId server, Peer& peer) {
+  const std::uint32_t shard_count = transport_.get_shard_count(server).value_or(peer.shard_count);
+  if (shard_count == peer.shard_count) return;
+  for (const auto& [shard, link] : peer.links) {
+    event_handler_({server, shard}, LinkEvent::kRestarted);
+    event_handler_({server, shard}, LinkEvent::kUnreachable);
+  }
+  peer.links.clear();
+  peer.shard_count = shard_count;
+  for (const GroupId group : peer.groups) peer.links.try_emplace(get_shard(group, shard_count));
+}
+
+void PeerLinks::tick_link(rpc::Endpoint endpoint, Link& link) {
+  if (count_down(link.heard_ticks)) {
+    ++counters_.peer_timeouts;
+    event_handler_(endpoint, LinkEvent::kSuspected);
+  }
+  if (count_down(link.reachable_ticks)) event_handler_(endpoint, LinkEvent::kUnreachable);
+  if (!std::exchange(link.has_sent_since_tick, false)) queue_link(endpoint, link);
+}
+
+void PeerLinks::queue_link(rpc::Endpoint endpoint, Link& link) {
+  if (!std::exchange(link.is_queued, true)) queued_endpoints_.push_back(endpoint);
+}
+
+void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
+  link.batch.set_sender_incarnation(incarnation_);
+  link.batch.set_is_receiver_heard(link.heard_ticks > 0);
+  link.batch.SerializeToString(&buffer_);
+  transport_.send_batch(endpoint, buffer_);
+  ++counters_.peer_batches_sent;
+  counters_.raft_messages_sent += link.batch.messages_size();
+  if (!link.batch.messages().empty()) link.has_sent_since_tick = true;
+  link.batch.Clear();
+  link.batch_bytes = 0;
+}
+
+std::optional<rpc::Endpoint> PeerLinks::find_endpoint(ServerId server, GroupId group) const {
+  const auto peer = peers_.find(server);
+  if (peer == peers_.end() || peer->second.shard_count == 0) return std::nullopt;
+  const ShardIndex shard = get_shard(group, peer->second.shard_count);
+  if (!peer->second.links.contains(shard)) return std::nullopt;
+  return rpc::Endpoint{server, shard};
+}
+
+PeerLinks::Link* PeerLinks::find_link(rpc::Endpoint endpoint) {
+  const auto peer = peers_.find(endpoint.server);
+  if (peer == peers_.end()) return nullptr;
+  const auto link = peer->second.links.find(endpoint.shard);
+  return link == peer->second.links.end() ? nullptr : &link->second;
+}
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/any_invocable.h>
+
+#include "base/ids.h"
+#include "protocol/raft.pb.h"
+#include "replication/counters.h"
+#include "replication/peer_transport.h"
+#include "rpc/endpoint.h"
+
+namespace tetherfs::replication {
+
+enum class LinkEvent : std::uint8_t {
+  kReachable,    // Batches pass in both directions.
+  kUnreachable,  // They no longer do.
+  kSuspected,    // The remote shard is silent, or the connection to it closed.
+  kRestarted,    // The remote shard has a new incarnation.
+};
+
+// A link to each remote shard that shares a group with this shard. It batches the messages of all
+// those groups and tracks the remote shard's liveness on their behalf.
+class PeerLinks {
+ public:
+  // During the call, carries_group tells which groups the event concerns.
+  using EventHandler = absl::AnyInvocable<void(rpc::Endpoint, LinkEvent)>;
+
+  PeerLinks(PeerTransport& transport, Counters& counters, std::uint64_t incarnation,
+            std::uint32_t timeout_ticks, EventHandler event_handler);
+
+  // Maintains a link to the shard of `server` that hosts `group`.
+  void track_member(ServerId server, GroupId group);
+
+  [[nodiscard]] bool carries_group(rpc::Endpoint endpoint, GroupId group) const;
+  [[nodiscard]] bool is_reachable(ServerId server, GroupId group) const;
+  // True if any link to `server` is reachable.
+  [[nodiscard]] bool is_reachable(ServerId server) const;
+
+  // Records the liveness information of `batch`. Returns false if there is no link to `sender`.
+  bool accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch);
+
+  // Queues `message` for the next flush, or drops it if there is no link yet.
+  void send(ServerId server, GroupId group, proto::RaftMessage message);
+  void flush();
+
+  // Expires silent links, and queues an empty batch on each link that was idle since the last tick.
+  void tick();
+
+ private:
+  struct Link {
+    std::optional<std::uint64_t> remote_incarnation;
+    // Each counts down from the timeout. The second restarts only if the remote shard hears us too.
+    std::uint32_t heard_ticks = 0;
+    std::uint32_t reachable_ticks = 0;
+    proto::PeerBatch batch;
+    std::size_t batch_bytes = 0;
+    bool is_queued = false;
+    bool has_sent_since_tick = false;
+  };
+
+  struct Peer {
+    absl::btree_set<GroupId> groups;
+    std::uint32_t shard_count = 0;  // 0 while it is unknown.
+    std::map<ShardIndex, Link> links;
+  };
+
+  void refresh_shard_count(ServerId server, Peer& peer);
+  void tick_link(rpc::Endpoint endpoint, Link& link);
+  void queue_link(rpc::Endpoint endpoint, Link& link);
+  void send_batch(rpc::Endpoint endpoint, Link& link);
+  [[nodiscard]] std::optional<rpc::Endpoint> find_endpoint(ServerId server, GroupId group) const;
+  [[nodiscard]] Link* find_link(rpc::Endpoint endpoint);
+
+  PeerTransport& transport_;
+  Counters& counters_;
+  std::uint64_t incarnation_;
+  std::uint32_t timeout_ticks_;
+  EventHandler event_handler_;
+  std::map<ServerId, Peer> peers_;
+  std::vector<rpc::Endpoint> queued_endpoints_;
+  std::string buffer_;
+};
+
+}  // namespace tetherfs::replication

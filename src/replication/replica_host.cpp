@@ -1,0 +1,179 @@
+#include "replication/replica_host.h"
+
+#include <algorithm>
+#include <functional>
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "raft/membership.h"
+#include "raft/validation.h"
+
+namespace tetherfs::replication {
+
+ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint, std::uint32_t shard_count,
+                         storage::WriteAheadLog& log, storage::ShardStore& store,
+                         PeerTransport& transport, const ReplicationOptions& options,
+                         StateMachineFactory create_state_machine)
+    : endpoint_(endpoint),
+      shard_count_(shard_count),
+      create_state_machine_(std::move(create_state_machine)),
+      shard_{.loop = loop,
+             .server = endpoint.server,
+             .log = log,
+             .store = store,
+             .options = options,
+             .links = PeerLinks(transport, shard_.counters, loop.generate_random(),
+                                options.peer_timeout_ticks,
+                                std::bind_front(&ReplicaHost::handle_link_event, this)),
+             .schedule_output = [this](GroupId group) { schedule_output(slots_.at(group)); }},
+      tick_timer_(loop),
+      apply_timer_(loop) {
+  store.set_drain_callback([this] { resume_applying(); });
+  tick_timer_.start_after({}, [this] { tick(); });
+}
+
+void ReplicaHost::add_group(GroupId group, std::span<const ServerId> initial_voters,
+                            ServerId preferred_leader) {
+  if (slots_.contains(group)) return;
+  const proto::Membership membership = raft::make_membership(initial_voters);
+  check(get_shard(group, shard_count_) == endpoint_.shard, "the group belongs to this shard");
+  if (!raft::is_valid(membership)) {
+    throw SetupError(fmt::format("group {} needs 1 to {} distinct nonzero server ids",
+                                 to_underlying(group), raft::kMaxMemberCount));
+  }
+  auto replica = std::make_unique<GroupReplica>(shard_, group, membership, preferred_leader,
+                                                create_state_machine_);
+  schedule_output(slots_.emplace(group, Slot{std::move(replica)}).first->second);
+}
+
+GroupReplica* ReplicaHost::find_replica(GroupId group) {
+  Slot* slot = find_slot(group);
+  return slot == nullptr ? nullptr : slot->replica.get();
+}
+
+bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) {
+  if (!inbound_batch_.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
+      !std::ranges::all_of(inbound_batch_.messages(), raft::is_well_formed)) {
+    return false;
+  }
+  if (!shard_.links.accept_batch(sender, inbound_batch_)) return true;
+  schedule_flush();
+  for (proto::RaftMessage& message : *inbound_batch_.mutable_messages()) {
+    const GroupId group{message.group()};
+    Slot* slot = find_slot(group);
+    // A follower watches its leader through the group's link, so only that link may introduce one.
+    if (slot == nullptr || !shard_.links.carries_group(sender, group)) continue;
+    slot->replica->receive(sender.server, std::move(message));
+    schedule_output(*slot);
+  }
+  return true;
+}
+
+void ReplicaHost::on_connection_closed(rpc::Endpoint endpoint) {
+  for (auto& [group, slot] : slots_) {
+    if (slot.replica->get_leader() != endpoint.server) continue;
+    handle_link_event(endpoint, LinkEvent::kSuspected);
+    return;
+  }
+}
+
+bool ReplicaHost::is_peer_alive(ServerId server) const {
+  return server == endpoint_.server || shard_.links.is_reachable(server);
+}
+
+std::vector<proto::ReplicaStatus> ReplicaHost::get_replica_statuses() const {
+  std::vector<proto::ReplicaStatus> statuses;
+  statuses.reserve(slots_.size());
+  for (const auto& [group, slot] : slots_) statuses.push_back(slot.replica->get_status());
+  return statuses;
+}
+
+ReplicaHost::Slot* ReplicaHost::find_slot(GroupId group) {
+  const auto found = slots_.find(group);
+  return found == slots_.end() ? nullptr : &found->second;
+}
+
+void ReplicaHost::handle_link_event(rpc::Endpoint endpoint, LinkEvent event) {
+  for (auto& [group, slot] : slots_) {
+    if (!shard_.links.carries_group(endpoint, group)) continue;
+    slot.replica->handle_link_event(endpoint.server, event);
+    schedule_output(slot);
+  }
+}
+
+void ReplicaHost::tick() {
+  tick_timer_.start_after(shard_.options.tick_interval, [this] { tick(); });
+  for (Slot* slot : std::exchange(ticking_slots_, {})) {
+    slot->is_ticking = false;
+    slot->replica->tick();
+    schedule_output(*slot);
+  }
+  shard_.links.tick();
+  for (const storage::CompactionRequest& request : shard_.log.get_compaction_requests()) {
+    if (Slot* slot = find_slot(request.group)) {
+      slot->replica->request_compaction(request.index);
+      schedule_output(*slot);
+    }
+  }
+  schedule_flush();
+}
+
+void ReplicaHost::schedule_output(Slot& slot) {
+  if (!std::exchange(slot.is_scheduled, true)) scheduled_slots_.push_back(&slot);
+  schedule_flush();
+}
+
+void ReplicaHost::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) shard_.loop.defer_until_idle([this] { flush(); });
+}
+
+void ReplicaHost::flush() {
+  is_flush_scheduled_ = false;
+  const std::vector<Slot*> slots = std::exchange(scheduled_slots_, {});
+  SlotWrites writes;
+  for (Slot* slot : slots) {
+    slot->is_scheduled = false;
+    if (const auto write = slot->replica->write_output()) writes.emplace_back(slot, *write);
+  }
+  // The sync and the messages are under way while entries are applied.
+  write_log_batch(std::move(writes));
+  shard_.links.flush();
+
+  for (Slot* slot : slots) {
+    if (!slot->replica->apply_committed_entries() && !std::exchange(slot->is_unapplied, true)) {
+      unapplied_slots_.push_back(slot);
+    }
+    if (!slot->is_ticking && slot->replica->needs_tick()) {
+      slot->is_ticking = true;
+      ticking_slots_.push_back(slot);
+    }
+  }
+  if (!unapplied_slots_.empty() && !shard_.store.is_backlogged() && !apply_timer_.is_pending()) {
+    apply_timer_.start_after({}, [this] { resume_applying(); });
+  }
+}
+
+void ReplicaHost::write_log_batch(SlotWrites writes) {
+  if (shard_.log_batch.is_empty()) return;
+  shard_.log.write_batch(shard_.log_batch, shard_.loop, [this, writes = std::move(writes)] {
+    for (const auto& [slot, write] : writes) {
+      slot->replica->on_write_durable(write);
+      schedule_output(*slot);
+    }
+  });
+  shard_.log_batch.clear();
+}
+
+void ReplicaHost::resume_applying() {
+  // A replica that was just served goes last, so that none starves while the store is backlogged.
+  if (!unapplied_slots_.empty()) {
+    std::ranges::rotate(unapplied_slots_, unapplied_slots_.begin() + 1);
+  }
+  for (Slot* slot : std::exchange(unapplied_slots_, {})) {
+    slot->is_unapplied = false;
+    schedule_output(*slot);
+  }
+}
+
+}  // namespace tetherfs::replication

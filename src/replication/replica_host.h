@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/cluster.pb.h"
+#include "protocol/raft.pb.h"
+#include "replication/group_replica.h"
+#include "replication/options.h"
+#include "replication/peer_transport.h"
+#include "replication/replica.h"
+#include "replication/shard_context.h"
+#include "rpc/endpoint.h"
+#include "runtime/event_loop.h"
+#include "runtime/timer.h"
+#include "storage/shard_store.h"
+#include "storage/write_ahead_log.h"
+
+namespace tetherfs::replication {
+
+// The replicas of one shard. Per loop iteration it writes one batch to the write-ahead log and sends
+// one batch to each remote shard, for all groups together. A group without work is not visited.
+//
+// Belongs to `loop`, and is destroyed only after `loop` has stopped.
+class ReplicaHost {
+ public:
+  // The references must outlive the host, which takes over the drain callback of `store`.
+  ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint, std::uint32_t shard_count,
+              storage::WriteAheadLog& log, storage::ShardStore& store, PeerTransport& transport,
+              const ReplicationOptions& options, StateMachineFactory create_state_machine);
+  ReplicaHost(const ReplicaHost&) = delete;
+  ReplicaHost& operator=(const ReplicaHost&) = delete;
+
+  // Opens the replica of `group`, which belongs to this shard, with whatever state the disk holds,
+  // and loads its state machine. Call it for each group after every start; a repeated call does
+  // nothing. `initial_voters` is the same on all members. Throws SetupError for unusable state.
+  void add_group(GroupId group, std::span<const ServerId> initial_voters, ServerId preferred_leader);
+
+  // Returns null if `group` was not added. The replica lives as long as the host.
+  [[nodiscard]] GroupReplica* find_replica(GroupId group);
+
+  // Returns false, with no effect, if `payload` is not a well-formed proto::PeerBatch.
+  [[nodiscard]] bool deliver_batch(rpc::Endpoint sender, std::string_view payload);
+  // A hint that lets followers replace a killed leader before it times out.
+  void on_connection_closed(rpc::Endpoint endpoint);
+
+  // True if this shard and a shard of `server` hear each other. They do only if they share a group.
+  [[nodiscard]] bool is_peer_alive(ServerId server) const;
+  // One element per replica, in group order, without object_count.
+  [[nodiscard]] std::vector<proto::ReplicaStatus> get_replica_statuses() const;
+  [[nodiscard]] const Counters& get_counters() const { return shard_.counters; }
+
+ private:
+  struct Slot {
+    std::unique_ptr<GroupReplica> replica;
+    // Whether the slot is in the vector of the same name.
+    bool is_scheduled = false;
+    bool is_ticking = false;
+    bool is_unapplied = false;
+  };
+
+  using SlotWrites = std::vector<std::pair<Slot*, raft::WriteId>>;
+
+  [[nodiscard]] Slot* find_slot(GroupId group);
+  void handle_link_event(rpc::Endpoint endpoint, LinkEvent event);
+  void tick();
+  void schedule_output(Slot& slot);
+  void schedule_flush();
+  void flush();
+  void write_log_batch(SlotWrites writes);
+  void resume_applying();
+
+  rpc::Endpoint endpoint_;
+  std::uint32_t shard_count_;
+  StateMachineFactory create_state_machine_;
+  ShardContext shard_;
+  std::map<GroupId, Slot> slots_;
+  std::vector<Slot*> scheduled_slots_;
+  std::vector<Slot*> ticking_slots_;
+  std::vector<Slot*> unapplied_slots_;
+  bool is_flush_scheduled_ = false;
+  proto::PeerBatch inbound_batch_;
+  runtime::Timer tick_timer_;
+  runtime::Timer apply_timer_;
+};
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include "base/ids.h"
+#include "replication/counters.h"
+#include "replication/options.h"
+#include "replication/peer_links.h"
+#include "runtime/event_loop.h"
+#include "storage/log_batch.h"
+#include "storage/shard_store.h"
+#include "storage/write_ahead_log.h"
+
+namespace tetherfs::replication {
+
+// What the replicas of one shard share. Their ReplicaHost owns it.
+struct ShardContext {
+  runtime::EventLoop& loop;
+  ServerId server;
+  storage::WriteAheadLog& log;
+  storage::ShardStore& store;
+  const ReplicationOptions options;
+  Counters counters;
+  // The host writes and sends what these two have collected when it processes a replica's output.
+  storage::LogBatch log_batch;
+  PeerLinks links;
+  // Has the host process the group's output before the loop polls again.
+  absl::AnyInvocable<void(GroupId)> schedule_output;
+};
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,70 @@
+#include "replication/snapshot_receiver.h"
+
+#include <utility>
+
+namespace tetherfs::replication {
+
+SnapshotReceiver::SnapshotReceiver(ReplicaParts replica, runtime::Callback on_store_replaced)
+    : replica_(replica), on_store_replaced_(std::move(on_store_replaced)) {}
+
+void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotChunk chunk) {
+  if (!replica_.node.accept_leader(sender, term)) return;
+  const std::uint64_t transfer_id = chunk.transfer_id();
+  const auto is_current = [&] { return transfer_ && transfer_->id == transfer_id; };
+
+  if (replica_.node.commit_if_present(chunk.metadata())) {
+    if (is_current()) {
+      chunk_write_.cancel_all();
+      transfer_.reset();
+    }
+  } else if (!is_current() && chunk.sequence() == 0) {
+    chunk_write_.cancel_all();
+    replica_.store.begin_snapshot();
+    transfer_ = Transfer{transfer_id};
+  }
+
+  if (!is_current() || chunk.sequence() != transfer_->next_sequence) {
+    respond(sender, transfer_id);
+  } else if (chunk_write_.get_task_count() == 0) {
+    chunk_write_.spawn(store_chunk(sender, std::move(chunk)));
+  }
+}
+
+Task<void> SnapshotReceiver::store_chunk(ServerId sender, proto::SnapshotChunk chunk) {
+  const Result<void> stored =
+      co_await replica_.store.write_snapshot_chunk(std::move(*chunk.mutable_data()));
+  ++transfer_->next_sequence;
+  // The node may have caught up, or lost its leader, during the write.
+  if (stored && chunk.is_last() && replica_.node.get_leader() == sender &&
+      !replica_.node.commit_if_present(chunk.metadata())) {
+    co_await install_snapshot(chunk.metadata());
+  }
+  if (!stored || chunk.is_last()) transfer_.reset();
+  respond(sender, chunk.transfer_id());
+}
+
+Task<void> SnapshotReceiver::install_snapshot(const proto::SnapshotMetadata& metadata) {
+  const storage::LogPosition position{metadata.index(), metadata.term()};
+  is_installing_ = true;
+  replica_.store.commit_snapshot(position, metadata.membership().SerializeAsString());
+  on_store_replaced_();
+  co_await replica_.store.sync_applied_state();
+  replica_.shard.log_batch.reset_log(replica_.group, position);
+  replica_.node.restore_snapshot(metadata);
+  is_installing_ = false;
+  ++replica_.shard.counters.snapshots_installed;
+}
+
+void SnapshotReceiver::respond(ServerId sender, std::uint64_t transfer_id) {
+  proto::RaftMessage message;
+  proto::SnapshotResponse& response = *message.mutable_snapshot_response();
+  response.set_transfer_id(transfer_id);
+  if (transfer_ && transfer_->id == transfer_id) {
+    response.set_next_sequence(transfer_->next_sequence);
+  } else {
+    response.set_is_ended(true);
+  }
+  replica_.send(sender, std::move(message));
+}
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.h"
+#include "protocol/raft.pb.h"
+#include "replication/replica_parts.h"
+#include "runtime/event_loop.h"
+#include "runtime/task_scope.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::replication {
+
+// Receives a leader's snapshot and installs it:
+//
+// 1. Chunks are stored beside the current state, which stays in use. A crash discards them.
+// 2. The store switches to the snapshot and syncs. That sync is the commit point. Meanwhile the log
+//    describes the old state, so the replica receives no message and applies no entry.
+// 3. The log is reset. After a crash that loses this step, recovery finds the store ahead of the
+// log
+//    and repeats it.
+class SnapshotReceiver {
+ public:
+  // `on_store_replaced` runs in step 2, before the sync.
+  SnapshotReceiver(ReplicaParts replica, runtime::Callback on_store_replaced);
+
+  // Must not be called while is_installing holds.
+  void handle_chunk(ServerId sender, Term term, proto::SnapshotChunk chunk);
+  // True during step 2.
+  [[nodiscard]] bool is_installing() const { return is_installing_; }
+
+ private:
+  struct Transfer {
+    std::uint64_t id;
+    std::uint64_t next_sequence = 0;
+  };
+
+  Task<void> store_chunk(ServerId sender, proto::SnapshotChunk chunk);
+  Task<void> install_snapshot(const proto::SnapshotMetadata& metadata);
+  void respond(ServerId sender, std::uint64_t transfer_id);
+
+  ReplicaParts replica_;
+  runtime::Callback on_store_replaced_;
+  std::optional<Transfer> transfer_;
+  bool is_installing_ = false;
+  runtime::TaskScope chunk_write_;
+};
+
+}  // namespace tetherfs::replication

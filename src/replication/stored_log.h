@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/raft.pb.h"
+#include "raft/node.h"
+#include "replication/shard_context.h"
+#include "storage/group_store.h"
+#include "storage/log_batch.h"
+#include "storage/log_types.h"
+
+namespace tetherfs::replication {
+
+// Rebuilds the Raft state of `group` from the write-ahead log and `store`. `initial_membership`
+// applies until an entry or a snapshot replaces it. Throws SetupError if they contradict each
+// other.
+[[nodiscard]] raft::Node recover_node(ShardContext& shard, GroupId group,
+                                      const storage::GroupStore& store,
+                                      const proto::Membership& initial_membership);
+
+// Adds the records of `write` to `batch`.
+void encode_write(GroupId group, const raft::Output::Write& write, const raft::Log& log,
+                  storage::LogBatch& batch);
+
+// Throws SetupError for an entry of a newer format.
+[[nodiscard]] std::vector<proto::RaftEntry> decode_entries(GroupId group,
+                                                           std::vector<storage::LogEntry> entries);
+
+}  // namespace tetherfs::replication
