@@ -1,5 +1,7 @@
 #include "protocol/conversions.h"
 
+#include "base/ids.h"
+
 namespace tetherfs::protocol {
 namespace {
 
@@ -21,6 +23,19 @@ Credentials decode(const proto::Credentials& message) {
   return {.uid = message.uid(),
           .gid = message.gid(),
           .supplementary_groups = {groups.begin(), groups.end()}};
+}
+
+void encode(const Attributes& attributes, proto::Attributes& message) {
+  message.set_id(to_underlying(attributes.id));
+  message.set_type(to_underlying(attributes.type));
+  message.set_mode(attributes.mode);
+  message.set_uid(attributes.uid);
+  message.set_gid(attributes.gid);
+  message.set_link_count(attributes.link_count);
+  message.set_size(attributes.size);
+  message.set_access_time(encode_time(attributes.access_time));
+  message.set_modification_time(encode_time(attributes.modification_time));
+  message.set_change_time(encode_time(attributes.change_time));
 }
 
 Attributes decode(const proto::Attributes& message) {

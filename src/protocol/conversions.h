@@ -19,6 +19,7 @@ namespace tetherfs::protocol {
 void encode(const Credentials& credentials, proto::Credentials& message);
 [[nodiscard]] Credentials decode(const proto::Credentials& message);
 
+void encode(const Attributes& attributes, proto::Attributes& message);
 [[nodiscard]] Attributes decode(const proto::Attributes& message);
 
 [[nodiscard]] DirectoryEntry decode(const proto::Entry& message);

@@ -1,0 +1,176 @@
+#include "metadata/leader/coordinator.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "metadata/apply.h"
+#include "metadata/link_collector.h"
+#include "metadata/operations/mutations.h"
+#include "runtime/timer.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+// An undisturbed rename needs at most this many: its target entry, then the object found there.
+constexpr int kMaxUndisturbedPrepareRounds = 2;
+
+constexpr runtime::Duration kMinBackoff = std::chrono::milliseconds(1);
+constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(32);
+
+// A retry keeps the age of the first transmission, unless the client's estimate is in the future.
+Priority make_priority(ShardContext& shard, const proto::Mutation& mutation) {
+  Priority priority = shard.make_priority();
+  priority.time = std::min(priority.time, mutation.id().first_send_time());
+  return priority;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry,
+                         const proto::Mutation& mutation,
+                         std::optional<GroupId> directory_partition)
+    : term_(term),
+      registry_(registry),
+      mutation_(mutation),
+      plan_(*command_.mutable_mutate()->mutable_plan()),
+      deadline_(term.shard.make_deadline()),
+      priority_(make_priority(term.shard, mutation)),
+      waiter_(term.wait_queue, priority_, deadline_) {
+  *command_.mutable_mutate()->mutable_mutation() = mutation;
+  if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
+}
+
+Task<Result<proto::ReplyRecord>> Coordinator::run() {
+  runtime::EventLoop& loop = term_.shard.loop;
+  for (runtime::Duration backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+    auto reply = co_await run_attempt();
+    // After kInterrupted the commit may still happen, so the attempt must not be called aborted.
+    if (!reply.has_error(Error::kInterrupted)) end_attempt();
+    if (!reply.has_error(Error::kConflict)) co_return reply;
+    ++term_.shard.counters.transaction_restarts;
+    const auto jitter = loop.generate_random() % static_cast<std::uint64_t>(backoff.count());
+    co_await runtime::sleep_for(loop, runtime::Duration(jitter));
+  }
+}
+
+Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
+  std::optional<Lock> blocking_lock;
+  while (term_.is_active()) {
+    if (term_.shard.loop.get_monotonic_time() >= deadline_) co_return Error::kUnavailable;
+    Prerequisites prerequisites = find_prerequisites();
+    if (blocking_lock) prerequisites.blocking_lock = std::exchange(blocking_lock, std::nullopt);
+    if (!prerequisites.are_met()) {
+      const auto status = co_await meet_prerequisites(std::move(prerequisites));
+      if (!status) co_return status.error();
+      continue;
+    }
+
+    auto applied = co_await term_.propose(command_);
+    if (!applied) co_return applied.error();
+    auto& outcome = std::any_cast<MutateOutcome&>(*applied);
+    commit_ = std::move(outcome.commit);
+    if (outcome.reply) co_return std::move(*outcome.reply);
+    blocking_lock = std::move(outcome.blocking_lock);
+  }
+  co_return Error::kNotLeader;
+}
+
+void Coordinator::end_attempt() {
+  if (!plan_.has_attempt()) return;
+  registry_.end_attempt(plan_, std::exchange(commit_, std::nullopt));
+  plan_.clear_attempt();
+  plan_.clear_prepared_steps();
+  plan_.clear_ancestor_checks();
+  prepare_round_count_ = 0;
+}
+
+Prerequisites Coordinator::find_prerequisites() const {
+  Execution execution(term_.state, mutation_.credentials(), plan_);
+  const auto result = plan_mutation(mutation_, execution, Timestamp());
+  if (!result || !result->has_error(Error::kConflict)) return {};
+  if (term_.state.sessions.find_reply(mutation_.id())) return {};
+  return execution.take_prerequisites();
+}
+
+Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) {
+  if (prerequisites.blocking_lock) {
+    return waiter_.wait_until_free(
+        std::move(*prerequisites.blocking_lock),
+        {.attempt = get_attempt(plan_), .holds_locks = plan_.has_attempt()});
+  }
+  if (!prerequisites.missing_steps.empty()) {
+    return prepare_steps(std::move(prerequisites.missing_steps));
+  }
+  return validate_ancestors(*prerequisites.unchecked_move);
+}
+
+Task<Result<void>> Coordinator::prepare_steps(std::vector<proto::Step> steps) {
+  if (++prepare_round_count_ > kMaxUndisturbedPrepareRounds && !plan_.locks_home_entries()) {
+    plan_.set_locks_home_entries(true);
+    co_return {};
+  }
+  const bool is_only_lock = !plan_.has_attempt() && steps.size() == 1;
+  if (!plan_.has_attempt()) encode(registry_.begin_attempt(), *plan_.mutable_attempt());
+
+  std::vector<Task<Result<void>>> prepares;
+  prepares.reserve(steps.size());
+  for (proto::Step& step : steps) prepares.push_back(prepare_step(std::move(step), is_only_lock));
+  for (const auto& status : co_await runtime::when_all(term_.shard.loop, std::move(prepares))) {
+    if (!status) co_return status;
+  }
+  co_return {};
+}
+
+Task<Result<void>> Coordinator::prepare_step(proto::Step step, bool is_only_lock) {
+  proto::Request request = make_request(get_partition(ObjectId{step.object()}));
+  proto::PrepareRequest& prepare = *request.mutable_prepare();
+  *prepare.mutable_attempt() = plan_.attempt();
+  encode(priority_, *prepare.mutable_priority());
+  *prepare.mutable_credentials() = mutation_.credentials();
+  *prepare.mutable_step() = step;
+  prepare.set_is_only_lock(is_only_lock);
+
+  auto response = co_await term_.shard.caller.call(std::move(request), deadline_);
+  const bool partition_exists = !response.has_error(Error::kStale);
+  if (!response && partition_exists) co_return response.error();
+
+  auto& prepared = *plan_.add_prepared_steps();
+  *prepared.mutable_step() = std::move(step);
+  if (partition_exists) {
+    *prepared.mutable_reply() = std::move(*response->mutable_prepare());
+  } else {
+    prepared.mutable_reply()->mutable_result()->set_error(to_underlying(Error::kStale));
+  }
+  co_return {};
+}
+
+// Suppose that concurrent renames formed a cycle. The one that marked its directory last began to
+// read after all the others had marked theirs, so it saw each of their links either pending, which
+// stops it, or final. It therefore followed the cycle to its own directory and did not commit.
+Task<Result<void>> Coordinator::validate_ancestors(DirectoryMove move) {
+  LinkCollector collector(term_.shard, priority_, get_attempt(plan_), deadline_);
+  const auto links = co_await collector.collect({move.new_parent});
+  if (!links) co_return links.error();
+  const Chain chain = follow_links(*links, move.new_parent, move.directory);
+  if (!chain.reaches_end) co_return Error::kConflict;
+
+  const ObjectId top =
+      chain.links.empty() ? move.new_parent : chain.links.back()->second->link.directory;
+  const bool is_cycle = top == move.directory;
+  if (is_cycle) {
+    // The links were read at different instants. A refusal needs one at which they all held.
+    const auto later_links = co_await collector.collect_again(*links);
+    if (!later_links) co_return later_links.error();
+    if (!chain.is_confirmed_by(*later_links)) co_return Error::kConflict;
+    ++term_.shard.counters.cycles_refused;
+  }
+  auto& ancestor_check = *plan_.add_ancestor_checks();
+  ancestor_check.set_directory(to_underlying(move.directory));
+  ancestor_check.set_new_parent(to_underlying(move.new_parent));
+  ancestor_check.set_is_cycle(is_cycle);
+  co_return {};
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "metadata/leader/attempt_registry.h"
+#include "metadata/operations/execution.h"
+
+namespace tetherfs::metadata {
+
+// Runs one mutation on the leader of its home partition.
+//
+//   1. Run the operation against the applied state, without effect, to learn what it needs.
+//   2. Prepare each step of another partition: an intent that checks the step and holds its lock.
+//   3. For a directory that changes parent, and only after its intent is durable, read the links
+//      from the new parent to the root.
+//   4. Propose the mutation with the results of 2 and 3. Applying that entry runs the operation
+//      again and is the commit point. If the state has changed so that more is needed, go to 1.
+//   5. Tell the participants, after the reply.
+//
+// A mutation within one partition needs step 4 alone and holds no lock. If this leader fails before
+// the commit, participants learn from its successor that the attempt is aborted. If it fails after
+// the commit, the successor finds the commit record and performs step 5.
+class Coordinator {
+ public:
+  // `directory_partition` is set for a new directory that belongs in another partition.
+  Coordinator(LeaderTerm& term, AttemptRegistry& registry, const proto::Mutation& mutation,
+              std::optional<GroupId> directory_partition);
+
+  // An Error is not the mutation's answer: the client must send it again.
+  Task<Result<proto::ReplyRecord>> run();
+
+ private:
+  // Error::kConflict means that the attempt must restart.
+  Task<Result<proto::ReplyRecord>> run_attempt();
+  void end_attempt();
+
+  [[nodiscard]] Prerequisites find_prerequisites() const;
+  Task<Result<void>> meet_prerequisites(Prerequisites prerequisites);
+  Task<Result<void>> prepare_steps(std::vector<proto::Step> steps);
+  Task<Result<void>> prepare_step(proto::Step step, bool is_only_lock);
+  Task<Result<void>> validate_ancestors(DirectoryMove move);
+
+  LeaderTerm& term_;
+  AttemptRegistry& registry_;
+  proto::PartitionCommand command_;
+  const proto::Mutation& mutation_;
+  proto::Plan& plan_;  // Part of command_.
+  runtime::MonotonicTime deadline_;
+  Priority priority_;
+  WaitQueue::Waiter waiter_;
+  std::optional<proto::CommitRecord> commit_;
+  int prepare_round_count_ = 0;
+};
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,83 @@
+#include "metadata/leader/directory_placement.h"
+
+#include <chrono>
+#include <utility>
+
+namespace tetherfs::metadata {
+namespace {
+
+// Directories up to this depth are spread: /project and /project/run.
+constexpr std::uint32_t kMaxSpreadDepth = 2;
+
+// A partition spills when a measure exceeds twice the sample's by more than its margin.
+constexpr std::uint64_t kObjectCountMargin = 50'000;
+constexpr std::uint64_t kRequestRateMargin = 20'000;
+
+constexpr runtime::Duration kSampleInterval = std::chrono::milliseconds(250);
+
+bool is_much_higher(const proto::GetLoadReply& load, const proto::GetLoadReply& other) {
+  return load.object_count() > 2 * other.object_count() + kObjectCountMargin ||
+         load.requests_per_second() > 2 * other.requests_per_second() + kRequestRateMargin;
+}
+
+}  // namespace
+
+DirectoryPlacement::DirectoryPlacement(LeaderTerm& term)
+    : term_(term),
+      round_robin_counter_(term.shard.loop.generate_random()),
+      window_start_(term.shard.loop.get_monotonic_time()) {}
+
+std::optional<GroupId> DirectoryPlacement::choose_partition(const proto::CreateRequest& request) {
+  if (request.type() != to_underlying(ObjectType::kDirectory)) return std::nullopt;
+  const GroupId partition = apply_policy(request);
+  if (partition == term_.state.partition) return std::nullopt;
+  return partition;
+}
+
+GroupId DirectoryPlacement::apply_policy(const proto::CreateRequest& request) {
+  if (request.has_partition()) {
+    return GroupId{request.partition() % term_.shard.cluster_map.partitions_size()};
+  }
+  const auto parent = term_.state.objects.find(ObjectId{request.directory()});
+  if (parent && parent->depth < kMaxSpreadDepth) return get_next_partition();
+
+  const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
+  const proto::GetLoadReply load = measure_load();
+  if (now >= next_sample_time_) {
+    next_sample_time_ = now + kSampleInterval;
+    sample_.reset();
+    // No partition can be much less loaded than one that is within the margins.
+    if (is_much_higher(load, {})) term_.spawn(sample_load());
+  }
+  return sample_ && is_much_higher(load, sample_->load) ? sample_->partition
+                                                        : term_.state.partition;
+}
+
+GroupId DirectoryPlacement::get_next_partition() {
+  const auto partition_count =
+      static_cast<std::uint64_t>(term_.shard.cluster_map.partitions_size());
+  return GroupId{static_cast<std::uint32_t>(++round_robin_counter_ % partition_count)};
+}
+
+proto::GetLoadReply DirectoryPlacement::measure_load() {
+  const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
+  if (const runtime::Duration window = now - window_start_; window >= kSampleInterval) {
+    const auto milliseconds = static_cast<std::uint64_t>(window / std::chrono::milliseconds(1));
+    requests_per_second_ = std::exchange(request_count_, 0) * std::milli::den / milliseconds;
+    window_start_ = now;
+  }
+  proto::GetLoadReply load;
+  load.set_object_count(term_.state.header->object_count());
+  load.set_requests_per_second(requests_per_second_);
+  return load;
+}
+
+Task<void> DirectoryPlacement::sample_load() {
+  const GroupId partition = get_next_partition();
+  proto::Request request = make_request(partition);
+  request.mutable_get_load();
+  const auto response = co_await term_.shard.caller.call(std::move(request), next_sample_time_);
+  if (response) sample_ = {partition, response->get_load()};
+}
+
+}  // namespace tetherfs::metadata

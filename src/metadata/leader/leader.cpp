@@ -1,0 +1,170 @@
+#include "metadata/leader/leader.h"
+
+#include <chrono>
+#include <utility>
+
+#include "base/error_table.h"
+#include "metadata/leader/coordinator.h"
+#include "metadata/leader/session_expiry.h"
+#include "metadata/operations/queries.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr runtime::Duration kInitializeRetryDelay = std::chrono::milliseconds(10);
+
+template <typename Reply>
+Result<void> store_reply(Result<Reply> reply, Reply& body) {
+  if (!reply) return reply.error();
+  body = std::move(*reply);
+  return {};
+}
+
+template <typename Reply>
+Task<Result<void>> store_reply(Task<Result<Reply>> task, Reply& body) {
+  co_return store_reply(co_await task, body);
+}
+
+Task<Result<void>> fail_with(Error error) { co_return error; }
+
+}  // namespace
+
+Leader::Leader(ShardContext& shard, replication::Replica& replica, const PartitionState& state,
+               Term term)
+    : term_(shard, replica, state, term),
+      attempts_(term_),
+      participant_(term_),
+      orphan_collector_(term_),
+      placement_(term_) {}
+
+void Leader::start() {
+  term_.spawn(initialize_partition());
+  term_.spawn(expire_sessions_periodically(term_));
+  attempts_.start();
+  participant_.watch_intents();
+  orphan_collector_.start();
+}
+
+Task<void> Leader::initialize_partition() {
+  proto::PartitionCommand command;
+  command.mutable_initialize()->set_format_version(kPartitionFormatVersion);
+  while (!term_.state.is_initialized() && !co_await term_.propose(command)) {
+    co_await runtime::sleep_for(term_.shard.loop, kInitializeRetryDelay);
+  }
+}
+
+void Leader::on_command_applied(const std::vector<Lock>& released_locks) {
+  for (const Lock& lock : released_locks) term_.wait_queue.notify_released(lock);
+  participant_.watch_intents();
+}
+
+Task<Result<void>> Leader::handle_request(const proto::Request& request,
+                                          proto::Response& response) {
+  if (!term_.state.is_initialized()) return fail_with(Error::kUnavailable);
+  placement_.count_request();
+  switch (request.body_case()) {
+    case proto::Request::kMutation:
+      return handle_mutation(request.mutation(), response);
+    case proto::Request::kQuery:
+      return handle_query(request.query(), response);
+    case proto::Request::kReportOpen:
+      return handle_report_open(request.report_open());
+    case proto::Request::kScan:
+      return handle_scan(request.scan(), response);
+    case proto::Request::kPrepare:
+      return store_reply(participant_.handle_prepare(request.prepare()),
+                         *response.mutable_prepare());
+    case proto::Request::kResolve:
+      return participant_.handle_resolve(request.resolve());
+    case proto::Request::kInquire:
+      return store_reply(attempts_.handle_inquire(request.inquire()), *response.mutable_inquire());
+    case proto::Request::kReadLinks:
+      return handle_read_links(request.read_links(), response);
+    case proto::Request::kGetLoad:
+      return handle_get_load(response);
+    default:
+      return fail_with(Error::kUnsupported);
+  }
+}
+
+Task<Result<void>> Leader::handle_mutation(const proto::Mutation& mutation,
+                                           proto::Response& response) {
+  ++term_.shard.counters.mutations;
+  Coordinator coordinator(term_, attempts_, mutation,
+                          placement_.choose_partition(mutation.create()));
+  auto record = co_await coordinator.run();
+  if (!record) co_return record.error();
+
+  const auto status = decode_status(record->error());
+  // A client whose estimate of time is behind the horizon would be refused again.
+  if (status.has_error(Error::kOutcomeUnknown)) {
+    response.set_time(term_.state.header->session_horizon());
+  }
+  term_.shard.clock.observe(protocol::decode_time(record->reply().attributes().change_time()));
+  *response.mutable_mutation() = std::move(*record->mutable_reply());
+  co_return status;
+}
+
+Task<Result<void>> Leader::handle_query(const proto::Query& query, proto::Response& response) {
+  Counters& counters = term_.shard.counters;
+  ++counters.queries;
+  counters.name_lookups += query.has_lookup() ? 1 : 0;
+  counters.handle_lookups += query.get_attributes().objects().size();
+  co_return co_await read_linearizably(
+      query.credentials(), term_.shard.make_priority(), std::nullopt,
+      [&](View& view) { return store_reply(run_query(query, view), *response.mutable_query()); });
+}
+
+Task<Result<void>> Leader::handle_read_links(const proto::ReadLinksRequest& request,
+                                             proto::Response& response) {
+  std::optional<AttemptId> attempt;
+  if (request.has_attempt()) attempt = decode(request.attempt());
+  const auto status = co_await read_linearizably(
+      proto::Credentials::default_instance(), decode(request.priority()), attempt, [&](View& view) {
+        return store_reply(read_links(request, view), *response.mutable_read_links());
+      });
+  term_.shard.counters.parent_link_reads += response.read_links().items().size();
+  co_return status;
+}
+
+Task<Result<void>> Leader::handle_scan(const proto::ScanRequest& request,
+                                       proto::Response& response) {
+  const auto status = co_await term_.wait_for_read_barrier();
+  if (!status) co_return status;
+  auto page = scan_partition(request, term_.state);
+  if (page) page->set_applied_index(term_.get_applied_index());
+  co_return store_reply(std::move(page), *response.mutable_scan());
+}
+
+Task<Result<void>> Leader::handle_report_open(const proto::ReportOpenRequest& request) {
+  orphan_collector_.handle_report(request);
+  // The client must report again if a later leader already exists.
+  return term_.wait_for_read_barrier();
+}
+
+Task<Result<void>> Leader::handle_get_load(proto::Response& response) {
+  *response.mutable_get_load() = placement_.measure_load();
+  co_return {};
+}
+
+Task<Result<void>> Leader::read_linearizably(const proto::Credentials& caller, Priority priority,
+                                             std::optional<AttemptId> attempt, ReadFunction read) {
+  // Every applied state from the barrier on was current at some instant during this request, so
+  // waiting for an intent needs no second barrier.
+  auto status = co_await term_.wait_for_read_barrier();
+  WaitQueue::Waiter waiter(term_.wait_queue, priority, term_.shard.make_deadline());
+  while (status) {
+    View view(term_.state, caller, attempt);
+    status = read(view);
+    if (!view.get_blocking_lock()) {
+      term_.shard.clock.observe(view.get_latest_change_time());
+      break;
+    }
+    status = co_await waiter.wait_until_free(
+        *view.get_blocking_lock(), {.attempt = attempt, .holds_locks = attempt.has_value()});
+  }
+  co_return status;
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "metadata/leader/attempt_registry.h"
+#include "metadata/leader/directory_placement.h"
+#include "metadata/leader/orphan_collector.h"
+#include "metadata/leader/participant.h"
+#include "metadata/operations/view.h"
+
+namespace tetherfs::metadata {
+
+// Answers the requests of one partition for one term. The owner must call stop before it releases
+// the Leader, and each request in progress must share its ownership.
+class Leader {
+ public:
+  Leader(ShardContext& shard, replication::Replica& replica, const PartitionState& state,
+         Term term);
+
+  void start();
+  void stop() { term_.end(); }
+
+  void on_command_applied(const std::vector<Lock>& released_locks);
+
+  // Sets the body of `response`, or returns its error. `request` must have passed validate_request.
+  Task<Result<void>> handle_request(const proto::Request& request, proto::Response& response);
+
+ private:
+  using ReadFunction = absl::FunctionRef<Result<void>(View&)>;
+
+  Task<void> initialize_partition();
+
+  Task<Result<void>> handle_mutation(const proto::Mutation& mutation, proto::Response& response);
+  Task<Result<void>> handle_query(const proto::Query& query, proto::Response& response);
+  Task<Result<void>> handle_read_links(const proto::ReadLinksRequest& request,
+                                       proto::Response& response);
+  Task<Result<void>> handle_scan(const proto::ScanRequest& request, proto::Response& response);
+  Task<Result<void>> handle_report_open(const proto::ReportOpenRequest& request);
+  Task<Result<void>> handle_get_load(proto::Response& response);
+
+  // Runs `read` behind a read barrier, at an instant when it meets no intent.
+  Task<Result<void>> read_linearizably(const proto::Credentials& caller, Priority priority,
+                                       std::optional<AttemptId> attempt, ReadFunction read);
+
+  LeaderTerm term_;
+  AttemptRegistry attempts_;
+  Participant participant_;
+  OrphanCollector orphan_collector_;
+  DirectoryPlacement placement_;
+};
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <any>
+#include <utility>
+
+#include "metadata/leader/wait_queue.h"
+#include "metadata/state/partition_state.h"
+#include "runtime/task_scope.h"
+
+namespace tetherfs::metadata {
+
+// A replica's authority over its partition during one Raft term. Requests in progress may outlive
+// the term, and then fail at their next proposal, barrier or wait.
+class LeaderTerm {
+ public:
+  LeaderTerm(ShardContext& shard_context, replication::Replica& replica,
+             const PartitionState& partition_state, Term term)
+      : shard(shard_context),
+        state(partition_state),
+        wait_queue(shard, state.intents),
+        replica_(replica),
+        term_(term) {}
+
+  [[nodiscard]] Term get_term() const { return term_; }
+  [[nodiscard]] bool is_active() const { return is_active_; }
+  [[nodiscard]] LogIndex get_applied_index() const { return replica_.get_applied_index(); }
+
+  // Stamps `command` with the current time and appends it in this term.
+  Task<Result<std::any>> propose(proto::PartitionCommand& command) {
+    command.set_time(protocol::encode_time(shard.clock.get_time()));
+    return replica_.propose(term_, command.SerializeAsString());
+  }
+
+  Task<Result<void>> wait_for_read_barrier() {
+    const auto status = co_await replica_.wait_for_read_barrier();
+    co_return is_active_ ? status : Error::kNotLeader;
+  }
+
+  // Runs `task` until it finishes or the term ends.
+  void spawn(Task<void> task) {
+    if (is_active_) background_tasks_.spawn(std::move(task));
+  }
+
+  void end() {
+    is_active_ = false;
+    wait_queue.close();
+    background_tasks_.cancel_all();
+  }
+
+  ShardContext& shard;
+  const PartitionState& state;
+  WaitQueue wait_queue;
+
+ private:
+  replication::Replica& replica_;
+  Term term_;
+  bool is_active_ = true;
+  runtime::TaskScope background_tasks_;
+};
+
+}  // namespace tetherfs::metadata

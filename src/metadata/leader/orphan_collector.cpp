@@ -1,0 +1,68 @@
+#include "metadata/leader/orphan_collector.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "runtime/timer.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr std::size_t kMaxOrphansPerCommand = 256;
+constexpr runtime::Duration kMinInterval = std::chrono::milliseconds(10);
+constexpr runtime::Duration kMaxInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+OrphanCollector::OrphanCollector(LeaderTerm& term)
+    : term_(term),
+      grace_period_(std::chrono::milliseconds(term.state.parameters.orphan_grace_milliseconds())) {}
+
+void OrphanCollector::handle_report(const proto::ReportOpenRequest& request) {
+  reported_in_this_period_.insert(request.objects().begin(), request.objects().end());
+}
+
+Task<void> OrphanCollector::collect_periodically() {
+  runtime::EventLoop& loop = term_.shard.loop;
+  const runtime::Duration interval = std::clamp(grace_period_ / 8, kMinInterval, kMaxInterval);
+  // The sum of the intervals slept. Unlike the clock, it does not advance while this process is
+  // paused and therefore deaf to reports.
+  runtime::Duration elapsed{};
+  runtime::Duration period_start{};
+  while (true) {
+    checkpoints_.push_back({elapsed, term_.get_applied_index()});
+    co_await runtime::sleep_for(loop, interval);
+    elapsed += interval;
+    if (elapsed - period_start >= grace_period_) {
+      period_start = elapsed;
+      reported_in_previous_period_ = std::exchange(reported_in_this_period_, {});
+    }
+    if (elapsed - checkpoints_.front().time >= grace_period_) {
+      co_await collect_up_to(checkpoints_.front().applied_index);
+      checkpoints_.pop_front();
+    }
+  }
+}
+
+Task<void> OrphanCollector::collect_up_to(LogIndex max_index) {
+  while (true) {
+    const auto items = term_.state.orphans.list(last_collected_, max_index, kMaxOrphansPerCommand);
+    if (items.empty()) co_return;
+    proto::PartitionCommand command;
+    std::uint64_t freed_count = 0;
+    for (const OrphanQueue::Item& item : items) {
+      auto& orphan = *command.mutable_collect_orphans()->add_orphans();
+      orphan.set_queue_index(item.index);
+      orphan.set_object(to_underlying(item.object));
+      orphan.set_is_open(reported_in_this_period_.contains(orphan.object()) ||
+                         reported_in_previous_period_.contains(orphan.object()));
+      if (!orphan.is_open()) ++freed_count;
+    }
+    if (!co_await term_.propose(command)) co_return;
+    last_collected_ = items.back();
+    term_.shard.counters.orphans_collected += freed_count;
+  }
+}
+
+}  // namespace tetherfs::metadata

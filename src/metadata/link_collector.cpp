@@ -1,0 +1,90 @@
+#include "metadata/link_collector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/limits.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::metadata {
+
+bool Chain::is_confirmed_by(const LinkMap& later) const {
+  return std::ranges::all_of(links, [&](LinkMap::const_iterator link) {
+    const auto later_link = later.find(link->first);
+    return later_link != later.end() && later_link->second == link->second;
+  });
+}
+
+Chain follow_links(const LinkMap& links, ObjectId start, ObjectId end) {
+  Chain chain;
+  for (ObjectId object = start; object != end && object != kRootId;) {
+    const auto link = links.find(object);
+    if (link == links.end() || !link->second || chain.links.size() == links.size()) return chain;
+    chain.links.push_back(link);
+    object = link->second->link.directory;
+  }
+  chain.reaches_end = true;
+  return chain;
+}
+
+Task<Result<LinkMap>> LinkCollector::collect(std::vector<ObjectId> objects) {
+  LinkMap links;
+  std::erase(objects, kRootId);
+  while (!objects.empty()) {
+    std::vector<Task<Result<void>>> reads;
+    for (proto::Request& request : make_requests(std::exchange(objects, {}))) {
+      reads.push_back(read_links(std::move(request), links));
+    }
+    for (const auto& status : co_await runtime::when_all(shard_.loop, std::move(reads))) {
+      if (!status) co_return status.error();
+    }
+    for (const auto& [object, link] : links) {
+      if (link && link->link.directory != kRootId && !links.contains(link->link.directory)) {
+        objects.push_back(link->link.directory);
+      }
+    }
+  }
+  co_return links;
+}
+
+Task<Result<LinkMap>> LinkCollector::collect_again(const LinkMap& previous) {
+  std::vector<ObjectId> objects;
+  objects.reserve(previous.size());
+  for (const auto& [object, link] : previous) objects.push_back(object);
+  return collect(std::move(objects));
+}
+
+std::vector<proto::Request> LinkCollector::make_requests(std::vector<ObjectId> objects) const {
+  std::ranges::sort(objects);
+  objects.erase(std::unique(objects.begin(), objects.end()), objects.end());
+
+  std::vector<proto::Request> requests;
+  for (const ObjectId object : objects) {
+    if (requests.empty() || GroupId{requests.back().group()} != get_partition(object) ||
+        requests.back().read_links().objects_size() == kMaxAttributeBatch) {
+      auto& read = *requests.emplace_back(make_request(get_partition(object))).mutable_read_links();
+      encode(priority_, *read.mutable_priority());
+      if (attempt_) encode(*attempt_, *read.mutable_attempt());
+    }
+    requests.back().mutable_read_links()->add_objects(to_underlying(object));
+  }
+  return requests;
+}
+
+Task<Result<void>> LinkCollector::read_links(proto::Request request, LinkMap& links) {
+  // An object stays stale if its partition does not exist.
+  for (const std::uint64_t object : request.read_links().objects()) links[ObjectId{object}];
+  if (!is_partition(GroupId{request.group()})) co_return {};
+  const auto response = co_await shard_.caller.call(std::move(request), deadline_);
+  if (response.has_error(Error::kStale)) co_return {};
+  if (!response) co_return response.error();
+
+  for (const auto& item : response->read_links().items()) {
+    auto& link = links[ObjectId{item.object()}];
+    link.reset();
+    if (item.has_link()) link = {decode(item.link()), item.version()};
+  }
+  co_return {};
+}
+
+}  // namespace tetherfs::metadata

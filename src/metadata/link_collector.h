@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "metadata/shard_context.h"
+#include "metadata/state/intent_table.h"
+#include "metadata/state/object.h"
+
+namespace tetherfs::metadata {
+
+struct VersionedLink {
+  Link link;
+  std::uint64_t version = 0;
+
+  bool operator==(const VersionedLink&) const = default;
+};
+
+// The first parent link of each object, or nothing for a stale object. Each was read at its own
+// instant, so together they need not form a tree.
+using LinkMap = std::map<ObjectId, std::optional<VersionedLink>>;
+
+// The links from an object upward, as far as a LinkMap leads.
+struct Chain {
+  std::vector<LinkMap::const_iterator> links;
+  bool reaches_end = false;  // False if it met a stale object or looped.
+
+  // If `later` was collected after this chain's map and agrees with it, the whole chain existed at
+  // every instant between the two collections.
+  [[nodiscard]] bool is_confirmed_by(const LinkMap& later) const;
+};
+
+// Follows `links` from `start` to `end` or to the root, whichever comes first.
+[[nodiscard]] Chain follow_links(const LinkMap& links, ObjectId start, ObjectId end = kRootId);
+
+// Reads parent links across partitions, each with a linearizable read.
+class LinkCollector {
+ public:
+  // A collector for `attempt` fails with Error::kConflict on the intent of an older request.
+  LinkCollector(ShardContext& shard, Priority priority, std::optional<AttemptId> attempt,
+                runtime::MonotonicTime deadline)
+      : shard_(shard), priority_(priority), attempt_(attempt), deadline_(deadline) {}
+
+  // Reads the links of `objects` and of all their ancestors, each once.
+  Task<Result<LinkMap>> collect(std::vector<ObjectId> objects);
+  // Reads all objects of `previous` again, in parallel.
+  Task<Result<LinkMap>> collect_again(const LinkMap& previous);
+
+ private:
+  [[nodiscard]] std::vector<proto::Request> make_requests(std::vector<ObjectId> objects) const;
+  Task<Result<void>> read_links(proto::Request request, LinkMap& links);
+
+  ShardContext& shard_;
+  Priority priority_;
+  std::optional<AttemptId> attempt_;
+  runtime::MonotonicTime deadline_;
+};
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,78 @@
+#include <sys/stat.h>
+
+#include "metadata/operations/mutations.h"
+#include "metadata/operations/permissions.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+// Returns the answer if the request ends without creating an object.
+std::optional<MutationResult> check_name_is_free(const proto::CreateRequest& request,
+                                                 const Result<proto::EntryState>& entry) {
+  if (!entry) return entry.error();
+  if (entry->target() == 0) {
+    if (entry->is_writable()) return std::nullopt;
+    return Error::kAccessDenied;
+  }
+  if (!request.open_existing()) return Error::kExists;
+  proto::MutationReply reply;
+  reply.mutable_existing()->set_id(entry->target());
+  reply.mutable_existing()->set_type(entry->target_type());
+  return reply;
+}
+
+// Returns the new object without its id, times and content.
+Object make_object(const proto::CreateRequest& request, const proto::Credentials& caller,
+                   const proto::EntryState& entry) {
+  Object object;
+  object.type = static_cast<ObjectType>(request.type());
+  object.mode = object.type == ObjectType::kSymlink ? ACCESSPERMS : request.mode() & kModeMask;
+  object.uid = caller.uid();
+  object.gid = entry.has_inherited_gid() ? entry.inherited_gid() : caller.gid();
+  object.link_count = object.is_directory() ? 2 : 1;
+  object.first_link = {ObjectId{request.directory()}, request.name()};
+  if (object.is_directory()) {
+    object.depth = entry.directory_depth() + 1;
+    if (entry.has_inherited_gid()) object.mode |= S_ISGID;
+  } else if ((object.mode & S_IXGRP) != 0 && !is_in_group_or_root(caller, object.gid)) {
+    object.mode &= ~std::uint32_t{S_ISGID};
+  }
+  return object;
+}
+
+}  // namespace
+
+MutationResult apply_create(const proto::CreateRequest& request, Execution& execution,
+                            PartitionState& state, Timestamp time) {
+  const auto entry = execution.inspect_entry({ObjectId{request.directory()}, request.name()});
+  if (auto answer = check_name_is_free(request, entry)) return std::move(*answer);
+  const auto id = state.objects.allocate();
+  if (!id) return id.error();
+
+  Object object = make_object(request, execution.get_caller(), *entry);
+  object.id = *id;
+  mark_created(object, time);
+  state.objects.set_content(object, request.content());
+  state.objects.put(object);
+  execution.set_entry(object.first_link, EntryTarget{object.id, object.type});
+  return make_attributes_reply(object);
+}
+
+MutationResult plan_remote_create(const proto::CreateRequest& request, Execution& execution,
+                                  Timestamp time) {
+  const auto entry = execution.inspect_entry({ObjectId{request.directory()}, request.name()});
+  if (auto answer = check_name_is_free(request, entry)) return std::move(*answer);
+
+  Object directory = make_object(request, execution.get_caller(), *entry);
+  const GroupId partition{execution.get_plan().directory_partition()};
+  const auto created =
+      execution.run_prepared_step(make_create_directory_step(partition, directory));
+  if (!created) return created.error();
+
+  directory.id = ObjectId{created->attributes().id()};
+  mark_created(directory, time);
+  execution.set_entry(directory.first_link, EntryTarget{directory.id, directory.type});
+  return make_attributes_reply(directory);
+}
+
+}  // namespace tetherfs::metadata

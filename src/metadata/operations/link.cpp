@@ -1,0 +1,24 @@
+#include "metadata/operations/mutations.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::metadata {
+
+MutationResult plan_link(const proto::LinkRequest& request, Execution& execution, Timestamp time) {
+  const Link link{ObjectId{request.directory()}, request.name()};
+  const auto entry = execution.inspect_entry(link);
+  if (!entry) return entry.error();
+  if (get_target(*entry)) return Error::kExists;
+  if (!entry->is_writable()) return Error::kAccessDenied;
+
+  const auto added = execution.run_step(make_add_link_step(ObjectId{request.object()}, link));
+  if (!added) return added.error();
+
+  // The object is locked until its step is applied, so these will be its attributes.
+  Attributes attributes = protocol::decode(added->attributes());
+  ++attributes.link_count;
+  mark_changed(attributes, time);
+  execution.set_entry(link, EntryTarget{attributes.id, attributes.type});
+  return make_attributes_reply(attributes);
+}
+
+}  // namespace tetherfs::metadata

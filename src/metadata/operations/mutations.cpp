@@ -1,0 +1,41 @@
+#include "metadata/operations/mutations.h"
+
+#include <utility>
+
+#include "protocol/conversions.h"
+
+namespace tetherfs::metadata {
+
+std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Execution& execution,
+                                            Timestamp time) {
+  if (mutation.has_link()) return plan_link(mutation.link(), execution, time);
+  if (mutation.has_remove()) return plan_remove(mutation.remove(), execution);
+  if (mutation.has_rename()) return plan_rename(mutation.rename(), execution);
+  if (execution.get_plan().has_directory_partition()) {
+    return plan_remote_create(mutation.create(), execution, time);
+  }
+  return std::nullopt;
+}
+
+MutationResult run_mutation(const proto::Mutation& mutation, Execution& execution,
+                            PartitionState& state, Timestamp time) {
+  if (auto result = plan_mutation(mutation, execution, time)) return std::move(*result);
+  switch (mutation.operation_case()) {
+    case proto::Mutation::kCreate:
+      return apply_create(mutation.create(), execution, state, time);
+    case proto::Mutation::kSetAttributes:
+      return apply_set_attributes(mutation.set_attributes(), execution, state, time);
+    case proto::Mutation::kWrite:
+      return apply_write(mutation.write(), execution, state, time);
+    default:
+      abort_process("the log holds a mutation that this version cannot apply");
+  }
+}
+
+proto::MutationReply make_attributes_reply(const Attributes& attributes) {
+  proto::MutationReply reply;
+  protocol::encode(attributes, *reply.mutable_attributes());
+  return reply;
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "metadata/operations/execution.h"
+
+// The mutations, one file each. Requests have passed validate_request.
+namespace tetherfs::metadata {
+
+using MutationResult = Result<proto::MutationReply>;
+
+// These may involve other partitions. They consist of steps and change nothing themselves.
+MutationResult plan_link(const proto::LinkRequest& request, Execution& execution, Timestamp time);
+MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execution);
+MutationResult plan_rename(const proto::RenameRequest& request, Execution& execution);
+// Creates a directory in the plan's directory_partition.
+MutationResult plan_remote_create(const proto::CreateRequest& request, Execution& execution,
+                                  Timestamp time);
+
+// These involve the home partition alone. They change `state` once nothing can fail any more.
+MutationResult apply_create(const proto::CreateRequest& request, Execution& execution,
+                            PartitionState& state, Timestamp time);
+MutationResult apply_set_attributes(const proto::SetAttributesRequest& request, View& view,
+                                    PartitionState& state, Timestamp time);
+MutationResult apply_write(const proto::WriteRequest& request, View& view, PartitionState& state,
+                           Timestamp time);
+
+// Runs a mutation that consists of steps. Returns nothing for the other kinds.
+[[nodiscard]] std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation,
+                                                          Execution& execution, Timestamp time);
+// Runs any mutation while its log entry is applied. The caller applies the steps of `execution`.
+MutationResult run_mutation(const proto::Mutation& mutation, Execution& execution,
+                            PartitionState& state, Timestamp time);
+
+[[nodiscard]] proto::MutationReply make_attributes_reply(const Attributes& attributes);
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,41 @@
+#include "metadata/operations/permissions.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace tetherfs::metadata {
+
+bool is_root(const proto::Credentials& caller) { return caller.uid() == 0; }
+
+bool is_owner_or_root(const proto::Credentials& caller, const Attributes& object) {
+  return is_root(caller) || caller.uid() == object.uid;
+}
+
+bool is_in_group_or_root(const proto::Credentials& caller, std::uint32_t gid) {
+  const auto& groups = caller.supplementary_groups();
+  return is_root(caller) || caller.gid() == gid ||
+         std::find(groups.begin(), groups.end(), gid) != groups.end();
+}
+
+bool has_access(const proto::Credentials& caller, const Attributes& object,
+                std::uint32_t access_mask) {
+  if (is_root(caller)) {
+    return (access_mask & kAccessExecute) == 0 || object.type == ObjectType::kDirectory ||
+           (object.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  }
+  std::uint32_t granted = object.mode;
+  if (caller.uid() == object.uid) {
+    granted >>= 6;
+  } else if (is_in_group_or_root(caller, object.gid)) {
+    granted >>= 3;
+  }
+  return (access_mask & ~granted) == 0;
+}
+
+void clear_privilege_bits(Attributes& file) {
+  file.mode &= ~std::uint32_t{S_ISUID};
+  if ((file.mode & S_IXGRP) != 0) file.mode &= ~std::uint32_t{S_ISGID};
+}
+
+}  // namespace tetherfs::metadata

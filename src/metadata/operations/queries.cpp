@@ -1,0 +1,122 @@
+#include "metadata/operations/queries.h"
+
+#include <algorithm>
+
+#include "base/error_table.h"
+#include "base/limits.h"
+#include "metadata/operations/permissions.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+Result<void> lookup(const proto::LookupRequest& request, View& view, proto::LookupReply& reply) {
+  const PartitionState& state = view.get_state();
+  const auto directory =
+      view.read_directory_for_entry(ObjectId{request.directory()}, request.name());
+  if (!directory) return directory.error();
+  const auto target = state.entries.find(directory->id, request.name());
+  if (!target) return Error::kNotFound;
+
+  proto::Entry& entry = *reply.mutable_entry();
+  entry.set_id(to_underlying(target->id));
+  entry.set_type(to_underlying(target->type));
+  entry.set_cookie(state.entries.compute_cookie(request.name()));
+  if (request.detail() == proto::LookupRequest::ENTRY || !state.is_local(target->id)) return {};
+
+  const bool reads_content = request.detail() == proto::LookupRequest::CONTENT;
+  const auto object = reads_content ? view.read_file(target->id, Via::kHandle, kAccessRead)
+                                    : view.read_object(target->id, Via::kHandle);
+  if (!object) return object.error();
+  protocol::encode(*object, *reply.mutable_attributes());
+  if (reads_content) reply.mutable_content()->assign(state.objects.get_content(*object));
+  return {};
+}
+
+Result<void> get_attributes(const proto::GetAttributesRequest& request, View& view,
+                            proto::GetAttributesReply& reply) {
+  for (const std::uint64_t id : request.objects()) {
+    auto object = view.read_object(ObjectId{id}, get_via(request));
+    if (object.has_error(Error::kConflict)) return Error::kConflict;
+    if (object && !has_access(view.get_caller(), *object, request.access_mask())) {
+      object = Error::kAccessDenied;
+    }
+    auto& item = *reply.add_items();
+    item.set_error(encode_status(object));
+    if (object) protocol::encode(*object, *item.mutable_attributes());
+  }
+  return {};
+}
+
+Result<void> read_file(const proto::ReadRequest& request, View& view, proto::ReadReply& reply) {
+  const auto file = view.read_file(ObjectId{request.object()}, get_via(request), kAccessRead);
+  if (!file) return file.error();
+  protocol::encode(*file, *reply.mutable_attributes());
+  const std::string_view content = view.get_state().objects.get_content(*file);
+  reply.mutable_data()->assign(
+      content.substr(std::min(request.offset(), content.size()), request.length()));
+  return {};
+}
+
+Result<void> read_symlink(const proto::ReadSymlinkRequest& request, View& view,
+                          proto::ReadReply& reply) {
+  const auto symlink = view.read_object(ObjectId{request.object()}, Via::kDescriptor);
+  if (!symlink) return symlink.error();
+  if (symlink->type != ObjectType::kSymlink) return Error::kInvalidArgument;
+  protocol::encode(*symlink, *reply.mutable_attributes());
+  reply.mutable_data()->assign(view.get_state().objects.get_content(*symlink));
+  return {};
+}
+
+Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& view,
+                            proto::ReadDirectoryReply& reply) {
+  const auto directory = view.read_object(ObjectId{request.directory()}, Via::kHandle);
+  if (!directory) return directory.error();
+  if (!directory->is_directory()) return Error::kNotDirectory;
+  if (!has_access(view.get_caller(), *directory, kAccessRead)) return Error::kAccessDenied;
+  reply = view.get_state().entries.list(directory->id, request.after_cookie(),
+                                        std::min(request.max_entries(), kMaxPageEntries));
+  return {};
+}
+
+Result<void> get_parent(const proto::GetParentRequest& request, View& view,
+                        proto::GetParentReply& reply) {
+  const auto directory =
+      view.read_object({ObjectId{request.directory()}, Lock::Scope::kLinks, {}}, Via::kHandle);
+  if (!directory) return directory.error();
+  if (!directory->is_directory()) return Error::kNotDirectory;
+  const bool is_root_directory = directory->id == kRootId;
+  reply.set_parent(to_underlying(is_root_directory ? kRootId : directory->first_link.directory));
+  return {};
+}
+
+Result<void> dispatch_query(const proto::Query& query, View& view, proto::QueryReply& reply) {
+  switch (query.operation_case()) {
+    case proto::Query::kLookup:
+      return lookup(query.lookup(), view, *reply.mutable_lookup());
+    case proto::Query::kGetAttributes:
+      return get_attributes(query.get_attributes(), view, *reply.mutable_get_attributes());
+    case proto::Query::kRead:
+      return read_file(query.read(), view, *reply.mutable_read());
+    case proto::Query::kReadSymlink:
+      return read_symlink(query.read_symlink(), view, *reply.mutable_read());
+    case proto::Query::kReadDirectory:
+      return read_directory(query.read_directory(), view, *reply.mutable_read_directory());
+    case proto::Query::kGetParent:
+      return get_parent(query.get_parent(), view, *reply.mutable_get_parent());
+    case proto::Query::OPERATION_NOT_SET:
+      break;
+  }
+  return Error::kUnsupported;
+}
+
+}  // namespace
+
+Result<proto::QueryReply> run_query(const proto::Query& query, View& view) {
+  view.ignore_intents_if_planted();
+  proto::QueryReply reply;
+  if (const auto status = dispatch_query(query, view, reply); !status) return status.error();
+  return reply;
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,22 @@
+#include "metadata/operations/mutations.h"
+
+namespace tetherfs::metadata {
+
+MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execution) {
+  const Link link{ObjectId{request.directory()}, request.name()};
+  const auto entry = execution.inspect_entry(link);
+  if (!entry) return entry.error();
+  const auto target = get_target(*entry);
+  if (!target) return Error::kNotFound;
+  if (!entry->is_writable()) return Error::kAccessDenied;
+  if (target->is_directory() != request.is_directory()) {
+    return target->is_directory() ? Error::kIsDirectory : Error::kNotDirectory;
+  }
+
+  const auto removed = execution.run_step(make_remove_link_step(*entry, link));
+  if (!removed) return removed.error();
+  execution.set_entry(link, std::nullopt);
+  return {};
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,92 @@
+#include "metadata/operations/mutations.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+// The move of the object at `old_link`, whose entry has the state `entry`.
+class LinkMove {
+ public:
+  LinkMove(Execution& execution, const proto::EntryState& entry, const Link& old_link,
+           const Link& new_link)
+      : execution_(execution) {
+    proto::Step step = make_move_link_step(entry, old_link, new_link);
+    const EntryTarget moved = *get_target(entry);
+    if (moved.is_directory() && old_link.directory != new_link.directory) {
+      // The intent is the mark that concurrent ancestor validations must see.
+      directory_move_ = {moved.id, new_link.directory};
+      result_ = execution.run_prepared_step(std::move(step));
+    } else {
+      result_ = execution.run_step(std::move(step));
+    }
+  }
+
+  Result<void> check_step_result() const {
+    if (!result_) return result_.error();
+    return {};
+  }
+
+  Result<void> check_no_cycle() const {
+    return directory_move_ ? execution_.check_no_cycle(*directory_move_) : Result<void>();
+  }
+
+ private:
+  Execution& execution_;
+  Result<proto::StepResult> result_;
+  std::optional<DirectoryMove> directory_move_;
+};
+
+Result<void> replace_target(Execution& execution, EntryTarget moved,
+                            const proto::EntryState& target_entry, const Link& target) {
+  const auto replaced = get_target(target_entry);
+  if (!replaced) return {};
+  if (moved.is_directory() != replaced->is_directory()) {
+    return moved.is_directory() ? Error::kNotDirectory : Error::kIsDirectory;
+  }
+  const auto removed = execution.run_step(make_remove_link_step(target_entry, target));
+  if (!removed) return removed.error();
+  return {};
+}
+
+}  // namespace
+
+MutationResult plan_rename(const proto::RenameRequest& request, Execution& execution) {
+  const Link source{ObjectId{request.source_directory()}, request.source_name()};
+  const Link target{ObjectId{request.target_directory()}, request.target_name()};
+  const auto mode = static_cast<RenameMode>(request.mode());
+
+  const auto source_entry = execution.inspect_entry(source);
+  if (!source_entry) return source_entry.error();
+  const auto moved = get_target(*source_entry);
+  if (!moved) return Error::kNotFound;
+
+  // Both steps run before either result is used, so that they are prepared in one round.
+  const auto target_step = execution.run_step(make_set_entry_step(target, moved));
+  const LinkMove move(execution, *source_entry, source, target);
+  if (!target_step) return target_step.error();
+  const proto::EntryState& target_entry = target_step->entry();
+  const auto displaced = get_target(target_entry);
+
+  if (displaced && mode == RenameMode::kNoReplace) return Error::kExists;
+  if (!displaced && mode == RenameMode::kExchange) return Error::kNotFound;
+  if (displaced && displaced->id == moved->id) {
+    execution.discard_steps();
+    return {};
+  }
+  if (!source_entry->is_writable() || !target_entry.is_writable()) return Error::kAccessDenied;
+  if (const auto status = move.check_step_result(); !status) return status.error();
+
+  if (mode == RenameMode::kExchange) {
+    const LinkMove reverse_move(execution, target_entry, target, source);
+    if (const auto status = reverse_move.check_step_result(); !status) return status.error();
+    if (const auto status = reverse_move.check_no_cycle(); !status) return status.error();
+    execution.set_entry(source, displaced);
+  } else {
+    const auto status = replace_target(execution, *moved, target_entry, target);
+    if (!status) return status.error();
+    execution.set_entry(source, std::nullopt);
+  }
+  if (const auto status = move.check_no_cycle(); !status) return status.error();
+  return {};
+}
+
+}  // namespace tetherfs::metadata

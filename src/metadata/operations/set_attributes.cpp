@@ -1,0 +1,78 @@
+#include <sys/stat.h>
+
+#include <string>
+
+#include "metadata/operations/mutations.h"
+#include "metadata/operations/permissions.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+Result<void> check_permissions(const proto::SetAttributesRequest& request,
+                               const proto::Credentials& caller, const Object& object) {
+  if (is_root(caller)) return {};
+  const bool is_owner = caller.uid() == object.uid;
+  const bool requires_owner = request.has_mode() || request.has_uid() || request.has_gid() ||
+                              request.access_time().has_value() ||
+                              request.modification_time().has_value();
+  if (requires_owner && !is_owner) return Error::kNotPermitted;
+  if (request.has_uid() && request.uid() != object.uid) return Error::kNotPermitted;
+  if (request.has_gid() && request.gid() != object.gid &&
+      !is_in_group_or_root(caller, request.gid())) {
+    return Error::kNotPermitted;
+  }
+  // A truncation sets the times too, and its write permission is checked with the file.
+  const bool sets_time = request.has_access_time() || request.has_modification_time();
+  if (sets_time && !request.has_size() && !is_owner && !has_access(caller, object, kAccessWrite)) {
+    return Error::kAccessDenied;
+  }
+  return {};
+}
+
+void change_owner_and_mode(const proto::SetAttributesRequest& request,
+                           const proto::Credentials& caller, Object& object) {
+  if (request.has_uid()) object.uid = request.uid();
+  if (request.has_gid()) object.gid = request.gid();
+  const bool changes_owner = request.has_uid() || request.has_gid();
+  if ((changes_owner && !object.is_directory()) || (request.has_size() && !is_root(caller))) {
+    clear_privilege_bits(object);
+  }
+  if (!request.has_mode()) return;
+  object.mode = request.mode() & kModeMask;
+  if (!is_in_group_or_root(caller, object.gid)) object.mode &= ~std::uint32_t{S_ISGID};
+}
+
+Timestamp get_new_time(const proto::TimeChange& change, const Object& object) {
+  return change.has_value() ? protocol::decode_time(change.value()) : object.change_time;
+}
+
+}  // namespace
+
+MutationResult apply_set_attributes(const proto::SetAttributesRequest& request, View& view,
+                                    PartitionState& state, Timestamp time) {
+  const ObjectId id{request.object()};
+  auto object = request.has_size() ? view.read_file(id, get_via(request), kAccessWrite)
+                                   : view.read_object(id, get_via(request));
+  if (!object) return object.error();
+  const auto permitted = check_permissions(request, view.get_caller(), *object);
+  if (!permitted) return permitted.error();
+
+  change_owner_and_mode(request, view.get_caller(), *object);
+  if (request.has_size()) {
+    std::string content(state.objects.get_content(*object));
+    content.resize(request.size());
+    state.objects.set_content(*object, std::move(content));
+    mark_modified(*object, time);
+  } else {
+    mark_changed(*object, time);
+  }
+  if (request.has_access_time()) object->access_time = get_new_time(request.access_time(), *object);
+  if (request.has_modification_time()) {
+    object->modification_time = get_new_time(request.modification_time(), *object);
+  }
+  state.objects.put(*object);
+  return make_attributes_reply(*object);
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,118 @@
+#include "metadata/service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error_table.h"
+#include "metadata/apply.h"
+#include "metadata/leader/leader.h"
+#include "metadata/operations/validation.h"
+#include "metadata/path_resolver.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+void finish_response(ShardContext& shard, const Result<void>& status, proto::Response& response) {
+  response.set_error(encode_status(status));
+  if (!status) response.clear_body();
+  response.set_time(std::max(response.time(), protocol::encode_time(shard.clock.get_time())));
+}
+
+class PartitionReplica final : public Partition {
+ public:
+  PartitionReplica(ShardContext& shard, replication::Replica& replica)
+      : shard_(shard),
+        replica_(replica),
+        state_(replica.get_group(), replica.get_store(), shard.cluster_map.parameters()) {}
+
+  ~PartitionReplica() override { stop_leader(); }
+
+  void load() override { state_.load(); }
+
+  std::any apply(LogIndex index, std::string_view command_bytes) override {
+    const auto command = parse_record<proto::PartitionCommand>(command_bytes);
+    shard_.clock.observe(protocol::decode_time(command.time()));
+    AppliedCommand applied = apply_command(state_, index, command);
+    if (leader_) leader_->on_command_applied(applied.released_locks);
+    return std::move(applied.outcome);
+  }
+
+  void on_leadership_gained(Term term) override {
+    leader_ = std::make_shared<Leader>(shard_, replica_, state_, term);
+    leader_->start();
+  }
+
+  void on_leadership_lost() override { stop_leader(); }
+
+  Task<proto::Response> handle_request(const proto::Request& request) override {
+    shard_.clock.observe(protocol::decode_time(request.observed_time()));
+    const std::shared_ptr<Leader> leader = leader_;
+    proto::Response response;
+    auto status = leader ? validate_request(request, state_.partition) : Error::kNotLeader;
+    if (status) status = co_await leader->handle_request(request, response);
+    finish_response(shard_, status, response);
+    co_return response;
+  }
+
+  std::uint64_t get_object_count() const override { return state_.header->object_count(); }
+
+ private:
+  void stop_leader() {
+    if (leader_) std::exchange(leader_, nullptr)->stop();
+  }
+
+  ShardContext& shard_;
+  replication::Replica& replica_;
+  PartitionState state_;
+  std::shared_ptr<Leader> leader_;
+};
+
+class ShardService final : public Service {
+ public:
+  ShardService(runtime::EventLoop& loop, rpc::Caller& caller, const proto::ClusterMap& cluster_map,
+               ServiceOptions options)
+      : shard_{loop, caller, cluster_map, options, HybridClock(loop, options.max_clock_skew), {}} {}
+
+  std::unique_ptr<Partition> create_partition(replication::Replica& replica) override {
+    return std::make_unique<PartitionReplica>(shard_, replica);
+  }
+
+  Task<proto::Response> resolve_paths(const proto::Request& request) override {
+    auto reply = co_await metadata::resolve_paths(shard_, request.resolve_paths());
+    proto::Response response;
+    if (reply) *response.mutable_resolve_paths() = std::move(*reply);
+    finish_response(shard_, reply ? Result<void>() : reply.error(), response);
+    co_return response;
+  }
+
+  Timestamp get_time() override { return shard_.clock.get_time(); }
+
+  std::map<std::string, std::uint64_t> get_counters() const override {
+    const Counters& counters = shard_.counters;
+    return {{"mutations", counters.mutations},
+            {"queries", counters.queries},
+            {"name_lookups", counters.name_lookups},
+            {"handle_lookups", counters.handle_lookups},
+            {"parent_link_reads", counters.parent_link_reads},
+            {"cross_partition_commits", counters.cross_partition_commits},
+            {"transaction_restarts", counters.transaction_restarts},
+            {"cycles_refused", counters.cycles_refused},
+            {"lock_waits", counters.lock_waits},
+            {"intent_inquiries", counters.intent_inquiries},
+            {"orphans_collected", counters.orphans_collected},
+            {"sessions_expired", counters.sessions_expired}};
+  }
+
+ private:
+  ShardContext shard_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> create_service(runtime::EventLoop& loop, rpc::Caller& caller,
+                                        const proto::ClusterMap& cluster_map,
+                                        ServiceOptions options) {
+  return std::make_unique<ShardService>(loop, caller, cluster_map, options);
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "metadata/hybrid_clock.h"
+#include "metadata/service.h"
+#include "metadata/state/lock.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::metadata {
+
+// A request that waits longer for locks or other partitions gets Error::kUnavailable, and its
+// client sends it again. This bounds how long an unavailable partition can hold locks in another.
+inline constexpr runtime::Duration kRequestTimeout = std::chrono::seconds(2);
+
+struct Counters {
+  std::uint64_t mutations = 0;
+  std::uint64_t queries = 0;
+  std::uint64_t name_lookups = 0;
+  std::uint64_t handle_lookups = 0;
+  std::uint64_t parent_link_reads = 0;
+  std::uint64_t cross_partition_commits = 0;
+  std::uint64_t transaction_restarts = 0;
+  std::uint64_t cycles_refused = 0;
+  std::uint64_t lock_waits = 0;
+  std::uint64_t intent_inquiries = 0;
+  std::uint64_t orphans_collected = 0;
+  std::uint64_t sessions_expired = 0;
+};
+
+// What the partitions of one shard share.
+struct ShardContext {
+  [[nodiscard]] runtime::MonotonicTime make_deadline() const {
+    return loop.get_monotonic_time() + kRequestTimeout;
+  }
+
+  // Returns the priority of a request that starts now.
+  [[nodiscard]] Priority make_priority() {
+    return {protocol::encode_time(clock.get_time()), loop.generate_random()};
+  }
+
+  runtime::EventLoop& loop;
+  rpc::Caller& caller;
+  const proto::ClusterMap& cluster_map;
+  ServiceOptions options;
+  HybridClock clock;
+  Counters counters;
+};
+
+[[nodiscard]] inline proto::Request make_request(GroupId partition) {
+  proto::Request request;
+  request.set_group(to_underlying(partition));
+  return request;
+}
+
+}  // namespace tetherfs::metadata

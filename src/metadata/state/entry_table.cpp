@@ -1,0 +1,83 @@
+#include "metadata/state/entry_table.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <limits>
+
+namespace tetherfs::metadata {
+namespace {
+
+// Cookies 0 to 2 are the start of a listing, "." and "..".
+constexpr std::uint64_t kMinCookie = 3;
+constexpr std::uint64_t kMaxCookie = std::numeric_limits<std::int64_t>::max();
+
+}  // namespace
+
+EntryTable::EntryTable(storage::RowStore& store, ObjectTable& objects, std::uint64_t name_hash_seed)
+    : store_(store), objects_(objects), name_hash_seed_(name_hash_seed) {}
+
+std::uint64_t EntryTable::compute_cookie(std::string_view name) const {
+  const std::uint64_t hash = XXH3_64bits_withSeed(name.data(), name.size(), name_hash_seed_);
+  return std::max(hash & kMaxCookie, kMinCookie);
+}
+
+std::optional<EntryTarget> EntryTable::find(ObjectId directory, std::string_view name) const {
+  const auto record = find_record<proto::EntryRecord>(
+      store_, objects_.get_row(directory), make_column(kEntryPrefix, {compute_cookie(name), name}));
+  if (!record) return std::nullopt;
+  return EntryTarget{ObjectId{record->target()}, static_cast<ObjectType>(record->target_type())};
+}
+
+void EntryTable::set(Object& directory, std::string_view name, std::optional<EntryTarget> target,
+                     Timestamp time) {
+  if (const auto previous = find(directory.id, name)) {
+    --directory.size;
+    if (previous->is_directory()) --directory.link_count;
+  }
+  const storage::RowKey row = objects_.get_row(directory.id);
+  const std::string column = make_column(kEntryPrefix, {compute_cookie(name), name});
+  if (target) {
+    proto::EntryRecord record;
+    record.set_target(to_underlying(target->id));
+    record.set_target_type(to_underlying(target->type));
+    store_.put(row, column, record.SerializeAsString());
+    ++directory.size;
+    if (target->is_directory()) ++directory.link_count;
+  } else {
+    store_.erase(row, column);
+  }
+  mark_modified(directory, time);
+  objects_.put(directory);
+}
+
+proto::ReadDirectoryReply EntryTable::list(ObjectId directory, std::uint64_t after_cookie,
+                                           std::uint32_t max_entries) const {
+  proto::ReadDirectoryReply page;
+  page.set_is_last(true);
+  std::uint64_t last_cookie = std::min(after_cookie, kMaxCookie);
+  std::uint32_t entry_count = 0;
+  store_.scan_row(objects_.get_row(directory), make_column(kEntryPrefix, {last_cookie + 1, {}}),
+                  [&](std::string_view column_bytes, std::string_view value) {
+                    const auto column = parse_column(kEntryPrefix, column_bytes);
+                    if (!column) return false;
+                    if (entry_count++ >= max_entries && column->number != last_cookie) {
+                      page.set_is_last(false);
+                      return false;
+                    }
+                    last_cookie = column->number;
+                    decode_entry_cell(*column, value, *page.add_entries());
+                    return true;
+                  });
+  return page;
+}
+
+void decode_entry_cell(NamedColumn column, std::string_view value, proto::Entry& entry) {
+  const auto record = parse_record<proto::EntryRecord>(value);
+  entry.set_name(column.name.data(), column.name.size());
+  entry.set_id(record.target());
+  entry.set_type(record.target_type());
+  entry.set_cookie(column.number);
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "metadata/state/tables.h"
+#include "protocol/partition.pb.h"
+
+namespace tetherfs::metadata {
+
+// The partition's counters, mirrored in memory.
+class Header {
+ public:
+  explicit Header(storage::RowStore& store) : store_(store) {}
+
+  void load() {
+    record_ = find_record<proto::PartitionHeader>(store_, kHeaderRow, kRecordColumn)
+                  .value_or(proto::PartitionHeader());
+    require_supported_format();
+  }
+
+  [[nodiscard]] const proto::PartitionHeader* operator->() const { return &record_; }
+
+  void update(absl::FunctionRef<void(proto::PartitionHeader&)> change) {
+    change(record_);
+    require_supported_format();
+    store_.put(kHeaderRow, kRecordColumn, record_.SerializeAsString());
+  }
+
+ private:
+  void require_supported_format() const {
+    if (record_.format_version() <= kPartitionFormatVersion) return;
+    abort_process(fmt::format("partition format version {} is newer than the supported version {}",
+                              record_.format_version(), kPartitionFormatVersion));
+  }
+
+  storage::RowStore& store_;
+  proto::PartitionHeader record_;
+};
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+
+#include "protocol/partition.pb.h"
+#include "tetherfs/types.h"
+
+namespace tetherfs::metadata {
+
+// One name of an object.
+struct Link {
+  ObjectId directory{};
+  std::string name;
+
+  bool operator==(const Link&) const = default;
+};
+
+struct Object : Attributes {
+  // The link that resolve_paths follows. Empty for the root and for an orphan. Further hard links
+  // are separate cells.
+  Link first_link;
+  std::uint64_t link_version = 0;  // Increases whenever `first_link` changes.
+  std::uint32_t depth = 0;         // Of a directory when it was created. Only guides placement.
+
+  [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
+  [[nodiscard]] bool is_orphan() const { return link_count == 0; }
+};
+
+// Advances the change time even if `time` is behind it, as after a failover to a slower clock or
+// when concurrent transactions resolve out of order.
+inline void mark_changed(Attributes& attributes, Timestamp time) {
+  attributes.change_time = std::max(time, attributes.change_time + Timestamp::duration(1));
+}
+
+inline void mark_modified(Attributes& attributes, Timestamp time) {
+  mark_changed(attributes, time);
+  attributes.modification_time = attributes.change_time;
+}
+
+inline void mark_created(Attributes& attributes, Timestamp time) {
+  attributes.access_time = attributes.modification_time = attributes.change_time = time;
+}
+
+[[nodiscard]] proto::ObjectRecord encode_record(const Object& object, std::uint64_t generation);
+[[nodiscard]] Object decode_record(proto::ObjectRecord record, ObjectId id);
+
+void encode(const Link& link, proto::ParentLink& message);
+[[nodiscard]] Link decode(const proto::ParentLink& message);
+
+}  // namespace tetherfs::metadata

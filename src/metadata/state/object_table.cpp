@@ -1,0 +1,134 @@
+#include "metadata/state/object_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/planted_bug.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr std::uint64_t kMaxProbesPerCommand = 1024;
+
+std::string make_link_column(const Link& link) {
+  return make_column(kLinkPrefix, {to_underlying(link.directory), link.name});
+}
+
+}  // namespace
+
+ObjectTable::ObjectTable(storage::RowStore& store, Header& header, GroupId partition,
+                         unsigned number_bits)
+    : store_(store), header_(header), partition_(partition), number_bits_(number_bits) {}
+
+storage::RowKey ObjectTable::get_row(ObjectId id) const {
+  return {kObjectTable, to_underlying(id) & ((std::uint64_t{1} << number_bits_) - 1)};
+}
+
+Object ObjectTable::parse_object(std::uint64_t number, std::string_view record_bytes) const {
+  auto record = parse_record<proto::ObjectRecord>(record_bytes);
+  const ObjectId id = make_object_id(partition_, record.generation() << number_bits_ | number);
+  return decode_record(std::move(record), id);
+}
+
+Result<Object> ObjectTable::find(ObjectId id) const {
+  const storage::RowKey row = get_row(id);
+  const auto record_bytes = store_.get(row, kRecordColumn);
+  if (!record_bytes) return Error::kStale;
+  Object object = parse_object(row.id, *record_bytes);
+  if (object.id != id && !is_planted(PlantedBug::kNoGenerationCheck)) return Error::kStale;
+  return object;
+}
+
+void ObjectTable::put(const Object& object) {
+  const std::uint64_t generation = (to_underlying(object.id) & kMaxSerial) >> number_bits_;
+  store_.put(get_row(object.id), kRecordColumn,
+             encode_record(object, generation).SerializeAsString());
+}
+
+Result<ObjectId> ObjectTable::allocate() {
+  const std::uint64_t number_count = std::uint64_t{1} << number_bits_;
+  std::uint64_t serial = header_->last_serial();
+  if (header_->object_count() >= number_count || serial == kMaxSerial) return Error::kNoSpace;
+
+  const std::uint64_t last_candidate = std::min(kMaxSerial, serial + kMaxProbesPerCommand);
+  bool is_free = false;
+  while (!is_free && serial < last_candidate) {
+    ++serial;
+    // Generation 0 issues each number for the first time.
+    is_free = serial < number_count || !store_.get(get_row(ObjectId{serial}), kRecordColumn);
+  }
+  header_.update([&](proto::PartitionHeader& header) {
+    header.set_last_serial(serial);
+    if (is_free) header.set_object_count(header.object_count() + 1);
+  });
+  if (!is_free) return Error::kConflict;
+
+  const ObjectId id = make_object_id(partition_, serial);
+  store_.declare_row_empty(get_row(id));
+  return id;
+}
+
+void ObjectTable::erase(ObjectId id) {
+  store_.erase(get_row(id), kContentColumn);
+  store_.erase(get_row(id), kRecordColumn);
+  header_.update(
+      [](proto::PartitionHeader& header) { header.set_object_count(header.object_count() - 1); });
+}
+
+std::string_view ObjectTable::get_content(const Object& object) const {
+  if (object.size == 0) return {};
+  const auto content = store_.get(get_row(object.id), kContentColumn);
+  check(content && content->size() == object.size, "an object's content has its recorded size");
+  return *content;
+}
+
+void ObjectTable::set_content(Object& object, std::string content) {
+  const bool had_content = std::exchange(object.size, content.size()) > 0;
+  if (!content.empty()) {
+    store_.put(get_row(object.id), kContentColumn, std::move(content));
+  } else if (had_content) {
+    store_.erase(get_row(object.id), kContentColumn);
+  }
+}
+
+bool ObjectTable::has_link(const Object& object, const Link& link) const {
+  return object.first_link == link || store_.get(get_row(object.id), make_link_column(link));
+}
+
+void ObjectTable::add_link(Object& object, const Link& link) {
+  store_.put(get_row(object.id), make_link_column(link), {});
+  ++object.link_count;
+}
+
+void ObjectTable::remove_link(Object& object, const Link& link) {
+  const storage::RowKey row = get_row(object.id);
+  object.link_count = object.is_directory() ? 0 : object.link_count - 1;
+  if (link != object.first_link) {
+    store_.erase(row, make_link_column(link));
+    return;
+  }
+  object.first_link = {};
+  ++object.link_version;
+  if (object.is_orphan()) return;
+
+  store_.scan_row(row, kLinkPrefix, [&](std::string_view column, std::string_view /*value*/) {
+    if (const auto next = parse_column(kLinkPrefix, column)) {
+      object.first_link = {ObjectId{next->number}, std::string(next->name)};
+    }
+    return false;
+  });
+  check(!object.first_link.name.empty(), "an object has one stored link per link count");
+  store_.erase(row, make_link_column(object.first_link));
+}
+
+void ObjectTable::move_link(Object& object, const Link& old_link, Link new_link) {
+  if (old_link == object.first_link) {
+    object.first_link = std::move(new_link);
+    ++object.link_version;
+    return;
+  }
+  store_.erase(get_row(object.id), make_link_column(old_link));
+  store_.put(get_row(object.id), make_link_column(new_link), {});
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "metadata/state/header.h"
+#include "metadata/state/object.h"
+#include "tetherfs/result.h"
+
+namespace tetherfs::metadata {
+
+// The partition's objects, stored by number, with their content and parent links. Functions that
+// take an Object& change the caller's copy, which the caller then passes to put.
+class ObjectTable {
+ public:
+  ObjectTable(storage::RowStore& store, Header& header, GroupId partition, unsigned number_bits);
+
+  // Returns Error::kStale if the number of `id` is free or has another generation. Finds orphans.
+  Result<Object> find(ObjectId id) const;
+  void put(const Object& object);
+
+  // Returns an id that was never issued and whose number is free. The caller must put an object
+  // with that id in the same command. Error::kConflict means that the search reached its bound and
+  // that another command will continue it.
+  Result<ObjectId> allocate();
+  // Frees an object that has no entries and no links.
+  void erase(ObjectId id);
+
+  // The result is valid until the next call to the store.
+  [[nodiscard]] std::string_view get_content(const Object& object) const;
+  void set_content(Object& object, std::string content);
+
+  [[nodiscard]] bool has_link(const Object& object, const Link& link) const;
+  void add_link(Object& object, const Link& link);
+  void remove_link(Object& object, const Link& link);
+  void move_link(Object& object, const Link& old_link, Link new_link);
+
+  [[nodiscard]] storage::RowKey get_row(ObjectId id) const;
+  [[nodiscard]] Object parse_object(std::uint64_t number, std::string_view record_bytes) const;
+
+ private:
+  storage::RowStore& store_;
+  Header& header_;
+  GroupId partition_;
+  unsigned number_bits_;
+};
+
+}  // namespace tetherfs::metadata

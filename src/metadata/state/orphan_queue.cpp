@@ -1,0 +1,36 @@
+#include "metadata/state/orphan_queue.h"
+
+namespace tetherfs::metadata {
+
+void OrphanQueue::push(Item item) {
+  store_.put(kOrphanRow, make_column({item.index, to_underlying(item.object)}), {});
+}
+
+std::vector<OrphanQueue::Item> OrphanQueue::list(Item after, LogIndex max_index,
+                                                 std::size_t max_count) const {
+  std::vector<Item> items;
+  store_.scan_row(
+      kOrphanRow, make_column({after.index, to_underlying(after.object) + 1}),
+      [&](std::string_view column, std::string_view /*value*/) {
+        const LogIndex index = read_big_endian(column);
+        if (index > max_index) return false;
+        items.push_back({index, ObjectId{read_big_endian(column.substr(sizeof index))}});
+        return items.size() < max_count;
+      });
+  return items;
+}
+
+void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex index) {
+  for (const auto& orphan : command.orphans()) {
+    const std::string column = make_column({orphan.queue_index(), orphan.object()});
+    if (!store_.get(kOrphanRow, column)) continue;
+    store_.erase(kOrphanRow, column);
+    if (orphan.is_open()) {
+      push({index, ObjectId{orphan.object()}});
+    } else {
+      objects_.erase(ObjectId{orphan.object()});
+    }
+  }
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "metadata/state/object_table.h"
+
+namespace tetherfs::metadata {
+
+// Objects without a name, in the order of the log index at which they were queued.
+class OrphanQueue {
+ public:
+  struct Item {
+    LogIndex index = 0;
+    ObjectId object{};
+  };
+
+  OrphanQueue(storage::RowStore& store, ObjectTable& objects) : store_(store), objects_(objects) {}
+
+  void push(Item item);
+
+  // Returns up to `max_count` items that follow `after` and whose index is at most `max_index`.
+  [[nodiscard]] std::vector<Item> list(Item after, LogIndex max_index, std::size_t max_count) const;
+
+  // Frees the orphans of `command` and requeues the open ones at `index`.
+  void collect(const proto::CollectOrphansCommand& command, LogIndex index);
+
+ private:
+  storage::RowStore& store_;
+  ObjectTable& objects_;
+};
+
+}  // namespace tetherfs::metadata

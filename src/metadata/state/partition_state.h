@@ -1,0 +1,57 @@
+#pragma once
+
+#include "metadata/state/commit_table.h"
+#include "metadata/state/entry_table.h"
+#include "metadata/state/header.h"
+#include "metadata/state/intent_table.h"
+#include "metadata/state/object_table.h"
+#include "metadata/state/orphan_queue.h"
+#include "metadata/state/session_table.h"
+#include "protocol/cluster.pb.h"
+
+namespace tetherfs::metadata {
+
+// The replicated state of one partition. Only applying a command changes it.
+struct PartitionState {
+  PartitionState(GroupId group, storage::RowStore& row_store,
+                 const proto::FileSystemParameters& file_system_parameters)
+      : partition(group),
+        parameters(file_system_parameters),
+        store(row_store),
+        header(store),
+        objects(store, header, partition, parameters.object_number_bits()),
+        entries(store, objects, parameters.name_hash_seed()),
+        orphans(store, objects),
+        sessions(store, header),
+        intents(store),
+        commits(store) {}
+  PartitionState(const PartitionState&) = delete;
+  PartitionState& operator=(const PartitionState&) = delete;
+
+  void load() {
+    header.load();
+    intents.load();
+  }
+
+  [[nodiscard]] bool is_initialized() const { return header->format_version() != 0; }
+  [[nodiscard]] bool is_local(ObjectId id) const { return get_partition(id) == partition; }
+
+  const GroupId partition;
+  const proto::FileSystemParameters parameters;
+  storage::RowStore& store;
+  Header header;
+  ObjectTable objects;
+  EntryTable entries;
+  OrphanQueue orphans;
+  SessionTable sessions;
+  IntentTable intents;
+  CommitTable commits;
+};
+
+// The log entry that is being applied.
+struct ApplyPoint {
+  LogIndex index = 0;
+  Timestamp time;
+};
+
+}  // namespace tetherfs::metadata

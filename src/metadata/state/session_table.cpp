@@ -1,0 +1,106 @@
+#include "metadata/state/session_table.h"
+
+#include <algorithm>
+#include <limits>
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/ids.h"
+#include "base/planted_bug.h"
+#include "tetherfs/result.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr int kMaxSessionsPerScan = 256;
+
+storage::RowKey get_row(std::uint64_t client) { return {kSessionTable, client}; }
+
+}  // namespace
+
+std::optional<proto::SessionRecord> SessionTable::find_session(std::uint64_t client) const {
+  return find_record<proto::SessionRecord>(store_, get_row(client), kRecordColumn);
+}
+
+std::optional<proto::ReplyRecord> SessionTable::find_reply(const proto::RequestId& id) const {
+  if (is_planted(PlantedBug::kNoStoredReply)) return std::nullopt;
+  const auto session = find_session(id.client());
+  if (session) {
+    auto reply =
+        find_record<proto::ReplyRecord>(store_, get_row(id.client()), make_column({id.sequence()}));
+    if (reply) return reply;
+  }
+  // Only a session that expired before the current one began can have executed the request.
+  const std::int64_t horizon = session ? session->horizon() : header_->session_horizon();
+  const bool is_trimmed = session && id.sequence() < session->watermark();
+  if (id.first_send_time() >= horizon && !is_trimmed) return std::nullopt;
+  proto::ReplyRecord refusal;
+  refusal.set_error(to_underlying(Error::kOutcomeUnknown));
+  return refusal;
+}
+
+void SessionTable::store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply) {
+  const storage::RowKey row = get_row(id.client());
+  auto session = find_session(id.client());
+  if (!session) {
+    store_.declare_row_empty(row);
+    session.emplace().set_horizon(header_->session_horizon());
+  }
+  if (id.watermark() > session->watermark()) {
+    erase_replies(id.client(), session->watermark(), id.watermark() - 1);
+    session->set_watermark(id.watermark());
+  }
+  session->set_latest_send_time(std::max(session->latest_send_time(), id.first_send_time()));
+  store_.put(row, kRecordColumn, session->SerializeAsString());
+  store_.put(row, make_column({id.sequence()}), reply.SerializeAsString());
+}
+
+void SessionTable::erase_replies(std::uint64_t client, std::uint64_t first, std::uint64_t last) {
+  absl::InlinedVector<std::uint64_t, 4> sequences;
+  store_.scan_row(get_row(client), make_column({first}),
+                  [&](std::string_view column, std::string_view /*value*/) {
+                    const std::uint64_t sequence = read_big_endian(column);
+                    if (sequence <= last) sequences.push_back(sequence);
+                    return sequence < last;
+                  });
+  for (const std::uint64_t sequence : sequences) {
+    store_.erase(get_row(client), make_column({sequence}));
+  }
+}
+
+std::optional<std::uint64_t> SessionTable::find_idle_clients(
+    std::uint64_t first_client, proto::ExpireSessionsCommand& command) const {
+  std::optional<std::uint64_t> next_client;
+  int session_count = 0;
+  store_.scan_table(get_row(first_client), kRecordColumn,
+                    [&](std::uint64_t client, std::string_view column, std::string_view value) {
+                      if (column != kRecordColumn) return true;
+                      if (++session_count > kMaxSessionsPerScan) {
+                        next_client = client;
+                        return false;
+                      }
+                      const auto session = parse_record<proto::SessionRecord>(value);
+                      if (session.latest_send_time() < command.cutoff_time()) {
+                        command.add_clients(client);
+                      }
+                      return true;
+                    });
+  return next_client;
+}
+
+void SessionTable::expire(const proto::ExpireSessionsCommand& command) {
+  for (const std::uint64_t client : command.clients()) {
+    const auto session = find_session(client);
+    if (!session || session->latest_send_time() >= command.cutoff_time()) continue;
+    erase_replies(client, 0, std::numeric_limits<std::uint64_t>::max());
+    store_.erase(get_row(client), kRecordColumn);
+    // The horizon follows the forgotten requests and not the cutoff, so a leader whose clock is far
+    // ahead does not cause future requests to be refused.
+    header_.update([&](proto::PartitionHeader& header) {
+      header.set_session_horizon(
+          std::max(header.session_horizon(), session->latest_send_time() + 1));
+    });
+  }
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "metadata/state/header.h"
+
+namespace tetherfs::metadata {
+
+// The stored replies that make a retried mutation apply once.
+class SessionTable {
+ public:
+  SessionTable(storage::RowStore& store, Header& header) : store_(store), header_(header) {}
+
+  // Returns nothing if the request has certainly not been executed. Otherwise returns its stored
+  // reply, or Error::kOutcomeUnknown if that reply may have been discarded.
+  [[nodiscard]] std::optional<proto::ReplyRecord> find_reply(const proto::RequestId& id) const;
+
+  // Also discards the client's replies below id.watermark().
+  void store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply);
+
+  // Adds clients from `first_client` on that are idle since command.cutoff_time() to `command`,
+  // with bounded work. Returns the client at which to continue, or nothing at the end of the table.
+  std::optional<std::uint64_t> find_idle_clients(std::uint64_t first_client,
+                                                 proto::ExpireSessionsCommand& command) const;
+
+  void expire(const proto::ExpireSessionsCommand& command);
+
+ private:
+  [[nodiscard]] std::optional<proto::SessionRecord> find_session(std::uint64_t client) const;
+  // Erases the replies with a sequence number in [first, last].
+  void erase_replies(std::uint64_t client, std::uint64_t first, std::uint64_t last);
+
+  storage::RowStore& store_;
+  Header& header_;
+};
+
+}  // namespace tetherfs::metadata

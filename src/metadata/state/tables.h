@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/big_endian.h"
+#include "base/check.h"
+#include "storage/row_store.h"
+
+// The layout of a partition in its RowStore. docs/formats.md describes it.
+namespace tetherfs::metadata {
+
+inline constexpr std::uint32_t kPartitionFormatVersion = 1;
+
+inline constexpr std::uint8_t kPartitionTable = 1;
+inline constexpr std::uint8_t kObjectTable = 2;   // One row per object number.
+inline constexpr std::uint8_t kSessionTable = 3;  // One row per client.
+
+inline constexpr storage::RowKey kHeaderRow{kPartitionTable, 0};
+inline constexpr storage::RowKey kIntentRow{kPartitionTable, 1};  // By log index.
+inline constexpr storage::RowKey kCommitRow{kPartitionTable, 2};  // By attempt term and counter.
+inline constexpr storage::RowKey kOrphanRow{kPartitionTable, 3};  // By log index and object id.
+
+// Columns of an object's row. The record sorts first.
+inline constexpr std::string_view kRecordColumn;
+inline constexpr std::string_view kContentColumn = "c";
+inline constexpr std::string_view kEntryPrefix = "e";  // Followed by the cookie and the name.
+inline constexpr std::string_view kLinkPrefix = "l";   // Followed by the directory and the name.
+
+// Returns a column that sorts by `numbers`.
+[[nodiscard]] inline std::string make_column(std::initializer_list<std::uint64_t> numbers) {
+  std::string column;
+  for (const std::uint64_t number : numbers) append_big_endian(column, number);
+  return column;
+}
+
+// An entry or link column without its prefix.
+struct NamedColumn {
+  std::uint64_t number = 0;
+  std::string_view name;
+};
+
+[[nodiscard]] inline std::string make_column(std::string_view prefix, NamedColumn suffix) {
+  std::string column;
+  column.reserve(prefix.size() + sizeof suffix.number + suffix.name.size());
+  column += prefix;
+  append_big_endian(column, suffix.number);
+  column += suffix.name;
+  return column;
+}
+
+[[nodiscard]] inline std::optional<NamedColumn> parse_column(std::string_view prefix,
+                                                             std::string_view column) {
+  if (!column.starts_with(prefix)) return std::nullopt;
+  column.remove_prefix(prefix.size());
+  return NamedColumn{read_big_endian(column), column.substr(sizeof(std::uint64_t))};
+}
+
+// The store and the log are checksummed, so bytes that do not parse are a broken invariant.
+template <typename Record>
+[[nodiscard]] Record parse_record(std::string_view bytes) {
+  Record record;
+  check(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a record parses");
+  return record;
+}
+
+template <typename Record>
+[[nodiscard]] std::optional<Record> find_record(storage::RowStore& store, storage::RowKey row,
+                                                std::string_view column) {
+  const auto bytes = store.get(row, column);
+  if (!bytes) return std::nullopt;
+  return parse_record<Record>(*bytes);
+}
+
+}  // namespace tetherfs::metadata
