@@ -12,6 +12,7 @@ namespace {
 
 void add_commands(CLI::App& app) {
   add_cluster_command(app);
+  add_server_command(app);
   add_status_command(app);
   add_handle_command(app);
 }

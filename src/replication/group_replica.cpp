@@ -69,6 +69,7 @@ proto::ReplicaStatus GroupReplica::get_status() const {
   status.set_last_index(node_.get_log().get_last_index());
   status.set_commit_index(node_.get_commit_index());
   status.set_applied_index(get_applied_index());
+  status.set_is_serving(is_leading());
   for (const ServerId member : raft::get_members(node_.get_log().get_membership())) {
     if (is_leading() && node_.is_in_sync(member)) status.add_in_sync_servers(to_underlying(member));
   }

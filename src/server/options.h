@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "metadata/service.h"
+#include "replication/options.h"
 #include "rpc/connection_pool.h"
 #include "rpc/rpc_server.h"
 #include "runtime/event_loop.h"
@@ -16,6 +17,7 @@ struct ServerOptions {
   rpc::RpcServerOptions rpc_server;
   storage::LogOptions log;
   storage::StoreOptions store;
+  replication::ReplicationOptions replication;
   metadata::ServiceOptions metadata;
 
   // A forwarded request that is unanswered for this long gets Error::kInterrupted.

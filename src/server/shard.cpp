@@ -1,0 +1,153 @@
+#include "server/shard.h"
+
+#include <chrono>
+#include <functional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "control/control_group.h"
+#include "protocol/cluster_map.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::server {
+namespace {
+
+constexpr runtime::Duration kMapFetchTimeout = std::chrono::seconds(1);
+
+template <typename Service>
+Dispatcher::Handler make_handler(Service& service) {
+  return std::bind_front(&Service::handle_request, &service);
+}
+
+}  // namespace
+
+Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
+             storage::WriteAheadLog& log, storage::StoreWriter& store_writer,
+             rpc::SharedClusterMap cluster_map, const ServerOptions& options)
+    : runtime_(runtime),
+      loop_(runtime.shards[identity.endpoint.shard].loop),
+      identity_(identity),
+      cluster_map_(*cluster_map),
+      pool_(loop_, runtime.shards[identity.endpoint.shard].network,
+            {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
+            options.pool),
+      router_(loop_, pool_, std::move(cluster_map), {.no_forward = true}),
+      dispatcher_(loop_, pool_, router_, identity, options.forward_timeout),
+      metadata_(metadata::create_service(loop_, router_, cluster_map_, options.metadata)),
+      store_(loop_, store_writer, options.store),
+      replicas_(loop_, identity.endpoint, identity.shard_count, log, store_, transport_,
+                options.replication, std::bind_front(&Shard::create_state_machine, this)),
+      rpc_server_(loop_, runtime.shards[identity.endpoint.shard].network, identity, *this,
+                  options.rpc_server) {
+  router_.set_local_handler(local_requests_,
+                            std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
+  pool_.set_close_handler(
+      std::bind_front(&replication::ReplicaHost::on_connection_closed, &replicas_));
+  open_replicas();
+}
+
+void Shard::open_replicas() {
+  for (const proto::GroupPlacement* placement : protocol::list_groups(cluster_map_)) {
+    const GroupId group{placement->group()};
+    if (!protocol::has_replica_on(*placement, identity_.endpoint.server) ||
+        get_shard(group, identity_.shard_count) != identity_.endpoint.shard) {
+      continue;
+    }
+    std::vector<ServerId> voters;
+    for (const std::uint32_t server : placement->servers()) voters.push_back(ServerId{server});
+    replicas_.add_group(group, voters, voters.front());
+  }
+}
+
+std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
+    replication::Replica& replica) {
+  if (replica.get_group() == kControlGroup) {
+    auto control_group = std::make_unique<control::ControlGroup>(replica, cluster_map_);
+    dispatcher_.add_group(replica, make_handler(*control_group));
+    return control_group;
+  }
+  std::unique_ptr<metadata::Partition> partition = metadata_->create_partition(replica);
+  dispatcher_.add_group(replica, make_handler(*partition));
+  partitions_.emplace(replica.get_group(), partition.get());
+  return partition;
+}
+
+Task<proto::Response> Shard::handle_request(const proto::Request& request) {
+  ++request_count_;
+  switch (request.body_case()) {
+    case proto::Request::kResolvePaths:
+      return metadata_->resolve_paths(request);
+    case proto::Request::kGetClusterMap:
+      if (request.get_cluster_map().from_control_group()) break;
+      [[fallthrough]];
+    case proto::Request::kGetShardStatus:
+    case proto::Request::BODY_NOT_SET:
+      return answer_locally(request);
+    default:
+      break;
+  }
+  return dispatcher_.dispatch_request(request);
+}
+
+Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
+  proto::Response response;
+  response.set_time(protocol::encode_time(metadata_->get_time()));
+  if (request.has_get_cluster_map()) {
+    *response.mutable_cluster_map() = cluster_map_;
+  } else if (request.has_get_shard_status()) {
+    *response.mutable_shard_status() = get_status();
+  } else {
+    response.set_error(to_underlying(Error::kUnsupported));
+  }
+  co_return response;
+}
+
+bool Shard::handle_peer_batch(rpc::Endpoint sender, std::string_view payload) {
+  return replicas_.deliver_batch(sender, payload);
+}
+
+Task<rpc::SharedClusterMap> Shard::fetch_newer_cluster_map() {
+  proto::Request request;
+  request.set_group(to_underlying(kControlGroup));
+  request.mutable_get_cluster_map()->set_from_control_group(true);
+  request.mutable_get_cluster_map()->set_known_version(cluster_map_.version());
+  Result<proto::Response> response =
+      co_await router_.call(std::move(request), loop_.get_monotonic_time() + kMapFetchTimeout);
+  if (!response || response->cluster_map().version() <= cluster_map_.version()) co_return nullptr;
+  co_return std::make_shared<const proto::ClusterMap>(std::move(*response->mutable_cluster_map()));
+}
+
+void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
+  cluster_map_ = *cluster_map;
+  router_.set_cluster_map(std::move(cluster_map));
+}
+
+proto::ShardStatus Shard::get_status() const {
+  proto::ShardStatus status;
+  status.set_shard_count(identity_.shard_count);
+  status.set_process_cpu_microseconds(runtime_.get_cpu_time() / std::chrono::microseconds(1));
+  for (proto::ReplicaStatus& replica : replicas_.get_replica_statuses()) {
+    if (const auto partition = partitions_.find(GroupId{replica.group()});
+        partition != partitions_.end()) {
+      replica.set_object_count(partition->second->get_object_count());
+    }
+    *status.add_replicas() = std::move(replica);
+  }
+
+  std::map<std::string, std::uint64_t> counters = {
+      {"requests", request_count_}, {"requests_forwarded", dispatcher_.get_forwarded_count()}};
+  counters.merge(replicas_.get_counters().to_map());
+  counters.merge(metadata_->get_counters());
+  status.mutable_counters()->insert(counters.begin(), counters.end());
+  return status;
+}
+
+std::uint64_t Shard::compute_store_digest(GroupId group) {
+  replication::GroupReplica* replica = replicas_.find_replica(group);
+  check(replica != nullptr, "the shard has a replica of the group");
+  return replica->get_store().compute_digest();
+}
+
+}  // namespace tetherfs::server
