@@ -1,0 +1,212 @@
+#include "storage/group_store.h"
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "protocol/storage.pb.h"
+#include "simulation/runtime/simulated_key_value_store.h"
+#include "unit/storage/store_server.h"
+
+namespace tetherfs::storage {
+namespace {
+
+constexpr RowKey kRow{1, 7};
+constexpr StoreOptions kOptions{
+    .cache_bytes = 256 * kKibibyte, .dirty_bytes = 64 * kKibibyte, .flush_bytes = 16 * kKibibyte};
+
+std::string make_column(int number) { return fmt::format("column {:06}", number); }
+
+Task<SnapshotChunk> read_chunk(SnapshotReader& reader, std::size_t max_bytes) {
+  co_return co_await reader.read_chunk(max_bytes);
+}
+
+class GroupStoreTest : public testing::Test {
+ protected:
+  GroupStoreTest() { restart_server(); }
+
+  // Keeps every write. Call store.crash first to lose some.
+  void restart_server() { server.emplace(simulation, store, kOptions); }
+  GroupStore& get_group(std::uint32_t index = 0) { return server->get_group(index); }
+  void run_background_work() { simulation.run_for(std::chrono::seconds(1)); }
+
+  void put_cells(GroupStore& group, int cell_count) {
+    for (int number = 0; number < cell_count; ++number) {
+      group.put(kRow, make_column(number), "value");
+      finish_command(group);
+      if (server->get_shard().is_backlogged()) run_background_work();
+    }
+  }
+
+  void sync_group(std::uint32_t index = 0) {
+    simulation.run_task(get_group(index).sync_applied_state());
+  }
+
+  // Leaves group 0 with 3 durable cells and the uncommitted snapshot of group 1, which has 100.
+  std::unique_ptr<SnapshotReader> receive_snapshot() {
+    put_cells(get_group(0), 3);
+    put_cells(get_group(1), 100);
+    sync_group(0);
+    std::unique_ptr<SnapshotReader> reader = get_group(1).create_snapshot_reader();
+    simulation.run_task(transfer_snapshot(*reader, get_group(0), 200));
+    store.sync();
+    return reader;
+  }
+
+  simulation::Simulation simulation;
+  simulation::SimulatedKeyValueStore store;
+  std::optional<StoreServer> server;
+};
+
+TEST_F(GroupStoreTest, CellErasedBeforeAFlushIsNeverWritten) {
+  for (int number = 0; number < 1000; ++number) {
+    get_group().put(kRow, make_column(number), "value");
+    finish_command(get_group());
+    get_group().erase(kRow, make_column(number));
+    finish_command(get_group());
+  }
+  sync_group();
+  EXPECT_EQ(store.get_mutation_count(), 1);  // The manifest.
+}
+
+TEST_F(GroupStoreTest, RowDeclaredEmptyIsNeverRead) {
+  run_background_work();
+  const std::uint64_t read_count = store.get_read_count();
+  get_group().declare_row_empty(kRow);
+  put_cells(get_group(), 500);
+  sync_group();
+
+  EXPECT_EQ(get_group().get(kRow, "absent"), std::nullopt);
+  int cell_count = 0;
+  get_group().scan_row(kRow, "", [&](std::string_view, std::string_view) { return ++cell_count; });
+  EXPECT_EQ(cell_count, 500);
+  EXPECT_EQ(store.get_read_count(), read_count);
+}
+
+TEST_F(GroupStoreTest, OneMissLoadsASmallRow) {
+  put_cells(get_group(), 20);
+  sync_group();
+  restart_server();
+
+  const std::uint64_t read_count = store.get_read_count();
+  EXPECT_EQ(get_group().get(kRow, "absent"), std::nullopt);
+  EXPECT_EQ(get_group().get(kRow, "also absent"), std::nullopt);
+  EXPECT_EQ(get_group().get(kRow, make_column(19)), "value");
+  EXPECT_EQ(store.get_read_count(), read_count + 1);
+}
+
+TEST_F(GroupStoreTest, RowLargerThanTheCacheStaysWithinTheBudget) {
+  constexpr int kCellCount = 20000;
+  put_cells(get_group(), kCellCount);
+  for (int number = 0; number < kCellCount; ++number) {
+    ASSERT_EQ(get_group().get(kRow, make_column(number)), "value");
+    ASSERT_LE(server->get_shard().get_cached_bytes(), kOptions.cache_bytes + kKibibyte);
+  }
+}
+
+TEST_F(GroupStoreTest, RowInUseSurvivesAStreamOfColdRows) {
+  put_cells(get_group(), 1);
+  sync_group();
+  const std::uint64_t read_count = store.get_read_count();
+  for (std::uint64_t id = 0; id < 20000; ++id) {
+    get_group().declare_row_empty({2, id});
+    ASSERT_EQ(get_group().get(kRow, make_column(0)), "value");
+  }
+  EXPECT_EQ(store.get_read_count(), read_count);
+  EXPECT_LE(server->get_shard().get_cached_bytes(), kOptions.cache_bytes + kKibibyte);
+}
+
+TEST_F(GroupStoreTest, BacklogEndsWithoutFurtherCalls) {
+  ShardStore& shard = server->get_shard();
+  int drain_count = 0;
+  shard.set_drain_callback([&] { ++drain_count; });
+  for (int number = 0; !shard.is_backlogged(); ++number) {
+    ASSERT_LT(shard.get_dirty_bytes(), kOptions.dirty_bytes);
+    get_group().put(kRow, make_column(number), "value");
+    finish_command(get_group());
+  }
+  run_background_work();
+  EXPECT_FALSE(shard.is_backlogged());
+  EXPECT_EQ(drain_count, 1);
+}
+
+TEST_F(GroupStoreTest, RequestsOfAllGroupsShareOneSync) {
+  put_cells(get_group(0), 3);
+  put_cells(get_group(1), 5);
+  get_group(0).request_sync(3);
+  simulation.run_for(kOptions.sync_interval / 2);
+  get_group(1).request_sync(100);
+  EXPECT_EQ(get_group(0).get_durable_position().index, 0);
+
+  run_background_work();
+  EXPECT_EQ(get_group(0).get_durable_position().index, 3);
+  EXPECT_EQ(get_group(1).get_durable_position().index, 5);
+  EXPECT_EQ(store.get_sync_count(), 1);
+}
+
+TEST_F(GroupStoreTest, DigestDependsOnlyOnTheCells) {
+  put_cells(get_group(0), 10);
+  put_cells(get_group(1), 10);
+  sync_group(0);
+  EXPECT_EQ(get_group(0).compute_digest(), get_group(1).compute_digest());
+  get_group(1).put(kRow, make_column(9), "other value");
+  EXPECT_NE(get_group(0).compute_digest(), get_group(1).compute_digest());
+}
+
+TEST_F(GroupStoreTest, SnapshotChunksAreBounded) {
+  put_cells(get_group(), 100);
+  const std::unique_ptr<SnapshotReader> reader = get_group().create_snapshot_reader();
+  const SnapshotChunk chunk = simulation.run_task(read_chunk(*reader, 200));
+  EXPECT_FALSE(chunk.is_last);
+  EXPECT_LT(chunk.data.size(), 250);
+}
+
+TEST_F(GroupStoreTest, CommittedSnapshotReplacesTheOldCells) {
+  const std::unique_ptr<SnapshotReader> reader = receive_snapshot();
+  get_group().commit_snapshot(reader->get_position(), "metadata");
+  sync_group();
+  store.crash(0);
+  restart_server();
+
+  EXPECT_EQ(get_group().get_applied_position(), reader->get_position());
+  EXPECT_EQ(get_group().get_replica_metadata(), "metadata");
+  EXPECT_EQ(read_all_cells(get_group(0)), read_all_cells(get_group(1)));
+  EXPECT_EQ(store.get_contents().size(), 100 + 100 + StoreServer::kGroupCount);
+}
+
+TEST_F(GroupStoreTest, CrashBeforeTheSyncRestoresTheOldCellsAndDeletesTheReceivedOnes) {
+  const std::unique_ptr<SnapshotReader> reader = receive_snapshot();
+  get_group().commit_snapshot(reader->get_position(), "metadata");
+  run_background_work();
+  store.crash(0);
+  restart_server();
+  run_background_work();
+
+  EXPECT_EQ(get_group().get_applied_position().index, 3);
+  EXPECT_EQ(read_all_cells(get_group()).size(), 3);
+  EXPECT_EQ(store.get_contents().size(), 3 + 100 + StoreServer::kGroupCount);
+}
+
+TEST_F(GroupStoreTest, MalformedSnapshotChunkIsRejected) {
+  proto::StoreCells cells;
+  cells.add_cells()->set_table(256);
+  get_group().begin_snapshot();
+  for (const std::string& data : {std::string("\xff"), cells.SerializeAsString()}) {
+    EXPECT_TRUE(simulation.run_task(get_group().write_snapshot_chunk(data))
+                    .has_error(Error::kInvalidArgument));
+  }
+}
+
+TEST_F(GroupStoreTest, NewerFormatIsRefused) {
+  proto::StoreManifest manifest;
+  manifest.set_format_version(2);
+  store.write({{Mutation::Type::kPut, KeySpace{}.get_first_key(), manifest.SerializeAsString()}});
+  EXPECT_THAT([&] { restart_server(); },
+              testing::ThrowsMessage<SetupError>(testing::HasSubstr("format version 2")));
+}
+
+}  // namespace
+}  // namespace tetherfs::storage

@@ -1,0 +1,102 @@
+#include "storage/rocksdb_store.h"
+
+#include <filesystem>
+#include <fstream>
+#include <memory>
+#include <string>
+#include <tuple>
+
+#include <gmock/gmock.h>
+
+#include "storage/store_keys.h"
+#include "tetherfs/result.h"
+#include "unit/storage/scratch_directory.h"
+
+namespace tetherfs::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string make_key(std::uint64_t row_id) {
+  return KeySpace{}.encode_key({{1, row_id}, "column"});
+}
+
+class RocksDbStoreTest : public testing::Test {
+ protected:
+  void put_value(std::uint64_t row_id, const std::string& value) {
+    store->write({{Mutation::Type::kPut, make_key(row_id), value}});
+  }
+
+  fs::path find_table_file() const {
+    for (const fs::path& file : fs::directory_iterator(path)) {
+      if (file.extension() == ".sst") return file;
+    }
+    abort_process("the store has a table file");
+  }
+
+  void expect_open_error() const {
+    EXPECT_THAT([&] { return open_rocksdb_store(path, {}); },
+                testing::ThrowsMessage<SetupError>(testing::HasSubstr(path.string())));
+  }
+
+  ScratchDirectory directory;
+  const fs::path path = directory.get_path() / "store";
+  std::unique_ptr<KeyValueStore> store = open_rocksdb_store(path, {});
+};
+
+TEST_F(RocksDbStoreTest, FilesHoldExactlyTheSyncedBatches) {
+  put_value(1, "synced");
+  store->sync();
+  put_value(2, "unsynced");
+  const fs::path copy_path = directory.get_path() / "copy";
+  fs::copy(path, copy_path);
+
+  const std::unique_ptr<KeyValueStore> copy = open_rocksdb_store(copy_path, {});
+  EXPECT_EQ(copy->get(make_key(1)), "synced");
+  EXPECT_EQ(copy->get(make_key(2)), std::nullopt);
+}
+
+TEST_F(RocksDbStoreTest, SnapshotIgnoresLaterWritesAndOutlivesTheStore) {
+  put_value(1, "value");
+  const std::shared_ptr<const KeyValueReader> snapshot = store->create_snapshot();
+  store->write({{Mutation::Type::kEraseRange, make_key(0), make_key(2)}});
+  EXPECT_EQ(store->get(make_key(1)), std::nullopt);
+  store.reset();
+  EXPECT_EQ(snapshot->get(make_key(1)), "value");
+}
+
+TEST_F(RocksDbStoreTest, SecondOpenIsRefused) { expect_open_error(); }
+
+TEST_F(RocksDbStoreTest, MissingTableFileIsRefused) {
+  put_value(1, "value");
+  store->sync();
+  store.reset();
+  fs::remove(find_table_file());
+  expect_open_error();
+}
+
+TEST_F(RocksDbStoreTest, MissingCurrentFileIsRefused) {
+  put_value(1, "value");
+  store->sync();
+  store.reset();
+  fs::remove(path / "CURRENT");
+  expect_open_error();
+}
+
+TEST_F(RocksDbStoreTest, DamagedBlockStopsTheProcess) {
+  put_value(1, "value");
+  store->sync();
+  store.reset();
+  std::fstream(find_table_file()) << "damage";
+  store = open_rocksdb_store(path, {});
+
+  // RocksDB has threads, so each child reruns the test. It aborts before it could clean up.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  fs::remove_all(directory.get_path());
+  EXPECT_DEATH(std::ignore = store->get(make_key(1)), "get failed: Corruption");
+  EXPECT_DEATH(store->scan(make_key(0), make_key(2), [](auto, auto) { return true; }),
+               "scan failed: Corruption");
+}
+
+}  // namespace
+}  // namespace tetherfs::storage
