@@ -106,7 +106,7 @@ bool Node::leader_needs_tick(const Leader& leader) const {
   const auto is_behind = [&](const auto& element) {
     const auto& [member, progress] = element;
     return is_reachable(member) &&
-           (progress.match_index < log_.get_last_index() || needs_heartbeat(leader, progress));
+           (progress.awaits_response(log_.get_last_index()) || needs_heartbeat(leader, progress));
   };
   return leader.transfer || absl::c_any_of(leader.members, is_behind) || !is_majority_reachable();
 }
@@ -124,7 +124,7 @@ void Node::tick_leader(Leader& leader) {
   for (auto& [member, progress] : leader.members) {
     if (!is_reachable(member)) continue;
     if (needs_heartbeat(leader, progress)) send_heartbeat(leader, member, progress);
-    if (progress.match_index < log_.get_last_index() &&
+    if (progress.awaits_response(log_.get_last_index()) &&
         ++progress.stalled_ticks >= options_.retransmit_ticks) {
       progress.is_probe_due = true;
     }

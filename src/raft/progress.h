@@ -31,6 +31,11 @@ struct Progress {
   void record_sent(std::uint64_t entry_count, std::uint64_t byte_count);
   void record_accepted(LogIndex index);
 
+  // A probe can be lost even if the member already has every entry.
+  [[nodiscard]] bool awaits_response(LogIndex last_index) const {
+    return mode == Mode::kProbe || match_index < last_index;
+  }
+
   Mode mode = Mode::kReplicate;
   LogIndex match_index = 0;
   LogIndex next_index;
