@@ -84,10 +84,7 @@ SharedClusterMap make_seed_map(std::span<const SeedServer> seeds) {
 
 Router::Router(runtime::EventLoop& loop, ConnectionPool& pool, SharedClusterMap cluster_map,
                RouterOptions options)
-    : loop_(loop),
-      pool_(pool),
-      options_(options),
-      any_server_index_(static_cast<std::uint32_t>(loop.generate_random())) {
+    : loop_(loop), pool_(pool), options_(options) {
   set_cluster_map(std::move(cluster_map));
 }
 
@@ -246,6 +243,8 @@ Task<Result<void>> Router::refresh_cluster_map(MonotonicTime deadline) {
 
 void Router::set_cluster_map(SharedClusterMap cluster_map) {
   cluster_map_ = std::move(cluster_map);
+  // Spreads the clients that started from the same seed server.
+  any_server_index_ = static_cast<std::uint32_t>(loop_.generate_random());
   for (const proto::ServerInfo& server : cluster_map_->servers()) {
     pool_.set_address(ServerId{server.id()}, server.address());
   }

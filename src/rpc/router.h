@@ -113,7 +113,7 @@ class Router final : public Caller {
   RouterOptions options_;
   absl::flat_hash_map<GroupId, ServerId> leaders_;
   // Modulo the server count, the index in the map of the server that call_any_server tries first.
-  std::size_t any_server_index_;
+  std::size_t any_server_index_ = 0;
   runtime::TaskScope* local_scope_ = nullptr;
   LocalHandler local_handler_;
   Timestamp observed_time_{};

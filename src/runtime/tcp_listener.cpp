@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <cstring>
 #include <utility>
 
 #include <absl/container/btree_map.h>
@@ -100,15 +101,15 @@ class TcpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
         is_failure_logged_ = false;
         break;
       } else if (errno != ECONNABORTED && errno != EINTR) {
-        return retry_later({errno, std::generic_category()});
+        return retry_later(errno);
       }
     }
     wait_for_connections();
   }
 
-  void retry_later(std::error_code error) {
+  void retry_later(int error_number) {
     if (!std::exchange(is_failure_logged_, true)) {
-      spdlog::warn("cannot accept a connection on port {}: {}", port_, error.message());
+      spdlog::warn("cannot accept a connection on port {}: {}", port_, std::strerror(error_number));
     }
     retry_timer_.start_after(kAcceptRetryDelay, [this] { accept_connections(); });
   }

@@ -1,0 +1,244 @@
+#include <set>
+
+#include "unit/rpc/simulated_rpc.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::Pair;
+
+constexpr Identity kServerIdentity{kFileSystemId, Endpoint{ServerId{9}, 3}};
+
+class ConnectionPoolTest : public SimulatedRpcTest {
+ protected:
+  simulation::Process& get_server_process() { return servers.at(1).process; }
+
+  ScriptedHandler& handler = start_server(1);
+};
+
+TEST_F(ConnectionPoolTest, ReturnsTheResponseWithoutInterpretingItsError) {
+  handler.set_error(Error::kNotLeader, 2);
+  const Result<proto::Response> response = call_once();
+  ASSERT_THAT(response, AnswersWith(Error::kNotLeader));
+  EXPECT_EQ(response->leader_hint(), 2);
+}
+
+TEST_F(ConnectionPoolTest, LearnsTheShardCountFromEachHandshake) {
+  start_server(1, {.shard_count = 4});
+  EXPECT_EQ(pool->get_endpoint(ServerId{1}, GroupId{7}).shard, 0);
+  ASSERT_THAT(call_once(), Succeeds());
+  EXPECT_EQ(pool->get_endpoint(ServerId{1}, GroupId{7}).shard, 3);
+
+  start_server(1, {.shard_count = 2});
+  simulation.run_for(1s);
+  ASSERT_THAT(call_once(), Succeeds());
+  EXPECT_EQ(pool->get_shard_count(ServerId{1}), 2);
+}
+
+TEST_F(ConnectionPoolTest, IdleConnectionStaysOpenWithoutPings) {
+  ASSERT_THAT(call_once(), Succeeds());
+  int close_count = 0;
+  pool->set_close_handler([&](Endpoint /*endpoint*/) { ++close_count; });
+  get_server_process().pause();  // A ping would go unanswered and close the connection.
+  simulation.run_for(1h);
+  EXPECT_EQ(close_count, 0);
+}
+
+TEST_F(ConnectionPoolTest, ServerThatIsDownOrUnknownIsUnavailable) {
+  servers.clear();
+  EXPECT_THAT(call_once(), FailsWith(Error::kUnavailable));
+  reset_pool({kFileSystemId, {}});
+  EXPECT_THAT(call_once(), FailsWith(Error::kUnavailable));
+}
+
+TEST_F(ConnectionPoolTest, CrashAfterDeliveryIsInterrupted) {
+  handler.delay = 1s;
+  start_call();
+  simulation.run_for(10ms);
+  servers.clear();
+  EXPECT_LT(wait_for_calls(), 10ms);
+  EXPECT_THAT(results, ElementsAre(FailsWith(Error::kInterrupted)));
+}
+
+TEST_F(ConnectionPoolTest, RequestIsNotSentBeforeTheHandshake) {
+  get_server_process().pause();
+  EXPECT_THAT(call_once(), FailsWith(Error::kUnavailable));
+  get_server_process().resume();
+  simulation.run_for(1s);
+  EXPECT_TRUE(handler.requests.empty());
+}
+
+TEST_F(ConnectionPoolTest, PausedServerFailsCallsUntilItAnswersAgain) {
+  ASSERT_THAT(call_once(), Succeeds());
+  get_server_process().pause();
+  start_call();
+  EXPECT_THAT(wait_for_calls(), testing::AllOf(testing::Ge(200ms), testing::Le(260ms)));
+  for (int round = 0; round < 50; ++round) {
+    start_call();
+    EXPECT_EQ(wait_for_calls(), 0ms);
+    simulation.run_for(100ms);
+  }
+  EXPECT_THAT(results.front(), FailsWith(Error::kInterrupted));
+  EXPECT_THAT(results.back(), FailsWith(Error::kUnavailable));
+
+  pool->connect(kFirstEndpoint);
+  get_server_process().resume();
+  simulation.run_for(10ms);
+  EXPECT_THAT(call_once(), Succeeds());
+}
+
+TEST_F(ConnectionPoolTest, SlowRequestOnALiveConnectionRunsOnceAndSucceeds) {
+  handler.delay = 30s;
+  EXPECT_THAT(call_once(), Succeeds());
+  EXPECT_EQ(handler.requests.size(), 1);
+}
+
+TEST_F(ConnectionPoolTest, StallOfTheClientIsNotSilenceOfTheServer) {
+  ASSERT_THAT(call_once(), Succeeds());
+  get_server_process().pause();
+  start_call();
+  simulation.run_for(190ms);
+  client.pause();
+  simulation.run_for(5s);
+  client.resume();
+  simulation.run_for(10ms);
+  get_server_process().resume();
+  wait_for_calls();
+  EXPECT_THAT(results, ElementsAre(Succeeds()));
+}
+
+TEST_F(ConnectionPoolTest, CallEndsAtItsDeadline) {
+  handler.delay = 1h;
+  for (const runtime::Duration timeout : {7ms, 120ms, 3333ms}) {
+    const runtime::Duration start = simulation.get_time();
+    EXPECT_THAT(call_once(timeout), FailsWith(Error::kInterrupted));
+    EXPECT_THAT(simulation.get_time() - start,
+                testing::AllOf(testing::Ge(timeout), testing::Lt(timeout + 1ms)));
+  }
+  EXPECT_THAT(call_once(0ms), FailsWith(Error::kUnavailable));
+}
+
+TEST_F(ConnectionPoolTest, LostRequestIsRetransmitted) {
+  ASSERT_THAT(call_once(), Succeeds());
+  simulation.get_network().set_options({.loss_probability = 1});
+  start_call();
+  simulation.run_for(10ms);
+  simulation.get_network().set_options({});
+  EXPECT_GT(wait_for_calls(), 1s);
+  EXPECT_THAT(results, ElementsAre(Succeeds()));
+}
+
+TEST_F(ConnectionPoolTest, FaultyNetworkNeverExecutesACallTwiceOrAnUndeliveredOne) {
+  simulation.get_network().set_options({.loss_probability = 0.1,
+                                        .duplication_probability = 0.3,
+                                        .reordering_probability = 0.2,
+                                        .refusal_probability = 0.2});
+  for (int index = 0; index < 3000; ++index) {
+    start_call();
+    if (index % 100 == 0) simulation.get_network().reset_connections(get_address(1));
+    if (index % 700 == 0) simulation.get_network().silence_connections(get_address(1));
+    simulation.run_for(5ms);
+  }
+  wait_for_calls();
+
+  std::set<std::uint32_t> executed;
+  for (const proto::Request& request : handler.requests) {
+    EXPECT_TRUE(executed.insert(request.group()).second);
+  }
+  const auto success_count = std::ranges::count_if(results, testing::Matches(Succeeds()));
+  const auto undelivered_count =
+      std::ranges::count_if(results, testing::Matches(FailsWith(Error::kUnavailable)));
+  EXPECT_GT(success_count, 1000);
+  EXPECT_GE(executed.size(), success_count);
+  EXPECT_LE(executed.size(), results.size() - undelivered_count);
+}
+
+TEST_F(ConnectionPoolTest, OtherFileSystemIsIncompatible) {
+  reset_pool({kFileSystemId + 1, {}});
+  EXPECT_THAT(call_once(), FailsWith(Error::kIncompatible));
+  EXPECT_THAT(call_once(), FailsWith(Error::kIncompatible));
+  EXPECT_TRUE(handler.requests.empty());
+}
+
+TEST_F(ConnectionPoolTest, OtherServerAtTheAddressIsIncompatibleAndGetsNoPeerBatch) {
+  const ScriptedHandler& other = start_server(2);
+  reset_pool(kServerIdentity);
+  pool->set_address(ServerId{1}, get_address(2));
+  pool->send_peer_batch(kFirstEndpoint, "payload");
+  EXPECT_THAT(call_once(), FailsWith(Error::kIncompatible));
+  EXPECT_TRUE(other.peer_batches.empty());
+}
+
+TEST_F(ConnectionPoolTest, OversizedRequestIsInvalid) {
+  start_call(make_request_of_size(kMaxFrameBytes));
+  start_call();
+  wait_for_calls();
+  EXPECT_THAT(results, ElementsAre(FailsWith(Error::kInvalidArgument), Succeeds()));
+}
+
+TEST_F(ConnectionPoolTest, ReconnectsArePaced) {
+  servers.clear();
+  int attempt_count = 0;
+  pool->set_close_handler([&](Endpoint /*endpoint*/) { ++attempt_count; });
+  for (int step = 0; step < 10000; ++step) {
+    pool->connect(kFirstEndpoint);
+    simulation.run_for(1ms);
+  }
+  EXPECT_THAT(attempt_count, testing::AllOf(testing::Ge(100), testing::Le(210)));
+}
+
+TEST_F(ConnectionPoolTest, PeerBatchesArriveWithTheirSender) {
+  reset_pool(kServerIdentity);
+  std::vector<Endpoint> connected;
+  pool->set_connect_handler([&](Endpoint endpoint) { connected.push_back(endpoint); });
+  EXPECT_TRUE(pool->send_peer_batch(kFirstEndpoint, "payload"));
+  EXPECT_TRUE(pool->send_peer_batch(kFirstEndpoint, std::string(kMaxPeerBatchBytes, 'x')));
+  simulation.run_for(10ms);
+  ASSERT_EQ(handler.peer_batches.size(), 2);
+  EXPECT_THAT(handler.peer_batches.front(), Pair(*kServerIdentity.endpoint, "payload"));
+  EXPECT_THAT(connected, ElementsAre(kFirstEndpoint));
+}
+
+TEST_F(ConnectionPoolTest, SilentConnectionWithOnlyPeerBatchesIsClosed) {
+  reset_pool(kServerIdentity);
+  ASSERT_THAT(call_once(), Succeeds());
+  std::vector<Endpoint> closed;
+  pool->set_close_handler([&](Endpoint endpoint) { closed.push_back(endpoint); });
+  simulation.get_network().silence_connections(get_address(1));
+  pool->send_peer_batch(kFirstEndpoint, "payload");
+  simulation.run_for(2s);
+  EXPECT_THAT(closed, ElementsAre(kFirstEndpoint));
+}
+
+TEST_F(ConnectionPoolTest, QueueToAPausedServerIsBounded) {
+  reset_pool(kServerIdentity, {.max_queued_bytes = kMebibyte});
+  ASSERT_THAT(call_once(), Succeeds());
+  get_server_process().pause();
+  const std::string payload(100 * kKibibyte, 'x');
+  int accepted_count = 0;
+  for (int step = 0; step < 500; ++step) {
+    accepted_count += pool->send_peer_batch(kFirstEndpoint, payload) ? 1 : 0;
+    simulation.run_for(1ms);
+  }
+  EXPECT_LT(accepted_count, 500);
+  EXPECT_LT(pool->get_queued_bytes(kFirstEndpoint), kMebibyte + 2 * payload.size());
+}
+
+TEST_F(ConnectionPoolTest, CallsAndThePoolMayBeDestroyedInEitherOrder) {
+  handler.delay = 10ms;
+  start_call();
+  simulation.run_for(5ms);
+  scope.cancel_all();
+  EXPECT_THAT(call_once(), Succeeds());
+
+  start_call();
+  pool.reset();
+  simulation.run_for(1s);
+  scope.cancel_all();
+  EXPECT_THAT(results, ElementsAre());
+}
+
+}  // namespace
+}  // namespace tetherfs::rpc

@@ -1,0 +1,251 @@
+#include "rpc/router.h"
+
+#include <optional>
+
+#include "unit/rpc/simulated_rpc.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr std::uint32_t kServerCount = 4;
+constexpr GroupId kGroup{1};
+
+// Both partitions are on servers 1, 2 and 3. Server 4 has no replica.
+SharedClusterMap make_cluster_map(std::uint64_t version = 1) {
+  auto cluster_map = std::make_shared<proto::ClusterMap>();
+  cluster_map->set_version(version);
+  for (std::uint32_t id = 1; id <= kServerCount; ++id) {
+    proto::ServerInfo& server = *cluster_map->add_servers();
+    server.set_id(id);
+    server.set_address(get_address(id));
+  }
+  for (int partition = 0; partition < 2; ++partition) {
+    proto::GroupPlacement& placement = *cluster_map->add_partitions();
+    for (const std::uint32_t id : {1, 2, 3}) placement.add_servers(id);
+  }
+  return cluster_map;
+}
+
+proto::Request make_query(GroupId group = kGroup) {
+  proto::Request request;
+  request.set_group(to_underlying(group));
+  request.mutable_query();
+  return request;
+}
+
+proto::Request make_mutation() {
+  proto::Request request = make_query();
+  request.mutable_mutation();
+  return request;
+}
+
+class RouterTest : public SimulatedRpcTest {
+ protected:
+  RouterTest() {
+    for (std::uint32_t id = 1; id <= kServerCount; ++id) start_server(id);
+    reset_router({});
+  }
+
+  void reset_router(RouterOptions options) {
+    router.emplace(loop, *pool, make_cluster_map(), options);
+  }
+
+  ScriptedHandler& get_handler(std::uint32_t id) { return servers.at(id).handlers.front(); }
+
+  void set_error_everywhere(Error error) {
+    for (auto& [id, server] : servers) get_handler(id).set_error(error);
+  }
+
+  std::vector<std::size_t> get_request_counts() {
+    std::vector<std::size_t> counts;
+    counts.reserve(servers.size());
+    for (auto& [id, server] : servers) counts.push_back(get_handler(id).requests.size());
+    return counts;
+  }
+
+  Result<proto::Response> call_leader(proto::Request request = make_query()) {
+    return simulation.run_task(router->call(std::move(request), make_deadline(2s)));
+  }
+
+  void use_local_handler() {
+    router->set_local_handler(scope, [this](const proto::Request& request) {
+      return std::optional(local_handler.handle_request(request));
+    });
+  }
+
+  ScriptedHandler local_handler{loop};
+  std::optional<Router> router;
+};
+
+TEST_F(RouterTest, AsksThePreferredLeaderFirstAndReturnsItsFinalError) {
+  get_handler(1).set_error(Error::kNotFound);
+  EXPECT_THAT(call_leader(), FailsWith(Error::kNotFound));
+  EXPECT_THAT(get_request_counts(), ElementsAre(1, 0, 0, 0));
+}
+
+TEST_F(RouterTest, FollowsAHintAndRemembersTheLeader) {
+  get_handler(1).set_error(Error::kNotLeader, 3);
+  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(get_request_counts(), ElementsAre(1, 0, 2, 0));
+}
+
+TEST_F(RouterTest, LearnsTheLeaderFromAForwardedAnswer) {
+  get_handler(1).response.set_leader_hint(2);
+  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_EQ(router->get_cached_leader(kGroup), ServerId{2});
+}
+
+TEST_F(RouterTest, CircularAndUnknownHintsDoNotHideTheLeader) {
+  get_handler(1).set_error(Error::kNotLeader, 2);
+  for (const std::uint32_t hint : {1, 99}) {
+    get_handler(2).set_error(Error::kNotLeader, hint);
+    reset_router({});
+    EXPECT_THAT(call_leader(), Succeeds());
+  }
+  EXPECT_THAT(get_request_counts(), ElementsAre(2, 2, 2, 0));
+}
+
+TEST_F(RouterTest, FailsOverFromAKilledLeaderWithoutDelay) {
+  ASSERT_THAT(call_leader(), Succeeds());
+  servers.erase(1);
+  const runtime::Duration start = simulation.get_time();
+  EXPECT_THAT(call_leader(make_mutation()), Succeeds());
+  EXPECT_LT(simulation.get_time() - start, 5ms);
+}
+
+TEST_F(RouterTest, FindsANewLeaderSoonAfterALongElection) {
+  ASSERT_THAT(call_leader(), Succeeds());
+  set_error_everywhere(Error::kNotLeader);
+  get_handler(2).set_error(Error::kNotLeader, 1);
+  servers.at(1).process.pause();
+  const runtime::Duration election_time = simulation.get_time() + 1500ms;
+  simulation.schedule_at(election_time, [&] { get_handler(3).response.Clear(); });
+  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_LT(simulation.get_time() - election_time, 30ms);
+  EXPECT_LT(get_handler(3).requests.size(), 100);
+}
+
+TEST_F(RouterTest, UsesAServerOutsideTheGroupIfNoReplicaIsReachable) {
+  for (const std::uint32_t id : {1, 2, 3}) servers.erase(id);
+  EXPECT_THAT(call_leader(), Succeeds());
+  reset_router({.no_forward = true});
+  EXPECT_THAT(call_leader(), FailsWith(Error::kUnavailable));
+}
+
+TEST_F(RouterTest, RetriesTheRightShardOnceTheShardCountIsKnown) {
+  start_server(1, {.shard_count = 2}).set_error(Error::kNotLeader);
+  reset_router({.no_forward = true});
+  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_TRUE(servers.at(1).handlers.at(1).requests.at(0).no_forward());
+  EXPECT_THAT(get_request_counts(), ElementsAre(1, 0, 0, 0));
+}
+
+TEST_F(RouterTest, OverloadedLeaderIsRetriedWithBackoffAndNotBypassed) {
+  get_handler(1).set_error(Error::kOverloaded);
+  EXPECT_THAT(call_leader(), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(get_request_counts(), ElementsAre(testing::Lt(200), 0, 0, 0));
+}
+
+TEST_F(RouterTest, OutcomeIsUnknownOnlyForAMutationThatMayHaveRun) {
+  servers.clear();
+  EXPECT_THAT(call_leader(make_mutation()), FailsWith(Error::kUnavailable));
+  start_server(1).set_error(Error::kInterrupted);
+  EXPECT_THAT(call_leader(make_query()), FailsWith(Error::kUnavailable));
+  simulation.schedule_after(1s, [&] { get_handler(1).set_error(Error::kNotLeader); });
+  EXPECT_THAT(call_leader(make_mutation()), FailsWith(Error::kOutcomeUnknown));
+}
+
+TEST_F(RouterTest, UnknownGroupIsStale) {
+  EXPECT_THAT(call_leader(make_query(GroupId{2})), FailsWith(Error::kStale));
+  EXPECT_THAT(call_leader(make_query(GroupId{~0U})), FailsWith(Error::kStale));
+}
+
+TEST_F(RouterTest, IsIncompatibleOnlyIfEveryCandidateRefuses) {
+  start_server(1, {.file_system_id = 1});
+  EXPECT_THAT(call_leader(), Succeeds());
+  for (const std::uint32_t id : {2, 3, 4}) start_server(id, {.file_system_id = 1});
+  EXPECT_THAT(call_leader(), FailsWith(Error::kIncompatible));
+}
+
+TEST_F(RouterTest, PinnedRouterAsksOnlyItsServer) {
+  reset_router({.pinned_server = ServerId{4}});
+  get_handler(4).set_error(Error::kNotLeader, 1);
+  EXPECT_THAT(call_leader(), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(simulation.run_task(router->call_any_server({}, make_deadline(1s))),
+              FailsWith(Error::kUnavailable));
+  EXPECT_THAT(get_request_counts(), ElementsAre(0, 0, 0, testing::Gt(1)));
+}
+
+TEST_F(RouterTest, CallToAnyServerStaysWithTheOneThatAnswers) {
+  set_error_everywhere(Error::kUnavailable);
+  get_handler(3).response.Clear();
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_THAT(simulation.run_task(router->call_any_server({}, make_deadline())), Succeeds());
+  }
+  EXPECT_THAT(get_request_counts(), ElementsAre(testing::Le(1), testing::Le(1), 5, testing::Le(1)));
+}
+
+TEST_F(RouterTest, CallToAnEndpointWaitsForThatServer) {
+  servers.erase(2);
+  simulation.schedule_after(1s, [&] { start_server(2, {.shard_count = 3}); });
+  EXPECT_THAT(simulation.run_task(router->call_endpoint({ServerId{2}, 2}, {}, make_deadline())),
+              Succeeds());
+  EXPECT_EQ(servers.at(2).handlers.at(2).requests.size(), 1);
+}
+
+TEST_F(RouterTest, BootstrapsFromAnyLiveSeedAndAdoptsOnlyNewerMaps) {
+  const std::vector<SeedServer> seeds = {{ServerId{3}, get_address(3)},
+                                         {ServerId{4}, get_address(4)}};
+  for (const std::uint32_t id : {1, 2, 3}) servers.erase(id);
+  reset_pool({kFileSystemId, {}});
+  router.emplace(loop, *pool, make_seed_map(seeds));
+  for (const auto& [served, expected] : {std::pair(5, 5), {4, 5}, {6, 6}}) {
+    *get_handler(4).response.mutable_cluster_map() = *make_cluster_map(served);
+    ASSERT_TRUE(simulation.run_task(router->refresh_cluster_map(make_deadline())));
+    EXPECT_EQ(router->get_cluster_map()->version(), expected);
+  }
+  get_handler(4).response.Clear();
+  EXPECT_THAT(simulation.run_task(router->refresh_cluster_map(make_deadline())),
+              FailsWith(Error::kIncompatible));
+}
+
+TEST_F(RouterTest, CarriesTheHighestObservedTime) {
+  EXPECT_FALSE(router->estimate_server_time());
+  for (const std::int64_t time : {500, 300, 0}) {
+    get_handler(1).response.set_time(time);
+    ASSERT_THAT(call_leader(), Succeeds());
+  }
+  EXPECT_EQ(get_handler(1).requests.back().observed_time(), 500);
+  const Timestamp estimate = *router->estimate_server_time();
+  simulation.run_for(1s);
+  EXPECT_EQ(router->estimate_server_time(), estimate + 1s);
+
+  router->observe_time(Timestamp::max());
+  simulation.run_for(1s);
+  EXPECT_EQ(router->estimate_server_time(), Timestamp::max());
+}
+
+TEST_F(RouterTest, LocalHandlerAnswersUntilItLosesLeadership) {
+  use_local_handler();
+  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(get_request_counts(), ElementsAre(0, 0, 0, 0));
+  local_handler.set_error(Error::kNotLeader, 2);
+  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(get_request_counts(), ElementsAre(0, 1, 0, 0));
+}
+
+TEST_F(RouterTest, LocalHandlerRunsToCompletionPastTheDeadline) {
+  use_local_handler();
+  local_handler.delay = 5s;
+  EXPECT_THAT(call_leader(make_mutation()), FailsWith(Error::kOutcomeUnknown));
+  EXPECT_EQ(local_handler.completed_count, 0);
+  simulation.run_for(5s);
+  EXPECT_EQ(local_handler.completed_count, 1);
+}
+
+}  // namespace
+}  // namespace tetherfs::rpc

@@ -1,0 +1,281 @@
+#include "runtime/tcp_network.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <deque>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include <asio/ip/tcp.hpp>
+#include <asio/write.hpp>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "base/limits.h"
+#include "runtime/tcp_address.h"
+#include "runtime/tcp_format.h"
+#include "runtime/tcp_listener.h"
+#include "tetherfs/result.h"
+#include "unit/runtime/loop_runner.h"
+
+namespace tetherfs::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+using asio::ip::tcp;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// One end of a connection, with a record of its callbacks.
+struct Peer final : ConnectionHandler {
+  explicit Peer(std::unique_ptr<Connection> new_connection, ShardIndex receiving_shard = 0)
+      : connection(std::move(new_connection)), shard(receiving_shard) {
+    connection->start(*this);
+  }
+
+  void on_frame(std::string_view frame) override {
+    frames.emplace_back(frame);
+    if (after_frame) after_frame();
+  }
+  void on_close() override { ++close_count; }
+
+  std::unique_ptr<Connection> connection;
+  ShardIndex shard;
+  std::vector<std::string> frames;
+  int close_count = 0;
+  std::function<void()> after_frame;
+};
+
+class TcpNetworkTest : public testing::Test {
+ protected:
+  TcpNetworkTest() {
+    for (ShardIndex shard = 0; shard < shards.size(); ++shard) {
+      shards[shard].set_accept_handler([this, shard](std::unique_ptr<Connection> connection) {
+        accepted.emplace_back(std::move(connection), shard);
+      });
+    }
+    start_listener({});
+  }
+
+  void start_listener(ListenerOptions options) {
+    listener.emplace(loop, "127.0.0.1:0", std::vector{&shards[0], &shards[1]}, options);
+    address = fmt::format("127.0.0.1:{}", listener->get_port());
+  }
+
+  Peer& wait_for_accept(std::size_t index = 0) {
+    EXPECT_TRUE(run_until(loop, [&] { return accepted.size() > index; }));
+    return accepted.at(index);
+  }
+
+  bool wait_for_frames(const Peer& peer, std::size_t frame_count) {
+    return run_until(loop, [&] { return peer.frames.size() >= frame_count; });
+  }
+
+  bool wait_for_close(const Peer& peer) {
+    return run_until(loop, [&] { return peer.close_count == 1; });
+  }
+
+  tcp::socket connect_raw_socket() {
+    tcp::socket socket(loop.get_io_context());
+    socket.connect({asio::ip::address_v4::loopback(), listener->get_port()});
+    socket.non_blocking(true);
+    return socket;
+  }
+
+  bool wait_for_close(tcp::socket& socket) {
+    return run_until(loop, [&] {
+      std::error_code error;
+      char byte = 0;
+      socket.read_some(asio::buffer(&byte, 1), error);
+      return error && error != asio::error::would_block;
+    });
+  }
+
+  AsioEventLoop loop;
+  TcpNetwork network{loop};
+  std::array<TcpNetwork, 2> shards{TcpNetwork(loop), TcpNetwork(loop)};
+  std::deque<Peer> accepted;
+  std::optional<TcpListener> listener;
+  std::string address;
+};
+
+template <typename T>
+void write_object(tcp::socket& socket, const T& object) {
+  asio::write(socket, asio::buffer(&object, sizeof object));
+}
+
+std::set<int> list_inheritable_descriptors() {
+  std::set<int> descriptors;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    if ((fcntl(descriptor, F_GETFD) & FD_CLOEXEC) == 0) descriptors.insert(descriptor);
+  }
+  return descriptors;
+}
+
+TEST_F(TcpNetworkTest, CarriesFramesOfEverySizeInBothDirections) {
+  const std::vector<std::string> frames = {"first", "", std::string(kMaxFrameBytes, 'x'), "last"};
+  Peer client(network.connect(address, 0));
+  for (const std::string& frame : frames) client.connection->send(frame);
+  Peer& server = wait_for_accept();
+  for (const std::string& frame : frames) server.connection->send(frame);
+  ASSERT_TRUE(wait_for_frames(server, frames.size()) && wait_for_frames(client, frames.size()));
+  EXPECT_TRUE(server.frames == frames && client.frames == frames);
+  EXPECT_EQ(client.connection->get_queued_bytes(), 0);
+}
+
+TEST_F(TcpNetworkTest, ShardIsTakenModuloTheShardCount) {
+  const Peer first(network.connect(address, 5));
+  EXPECT_EQ(wait_for_accept(0).shard, 1);
+  const Peer second(network.connect(address, 2));
+  EXPECT_EQ(wait_for_accept(1).shard, 0);
+}
+
+TEST_F(TcpNetworkTest, ResolvesHostNames) {
+  Peer client(network.connect(fmt::format("localhost:{}", listener->get_port()), 0));
+  client.connection->send("frame");
+  EXPECT_TRUE(wait_for_frames(wait_for_accept(), 1));
+}
+
+TEST_F(TcpNetworkTest, FailureToConnectIsReportedInALaterCallback) {
+  listener.reset();
+  for (const std::string& target : {address, std::string("address without a port")}) {
+    Peer client(network.connect(target, 0));
+    client.connection->send("frame");
+    EXPECT_EQ(client.close_count, 0);
+    EXPECT_TRUE(wait_for_close(client));
+  }
+}
+
+TEST_F(TcpNetworkTest, WritingToAClosedPeerRaisesNoSignal) {
+  Peer client(network.connect(address, 0));
+  client.connection->set_receive_paused(true);
+  wait_for_accept().connection.reset();
+  EXPECT_TRUE(run_until(loop, [&] {
+    client.connection->send("frame");
+    return client.close_count == 1;
+  }));
+}
+
+TEST_F(TcpNetworkTest, HandlerMayDestroyItsConnection) {
+  Peer client(network.connect(address, 0));
+  Peer& server = wait_for_accept();
+  server.after_frame = [&] { server.connection.reset(); };
+  client.connection->send("first");
+  client.connection->send("second");
+  ASSERT_TRUE(wait_for_close(client));
+  EXPECT_THAT(server.frames, ElementsAre("first"));
+  EXPECT_EQ(server.close_count, 0);
+}
+
+TEST_F(TcpNetworkTest, PausedReceiverGetsNoFrameAndBlocksTheSender) {
+  constexpr std::size_t kLargeFrameCount = 64;
+  Peer client(network.connect(address, 0));
+  Peer& server = wait_for_accept();
+  server.after_frame = [&] { server.connection->set_receive_paused(server.frames.size() == 1); };
+  client.connection->send("first");
+  client.connection->send("second");
+  for (std::size_t index = 0; index < kLargeFrameCount; ++index) {
+    client.connection->send(std::string(kMebibyte, 'x'));
+  }
+  ASSERT_TRUE(wait_for_frames(server, 1));
+  run_for(loop, 50ms);
+  EXPECT_GT(client.connection->get_queued_bytes(), 0);
+
+  server.connection->set_receive_paused(false);
+  EXPECT_EQ(server.frames.size(), 1);
+  EXPECT_TRUE(wait_for_frames(server, 2 + kLargeFrameCount));
+}
+
+TEST_F(TcpNetworkTest, OversizedLengthClosesOnlyItsConnection) {
+  Peer client(network.connect(address, 0));
+  const Peer& healthy = wait_for_accept(0);
+  tcp::socket socket = connect_raw_socket();
+  write_object(socket, Preamble());
+  write_object(socket, WireInteger(kMaxFrameBytes + 1));
+  EXPECT_TRUE(wait_for_close(wait_for_accept(1)));
+  EXPECT_TRUE(wait_for_close(socket));
+  client.connection->send("frame");
+  EXPECT_TRUE(wait_for_frames(healthy, 1));
+}
+
+TEST_F(TcpNetworkTest, WrongMagicOrVersionIsNotAccepted) {
+  for (const Preamble& preamble : {Preamble{.magic = {'G', 'E', 'T', ' '}},
+                                   Preamble{.transport_version{kTransportVersion + 1}}}) {
+    tcp::socket socket = connect_raw_socket();
+    write_object(socket, preamble);
+    EXPECT_TRUE(wait_for_close(socket));
+  }
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(TcpNetworkTest, IncompletePreambleTimesOut) {
+  start_listener({.preamble_timeout = 20ms});
+  tcp::socket socket = connect_raw_socket();
+  write_object(socket, kPreambleMagic);
+  EXPECT_TRUE(wait_for_close(socket));
+}
+
+TEST_F(TcpNetworkTest, OldestConnectionWithoutPreambleIsEvicted) {
+  start_listener({.preamble_timeout = 1h, .max_pending_connections = 1});
+  tcp::socket oldest = connect_raw_socket();
+  tcp::socket newest = connect_raw_socket();
+  EXPECT_TRUE(wait_for_close(oldest));
+  write_object(newest, Preamble());
+  wait_for_accept();
+}
+
+TEST_F(TcpNetworkTest, ListenerRecoversFromDescriptorExhaustion) {
+  tcp::socket socket = connect_raw_socket();
+  write_object(socket, Preamble());
+  rlimit original{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original), 0);
+  const rlimit exhausted{.rlim_cur = 0, .rlim_max = original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  run_for(loop, 50ms);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original), 0);
+  EXPECT_TRUE(accepted.empty());
+  wait_for_accept();
+}
+
+TEST_F(TcpNetworkTest, NoSocketIsInheritedByChildProcesses) {
+  const std::set<int> expected = list_inheritable_descriptors();
+  start_listener({});
+  const Peer client(network.connect(address, 0));
+  wait_for_accept();
+  EXPECT_THAT(list_inheritable_descriptors(), testing::IsSubsetOf(expected));
+}
+
+TEST_F(TcpNetworkTest, PortIsReusableAtOnceAfterARestart) {
+  const Peer client(network.connect(address, 0));
+  wait_for_accept().connection.reset();
+  ASSERT_TRUE(wait_for_close(client));
+  listener.reset();
+  EXPECT_NO_THROW(listener.emplace(loop, address, std::vector{&shards[0]}));
+}
+
+TEST_F(TcpNetworkTest, UnusableAddressIsNamedWithTheCause) {
+  const auto listen_on = [&](const std::string& target) {
+    return [this, target] { const TcpListener other(loop, target, {&network}); };
+  };
+  EXPECT_THAT(listen_on(address),
+              testing::ThrowsMessage<SetupError>(HasSubstr(address + ": Address already in use")));
+  EXPECT_THAT(listen_on("127.0.0.1"), testing::ThrowsMessage<SetupError>(HasSubstr("host:port")));
+}
+
+TEST(TcpAddressTest, SplitsHostAndPort) {
+  EXPECT_EQ(parse_tcp_address("[::1]:7000")->host, "::1");
+  EXPECT_EQ(parse_tcp_address("server:65535")->port, 65535);
+  for (const char* malformed : {"", "server", "server:", ":1", "server:65536", "server:1x"}) {
+    EXPECT_FALSE(parse_tcp_address(malformed)) << malformed;
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::runtime
