@@ -1,0 +1,104 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "base/check.h"
+#include "replication/replica.h"
+#include "runtime/future.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::metadata {
+
+class MapRowStore final : public storage::RowStore {
+ public:
+  std::optional<std::string_view> get(storage::RowKey row, std::string_view column) override {
+    const auto cell = cells_.find({row, std::string(column)});
+    if (cell == cells_.end()) return std::nullopt;
+    return cell->second;
+  }
+  void put(storage::RowKey row, std::string_view column, std::string value) override {
+    cells_[{row, std::string(column)}] = std::move(value);
+  }
+  void erase(storage::RowKey row, std::string_view column) override {
+    cells_.erase({row, std::string(column)});
+  }
+  void declare_row_empty(storage::RowKey row) override {
+    check(count_cells(row) == 0, "a row that is declared empty has no cell");
+  }
+  void scan_row(storage::RowKey row, std::string_view first_column, CellVisitor visitor) override {
+    scan_table(row, first_column, [&](std::uint64_t id, auto column, auto value) {
+      return id == row.id && visitor(column, value);
+    });
+  }
+  void scan_table(storage::RowKey row, std::string_view column, TableVisitor visitor) override {
+    for (auto cell = cells_.lower_bound({row, std::string(column)});
+         cell != cells_.end() && cell->first.first.table == row.table; ++cell) {
+      if (!visitor(cell->first.first.id, cell->first.second, cell->second)) return;
+    }
+  }
+
+  int count_cells(storage::RowKey row) {
+    int cell_count = 0;
+    scan_row(row, {}, [&](auto /*column*/, auto /*value*/) { return ++cell_count > 0; });
+    return cell_count;
+  }
+
+ private:
+  std::map<std::pair<storage::RowKey, std::string>, std::string> cells_;
+};
+
+// A group that commits each proposal after a fixed delay.
+class FakeReplica final : public replication::Replica {
+ public:
+  static constexpr auto kRoundTrip = std::chrono::milliseconds(1);
+
+  FakeReplica(runtime::EventLoop& loop, GroupId group) : loop_(loop), group_(group) {}
+
+  void start(replication::StateMachine& state_machine) {
+    state_machine_ = &state_machine;
+    state_machine.load();
+    state_machine.on_leadership_gained(term_);
+  }
+
+  // Discards uncommitted proposals and all state that is not in the store.
+  void fail_over() {
+    ++term_;
+    state_machine_->on_leadership_lost();
+    start(*state_machine_);
+  }
+
+  GroupId get_group() const override { return group_; }
+  MapRowStore& get_store() override { return store_; }
+  LogIndex get_applied_index() const override { return applied_index_; }
+  std::optional<ServerId> get_leader() const override { return ServerId{1}; }
+  std::optional<Term> get_leader_term() const override { return term_; }
+
+  Task<Result<std::any>> propose(Term term, std::string command) override {
+    if (term != term_) co_return Error::kNotLeader;
+    const runtime::Promise<Result<std::any>> applied(loop_);
+    loop_.add_timer(loop_.get_monotonic_time() + kRoundTrip, [=, this] {
+      if (term != term_) return applied.set_value(Error::kInterrupted);
+      applied.set_value(
+          Result<std::any>(tl::in_place, state_machine_->apply(++applied_index_, command)));
+    });
+    co_return co_await applied.get_future();
+  }
+
+  Task<Result<void>> wait_for_read_barrier() override {
+    co_await runtime::sleep_for(loop_, kRoundTrip);
+    co_return {};
+  }
+
+ private:
+  runtime::EventLoop& loop_;
+  GroupId group_;
+  MapRowStore store_;
+  replication::StateMachine* state_machine_ = nullptr;
+  Term term_ = 1;
+  LogIndex applied_index_ = 0;
+};
+
+}  // namespace tetherfs::metadata

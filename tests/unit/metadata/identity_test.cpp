@@ -1,0 +1,69 @@
+#include <set>
+
+#include "unit/metadata/partition_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+class IdentityTest : public PartitionTest {
+ protected:
+  static constexpr unsigned kNumberBits = 4;
+  static constexpr int kNumberCount = 1 << kNumberBits;
+
+  IdentityTest() : PartitionTest(kNumberBits) {}
+
+  void report_open(ObjectId object) {
+    proto::Request request;
+    request.mutable_report_open()->add_objects(to_underlying(object));
+    ASSERT_TRUE(send(request));
+  }
+};
+
+TEST_F(IdentityTest, RecycledNumberNeverMatchesAnOldId) {
+  std::set<ObjectId> deleted;
+  for (int round = 0; round < 4 * kNumberCount; ++round) {
+    const ObjectId file = create(make_create(kRootId, "file", "content"));
+    for (const ObjectId old_id : deleted) {
+      ASSERT_TRUE(get_attributes(old_id, Via::kDescriptor).has_error(Error::kStale));
+    }
+    ASSERT_TRUE(send(make_remove(kRootId, "file")));
+    ASSERT_TRUE(deleted.insert(file).second);
+    run_for(2 * kOrphanGrace);
+  }
+}
+
+TEST_F(IdentityTest, FullPartitionRefusesToAllocate) {
+  for (int index = 1; index < kNumberCount; ++index) {
+    create(make_create(kRootId, std::to_string(index)));
+  }
+  EXPECT_TRUE(send(make_create(kRootId, "extra")).has_error(Error::kNoSpace));
+  ASSERT_TRUE(send(make_remove(kRootId, "7")));
+  run_for(2 * kOrphanGrace);
+  EXPECT_TRUE(send(make_create(kRootId, "extra")));
+}
+
+TEST_F(IdentityTest, OrphanIsStaleByHandleAndLivesWhileItIsReported) {
+  const ObjectId file = create(make_create(kRootId, "file"));
+  ASSERT_TRUE(send(make_remove(kRootId, "file")));
+  EXPECT_TRUE(get_attributes(file).has_error(Error::kStale));
+  EXPECT_TRUE(resolve_path(file).has_error(Error::kStale));
+  for (int round = 0; round < 10; ++round) {
+    run_for(kOrphanGrace / 2);
+    report_open(file);
+  }
+  EXPECT_EQ(get_attributes(file, Via::kDescriptor).value().link_count, 0);
+  run_for(4 * kOrphanGrace);
+  EXPECT_TRUE(get_attributes(file, Via::kDescriptor).has_error(Error::kStale));
+}
+
+TEST_F(IdentityTest, NewLeaderWaitsAWholeGracePeriod) {
+  const ObjectId file = create(make_create(kRootId, "file"));
+  ASSERT_TRUE(send(make_remove(kRootId, "file")));
+  run_for(kOrphanGrace * 9 / 10);
+  replicas_[0].fail_over();
+  run_for(kOrphanGrace * 9 / 10);
+  EXPECT_TRUE(get_attributes(file, Via::kDescriptor));
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata

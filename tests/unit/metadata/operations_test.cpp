@@ -1,0 +1,135 @@
+#include <set>
+
+#include "base/limits.h"
+#include "metadata/hybrid_clock.h"
+#include "unit/metadata/partition_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using OperationsTest = PartitionTest;
+
+TEST_F(OperationsTest, InvalidNamesAreRefusedWithoutALogEntry) {
+  const LogIndex index = replicas_[0].get_applied_index();
+  for (const std::string& name : std::vector<std::string>{"", ".", "..", "a/b", {"a\0b", 3}}) {
+    EXPECT_TRUE(send(make_create(kRootId, name)).has_error(Error::kInvalidArgument));
+  }
+  const std::string long_name(kMaxNameBytes + 1, 'x');
+  EXPECT_TRUE(send(make_create(kRootId, long_name)).has_error(Error::kNameTooLong));
+  EXPECT_TRUE(send(make_mutation(kRootId)).has_error(Error::kUnsupported));
+  EXPECT_EQ(replicas_[0].get_applied_index(), index);
+}
+
+TEST_F(OperationsTest, SecondLinkNamesTheObjectAfterTheFirstIsRemoved) {
+  const ObjectId directory = create(make_mkdir(kRootId, "directory", 1));
+  const ObjectId file = create(make_create(kRootId, "first"));
+  const Reply linked = send(make_link(file, directory, "second"));
+  EXPECT_EQ(linked.value().mutation().attributes().change_time(),
+            get_attributes(file).value().change_time.time_since_epoch().count());
+  ASSERT_TRUE(send(make_rename(directory, "second", directory, "third")));
+  ASSERT_TRUE(send(make_remove(kRootId, "first")));
+  EXPECT_EQ(resolve_path(file).value(), "/directory/third");
+  EXPECT_EQ(get_attributes(file).value().link_count, 1);
+}
+
+TEST_F(OperationsTest, RenameBetweenLinksOfOneObjectChangesNothing) {
+  const ObjectId directory = create(make_mkdir(kRootId, "directory", 1));
+  const ObjectId file = create(make_create(kRootId, "first"));
+  ASSERT_TRUE(send(make_link(file, directory, "second")));
+  const Attributes expected = get_attributes(file).value();
+  EXPECT_TRUE(send(make_rename(kRootId, "first", directory, "second")));
+  EXPECT_EQ(lookup(kRootId, "first").value(), file);
+  EXPECT_EQ(get_attributes(file).value(), expected);
+}
+
+TEST_F(OperationsTest, ExchangeUpdatesSubdirectoryCounts) {
+  const ObjectId left = create(make_mkdir(kRootId, "left", 1));
+  const ObjectId right = create(make_mkdir(kRootId, "right", 2));
+  const ObjectId directory = create(make_mkdir(left, "x", 3));
+  const ObjectId file = create(make_create(right, "y"));
+  EXPECT_TRUE(send(make_rename(left, "x", right, "y")).has_error(Error::kNotDirectory));
+  EXPECT_TRUE(
+      send(make_rename(left, "x", right, "y", RenameMode::kNoReplace)).has_error(Error::kExists));
+  ASSERT_TRUE(send(make_rename(left, "x", right, "y", RenameMode::kExchange)));
+  EXPECT_EQ(resolve_path(directory).value(), "/right/y");
+  EXPECT_EQ(resolve_path(file).value(), "/left/x");
+  EXPECT_EQ(get_attributes(left).value().link_count, 2);
+  EXPECT_EQ(get_attributes(right).value().link_count, 3);
+}
+
+TEST_F(OperationsTest, StickyDirectoryProtectsAFileOfAnotherPartition) {
+  const ObjectId shared = create(make_mkdir(kRootId, "shared", 1));
+  ASSERT_TRUE(send(make_chmod(shared, 01777)));
+  ASSERT_TRUE(send(make_link(create(make_create(kRootId, "file")), shared, "file")));
+  caller_.set_uid(1000);
+  EXPECT_TRUE(send(make_remove(shared, "file")).has_error(Error::kNotPermitted));
+  EXPECT_TRUE(send(make_remove(kRootId, "file")).has_error(Error::kAccessDenied));
+  EXPECT_TRUE(send(make_chmod(shared, 0777)).has_error(Error::kNotPermitted));
+  create(make_create(shared, "own"));
+  EXPECT_TRUE(send(make_remove(shared, "own")));
+}
+
+TEST_F(OperationsTest, WriteIsBoundedByTheInlineLimit) {
+  const ObjectId file = create(make_create(kRootId, "file", "abc"));
+  const auto write_at = [&](std::uint64_t offset) {
+    proto::Request request = make_mutation(file);
+    auto& write = *request.mutable_mutation()->mutable_write();
+    write.set_object(to_underlying(file));
+    write.set_offset(offset);
+    write.set_data("z");
+    return send(request);
+  };
+  EXPECT_TRUE(write_at(kMaxInlineFileBytes).has_error(Error::kFileTooLarge));
+  EXPECT_TRUE(write_at(UINT64_MAX).has_error(Error::kFileTooLarge));
+  EXPECT_EQ(write_at(kMaxInlineFileBytes - 1).value().mutation().attributes().size(),
+            kMaxInlineFileBytes);
+}
+
+TEST_F(OperationsTest, PagesReturnEachEntryOnce) {
+  constexpr int kFileCount = 50;
+  for (int index = 0; index < kFileCount; ++index) {
+    create(make_create(kRootId, std::to_string(index)));
+  }
+  std::set<std::string> names;
+  proto::ReadDirectoryReply page;
+  for (std::uint64_t cookie = 0; !page.is_last();) {
+    page = send(make_listing(kRootId, cookie, 7)).value().query().read_directory();
+    for (const proto::Entry& entry : page.entries()) {
+      EXPECT_TRUE(names.insert(entry.name()).second);
+      cookie = entry.cookie();
+    }
+  }
+  EXPECT_EQ(names.size(), kFileCount);
+}
+
+TEST_F(OperationsTest, ScanContinuesWithinALargeDirectory) {
+  constexpr int kFileCount = 3000;
+  for (int index = 0; index < kFileCount; ++index) {
+    start(make_create(kRootId, std::to_string(index), "content"));
+  }
+  run_for(std::chrono::seconds(1));
+  int entry_count = 0;
+  int file_count = 0;
+  proto::Request request;
+  do {
+    request.mutable_scan();
+    const proto::ScanReply page = send(request).value().scan();
+    for (const auto& entry : page.entries()) entry_count += ObjectId{entry.directory()} == kRootId;
+    for (const auto& object : page.objects()) file_count += object.content_bytes() == 7;
+    request.mutable_scan()->set_cursor(page.next_cursor());
+  } while (!request.scan().cursor().empty());
+  EXPECT_EQ(entry_count, kFileCount);
+  EXPECT_EQ(file_count, kFileCount);
+}
+
+TEST_F(OperationsTest, ClockFollowsOnlyPlausibleTimestamps) {
+  HybridClock clock(process_.get_loop(), std::chrono::minutes(1));
+  const Timestamp start_time = clock.get_time();
+  clock.observe(start_time + std::chrono::seconds(30));
+  clock.observe(start_time + std::chrono::hours(1));
+  EXPECT_GT(clock.get_time(), start_time + std::chrono::seconds(30));
+  EXPECT_LT(clock.get_time(), start_time + std::chrono::seconds(31));
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata

@@ -1,0 +1,51 @@
+#include "metadata/state/tables.h"
+#include "unit/metadata/partition_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using RetryTest = PartitionTest;
+
+TEST_F(RetryTest, RetryAfterFailoverGetsTheOriginalReply) {
+  const proto::Request request = make_create(kRootId, "file");
+  const ObjectId file = create(request);
+  ASSERT_TRUE(send(make_remove(kRootId, "file")));
+  replicas_[0].fail_over();
+  EXPECT_EQ(create(request), file);
+  EXPECT_TRUE(lookup(kRootId, "file").has_error(Error::kNotFound));
+}
+
+TEST_F(RetryTest, FailureIsStoredToo) {
+  const proto::Request request = make_remove(kRootId, "file");
+  ASSERT_TRUE(send(request).has_error(Error::kNotFound));
+  create(make_create(kRootId, "file"));
+  EXPECT_TRUE(send(request).has_error(Error::kNotFound));
+}
+
+TEST_F(RetryTest, WatermarkDiscardsRepliesAndBlocksOlderDuplicates) {
+  const proto::Request creation = make_create(kRootId, "file");
+  create(creation);
+  proto::Request removal = make_remove(kRootId, "file");
+  removal.mutable_mutation()->mutable_id()->set_watermark(removal.mutation().id().sequence());
+  ASSERT_TRUE(send(removal));
+
+  EXPECT_EQ(replicas_[0].get_store().count_cells({kSessionTable, 1}), 2);
+  EXPECT_TRUE(send(creation).has_error(Error::kOutcomeUnknown));
+  EXPECT_TRUE(lookup(kRootId, "file").has_error(Error::kNotFound));
+}
+
+TEST_F(RetryTest, RequestOfAForgottenClientIsRefused) {
+  const proto::Request request = make_create(kRootId, "file");
+  create(request);
+  ASSERT_TRUE(send(make_remove(kRootId, "file")));
+  run_for(2 * kSessionTimeout);
+  ASSERT_EQ(replicas_[0].get_store().count_cells({kSessionTable, 1}), 0);
+
+  EXPECT_TRUE(send(request).has_error(Error::kOutcomeUnknown));
+  EXPECT_TRUE(send(make_create(kRootId, "other")));
+  EXPECT_TRUE(send(request).has_error(Error::kOutcomeUnknown));
+  EXPECT_TRUE(lookup(kRootId, "file").has_error(Error::kNotFound));
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata

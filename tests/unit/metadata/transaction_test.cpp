@@ -1,0 +1,215 @@
+#include <algorithm>
+
+#include "unit/metadata/partition_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using std::chrono::milliseconds;
+
+bool is_decision(const proto::Request& request) {
+  return request.has_resolve() || request.has_inquire();
+}
+
+// /a, /b and /c are in partitions 1, 2 and 3.
+class TransactionTest : public PartitionTest {
+ protected:
+  TransactionTest() { run_for(milliseconds(100)); }
+
+  void release_requests() {
+    is_held_ = [](const proto::Request&) { return false; };
+  }
+
+  ObjectId a_ = create(make_mkdir(kRootId, "a", 1));
+  ObjectId b_ = create(make_mkdir(kRootId, "b", 2));
+  ObjectId c_ = create(make_mkdir(kRootId, "c", 3));
+  ObjectId file_ = create(make_create(a_, "source"));
+};
+
+TEST_F(TransactionTest, RenameWithinADirectoryIsOneLogEntry) {
+  const LogIndex index = replicas_[1].get_applied_index();
+  ASSERT_TRUE(send(make_rename(a_, "source", a_, "target")));
+  EXPECT_EQ(replicas_[1].get_applied_index(), index + 1);
+}
+
+TEST_F(TransactionTest, RenameSpansFourPartitions) {
+  const ObjectId moved = create(make_create(kRootId, "moved"));
+  const ObjectId replaced = create(make_create(c_, "replaced"));
+  ASSERT_TRUE(send(make_rename(kRootId, "moved", a_, "x")));
+  ASSERT_TRUE(send(make_rename(c_, "replaced", b_, "y")));
+
+  ASSERT_TRUE(send(make_rename(a_, "x", b_, "y")));
+  EXPECT_TRUE(lookup(a_, "x").has_error(Error::kNotFound));
+  EXPECT_EQ(lookup(b_, "y").value(), moved);
+  EXPECT_EQ(resolve_path(moved).value(), "/b/y");
+  EXPECT_TRUE(get_attributes(replaced).has_error(Error::kStale));
+  EXPECT_EQ(count_transaction_records(), 0);
+}
+
+TEST_F(TransactionTest, ReadsWaitForACommittedIntent) {
+  is_held_ = is_decision;
+  ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
+  const Call& target_lookup = start(make_lookup(b_, "target"));
+  const Call& listing = start(make_listing(b_));
+  EXPECT_TRUE(lookup(b_, "unrelated").has_error(Error::kNotFound));
+  run_for(milliseconds(500));
+  EXPECT_FALSE(target_lookup || listing);
+
+  release_requests();
+  EXPECT_EQ(wait_for(target_lookup).value().query().lookup().entry().id(), to_underlying(file_));
+  EXPECT_EQ(wait_for(listing).value().query().read_directory().entries_size(), 1);
+}
+
+TEST_F(TransactionTest, PendingInsertKeepsADirectoryFromBeingRemoved) {
+  is_held_ = is_decision;
+  ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
+  const Call& removal = start(make_remove(kRootId, "b", true));
+  run_for(milliseconds(50));
+  release_requests();
+  EXPECT_TRUE(wait_for(removal).has_error(Error::kNotEmpty));
+}
+
+TEST_F(TransactionTest, NewHomeLeaderDeliversTheCommit) {
+  is_held_ = is_decision;
+  ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
+  replicas_[1].fail_over();
+  replicas_[2].fail_over();
+  is_held_ = [](const proto::Request& request) { return request.has_inquire(); };
+  EXPECT_EQ(lookup(b_, "target").value(), file_);
+  EXPECT_EQ(count_transaction_records(), 0);
+}
+
+TEST_F(TransactionTest, ParticipantLearnsTheCommitByInquiry) {
+  is_held_ = [](const proto::Request& request) { return request.has_resolve(); };
+  ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
+  EXPECT_EQ(lookup(b_, "target").value(), file_);
+}
+
+TEST_F(TransactionTest, IntentOfAFailedCoordinatorIsAborted) {
+  const LogIndex index = replicas_[2].get_applied_index();
+  start(make_rename(a_, "source", b_, "target"));
+  ASSERT_TRUE(simulation_.run_until([&] { return replicas_[2].get_applied_index() > index; },
+                                    milliseconds(100)));
+  is_held_ = [](const proto::Request& request) { return request.has_mutation(); };
+  replicas_[1].fail_over();
+  EXPECT_TRUE(lookup(b_, "target").has_error(Error::kNotFound));
+  EXPECT_EQ(lookup(a_, "source").value(), file_);
+  EXPECT_EQ(count_transaction_records(), 0);
+}
+
+TEST_F(TransactionTest, DuplicateOfEachInternalMessageHasNoEffect) {
+  delivered_requests_.clear();
+  ASSERT_TRUE(send(make_link(file_, b_, "second")));
+  ASSERT_TRUE(send(make_rename(b_, "second", c_, "third")));
+  ASSERT_TRUE(send(make_remove(c_, "third")));
+  ASSERT_EQ(count_transaction_records(), 0);
+
+  for (const proto::Request& request : std::exchange(delivered_requests_, {})) {
+    EXPECT_TRUE(send(request));
+  }
+  EXPECT_EQ(count_transaction_records(), 0);
+  EXPECT_EQ(get_attributes(file_).value().link_count, 1);
+  EXPECT_EQ(get_attributes(c_).value().size, 0);
+}
+
+TEST_F(TransactionTest, LateDuplicatePrepareIsDroppedWhileTheCommitRecordExists) {
+  is_held_ = is_decision;
+  ASSERT_TRUE(send(make_link(file_, b_, "second")));
+  const auto prepare = std::ranges::find_if(delivered_requests_, [](const auto& request) {
+    return request.prepare().step().has_add_link();
+  });
+  ASSERT_TRUE(send(*prepare));
+  release_requests();
+  EXPECT_EQ(get_attributes(file_).value().link_count, 2);
+}
+
+TEST_F(TransactionTest, AbortedMkdirFreesItsNumber) {
+  const Call& first = start(make_mkdir(a_, "directory", 2));
+  const Call& second = start(make_mkdir(a_, "directory", 2));
+  EXPECT_NE(wait_for(first).has_value(), wait_for(second).has_value());
+  EXPECT_EQ(count_transaction_records(), 0);
+  EXPECT_EQ(partitions_[2]->get_object_count(), 2);
+}
+
+TEST_F(TransactionTest, DirectoryCannotMoveBelowItself) {
+  const ObjectId child = create(make_mkdir(a_, "child", 2));
+  const ObjectId grandchild = create(make_mkdir(child, "grandchild", 3));
+  EXPECT_TRUE(send(make_rename(kRootId, "a", a_, "x")).has_error(Error::kInvalidArgument));
+  EXPECT_TRUE(send(make_rename(kRootId, "a", grandchild, "x")).has_error(Error::kInvalidArgument));
+  EXPECT_TRUE(send(make_rename(child, "grandchild", kRootId, "a", RenameMode::kExchange))
+                  .has_error(Error::kInvalidArgument));
+  EXPECT_EQ(resolve_path(grandchild).value(), "/a/child/grandchild");
+  EXPECT_EQ(count_transaction_records(), 0);
+}
+
+TEST_F(TransactionTest, RingOfConcurrentMovesLeavesExactlyOneRefused) {
+  constexpr int kRingSize = 12;
+  std::vector<ObjectId> inner_directories;
+  for (int index = 0; index < kRingSize; ++index) {
+    const ObjectId outer = create(make_mkdir(kRootId, std::to_string(index), index));
+    inner_directories.push_back(create(make_mkdir(outer, "inner", index + 1)));
+  }
+  std::vector<const Call*> moves;
+  moves.reserve(kRingSize);
+  for (int index = 0; index < kRingSize; ++index) {
+    const ObjectId new_parent = inner_directories[(index + 1) % kRingSize];
+    moves.push_back(&start(make_rename(kRootId, std::to_string(index), new_parent, "moved")));
+  }
+  EXPECT_EQ(std::ranges::count_if(moves, [&](const Call* move) { return !wait_for(*move); }), 1);
+  for (const ObjectId directory : inner_directories) EXPECT_TRUE(resolve_path(directory));
+  EXPECT_GT(get_counter("transaction_restarts"), 0);
+}
+
+TEST_F(TransactionTest, ListingIsNotStarvedByAStreamOfRenames) {
+  constexpr int kRenameCount = 400;
+  for (int index = 0; index < kRenameCount; ++index) create(make_create(a_, std::to_string(index)));
+  const Call* listing = nullptr;
+  for (int index = 0; index < kRenameCount; ++index) {
+    start(make_rename(a_, std::to_string(index), b_, std::to_string(index)));
+    run_for(std::chrono::microseconds(250));
+    if (index == kRenameCount / 4) listing = &start(make_listing(b_));
+  }
+  EXPECT_TRUE(listing->has_value());
+  EXPECT_EQ(count_transaction_records(), 0);
+  EXPECT_EQ(get_attributes(b_).value().size, kRenameCount);
+}
+
+TEST_F(TransactionTest, RenameIsNotStarvedByASourceThatKeepsChanging) {
+  constexpr int kReplacementCount = 200;
+  for (int index = 0; index < kReplacementCount; ++index) {
+    create(make_create(a_, std::to_string(index)));
+  }
+  const Call& rename = start(make_rename(a_, "source", b_, "target"));
+  for (int index = 0; index < kReplacementCount; ++index) {
+    start(make_rename(a_, std::to_string(index), a_, "source"));
+    run_for(std::chrono::microseconds(250));
+  }
+  ASSERT_TRUE(rename.has_value());
+  EXPECT_EQ(resolve_path(lookup(b_, "target").value()).value(), "/b/target");
+}
+
+TEST_F(TransactionTest, ObjectOfAMissingPartitionIsStale) {
+  const ObjectId missing = make_object_id(GroupId{77}, 1);
+  EXPECT_TRUE(send(make_rename(a_, "source", missing, "x")).has_error(Error::kStale));
+  EXPECT_TRUE(send(make_link(missing, a_, "x")).has_error(Error::kStale));
+  EXPECT_TRUE(resolve_path(missing).has_error(Error::kStale));
+}
+
+TEST_F(TransactionTest, PathIsNeverAssembledFromDifferentInstants) {
+  // Once the leaf's link has been read, the leaf leaves /a and /a is renamed.
+  const ObjectId leaf = create(make_mkdir(a_, "leaf", 2));
+  is_held_ = [](const proto::Request& request) {
+    return request.has_read_links() && request.group() == 1;
+  };
+  proto::Request request;
+  request.mutable_resolve_paths()->add_objects(to_underlying(leaf));
+  const Call& resolution = start(request);
+  run_for(milliseconds(20));
+  ASSERT_TRUE(send(make_rename(a_, "leaf", c_, "leaf")));
+  ASSERT_TRUE(send(make_rename(kRootId, "a", kRootId, "renamed")));
+  release_requests();
+  EXPECT_EQ(wait_for(resolution).value().resolve_paths().items(0).path(), "/c/leaf");
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata
