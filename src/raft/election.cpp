@@ -43,9 +43,8 @@ void Node::schedule_election_retry() {
 }
 
 void Node::tick_election() {
-  // Nobody has been asked yet while the candidate's own vote is being written.
-  const auto* candidate = std::get_if<Candidate>(&role_);
-  if (candidate != nullptr && candidate->votes && candidate->votes->empty()) return;
+  // An election cannot finish before this node's vote is durable, however slow the disk is.
+  if (outbox_.get_durable_write() < vote_write_) return;
   if (election_ticks_ > 1) {
     --election_ticks_;
   } else {

@@ -172,6 +172,7 @@ void Node::set_hard_state(HardState hard_state) {
   if (hard_state == hard_state_) return;
   hard_state_ = hard_state;
   is_hard_state_unwritten_ = true;
+  if (hard_state.vote) vote_write_ = last_write_ + 1;
 }
 
 void Node::append_entry(proto::RaftEntry entry) {

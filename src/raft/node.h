@@ -231,6 +231,7 @@ class Node {
   bool is_hard_state_unwritten_ = false;
   std::optional<LogIndex> first_unwritten_index_;
   WriteId last_write_ = 0;
+  WriteId vote_write_ = 0;  // Stores the newest vote.
   Outbox outbox_;
 };
 

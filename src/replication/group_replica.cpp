@@ -211,7 +211,6 @@ void GroupReplica::apply_entry(LogIndex index) {
   ++shard_.counters.entries_applied;
 
   if (!proposals_.empty() && proposals_.front().index == index) {
-    // A Result<std::any> would itself convert to std::any, so the value is placed explicitly.
     proposals_.front().result.set_value(Result<std::any>(tl::in_place, std::move(result)));
     proposals_.pop_front();
   }

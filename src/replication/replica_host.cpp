@@ -71,11 +71,10 @@ bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) 
 }
 
 void ReplicaHost::on_connection_closed(rpc::Endpoint endpoint) {
-  for (auto& [group, slot] : slots_) {
-    if (slot.replica->get_leader() != endpoint.server) continue;
-    handle_link_event(endpoint, LinkEvent::kSuspected);
-    return;
-  }
+  // Every failed reconnect to a dead server is reported too, and must not wake the groups.
+  const bool leads_any_group = std::ranges::any_of(
+      slots_, [&](const auto& slot) { return slot.second.replica->get_leader() == endpoint.server; });
+  if (leads_any_group) handle_link_event(endpoint, LinkEvent::kSuspected);
 }
 
 bool ReplicaHost::is_peer_alive(ServerId server) const {
