@@ -1,0 +1,130 @@
+#include "cluster_fixture.h"
+
+namespace tetherfs::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+// All durations are virtual time, so they are properties of the protocol.
+class LivenessTest : public ClusterTest {
+ protected:
+  bool is_leader_replaced_within(runtime::Duration timeout) {
+    return cluster->wait_until(
+        [&] { return cluster->find_leader().value_or(kServer1) != kServer1; }, timeout);
+  }
+
+  void block_direction(ServerId source, ServerId target) {
+    cluster->get_network().block_direction(TestCluster::get_address(source),
+                                           TestCluster::get_address(target));
+  }
+};
+
+TEST_F(LivenessTest, PreferredLeadersWinTheFirstElections) {
+  start_cluster({.group_count = 6});
+  for (std::uint32_t group = 0; group < 6; ++group) {
+    EXPECT_EQ(cluster->find_leader(GroupId{group}), ServerId{group % 3 + 1});
+  }
+  EXPECT_EQ(cluster->sum_counter(&Counters::elections_won), 6);
+}
+
+TEST_F(LivenessTest, IdleGroupsSendNoMessages) {
+  start_cluster({.group_count = 30});
+  run_for(1s);
+  const std::uint64_t message_count = cluster->sum_counter(&Counters::raft_messages_sent);
+  const std::uint64_t batch_count = cluster->sum_counter(&Counters::peer_batches_sent);
+  run_for(10s);
+  EXPECT_EQ(cluster->sum_counter(&Counters::raft_messages_sent), message_count);
+  // Six directed links, each with one batch per tick.
+  EXPECT_LE(cluster->sum_counter(&Counters::peer_batches_sent) - batch_count, 6 * 401);
+}
+
+TEST_F(LivenessTest, ReplacesKilledLeaderBeforeThePeerTimeout) {
+  start_cluster();
+  cluster->crash_server(kServer1);
+  EXPECT_TRUE(is_leader_replaced_within(100ms));
+}
+
+TEST_F(LivenessTest, ReplacesPausedLeader) {
+  start_cluster();
+  cluster->get_process(kServer1).pause();
+  EXPECT_TRUE(is_leader_replaced_within(300ms));
+  EXPECT_FALSE(cluster->wait_until([&] { return !cluster->find_leader(); }, 1s));
+  EXPECT_FALSE(cluster->get_host(kServer2).is_peer_alive(kServer1));
+  EXPECT_TRUE(cluster->get_host(kServer2).is_peer_alive(kServer3));
+}
+
+TEST_F(LivenessTest, ReplacesLeaderThatCannotSend) {
+  start_cluster();
+  block_direction(kServer1, kServer2);
+  block_direction(kServer1, kServer3);
+  EXPECT_TRUE(is_leader_replaced_within(300ms));
+}
+
+TEST_F(LivenessTest, ReplacesLeaderThatCannotReceive) {
+  start_cluster();
+  block_direction(kServer2, kServer1);
+  block_direction(kServer3, kServer1);
+  EXPECT_TRUE(is_leader_replaced_within(350ms));
+}
+
+TEST_F(LivenessTest, ElectsAgainAfterLeaderRestartsWithinThePeerTimeout) {
+  start_cluster();
+  cluster->crash_server(kServer1, simulation::CrashKind::kPowerLoss);
+  cluster->start_server(kServer1);
+  EXPECT_TRUE(cluster->wait_until([&] { return cluster->find_leader().has_value(); }, 300ms));
+}
+
+TEST_F(LivenessTest, KeepsLeaderThatOneFollowerCannotReach) {
+  start_cluster();
+  block_direction(kServer1, kServer2);
+  block_direction(kServer2, kServer1);
+  run_for(5s);
+  cluster->get_network().heal_partitions();
+  expect_convergence();
+  EXPECT_EQ(cluster->get_replica(kServer1).get_leader_term(), 1);
+}
+
+TEST_F(LivenessTest, KeepsLeaderWhenAllServersStallTogether) {
+  start_cluster();
+  for (int round = 0; round < 20; ++round) {
+    for (const ServerId server : cluster->get_servers()) cluster->get_process(server).pause();
+    run_for(2s);
+    for (const ServerId server : cluster->get_servers()) cluster->get_process(server).resume();
+    run_for(500ms);
+  }
+  EXPECT_EQ(cluster->get_replica(kServer1).get_leader_term(), 1);
+}
+
+TEST_F(LivenessTest, ElectsLeaderWhenSyncsAreSlowerThanEveryTimeout) {
+  start_cluster();
+  for (const ServerId server : {kServer2, kServer3}) {
+    cluster->get_log_executor(server).set_latency({500ms, 600ms});
+  }
+  cluster->crash_server(kServer1);
+  EXPECT_TRUE(is_leader_replaced_within(30s));
+}
+
+TEST_F(LivenessTest, IsolatedLeaderFailsPendingOperations) {
+  start_cluster();
+  cluster->isolate_server(kServer1);
+  std::optional<Result<void>> proposal;
+  std::optional<Result<void>> barrier;
+  cluster->start_proposal(kServer1, kGroup, &proposal);
+  cluster->start_barrier(kServer1, kGroup, &barrier);
+  ASSERT_TRUE(cluster->wait_until([&] { return proposal && barrier; }, 300ms));
+  EXPECT_TRUE(proposal->has_error(Error::kInterrupted));
+  EXPECT_TRUE(barrier->has_error(Error::kNotLeader));
+}
+
+TEST_F(LivenessTest, LeadershipReturnsToThePreferredLeaderAfterTheDelay) {
+  start_cluster();
+  cluster->crash_server(kServer1);
+  ASSERT_TRUE(cluster->commit_commands(5));
+  cluster->start_server(kServer1);
+  const auto is_returned = [&] { return cluster->find_leader() == kServer1; };
+  EXPECT_FALSE(cluster->wait_until(is_returned, 2s));
+  EXPECT_TRUE(cluster->wait_until(is_returned, 2s));
+}
+
+}  // namespace
+}  // namespace tetherfs::replication

@@ -1,0 +1,296 @@
+#include "test_cluster.h"
+
+#include <algorithm>
+#include <functional>
+
+#include <fmt/format.h>
+
+namespace tetherfs::replication {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr storage::RowKey kDigestRow{.table = 1};
+constexpr std::uint8_t kCommandTable = 2;
+
+// Checks each callback against the group's history and the contract of StateMachine.
+class RecordingStateMachine final : public StateMachine {
+ public:
+  RecordingStateMachine(ServerId server, Replica& replica, GroupHistory& history,
+                        std::vector<std::string>& violations)
+      : server_(server), replica_(replica), history_(history), violations_(violations) {}
+
+  void load() override {
+    expect(!is_leading_, "load during a leadership");
+    digest_ = replica_.get_store().get(kDigestRow, "").value_or("");
+  }
+
+  std::any apply(LogIndex index, std::string_view command) override {
+    digest_ = std::to_string(std::hash<std::string>{}(digest_ + std::string(command)));
+    replica_.get_store().put(kDigestRow, "", digest_);
+    replica_.get_store().put({kCommandTable, index % 64}, "", std::string(command));
+    expect(history_.digests.try_emplace(index, digest_).first->second == digest_,
+           fmt::format("divergent state at index {}", index));
+    return index;
+  }
+
+  void on_leadership_gained(Term term) override {
+    expect(!std::exchange(is_leading_, true), "leadership gained twice");
+    expect(history_.leaders.try_emplace(term, server_).second, "second leadership of one term");
+  }
+
+  void on_leadership_lost() override {
+    expect(std::exchange(is_leading_, false), "leadership lost twice");
+  }
+
+ private:
+  void expect(bool condition, std::string_view violation) {
+    if (condition) return;
+    violations_.push_back(fmt::format("server {}, group {}: {}", to_underlying(server_),
+                                      to_underlying(replica_.get_group()), violation));
+  }
+
+  ServerId server_;
+  Replica& replica_;
+  GroupHistory& history_;
+  std::vector<std::string>& violations_;
+  std::string digest_;
+  bool is_leading_ = false;
+};
+
+}  // namespace
+
+class TestCluster::Shard final : public rpc::InboundHandler {
+ public:
+  Shard(TestCluster& cluster, simulation::Process& process, rpc::Endpoint endpoint,
+        storage::WriteAheadLog& log, storage::StoreWriter& writer)
+      : loop_(process.get_loop(endpoint.shard)),
+        pool_(loop_, process.get_network(endpoint.shard), {.endpoint = endpoint}),
+        transport_(pool_),
+        store_(loop_, writer, cluster.options_.store),
+        host_(loop_, endpoint, process.get_loop_count(), log, store_, transport_,
+              cluster.options_.replication,
+              [&cluster, endpoint](Replica& replica) {
+                return std::make_unique<RecordingStateMachine>(
+                    endpoint.server, replica, cluster.histories_[replica.get_group()],
+                    cluster.violations_);
+              }),
+        rpc_server_(loop_, process.get_network(endpoint.shard),
+                    {.endpoint = endpoint, .shard_count = process.get_loop_count()}, *this) {
+    for (const ServerId server : cluster.servers_) pool_.set_address(server, get_address(server));
+    pool_.set_close_handler(std::bind_front(&ReplicaHost::on_connection_closed, &host_));
+  }
+
+  Task<proto::Response> handle_request(const proto::Request& /*request*/) override { co_return {}; }
+
+  bool handle_peer_batch(rpc::Endpoint sender, std::string_view payload) override {
+    const bool is_well_formed = host_.deliver_batch(sender, payload);
+    check(is_well_formed, "a host sends well-formed batches");
+    return is_well_formed;
+  }
+
+  ReplicaHost& get_host() { return host_; }
+
+ private:
+  runtime::EventLoop& loop_;
+  rpc::ConnectionPool pool_;
+  PoolTransport transport_;
+  storage::ShardStore store_;
+  ReplicaHost host_;
+  rpc::RpcServer rpc_server_;
+};
+
+struct TestCluster::Instance {
+  Instance(TestCluster& cluster, ServerId server, std::uint32_t shard_count)
+      : process(cluster.simulation_, get_address(server), {.loop_count = shard_count}),
+        log_executor(process.create_executor()),
+        log(cluster.get_machine(server).disk, log_executor, cluster.options_.log,
+            process.get_loop().generate_random()),
+        store_executor(process.create_executor()),
+        writer(cluster.get_machine(server).store, store_executor, process.create_executor()) {
+    for (ShardIndex shard = 0; shard < shard_count; ++shard) {
+      shards.emplace_back(cluster, process, rpc::Endpoint{server, shard}, log, writer);
+    }
+  }
+
+  ~Instance() { process.crash(); }
+
+  simulation::Process process;
+  simulation::SimulatedExecutor& log_executor;
+  storage::WriteAheadLog log;
+  simulation::SimulatedExecutor& store_executor;
+  storage::StoreWriter writer;
+  std::deque<Shard> shards;
+  runtime::TaskScope operations;
+};
+
+ClusterOptions make_tiny_options() {
+  return {.replication = {.raft = {.max_append_bytes = 300,
+                                   .max_inflight_bytes = 1000,
+                                   .max_inflight_entries = 6,
+                                   .max_uncommitted_bytes = 2000},
+                          .preferred_leader_delay = 500ms,
+                          .cached_entry_bytes = 1,
+                          .retained_entry_count = 8,
+                          .max_compaction_delay = 1s,
+                          .max_apply_batch = 3,
+                          .snapshot_chunk_bytes = 200},
+          .log = {.segment_bytes = 4 * kKibibyte, .budget_bytes = 8 * kKibibyte},
+          .store = {
+              .cache_bytes = 1000, .dirty_bytes = 2000, .flush_bytes = 500, .sync_interval = 20ms}};
+}
+
+TestCluster::Machine::Machine(simulation::Random& random) : disk(random) {}
+
+TestCluster::TestCluster(const ClusterOptions& options)
+    : options_(options), simulation_(options.seed) {
+  for (std::uint32_t id = 1; id <= options.server_count; ++id) {
+    servers_.push_back(ServerId{id});
+    machines_.emplace_back(simulation_.get_random());
+  }
+  for (const ServerId server : servers_) start_server(server);
+}
+
+TestCluster::~TestCluster() = default;
+
+std::string TestCluster::get_address(ServerId server) {
+  return fmt::format("server-{}:7000", to_underlying(server));
+}
+
+void TestCluster::start_server(ServerId server, std::uint32_t shard_count) {
+  get_machine(server).instance = std::make_unique<Instance>(*this, server, shard_count);
+  for (std::uint32_t group = 0; group < options_.group_count; ++group) {
+    get_host(server, GroupId{group})
+        .add_group(GroupId{group}, servers_, servers_[group % servers_.size()]);
+  }
+}
+
+void TestCluster::crash_server(ServerId server, simulation::CrashKind kind) {
+  Machine& machine = get_machine(server);
+  machine.instance->process.crash(kind);
+  machine.instance.reset();
+  if (kind == simulation::CrashKind::kPowerLoss) machine.disk.crash();
+  machine.store.crash(simulation_.get_random().generate_bits());
+}
+
+void TestCluster::isolate_server(ServerId server) {
+  for (const ServerId other : servers_) {
+    if (other != server) get_network().partition_hosts({get_address(server)}, {get_address(other)});
+  }
+}
+
+bool TestCluster::is_running(ServerId server) const {
+  return machines_[to_underlying(server) - 1].instance != nullptr;
+}
+
+simulation::Process& TestCluster::get_process(ServerId server) {
+  return get_machine(server).instance->process;
+}
+
+simulation::SimulatedExecutor& TestCluster::get_log_executor(ServerId server) {
+  return get_machine(server).instance->log_executor;
+}
+
+ReplicaHost& TestCluster::get_host(ServerId server, GroupId group) {
+  std::deque<Shard>& shards = get_machine(server).instance->shards;
+  return shards[get_shard(group, shards.size())].get_host();
+}
+
+GroupReplica& TestCluster::get_replica(ServerId server, GroupId group) {
+  return *get_host(server, group).find_replica(group);
+}
+
+std::optional<ServerId> TestCluster::find_leader(GroupId group) {
+  const std::map<Term, ServerId>& leaders = histories_[group].leaders;
+  if (leaders.empty()) return std::nullopt;
+  const auto [term, server] = *leaders.rbegin();
+  if (!is_running(server) || get_replica(server, group).get_leader_term() != term) {
+    return std::nullopt;
+  }
+  return server;
+}
+
+std::uint64_t TestCluster::sum_counter(std::uint64_t Counters::* counter) {
+  std::uint64_t sum = 0;
+  for (Machine& machine : machines_) {
+    if (machine.instance == nullptr) continue;
+    for (Shard& shard : machine.instance->shards) sum += shard.get_host().get_counters().*counter;
+  }
+  return sum;
+}
+
+bool TestCluster::has_converged() {
+  return std::ranges::all_of(histories_, [&](const auto& element) {
+    const GroupId group = element.first;
+    const std::optional<ServerId> leader = find_leader(group);
+    if (!leader) return false;
+    GroupReplica& expected = get_replica(*leader, group);
+    return std::ranges::all_of(servers_, [&](ServerId server) {
+      if (!is_running(server)) return false;
+      GroupReplica& replica = get_replica(server, group);
+      return replica.get_leader() == leader &&
+             replica.get_applied_index() == expected.get_status().last_index() &&
+             replica.get_store().compute_digest() == expected.get_store().compute_digest();
+    });
+  });
+}
+
+void TestCluster::start_proposal(ServerId server, GroupId group,
+                                 std::optional<Result<void>>* result) {
+  get_machine(server).instance->operations.spawn(run_proposal(get_replica(server, group), result));
+}
+
+void TestCluster::start_barrier(ServerId server, GroupId group,
+                                std::optional<Result<void>>* result) {
+  get_machine(server).instance->operations.spawn(run_barrier(get_replica(server, group), result));
+}
+
+bool TestCluster::wait_until(absl::FunctionRef<bool()> condition, runtime::Duration timeout) {
+  return simulation_.run_until(condition, timeout);
+}
+
+bool TestCluster::commit_commands(int count, GroupId group) {
+  constexpr int kMaxFailures = 100;
+  for (int failure_count = 0; count > 0 && failure_count < kMaxFailures;) {
+    if (!wait_until([&] { return find_leader(group).has_value(); })) return false;
+    std::optional<Result<void>> result;
+    start_proposal(*find_leader(group), group, &result);
+    check(wait_until([&] { return result.has_value(); }), "a proposal completes");
+    if (result->has_value()) {
+      --count;
+    } else {
+      ++failure_count;
+      simulation_.run_for(10ms);
+    }
+  }
+  return count == 0;
+}
+
+TestCluster::Machine& TestCluster::get_machine(ServerId server) {
+  return machines_[to_underlying(server) - 1];
+}
+
+Task<void> TestCluster::run_proposal(Replica& replica, std::optional<Result<void>>* result) {
+  GroupHistory& history = histories_[replica.get_group()];
+  const LogIndex previous_index = history.acknowledged_index;
+  const Result<std::any> applied = co_await replica.propose(
+      replica.get_leader_term().value_or(0), fmt::format("command {}", ++command_count_));
+  if (applied) {
+    const auto index = std::any_cast<LogIndex>(*applied);
+    if (index <= previous_index) violations_.emplace_back("an acknowledged index was reused");
+    history.acknowledged_index = std::max(history.acknowledged_index, index);
+  }
+  if (result != nullptr) *result = applied ? Result<void>() : applied.error();
+}
+
+Task<void> TestCluster::run_barrier(Replica& replica, std::optional<Result<void>>* result) {
+  const LogIndex acknowledged_index = histories_[replica.get_group()].acknowledged_index;
+  const Result<void> barrier = co_await replica.wait_for_read_barrier();
+  if (barrier && replica.get_applied_index() < acknowledged_index) {
+    violations_.emplace_back("a barrier passed without an acknowledged command");
+  }
+  if (result != nullptr) *result = barrier;
+}
+
+}  // namespace tetherfs::replication

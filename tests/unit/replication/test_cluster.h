@@ -1,0 +1,108 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "replication/pool_transport.h"
+#include "replication/replica_host.h"
+#include "rpc/rpc_server.h"
+#include "simulation/runtime/process.h"
+#include "simulation/runtime/simulated_disk.h"
+#include "simulation/runtime/simulated_key_value_store.h"
+
+namespace tetherfs::replication {
+
+// What all replicas of one group have done, across restarts.
+struct GroupHistory {
+  std::map<LogIndex, std::string> digests;  // Of all commands up to the index.
+  std::map<Term, ServerId> leaders;
+  LogIndex acknowledged_index = 0;
+};
+
+struct ClusterOptions {
+  std::uint64_t seed = 1;
+  std::uint32_t server_count = 3;
+  std::uint32_t group_count = 1;
+  ReplicationOptions replication;
+  storage::LogOptions log{.segment_bytes = 64 * kKibibyte};
+  storage::StoreOptions store;
+};
+
+// Options that force log reads, compaction, snapshots and backpressure after a few commands.
+[[nodiscard]] ClusterOptions make_tiny_options();
+
+// Simulated servers that all replicate every group, over the production RPC and storage layers. The
+// state machine stores each command and returns its index. Group g prefers server g % count + 1.
+class TestCluster {
+ public:
+  explicit TestCluster(const ClusterOptions& options);
+  ~TestCluster();
+
+  [[nodiscard]] simulation::Simulation& get_simulation() { return simulation_; }
+  [[nodiscard]] simulation::SimulatedNetwork& get_network() { return simulation_.get_network(); }
+  [[nodiscard]] const std::vector<ServerId>& get_servers() const { return servers_; }
+  [[nodiscard]] static std::string get_address(ServerId server);
+
+  void start_server(ServerId server, std::uint32_t shard_count = 1);
+  void crash_server(ServerId server, simulation::CrashKind kind = simulation::CrashKind::kKill);
+  void isolate_server(ServerId server);
+  [[nodiscard]] bool is_running(ServerId server) const;
+
+  // These require a running server.
+  [[nodiscard]] simulation::Process& get_process(ServerId server);
+  [[nodiscard]] simulation::SimulatedExecutor& get_log_executor(ServerId server);
+  [[nodiscard]] ReplicaHost& get_host(ServerId server, GroupId group = {});
+  [[nodiscard]] GroupReplica& get_replica(ServerId server, GroupId group = {});
+
+  // Returns the leader of the highest term.
+  [[nodiscard]] std::optional<ServerId> find_leader(GroupId group = {});
+  // Sums over the running servers.
+  [[nodiscard]] std::uint64_t sum_counter(std::uint64_t Counters::* counter);
+  // True if all servers run, and have applied each leader's whole log to equal states.
+  [[nodiscard]] bool has_converged();
+  // Descriptions of the broken safety properties.
+  [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
+
+  // `result`, if it is not null, is set on completion. A crash of `server` cancels the operation.
+  void start_proposal(ServerId server, GroupId group,
+                      std::optional<Result<void>>* result = nullptr);
+  void start_barrier(ServerId server, GroupId group, std::optional<Result<void>>* result = nullptr);
+
+  [[nodiscard]] bool wait_until(absl::FunctionRef<bool()> condition,
+                                runtime::Duration timeout = std::chrono::seconds(30));
+  // Commits `count` commands through the leader of `group`, one after another, with retries.
+  [[nodiscard]] bool commit_commands(int count, GroupId group = {});
+
+ private:
+  class Shard;
+  struct Instance;
+
+  struct Machine {
+    explicit Machine(simulation::Random& random);
+
+    simulation::SimulatedDisk disk;
+    simulation::SimulatedKeyValueStore store;
+    std::unique_ptr<Instance> instance;
+  };
+
+  [[nodiscard]] Machine& get_machine(ServerId server);
+  Task<void> run_proposal(Replica& replica, std::optional<Result<void>>* result);
+  Task<void> run_barrier(Replica& replica, std::optional<Result<void>>* result);
+
+  ClusterOptions options_;
+  simulation::Simulation simulation_;
+  std::vector<ServerId> servers_;
+  std::map<GroupId, GroupHistory> histories_;
+  std::vector<std::string> violations_;
+  std::uint64_t command_count_ = 0;
+  std::deque<Machine> machines_;
+};
+
+}  // namespace tetherfs::replication
