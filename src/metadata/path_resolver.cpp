@@ -1,6 +1,7 @@
 #include "metadata/path_resolver.h"
 
 #include <numeric>
+#include <ranges>
 #include <string>
 #include <utility>
 #include <vector>
@@ -14,9 +15,9 @@ namespace {
 
 Result<std::string> format_path(const Chain& chain) {
   std::string path;
-  for (auto link = chain.links.rbegin(); link != chain.links.rend(); ++link) {
+  for (const auto link : std::views::reverse(chain.links)) {
     path += '/';
-    path += (*link)->second->link.name;
+    path += link->second->link.name;
     if (path.size() > kMaxResolvedPathBytes) return Error::kNameTooLong;
   }
   return path.empty() ? "/" : path;
