@@ -16,7 +16,7 @@ struct CheckOptions {
   // Lets a mutation that returned Error::kUnavailable take effect, like Error::kOutcomeUnknown.
   bool unavailable_is_unknown = false;
   // Bounds the time and memory of the search. A step evaluates one operation in one state.
-  std::uint64_t max_step_count = 200'000'000;
+  std::uint64_t max_step_count = 20'000'000;
 };
 
 enum class Verdict : std::uint8_t {

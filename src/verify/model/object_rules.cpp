@@ -1,0 +1,123 @@
+// The calls that read and change the attributes and content of one object.
+
+#include <algorithm>
+#include <utility>
+
+#include "base/limits.h"
+#include "verify/model/permissions.h"
+#include "verify/model/rules.h"
+
+namespace tetherfs::verify::rules {
+namespace {
+
+void require_content_access(Step& step, const Object& file, Via via, std::uint32_t access_mask) {
+  require_regular_file(step, file);
+  if (via == Via::kHandle) require_access(step, file, access_mask);
+}
+
+void require_ownership_change(Step& step, const Inode& inode, const AttributeChanges& changes) {
+  if (is_superuser(step.user)) return;
+  const bool is_foreign_gid =
+      changes.gid && *changes.gid != inode.gid && !is_group_member(step.user, *changes.gid);
+  const bool is_foreign_uid = changes.uid && *changes.uid != inode.uid;
+  const bool needs_owner = changes.uid || changes.gid || changes.mode;
+  step.errors.require_if(
+      is_foreign_uid || is_foreign_gid || (needs_owner && step.user.uid != inode.uid),
+      Error::kNotPermitted);
+}
+
+// As for utimensat(2), except that the kernel also requires ownership to set only one timestamp to
+// the current time, and checks write permission even through a descriptor.
+void require_time_change(Step& step, const Inode& inode, const calls::SetAttributes& call) {
+  const auto& access_time = call.changes.access_time;
+  const auto& modification_time = call.changes.modification_time;
+  if ((!access_time && !modification_time) || acts_as_owner(step.user, inode)) return;
+  step.errors.require_if(
+      (access_time && access_time->value) || (modification_time && modification_time->value),
+      Error::kNotPermitted);
+  step.errors.allow_if(!access_time || !modification_time, Error::kNotPermitted);
+  const bool is_denied = !has_access(step.user, inode, kAccessWrite);
+  step.errors.require_if(is_denied && call.via == Via::kHandle, Error::kAccessDenied);
+  step.errors.allow_if(is_denied && call.via == Via::kDescriptor, Error::kAccessDenied);
+}
+
+Inode apply_changes(const Credentials& user, Inode inode, const AttributeChanges& changes) {
+  const bool is_chown = (changes.uid || changes.gid) && inode.type != ObjectType::kDirectory;
+  if (is_chown || (changes.size && !is_superuser(user))) clear_privilege_bits(inode);
+  if (changes.size) inode.content.resize(*changes.size);
+  inode.uid = changes.uid.value_or(inode.uid);
+  inode.gid = changes.gid.value_or(inode.gid);
+  if (changes.mode) {
+    inode.mode = *changes.mode & ALLPERMS;
+    if (!acts_as_group_member(user, inode.gid)) inode.mode &= ~S_ISGID;
+  }
+  return inode;
+}
+
+}  // namespace
+
+StepReply execute(Step& step, const calls::GetAttributes& call) {
+  const Object* object = require_object(step, call.object, call.via);
+  if (!object) return std::nullopt;
+  return object->get_attributes();
+}
+
+StepReply execute(Step& step, const calls::SetAttributes& call) {
+  const AttributeChanges& changes = call.changes;
+  step.errors.require_if(changes.size > kMaxInlineFileBytes, Error::kFileTooLarge);
+  const Object* object = require_object(step, call.object, call.via);
+  if (!object) return std::nullopt;
+  if (changes.size) require_content_access(step, *object, call.via, kAccessWrite);
+  step.errors.require_if(changes.mode && object->inode.type == ObjectType::kSymlink,
+                         Error::kUnsupported);
+  require_ownership_change(step, object->inode, changes);
+  require_time_change(step, object->inode, call);
+  if (step.errors.must_fail()) return std::nullopt;
+  step.tree.set_inode(*object, apply_changes(step.user, object->inode, changes));
+  return object->get_attributes();
+}
+
+StepReply execute(Step& step, const calls::CheckAccess& call) {
+  const Object* object = require_object(step, call.object, Via::kDescriptor);
+  if (object) require_access(step, *object, call.access_mask);
+  if (step.errors.must_fail()) return std::nullopt;
+  return object->get_attributes();
+}
+
+StepReply execute(Step& step, const calls::Read& call) {
+  const Object* file = require_object(step, call.object, call.via);
+  if (file) require_content_access(step, *file, call.via, kAccessRead);
+  if (step.errors.must_fail()) return std::nullopt;
+  const std::string& content = file->inode.content;
+  const std::uint64_t offset = std::min<std::uint64_t>(call.offset, content.size());
+  return FileContent{file->get_attributes(), content.substr(offset, call.length)};
+}
+
+StepReply execute(Step& step, const calls::Write& call) {
+  const Object* file = require_object(step, call.object, call.via);
+  const std::uint64_t offset = call.offset.value_or(file ? file->inode.content.size() : 0);
+  const bool is_too_large =
+      offset > kMaxInlineFileBytes || call.data.size() > kMaxInlineFileBytes - offset;
+  step.errors.require_if(is_too_large && !call.data.empty(), Error::kFileTooLarge);
+  step.errors.allow_if(is_too_large && call.data.empty(), Error::kFileTooLarge);
+  if (file) require_content_access(step, *file, call.via, kAccessWrite);
+  if (step.errors.must_fail()) return std::nullopt;
+  if (call.data.empty()) return file->get_attributes();
+
+  Inode inode = file->inode;
+  if (inode.content.size() < offset) inode.content.resize(offset);
+  inode.content.replace(offset, call.data.size(), call.data);
+  if (!is_superuser(step.user)) clear_privilege_bits(inode);
+  step.tree.set_inode(*file, std::move(inode));
+  return file->get_attributes();
+}
+
+StepReply execute(Step& step, const calls::ReadSymlink& call) {
+  const Object* symlink = require_object(step, call.object, Via::kDescriptor);
+  step.errors.require_if(symlink && symlink->inode.type != ObjectType::kSymlink,
+                         Error::kInvalidArgument);
+  if (step.errors.must_fail()) return std::nullopt;
+  return symlink->inode.content;
+}
+
+}  // namespace tetherfs::verify::rules
