@@ -1,0 +1,38 @@
+# Partitioning the namespace
+
+## Problem
+
+Two billion files need many Raft groups. The main job creates a temp file, writes it and renames it,
+usually within one directory or between close ones. A change within one group is one consensus
+round. Across groups it is two before the reply, a third after it, and three log entries.
+
+## Options
+
+| Unit | Create, write, rename in a directory | Listing | Handles when data moves |
+| --- | --- | --- | --- |
+| Hash of the object id | Almost always a transaction | One group | Stable |
+| Hash of (directory, name) | The rename is a transaction | Every group, so no cheap snapshot | Stable |
+| Subtrees that migrate | Local | One group | Need a lookup service, or change |
+| A directory with its entries and the files created in it | Local | One group | Stable: the id names the partition |
+
+The last was chosen and is the only one built. Its cost is that one directory is bounded by one
+event loop, and that an object stays in its first partition after it is renamed elsewhere.
+
+## Where a new directory goes
+
+Partitions never split, so `mkdir` is the only moment to balance. The first two levels below the
+root are spread round-robin, since they separate projects and runs, which rarely rename between
+each other. Deeper directories stay with their parent until that partition has twice the objects or
+the request rate of a sampled one, plus a margin.
+
+A rule that spills every Nth directory of a long run was considered and dropped without being built.
+Most directories are leaves, so it would mostly move leaves, which adds transactions and moves no
+load.
+
+## Threads
+
+A server is a set of shards that share nothing but the log and the store. Group g is on shard
+g mod N, and the connection preamble names the shard, so a request is read, executed and answered on
+one thread. The alternative, one connection per server with a hand-over between threads, needs fewer
+sockets and costs two wake-ups per request. A request that reaches the wrong shard is forwarded like
+one that reaches the wrong server, so no second mechanism exists.
