@@ -169,3 +169,9 @@ std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& d
 }
 
 }  // namespace tetherfs::storage
+
+#if __has_feature(thread_sanitizer)
+// The packaged library is not instrumented, so ThreadSanitizer cannot see its atomic operations.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+#endif
