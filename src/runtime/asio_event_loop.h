@@ -11,7 +11,7 @@
 #include "runtime/timer_queue.h"
 
 namespace asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming)
 }  // namespace asio
 
 namespace tetherfs::runtime {

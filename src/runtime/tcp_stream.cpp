@@ -124,7 +124,10 @@ void TcpStream::receive() {
     handler_->on_frame(*frame);
   }
   if (!can_receive()) return;
-  if (input_.has_oversized_frame()) return fail("oversized frame");
+  if (input_.has_oversized_frame()) {
+    spdlog::warn("closing a connection: a frame exceeds {} bytes", kMaxFrameBytes);
+    return fail("oversized frame");
+  }
 
   is_read_pending_ = true;
   const std::span<char> space = input_.prepare_read();

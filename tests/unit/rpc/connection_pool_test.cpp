@@ -21,24 +21,24 @@ class ConnectionPoolTest : public SimulatedRpcTest {
 TEST_F(ConnectionPoolTest, ReturnsTheResponseWithoutInterpretingItsError) {
   handler.set_error(Error::kNotLeader, 2);
   const Result<proto::Response> response = call_once();
-  ASSERT_THAT(response, AnswersWith(Error::kNotLeader));
+  ASSERT_THAT(response, answers_with(Error::kNotLeader));
   EXPECT_EQ(response->leader_hint(), 2);
 }
 
 TEST_F(ConnectionPoolTest, LearnsTheShardCountFromEachHandshake) {
   start_server(1, {.shard_count = 4});
   EXPECT_EQ(pool->get_endpoint(ServerId{1}, GroupId{7}).shard, 0);
-  ASSERT_THAT(call_once(), Succeeds());
+  ASSERT_THAT(call_once(), succeeds());
   EXPECT_EQ(pool->get_endpoint(ServerId{1}, GroupId{7}).shard, 3);
 
   start_server(1, {.shard_count = 2});
   simulation.run_for(1s);
-  ASSERT_THAT(call_once(), Succeeds());
+  ASSERT_THAT(call_once(), succeeds());
   EXPECT_EQ(pool->get_shard_count(ServerId{1}), 2);
 }
 
 TEST_F(ConnectionPoolTest, IdleConnectionStaysOpenWithoutPings) {
-  ASSERT_THAT(call_once(), Succeeds());
+  ASSERT_THAT(call_once(), succeeds());
   int close_count = 0;
   pool->set_close_handler([&](Endpoint /*endpoint*/) { ++close_count; });
   get_server_process().pause();  // A ping would go unanswered and close the connection.
@@ -48,9 +48,9 @@ TEST_F(ConnectionPoolTest, IdleConnectionStaysOpenWithoutPings) {
 
 TEST_F(ConnectionPoolTest, ServerThatIsDownOrUnknownIsUnavailable) {
   servers.clear();
-  EXPECT_THAT(call_once(), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(call_once(), fails_with(Error::kUnavailable));
   reset_pool({kFileSystemId, {}});
-  EXPECT_THAT(call_once(), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(call_once(), fails_with(Error::kUnavailable));
 }
 
 TEST_F(ConnectionPoolTest, CrashAfterDeliveryIsInterrupted) {
@@ -59,19 +59,19 @@ TEST_F(ConnectionPoolTest, CrashAfterDeliveryIsInterrupted) {
   simulation.run_for(10ms);
   servers.clear();
   EXPECT_LT(wait_for_calls(), 10ms);
-  EXPECT_THAT(results, ElementsAre(FailsWith(Error::kInterrupted)));
+  EXPECT_THAT(results, ElementsAre(fails_with(Error::kInterrupted)));
 }
 
 TEST_F(ConnectionPoolTest, RequestIsNotSentBeforeTheHandshake) {
   get_server_process().pause();
-  EXPECT_THAT(call_once(), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(call_once(), fails_with(Error::kUnavailable));
   get_server_process().resume();
   simulation.run_for(1s);
   EXPECT_TRUE(handler.requests.empty());
 }
 
 TEST_F(ConnectionPoolTest, PausedServerFailsCallsUntilItAnswersAgain) {
-  ASSERT_THAT(call_once(), Succeeds());
+  ASSERT_THAT(call_once(), succeeds());
   get_server_process().pause();
   start_call();
   EXPECT_THAT(wait_for_calls(), testing::AllOf(testing::Ge(200ms), testing::Le(260ms)));
@@ -80,23 +80,23 @@ TEST_F(ConnectionPoolTest, PausedServerFailsCallsUntilItAnswersAgain) {
     EXPECT_EQ(wait_for_calls(), 0ms);
     simulation.run_for(100ms);
   }
-  EXPECT_THAT(results.front(), FailsWith(Error::kInterrupted));
-  EXPECT_THAT(results.back(), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(results.front(), fails_with(Error::kInterrupted));
+  EXPECT_THAT(results.back(), fails_with(Error::kUnavailable));
 
   pool->connect(kFirstEndpoint);
   get_server_process().resume();
   simulation.run_for(10ms);
-  EXPECT_THAT(call_once(), Succeeds());
+  EXPECT_THAT(call_once(), succeeds());
 }
 
 TEST_F(ConnectionPoolTest, SlowRequestOnALiveConnectionRunsOnceAndSucceeds) {
   handler.delay = 30s;
-  EXPECT_THAT(call_once(), Succeeds());
+  EXPECT_THAT(call_once(), succeeds());
   EXPECT_EQ(handler.requests.size(), 1);
 }
 
 TEST_F(ConnectionPoolTest, StallOfTheClientIsNotSilenceOfTheServer) {
-  ASSERT_THAT(call_once(), Succeeds());
+  ASSERT_THAT(call_once(), succeeds());
   get_server_process().pause();
   start_call();
   simulation.run_for(190ms);
@@ -106,28 +106,28 @@ TEST_F(ConnectionPoolTest, StallOfTheClientIsNotSilenceOfTheServer) {
   simulation.run_for(10ms);
   get_server_process().resume();
   wait_for_calls();
-  EXPECT_THAT(results, ElementsAre(Succeeds()));
+  EXPECT_THAT(results, ElementsAre(succeeds()));
 }
 
 TEST_F(ConnectionPoolTest, CallEndsAtItsDeadline) {
   handler.delay = 1h;
   for (const runtime::Duration timeout : {7ms, 120ms, 3333ms}) {
     const runtime::Duration start = simulation.get_time();
-    EXPECT_THAT(call_once(timeout), FailsWith(Error::kInterrupted));
+    EXPECT_THAT(call_once(timeout), fails_with(Error::kInterrupted));
     EXPECT_THAT(simulation.get_time() - start,
                 testing::AllOf(testing::Ge(timeout), testing::Lt(timeout + 1ms)));
   }
-  EXPECT_THAT(call_once(0ms), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(call_once(0ms), fails_with(Error::kUnavailable));
 }
 
 TEST_F(ConnectionPoolTest, LostRequestIsRetransmitted) {
-  ASSERT_THAT(call_once(), Succeeds());
+  ASSERT_THAT(call_once(), succeeds());
   simulation.get_network().set_options({.loss_probability = 1});
   start_call();
   simulation.run_for(10ms);
   simulation.get_network().set_options({});
   EXPECT_GT(wait_for_calls(), 1s);
-  EXPECT_THAT(results, ElementsAre(Succeeds()));
+  EXPECT_THAT(results, ElementsAre(succeeds()));
 }
 
 TEST_F(ConnectionPoolTest, FaultyNetworkNeverExecutesACallTwiceOrAnUndeliveredOne) {
@@ -147,9 +147,9 @@ TEST_F(ConnectionPoolTest, FaultyNetworkNeverExecutesACallTwiceOrAnUndeliveredOn
   for (const proto::Request& request : handler.requests) {
     EXPECT_TRUE(executed.insert(request.group()).second);
   }
-  const auto success_count = std::ranges::count_if(results, testing::Matches(Succeeds()));
+  const auto success_count = std::ranges::count_if(results, testing::Matches(succeeds()));
   const auto undelivered_count =
-      std::ranges::count_if(results, testing::Matches(FailsWith(Error::kUnavailable)));
+      std::ranges::count_if(results, testing::Matches(fails_with(Error::kUnavailable)));
   EXPECT_GT(success_count, 1000);
   EXPECT_GE(executed.size(), success_count);
   EXPECT_LE(executed.size(), results.size() - undelivered_count);
@@ -157,8 +157,8 @@ TEST_F(ConnectionPoolTest, FaultyNetworkNeverExecutesACallTwiceOrAnUndeliveredOn
 
 TEST_F(ConnectionPoolTest, OtherFileSystemIsIncompatible) {
   reset_pool({kFileSystemId + 1, {}});
-  EXPECT_THAT(call_once(), FailsWith(Error::kIncompatible));
-  EXPECT_THAT(call_once(), FailsWith(Error::kIncompatible));
+  EXPECT_THAT(call_once(), fails_with(Error::kIncompatible));
+  EXPECT_THAT(call_once(), fails_with(Error::kIncompatible));
   EXPECT_TRUE(handler.requests.empty());
 }
 
@@ -167,7 +167,7 @@ TEST_F(ConnectionPoolTest, OtherServerAtTheAddressIsIncompatibleAndGetsNoPeerBat
   reset_pool(kServerIdentity);
   pool->set_address(ServerId{1}, get_address(2));
   pool->send_peer_batch(kFirstEndpoint, "payload");
-  EXPECT_THAT(call_once(), FailsWith(Error::kIncompatible));
+  EXPECT_THAT(call_once(), fails_with(Error::kIncompatible));
   EXPECT_TRUE(other.peer_batches.empty());
 }
 
@@ -175,7 +175,7 @@ TEST_F(ConnectionPoolTest, OversizedRequestIsInvalid) {
   start_call(make_request_of_size(kMaxFrameBytes));
   start_call();
   wait_for_calls();
-  EXPECT_THAT(results, ElementsAre(FailsWith(Error::kInvalidArgument), Succeeds()));
+  EXPECT_THAT(results, ElementsAre(fails_with(Error::kInvalidArgument), succeeds()));
 }
 
 TEST_F(ConnectionPoolTest, ReconnectsArePaced) {
@@ -203,7 +203,7 @@ TEST_F(ConnectionPoolTest, PeerBatchesArriveWithTheirSender) {
 
 TEST_F(ConnectionPoolTest, SilentConnectionWithOnlyPeerBatchesIsClosed) {
   reset_pool(kServerIdentity);
-  ASSERT_THAT(call_once(), Succeeds());
+  ASSERT_THAT(call_once(), succeeds());
   std::vector<Endpoint> closed;
   pool->set_close_handler([&](Endpoint endpoint) { closed.push_back(endpoint); });
   simulation.get_network().silence_connections(get_address(1));
@@ -214,7 +214,7 @@ TEST_F(ConnectionPoolTest, SilentConnectionWithOnlyPeerBatchesIsClosed) {
 
 TEST_F(ConnectionPoolTest, QueueToAPausedServerIsBounded) {
   reset_pool(kServerIdentity, {.max_queued_bytes = kMebibyte});
-  ASSERT_THAT(call_once(), Succeeds());
+  ASSERT_THAT(call_once(), succeeds());
   get_server_process().pause();
   const std::string payload(100 * kKibibyte, 'x');
   int accepted_count = 0;
@@ -231,7 +231,7 @@ TEST_F(ConnectionPoolTest, CallsAndThePoolMayBeDestroyedInEitherOrder) {
   start_call();
   simulation.run_for(5ms);
   scope.cancel_all();
-  EXPECT_THAT(call_once(), Succeeds());
+  EXPECT_THAT(call_once(), succeeds());
 
   start_call();
   pool.reset();

@@ -82,20 +82,20 @@ class RouterTest : public SimulatedRpcTest {
 
 TEST_F(RouterTest, AsksThePreferredLeaderFirstAndReturnsItsFinalError) {
   get_handler(1).set_error(Error::kNotFound);
-  EXPECT_THAT(call_leader(), FailsWith(Error::kNotFound));
+  EXPECT_THAT(call_leader(), fails_with(Error::kNotFound));
   EXPECT_THAT(get_request_counts(), ElementsAre(1, 0, 0, 0));
 }
 
 TEST_F(RouterTest, FollowsAHintAndRemembersTheLeader) {
   get_handler(1).set_error(Error::kNotLeader, 3);
-  EXPECT_THAT(call_leader(), Succeeds());
-  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(call_leader(), succeeds());
+  EXPECT_THAT(call_leader(), succeeds());
   EXPECT_THAT(get_request_counts(), ElementsAre(1, 0, 2, 0));
 }
 
 TEST_F(RouterTest, LearnsTheLeaderFromAForwardedAnswer) {
   get_handler(1).response.set_leader_hint(2);
-  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(call_leader(), succeeds());
   EXPECT_EQ(router->get_cached_leader(kGroup), ServerId{2});
 }
 
@@ -104,79 +104,79 @@ TEST_F(RouterTest, CircularAndUnknownHintsDoNotHideTheLeader) {
   for (const std::uint32_t hint : {1, 99}) {
     get_handler(2).set_error(Error::kNotLeader, hint);
     reset_router({});
-    EXPECT_THAT(call_leader(), Succeeds());
+    EXPECT_THAT(call_leader(), succeeds());
   }
   EXPECT_THAT(get_request_counts(), ElementsAre(2, 2, 2, 0));
 }
 
 TEST_F(RouterTest, FailsOverFromAKilledLeaderWithoutDelay) {
-  ASSERT_THAT(call_leader(), Succeeds());
+  ASSERT_THAT(call_leader(), succeeds());
   servers.erase(1);
   const runtime::Duration start = simulation.get_time();
-  EXPECT_THAT(call_leader(make_mutation()), Succeeds());
+  EXPECT_THAT(call_leader(make_mutation()), succeeds());
   EXPECT_LT(simulation.get_time() - start, 5ms);
 }
 
 TEST_F(RouterTest, FindsANewLeaderSoonAfterALongElection) {
-  ASSERT_THAT(call_leader(), Succeeds());
+  ASSERT_THAT(call_leader(), succeeds());
   set_error_everywhere(Error::kNotLeader);
   get_handler(2).set_error(Error::kNotLeader, 1);
   servers.at(1).process.pause();
   const runtime::Duration election_time = simulation.get_time() + 1500ms;
   simulation.schedule_at(election_time, [&] { get_handler(3).response.Clear(); });
-  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(call_leader(), succeeds());
   EXPECT_LT(simulation.get_time() - election_time, 30ms);
   EXPECT_LT(get_handler(3).requests.size(), 100);
 }
 
 TEST_F(RouterTest, UsesAServerOutsideTheGroupIfNoReplicaIsReachable) {
   for (const std::uint32_t id : {1, 2, 3}) servers.erase(id);
-  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(call_leader(), succeeds());
   reset_router({.no_forward = true});
-  EXPECT_THAT(call_leader(), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(call_leader(), fails_with(Error::kUnavailable));
 }
 
 TEST_F(RouterTest, RetriesTheRightShardOnceTheShardCountIsKnown) {
   start_server(1, {.shard_count = 2}).set_error(Error::kNotLeader);
   reset_router({.no_forward = true});
-  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(call_leader(), succeeds());
   EXPECT_TRUE(servers.at(1).handlers.at(1).requests.at(0).no_forward());
   EXPECT_THAT(get_request_counts(), ElementsAre(1, 0, 0, 0));
 }
 
 TEST_F(RouterTest, OverloadedLeaderIsRetriedWithBackoffAndNotBypassed) {
   get_handler(1).set_error(Error::kOverloaded);
-  EXPECT_THAT(call_leader(), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(call_leader(), fails_with(Error::kUnavailable));
   EXPECT_THAT(get_request_counts(), ElementsAre(testing::Lt(200), 0, 0, 0));
 }
 
 TEST_F(RouterTest, OutcomeIsUnknownOnlyForAMutationThatMayHaveRun) {
   servers.clear();
-  EXPECT_THAT(call_leader(make_mutation()), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kUnavailable));
   start_server(1).set_error(Error::kInterrupted);
-  EXPECT_THAT(call_leader(make_query()), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(call_leader(make_query()), fails_with(Error::kUnavailable));
   simulation.schedule_after(1s, [&] { get_handler(1).set_error(Error::kNotLeader); });
-  EXPECT_THAT(call_leader(make_mutation()), FailsWith(Error::kOutcomeUnknown));
+  EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kOutcomeUnknown));
 }
 
 TEST_F(RouterTest, UnknownGroupIsStale) {
-  EXPECT_THAT(call_leader(make_query(GroupId{2})), FailsWith(Error::kStale));
-  EXPECT_THAT(call_leader(make_query(GroupId{~0U})), FailsWith(Error::kStale));
+  EXPECT_THAT(call_leader(make_query(GroupId{2})), fails_with(Error::kStale));
+  EXPECT_THAT(call_leader(make_query(GroupId{~0U})), fails_with(Error::kStale));
 }
 
 TEST_F(RouterTest, IsIncompatibleOnlyIfEveryCandidateRefuses) {
   start_server(1, {.file_system_id = 1});
-  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(call_leader(), succeeds());
   for (const std::uint32_t id : {2, 3, 4}) start_server(id, {.file_system_id = 1});
-  EXPECT_THAT(call_leader(), FailsWith(Error::kIncompatible));
+  EXPECT_THAT(call_leader(), fails_with(Error::kIncompatible));
 }
 
 TEST_F(RouterTest, PinnedRouterAsksOnlyItsServer) {
   reset_router({.pinned_server = ServerId{4}});
   get_handler(4).set_error(Error::kNotLeader, 1);
-  EXPECT_THAT(call_leader(), FailsWith(Error::kUnavailable));
+  EXPECT_THAT(call_leader(), fails_with(Error::kUnavailable));
   EXPECT_THAT(simulation.run_task(router->call_any_server({}, make_deadline(1s))),
-              FailsWith(Error::kUnavailable));
+              fails_with(Error::kUnavailable));
   EXPECT_THAT(get_request_counts(), ElementsAre(0, 0, 0, testing::Gt(1)));
 }
 
@@ -184,7 +184,7 @@ TEST_F(RouterTest, CallToAnyServerStaysWithTheOneThatAnswers) {
   set_error_everywhere(Error::kUnavailable);
   get_handler(3).response.Clear();
   for (int index = 0; index < 5; ++index) {
-    EXPECT_THAT(simulation.run_task(router->call_any_server({}, make_deadline())), Succeeds());
+    EXPECT_THAT(simulation.run_task(router->call_any_server({}, make_deadline())), succeeds());
   }
   EXPECT_THAT(get_request_counts(), ElementsAre(testing::Le(1), testing::Le(1), 5, testing::Le(1)));
 }
@@ -193,7 +193,7 @@ TEST_F(RouterTest, CallToAnEndpointWaitsForThatServer) {
   servers.erase(2);
   simulation.schedule_after(1s, [&] { start_server(2, {.shard_count = 3}); });
   EXPECT_THAT(simulation.run_task(router->call_endpoint({ServerId{2}, 2}, {}, make_deadline())),
-              Succeeds());
+              succeeds());
   EXPECT_EQ(servers.at(2).handlers.at(2).requests.size(), 1);
 }
 
@@ -210,14 +210,14 @@ TEST_F(RouterTest, BootstrapsFromAnyLiveSeedAndAdoptsOnlyNewerMaps) {
   }
   get_handler(4).response.Clear();
   EXPECT_THAT(simulation.run_task(router->refresh_cluster_map(make_deadline())),
-              FailsWith(Error::kIncompatible));
+              fails_with(Error::kIncompatible));
 }
 
 TEST_F(RouterTest, CarriesTheHighestObservedTime) {
   EXPECT_FALSE(router->estimate_server_time());
   for (const std::int64_t time : {500, 300, 0}) {
     get_handler(1).response.set_time(time);
-    ASSERT_THAT(call_leader(), Succeeds());
+    ASSERT_THAT(call_leader(), succeeds());
   }
   EXPECT_EQ(get_handler(1).requests.back().observed_time(), 500);
   const Timestamp estimate = *router->estimate_server_time();
@@ -231,17 +231,17 @@ TEST_F(RouterTest, CarriesTheHighestObservedTime) {
 
 TEST_F(RouterTest, LocalHandlerAnswersUntilItLosesLeadership) {
   use_local_handler();
-  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(call_leader(), succeeds());
   EXPECT_THAT(get_request_counts(), ElementsAre(0, 0, 0, 0));
   local_handler.set_error(Error::kNotLeader, 2);
-  EXPECT_THAT(call_leader(), Succeeds());
+  EXPECT_THAT(call_leader(), succeeds());
   EXPECT_THAT(get_request_counts(), ElementsAre(0, 1, 0, 0));
 }
 
 TEST_F(RouterTest, LocalHandlerRunsToCompletionPastTheDeadline) {
   use_local_handler();
   local_handler.delay = 5s;
-  EXPECT_THAT(call_leader(make_mutation()), FailsWith(Error::kOutcomeUnknown));
+  EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kOutcomeUnknown));
   EXPECT_EQ(local_handler.completed_count, 0);
   simulation.run_for(5s);
   EXPECT_EQ(local_handler.completed_count, 1);

@@ -52,7 +52,7 @@ class RpcServerTest : public SimulatedRpcTest {
 
 TEST_F(RpcServerTest, BadMessageClosesOnlyItsConnection) {
   const ScriptedHandler& handler = start_server(1);
-  ASSERT_THAT(call_once(), Succeeds());
+  ASSERT_THAT(call_once(), succeeds());
   proto::Envelope response;
   response.mutable_response();
   const std::vector<std::pair<Identity, std::string>> cases = {
@@ -70,7 +70,7 @@ TEST_F(RpcServerTest, BadMessageClosesOnlyItsConnection) {
     EXPECT_EQ(get_server().get_connection_count(), 1);
   }
   EXPECT_THAT(handler.peer_batches, ElementsAre(testing::Pair(testing::_, "malformed")));
-  EXPECT_THAT(call_once(), Succeeds());
+  EXPECT_THAT(call_once(), succeeds());
 }
 
 TEST_F(RpcServerTest, ConnectionWithoutHandshakeIsClosed) {
@@ -98,6 +98,18 @@ TEST_F(RpcServerTest, NewerProtocolVersionIsRefusedWithBothVersions) {
               HasSubstr(fmt::format("version {}, the sender has version {}", kProtocolVersion,
                                     kProtocolVersion + 1)));
   EXPECT_TRUE(peer.is_closed && handler.requests.empty());
+}
+
+TEST_F(RpcServerTest, OnlyAServerMaySendATransactionRequest) {
+  start_server(1);
+  proto::Request request;
+  request.mutable_prepare();
+  for (const Identity& identity : {kClientIdentity, kServerIdentity}) {
+    reset_pool(identity);
+    start_call(request);
+    wait_for_calls();
+  }
+  EXPECT_THAT(results, ElementsAre(answers_with(Error::kNotPermitted), succeeds()));
 }
 
 TEST_F(RpcServerTest, RepeatedCallIdIsNotExecutedAgain) {
@@ -136,7 +148,7 @@ TEST_F(RpcServerTest, BackpressureBoundsActiveRequestsWithoutFailingThem) {
   simulation.run_for(4s);
   EXPECT_EQ(handler.requests.size(), 2);
   wait_for_calls();
-  EXPECT_THAT(results, Each(Succeeds()));
+  EXPECT_THAT(results, Each(succeeds()));
   EXPECT_EQ(handler.requests.size(), 7);
 }
 
@@ -147,7 +159,7 @@ TEST_F(RpcServerTest, BackpressureBoundsActiveRequestBytes) {
   simulation.run_for(500ms);
   EXPECT_EQ(handler.requests.size(), 2);
   wait_for_calls();
-  EXPECT_THAT(results, Each(Succeeds()));
+  EXPECT_THAT(results, Each(succeeds()));
 }
 
 TEST_F(RpcServerTest, PeerBatchesDoNotWaitBehindExcessRequests) {
@@ -155,7 +167,7 @@ TEST_F(RpcServerTest, PeerBatchesDoNotWaitBehindExcessRequests) {
   handler.delay = 1h;
   reset_pool(kServerIdentity);
   start_call();
-  EXPECT_THAT(call_once(), AnswersWith(Error::kOverloaded));
+  EXPECT_THAT(call_once(), answers_with(Error::kOverloaded));
   pool->send_peer_batch(kFirstEndpoint, "heartbeat");
   simulation.run_for(1ms);
   EXPECT_EQ(handler.peer_batches.size(), 1);
@@ -163,9 +175,9 @@ TEST_F(RpcServerTest, PeerBatchesDoNotWaitBehindExcessRequests) {
 
 TEST_F(RpcServerTest, RequestsOfClosedConnectionsCountTowardTheShardLimit) {
   start_server(1, {.rpc = {.max_active_requests_per_shard = 1}}).delay = 1h;
-  EXPECT_THAT(call_once(10ms), FailsWith(Error::kInterrupted));
+  EXPECT_THAT(call_once(10ms), fails_with(Error::kInterrupted));
   reset_pool(kClientIdentity);
-  EXPECT_THAT(call_once(), AnswersWith(Error::kOverloaded));
+  EXPECT_THAT(call_once(), answers_with(Error::kOverloaded));
 }
 
 TEST_F(RpcServerTest, PeerThatDoesNotReadStopsBeingServedUntilItReads) {
@@ -195,14 +207,14 @@ TEST_F(RpcServerTest, ResponsesAboveTheQueueLimitAreReplacedByAnError) {
   simulation.run_for(10ms);
   client.resume();
   wait_for_calls();
-  EXPECT_THAT(results.front(), Succeeds());
-  EXPECT_THAT(results.back(), AnswersWith(Error::kInterrupted));
+  EXPECT_THAT(results.front(), succeeds());
+  EXPECT_THAT(results.back(), answers_with(Error::kInterrupted));
 }
 
 TEST_F(RpcServerTest, OversizedResponseBecomesAnError) {
   start_server(1).response.mutable_cluster_map()->add_servers()->set_address(
       std::string(kMaxFrameBytes, 'x'));
-  EXPECT_THAT(call_once(), AnswersWith(Error::kInvalidArgument));
+  EXPECT_THAT(call_once(), answers_with(Error::kInvalidArgument));
 }
 
 }  // namespace

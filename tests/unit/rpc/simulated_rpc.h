@@ -129,9 +129,9 @@ class SimulatedRpcTest : public testing::Test {
   std::uint32_t started_count_ = 0;
 };
 
-MATCHER(Succeeds, "") { return arg.has_value() && arg->error() == 0; }
-MATCHER_P(FailsWith, error, "") { return arg.has_error(error); }
-MATCHER_P(AnswersWith, error, "") {
+MATCHER(succeeds, "") { return arg.has_value() && arg->error() == 0; }
+MATCHER_P(fails_with, error, "") { return arg.has_error(error); }
+MATCHER_P(answers_with, error, "") {
   return arg.has_value() && arg->error() == to_underlying(error);
 }
 

@@ -64,7 +64,7 @@ class TcpNetworkTest : public testing::Test {
   }
 
   void start_listener(ListenerOptions options) {
-    listener.emplace(loop, "127.0.0.1:0", std::vector{&shards[0], &shards[1]}, options);
+    listener.emplace(loop, "127.0.0.1:0", std::vector{&shards.front(), &shards.back()}, options);
     address = fmt::format("127.0.0.1:{}", listener->get_port());
   }
 
@@ -257,7 +257,7 @@ TEST_F(TcpNetworkTest, PortIsReusableAtOnceAfterARestart) {
   wait_for_accept().connection.reset();
   ASSERT_TRUE(wait_for_close(client));
   listener.reset();
-  EXPECT_NO_THROW(listener.emplace(loop, address, std::vector{&shards[0]}));
+  EXPECT_NO_THROW(listener.emplace(loop, address, std::vector{&network}));
 }
 
 TEST_F(TcpNetworkTest, UnusableAddressIsNamedWithTheCause) {

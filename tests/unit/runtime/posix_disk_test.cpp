@@ -1,0 +1,60 @@
+#include "runtime/posix_disk.h"
+
+#include <string>
+#include <system_error>
+
+#include <gmock/gmock.h>
+
+#include "unit/storage/scratch_directory.h"
+
+namespace tetherfs::runtime {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class PosixDiskTest : public testing::Test {
+ protected:
+  std::string read_file(const std::string& name) {
+    std::string content(100, '?');
+    content.resize(disk->open_file(name)->read_at(0, content));
+    return content;
+  }
+
+  storage::ScratchDirectory scratch;
+  std::filesystem::path directory = scratch.get_path() / "parent/data/";
+  std::unique_ptr<Disk> disk = open_posix_disk(directory);
+};
+
+TEST_F(PosixDiskTest, ReadsWhatWasWrittenUpToTheEndOfTheFile) {
+  const std::unique_ptr<File> file = disk->open_file("log");
+  file->write_at(2, "cdef");
+  file->write_at(0, "a");
+  file->truncate(5);
+  file->sync();
+  EXPECT_EQ(file->get_size(), 5);
+  disk = open_posix_disk(directory);
+  EXPECT_EQ(read_file("log"), std::string("a\0cde", 5));
+}
+
+TEST_F(PosixDiskTest, ListsRegularFilesInOrderAfterRenamesAndRemovals) {
+  for (const char* name : {"d", "c", "b", "a"}) disk->open_file(name)->write_at(0, name);
+  std::filesystem::create_directory(directory / "subdirectory");
+  disk->rename_file("d", "a");
+  disk->remove_file("b");
+  disk->sync_directory();
+  EXPECT_THAT(disk->list_files(), ElementsAre("a", "c"));
+  EXPECT_EQ(read_file("a"), "d");
+}
+
+TEST_F(PosixDiskTest, FailureNamesThePath) {
+  EXPECT_THAT([&] { disk->remove_file("absent"); },
+              ThrowsMessage<std::system_error>(HasSubstr(disk->get_path("absent"))));
+  disk->open_file("regular")->sync();
+  EXPECT_THAT([&] { return open_posix_disk(directory / "regular"); },
+              ThrowsMessage<std::system_error>(HasSubstr(disk->get_path("regular"))));
+}
+
+}  // namespace
+}  // namespace tetherfs::runtime
