@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <tl/expected.hpp>
+
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+#include "tetherfs/task.h"
+#include "tetherfs/types.h"
+
+namespace tetherfs::bench {
+
+inline constexpr std::uint32_t kFileMode = 0644;
+inline constexpr std::uint32_t kDirectoryMode = 0755;
+
+// A backend addresses a directory by either field.
+struct Directory {
+  ObjectId id = kRootId;
+  std::string path;  // From the root, such as "/a/b". Empty for the root.
+};
+
+// A name in a directory, which must outlive the Location.
+struct Location {
+  const Directory* directory = nullptr;
+  std::string name;
+
+  [[nodiscard]] std::string get_path() const { return directory->path + '/' + name; }
+};
+
+struct Status {
+  ObjectId id{};  // st_ino.
+  ObjectType type = ObjectType::kFile;
+  std::uint32_t mode = 0;  // Permission bits.
+  std::uint32_t link_count = 0;
+  std::uint64_t size = 0;
+};
+
+struct FileData {
+  Status status;
+  std::string content;
+};
+
+struct Listing {
+  // Each page was read at one instant. Only the name and the id of an entry are meaningful.
+  std::vector<std::vector<DirectoryEntry>> pages;
+  // The only page is known to be the whole directory.
+  bool is_snapshot = false;
+};
+
+struct WriteOptions {
+  bool is_exclusive = true;  // Otherwise an existing file is overwritten from offset 0.
+  bool is_synced = false;    // Call fsync before close.
+};
+
+struct Failure {
+  int error_number = 0;  // An errno value.
+  std::string_view message;
+};
+
+template <typename T>
+using Answer = tl::expected<T, Failure>;
+
+// The calls that workloads make, as one client of some file system. Symbolic links are never
+// followed. A Task is awaited on the backend's event loop, and its arguments outlive it.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  virtual Task<Answer<Status>> get_status(const Location& location) = 0;
+  virtual Task<Answer<FileData>> read_file(const Location& location) = 0;
+  virtual Task<Answer<std::string>> read_symlink(const Location& location) = 0;
+  virtual Task<Answer<Listing>> list_directory(const Directory& directory) = 0;
+
+  virtual Task<Answer<ObjectId>> write_file(const Location& location, const std::string& content,
+                                            WriteOptions options) = 0;
+  virtual Task<Answer<ObjectId>> create_directory(const Location& location) = 0;
+  virtual Task<Answer<ObjectId>> create_symlink(const Location& location,
+                                                const std::string& target) = 0;
+  virtual Task<Answer<void>> create_link(const Location& source, const Location& target) = 0;
+  virtual Task<Answer<void>> set_mode(const Location& location, std::uint32_t mode) = 0;
+  virtual Task<Answer<void>> unlink(const Location& location) = 0;
+  virtual Task<Answer<void>> remove_directory(const Location& location) = 0;
+  // Replaces an existing `target`.
+  virtual Task<Answer<void>> rename(const Location& source, const Location& target) = 0;
+};
+
+// Returns a new backend. Consecutive values of `index` reach the file system by different routes
+// where there are several.
+using BackendFactory = std::function<std::unique_ptr<Backend>(
+    runtime::EventLoop& loop, runtime::Network& network, std::size_t index)>;
+
+}  // namespace tetherfs::bench

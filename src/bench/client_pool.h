@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "bench/backend.h"
+#include "bench/loop_thread.h"
+
+namespace tetherfs::bench {
+
+// The resources of one client. They are used only on its thread.
+struct ClientContext {
+  std::size_t index = 0;
+  std::size_t thread_index = 0;
+  std::unique_ptr<Backend> backend;
+  // A second client of the file system, or the next mount, to check what `backend` has written.
+  std::unique_ptr<Backend> observer;
+  runtime::EventLoop& loop;
+};
+
+// Clients that are distributed over event loop threads. Its methods block the calling thread until
+// all their tasks have finished, and then rethrow one exception that escaped a task.
+class ClientPool {
+ public:
+  ClientPool(const BackendFactory& create_backend, std::size_t client_count,
+             std::size_t thread_count);
+  ClientPool(const ClientPool&) = delete;
+  ClientPool& operator=(const ClientPool&) = delete;
+  ~ClientPool();
+
+  [[nodiscard]] std::size_t get_client_count() const { return clients_.size(); }
+  [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
+  [[nodiscard]] ClientContext& get_client(std::size_t index) { return clients_[index]; }
+
+  // Runs one task on each client's thread. Meanwhile the calling thread runs `poll`, if it is set,
+  // twice per second.
+  void run_on_each_client(const std::function<Task<void>(ClientContext&)>& create_task,
+                          const std::function<void()>& poll = {});
+
+  // Runs one task for each index below `item_count`, on any client, with many in flight at once.
+  void run_pipelined(std::size_t item_count,
+                     const std::function<Task<void>(Backend&, std::size_t index)>& create_task);
+
+ private:
+  std::vector<LoopThread> threads_;
+  std::vector<ClientContext> clients_;
+};
+
+}  // namespace tetherfs::bench

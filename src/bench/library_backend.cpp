@@ -1,0 +1,180 @@
+#include "bench/library_backend.h"
+
+#include <unistd.h>
+
+#include <utility>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "bench/checks.h"
+#include "client/factory.h"
+
+namespace tetherfs::bench {
+namespace {
+
+Failure to_failure(Error error) {
+  return {.error_number = to_errno(error), .message = get_message(error)};
+}
+
+template <typename T>
+tl::unexpected<Failure> get_failure(const Result<T>& result) {
+  return tl::unexpected(to_failure(result.error()));
+}
+
+// Discards the value of `result`.
+template <typename T>
+Answer<void> to_answer(const Result<T>& result) {
+  if (!result) return get_failure(result);
+  return {};
+}
+
+Answer<ObjectId> to_id(const Result<Attributes>& result) {
+  if (!result) return get_failure(result);
+  return result->id;
+}
+
+Status to_status(const Attributes& attributes) {
+  return {.id = attributes.id,
+          .type = attributes.type,
+          .mode = attributes.mode,
+          .link_count = attributes.link_count,
+          .size = attributes.size};
+}
+
+class LibraryBackend final : public Backend {
+ public:
+  LibraryBackend(std::unique_ptr<Client> client, const LibraryOptions& options)
+      : client_(std::move(client)),
+        context_{.credentials = {.uid = geteuid(), .gid = getegid()}, .timeout = options.timeout},
+        uses_paths_(options.uses_paths) {}
+
+  Task<Answer<Status>> get_status(const Location& location) override {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    const auto attributes = co_await client_->lookup(context_, directory, location.name);
+    if (!attributes) co_return get_failure(attributes);
+    co_return to_status(*attributes);
+  }
+
+  Task<Answer<FileData>> read_file(const Location& location) override {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    auto file = co_await client_->read_file(context_, directory, location.name);
+    if (!file) co_return get_failure(file);
+    co_return FileData{.status = to_status(file->attributes), .content = std::move(file->data)};
+  }
+
+  Task<Answer<std::string>> read_symlink(const Location& location) override {
+    const auto entry = co_await lookup_entry(location);
+    if (!entry) co_return get_failure(entry);
+    co_return (co_await client_->read_symlink(context_, entry->id)).map_error(to_failure);
+  }
+
+  Task<Answer<Listing>> list_directory(const Directory& directory) override {
+    const ObjectId id = co_await resolve_directory(directory);
+    Listing listing;
+    for (std::uint64_t cookie = 0;; cookie = listing.pages.back().back().cookie) {
+      auto page = co_await client_->read_directory(context_, id, cookie, kMaxPageEntries);
+      if (!page) co_return get_failure(page);
+      listing.pages.push_back(std::move(page->entries));
+      if (page->is_last) break;
+      if (listing.pages.back().empty()) {
+        throw Violation(directory.path, "the page after cookie {} is empty but not last", cookie);
+      }
+    }
+    listing.is_snapshot = listing.pages.size() == 1;
+    co_return listing;
+  }
+
+  // Every write of the library is durable, so options.is_synced changes nothing.
+  Task<Answer<ObjectId>> write_file(const Location& location, const std::string& content,
+                                    WriteOptions options) override {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    const auto file = co_await client_->create_file(
+        context_, directory, location.name,
+        {.mode = kFileMode, .content = content, .exclusive = options.is_exclusive});
+    if (!file) co_return get_failure(file);
+    const ObjectId id = file->attributes.id;
+    if (file->created || content.empty()) co_return id;
+    co_return to_id(co_await client_->write(context_, id, 0, content, Via::kHandle));
+  }
+
+  Task<Answer<ObjectId>> create_directory(const Location& location) override {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    co_return to_id(co_await client_->create_directory(context_, directory, location.name,
+                                                       {.mode = kDirectoryMode}));
+  }
+
+  Task<Answer<ObjectId>> create_symlink(const Location& location,
+                                        const std::string& target) override {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    co_return to_id(co_await client_->create_symlink(context_, directory, location.name, target));
+  }
+
+  Task<Answer<void>> create_link(const Location& source, const Location& target) override {
+    const auto entry = co_await lookup_entry(source);
+    if (!entry) co_return get_failure(entry);
+    const ObjectId directory = co_await resolve_directory(*target.directory);
+    co_return to_answer(co_await client_->create_link(context_, entry->id, directory, target.name));
+  }
+
+  Task<Answer<void>> set_mode(const Location& location, std::uint32_t mode) override {
+    const auto entry = co_await lookup_entry(location);
+    if (!entry) co_return get_failure(entry);
+    co_return to_answer(
+        co_await client_->set_attributes(context_, entry->id, {.mode = mode}, Via::kHandle));
+  }
+
+  Task<Answer<void>> unlink(const Location& location) override {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    co_return to_answer(co_await client_->unlink(context_, directory, location.name));
+  }
+
+  Task<Answer<void>> remove_directory(const Location& location) override {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    co_return to_answer(co_await client_->remove_directory(context_, directory, location.name));
+  }
+
+  Task<Answer<void>> rename(const Location& source, const Location& target) override {
+    const ObjectId source_directory = co_await resolve_directory(*source.directory);
+    const ObjectId target_directory = co_await resolve_directory(*target.directory);
+    co_return to_answer(co_await client_->rename(context_, source_directory, source.name,
+                                                 target_directory, target.name,
+                                                 RenameMode::kReplace));
+  }
+
+ private:
+  // Throws instead of returning a Failure, so that a lost directory never passes for an expected
+  // ENOENT of a name in it.
+  Task<ObjectId> resolve_directory(const Directory& directory) {
+    if (!uses_paths_ || directory.path.empty()) co_return directory.id;
+    const auto attributes = co_await client_->lookup_path(context_, directory.path);
+    if (!attributes) {
+      throw Violation(directory.path, "expected a directory, got \"{}\"",
+                      get_message(attributes.error()));
+    }
+    if (attributes->id != directory.id) {
+      throw Violation(directory.path, "expected id {}, got {}", to_underlying(directory.id),
+                      to_underlying(attributes->id));
+    }
+    co_return directory.id;
+  }
+
+  Task<Result<DirectoryEntry>> lookup_entry(const Location& location) {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    co_return co_await client_->lookup_entry(context_, directory, location.name);
+  }
+
+  std::unique_ptr<Client> client_;
+  Context context_;
+  bool uses_paths_;
+};
+
+}  // namespace
+
+BackendFactory make_library_factory(client::ClientConfig config, LibraryOptions options) {
+  return [config = std::move(config), options](runtime::EventLoop& loop, runtime::Network& network,
+                                               std::size_t /*index*/) {
+    return std::make_unique<LibraryBackend>(client::create_client(loop, network, config), options);
+  };
+}
+
+}  // namespace tetherfs::bench

@@ -1,0 +1,71 @@
+#include <algorithm>
+#include <map>
+
+#include <fmt/format.h>
+
+#include "bench/checks.h"
+#include "bench/mix/tree.h"
+
+namespace tetherfs::bench {
+namespace {
+
+// A task creates this many entries of one directory in sequence, so that concurrent tasks mostly
+// use different directories. A kernel serializes the creates in one directory.
+constexpr std::size_t kEntriesPerTask = 32;
+
+struct EntryRange {
+  const WorkingDirectory* directory = nullptr;
+  std::size_t begin = 0;
+  std::size_t end = 0;
+};
+
+void create_directories(ClientPool& pool, Tree& tree) {
+  std::map<std::size_t, std::vector<std::size_t>> nodes_by_depth;
+  for (std::size_t node = 1; node < tree.nodes.size(); ++node) {
+    nodes_by_depth[tree.nodes[node].depth].push_back(node);
+  }
+  for (const auto& [depth, nodes] : nodes_by_depth) {
+    pool.run_pipelined(nodes.size(), [&](Backend& backend, std::size_t index) {
+      Tree::Node& node = tree.nodes[nodes[index]];
+      return create_checked_directory(
+          backend, {&tree.nodes[node.parent].directory, fmt::format("run-{}", nodes[index])},
+          node.directory);
+    });
+  }
+}
+
+void append_ranges(const WorkingDirectory& directory, std::vector<EntryRange>& ranges) {
+  const std::size_t end = directory.first_entry + directory.entry_count;
+  for (std::size_t begin = directory.first_entry; begin < end; begin += kEntriesPerTask) {
+    ranges.push_back({&directory, begin, std::min(begin + kEntriesPerTask, end)});
+  }
+}
+
+Task<void> create_entries(Backend& backend, Tree& tree, EntryRange range) {
+  for (std::size_t entry = range.begin; entry < range.end; ++entry) {
+    const Location location = tree.get_entry_location(*range.directory, entry);
+    const bool is_symlink = entry == range.directory->first_entry;
+    const std::string content = is_symlink ? get_symlink_target(entry) : "";
+    Task<Answer<ObjectId>> creation = is_symlink ? backend.create_symlink(location, content)
+                                                 : backend.write_file(location, content, {});
+    tree.entry_ids[entry] = expect_success(location, co_await creation);
+  }
+}
+
+}  // namespace
+
+void preload_tree(ClientPool& pool, const Directory& root, Tree& tree) {
+  tree.nodes.front().directory = root;
+  create_directories(pool, tree);
+
+  std::vector<EntryRange> ranges;
+  append_ranges(tree.shared_directory, ranges);
+  for (const Tree::Project& project : tree.projects) {
+    for (const WorkingDirectory& directory : project.directories) append_ranges(directory, ranges);
+  }
+  pool.run_pipelined(ranges.size(), [&](Backend& backend, std::size_t index) {
+    return create_entries(backend, tree, ranges[index]);
+  });
+}
+
+}  // namespace tetherfs::bench

@@ -1,0 +1,188 @@
+#include "bench/posix_backend.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <cstdio>
+#include <cstring>
+#include <utility>
+
+#include "base/limits.h"
+
+namespace tetherfs::bench {
+namespace {
+
+constexpr std::size_t kBufferBytes = 32 * kKibibyte;
+
+tl::unexpected<Failure> get_last_failure() {
+  return tl::unexpected(Failure{.error_number = errno, .message = strerrordesc_np(errno)});
+}
+
+Answer<void> to_answer(int return_value) {
+  if (return_value < 0) return get_last_failure();
+  return {};
+}
+
+// Converts the result of a stat call.
+Answer<Status> to_status(int return_value, const struct stat& status) {
+  if (return_value < 0) return get_last_failure();
+  return Status{.id = ObjectId{status.st_ino},
+                .type = static_cast<ObjectType>(IFTODT(status.st_mode)),
+                .mode = status.st_mode & ACCESSPERMS,
+                .link_count = static_cast<std::uint32_t>(status.st_nlink),
+                .size = static_cast<std::uint64_t>(status.st_size)};
+}
+
+Answer<Status> stat_path(const std::string& path) {
+  struct stat status{};
+  return to_status(lstat(path.c_str(), &status), status);
+}
+
+Answer<Status> stat_descriptor(int descriptor) {
+  struct stat status{};
+  return to_status(fstat(descriptor, &status), status);
+}
+
+// Opens `path`, calls `use_descriptor` and closes it. A failure of close replaces a success.
+template <typename Function>
+auto with_open_file(const std::string& path, int flags, Function use_descriptor)
+    -> decltype(use_descriptor(0)) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, kFileMode);
+  if (descriptor < 0) return get_last_failure();
+  auto answer = use_descriptor(descriptor);
+  if (close(descriptor) < 0 && answer) return get_last_failure();
+  return answer;
+}
+
+Answer<FileData> read_content(int descriptor) {
+  const Answer<Status> status = stat_descriptor(descriptor);
+  if (!status) return tl::unexpected(status.error());
+  FileData file{.status = *status};
+  std::array<char, kBufferBytes> buffer;
+  ssize_t byte_count = 0;
+  // A short read of a regular file means that its end was reached.
+  do {
+    byte_count = read(descriptor, buffer.data(), buffer.size());
+    if (byte_count < 0) return get_last_failure();
+    file.content.append(buffer.data(), byte_count);
+  } while (byte_count == std::ssize(buffer));
+  return file;
+}
+
+Answer<ObjectId> write_content(int descriptor, std::string_view content, bool is_synced) {
+  while (!content.empty()) {
+    const ssize_t byte_count = write(descriptor, content.data(), content.size());
+    if (byte_count < 0) return get_last_failure();
+    content.remove_prefix(byte_count);
+  }
+  if (is_synced && fsync(descriptor) < 0) return get_last_failure();
+  return stat_descriptor(descriptor).map(&Status::id);
+}
+
+// Uses getdents64 because readdir hides where a page ends.
+Answer<Listing> read_pages(int descriptor) {
+  Listing listing;
+  alignas(dirent64) std::array<char, kBufferBytes> buffer;
+  while (true) {
+    const ssize_t byte_count = getdents64(descriptor, buffer.data(), buffer.size());
+    if (byte_count < 0) return get_last_failure();
+    if (byte_count == 0) return listing;
+    std::vector<DirectoryEntry>& page = listing.pages.emplace_back();
+    for (ssize_t offset = 0; offset < byte_count;) {
+      const auto* record = reinterpret_cast<const dirent64*>(&buffer[offset]);
+      offset += record->d_reclen;
+      const std::string_view name = record->d_name;
+      if (name == "." || name == "..") continue;
+      page.push_back({.name = std::string(name), .id = ObjectId{record->d_ino}});
+    }
+  }
+}
+
+class PosixBackend final : public Backend {
+ public:
+  explicit PosixBackend(std::string mount_point) : mount_point_(std::move(mount_point)) {}
+
+  Task<Answer<Status>> get_status(const Location& location) override {
+    co_return stat_path(get_path(location));
+  }
+
+  Task<Answer<FileData>> read_file(const Location& location) override {
+    co_return with_open_file(get_path(location), O_RDONLY, read_content);
+  }
+
+  Task<Answer<std::string>> read_symlink(const Location& location) override {
+    std::array<char, PATH_MAX> buffer;
+    const ssize_t length = readlink(get_path(location).c_str(), buffer.data(), buffer.size());
+    if (length < 0) co_return get_last_failure();
+    co_return std::string(buffer.data(), length);
+  }
+
+  Task<Answer<Listing>> list_directory(const Directory& directory) override {
+    co_return with_open_file(mount_point_ + directory.path, O_RDONLY | O_DIRECTORY, read_pages);
+  }
+
+  Task<Answer<ObjectId>> write_file(const Location& location, const std::string& content,
+                                    WriteOptions options) override {
+    const int flags = O_WRONLY | O_CREAT | (options.is_exclusive ? O_EXCL : 0);
+    co_return with_open_file(get_path(location), flags, [&](int descriptor) {
+      return write_content(descriptor, content, options.is_synced);
+    });
+  }
+
+  Task<Answer<ObjectId>> create_directory(const Location& location) override {
+    const std::string path = get_path(location);
+    if (mkdir(path.c_str(), kDirectoryMode) < 0) co_return get_last_failure();
+    co_return stat_path(path).map(&Status::id);
+  }
+
+  Task<Answer<ObjectId>> create_symlink(const Location& location,
+                                        const std::string& target) override {
+    const std::string path = get_path(location);
+    if (symlink(target.c_str(), path.c_str()) < 0) co_return get_last_failure();
+    co_return stat_path(path).map(&Status::id);
+  }
+
+  Task<Answer<void>> create_link(const Location& source, const Location& target) override {
+    co_return to_answer(link(get_path(source).c_str(), get_path(target).c_str()));
+  }
+
+  Task<Answer<void>> set_mode(const Location& location, std::uint32_t mode) override {
+    co_return to_answer(chmod(get_path(location).c_str(), mode));
+  }
+
+  Task<Answer<void>> unlink(const Location& location) override {
+    co_return to_answer(::unlink(get_path(location).c_str()));
+  }
+
+  Task<Answer<void>> remove_directory(const Location& location) override {
+    co_return to_answer(rmdir(get_path(location).c_str()));
+  }
+
+  Task<Answer<void>> rename(const Location& source, const Location& target) override {
+    co_return to_answer(std::rename(get_path(source).c_str(), get_path(target).c_str()));
+  }
+
+ private:
+  [[nodiscard]] std::string get_path(const Location& location) const {
+    return mount_point_ + location.get_path();
+  }
+
+  std::string mount_point_;
+};
+
+}  // namespace
+
+BackendFactory make_posix_factory(std::vector<std::filesystem::path> mount_points) {
+  umask(S_IWGRP | S_IWOTH);
+  return [mount_points = std::move(mount_points)](runtime::EventLoop&, runtime::Network&,
+                                                  std::size_t index) {
+    return std::make_unique<PosixBackend>(mount_points[index % mount_points.size()].string());
+  };
+}
+
+}  // namespace tetherfs::bench

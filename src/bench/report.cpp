@@ -1,0 +1,112 @@
+#include "bench/report.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+namespace tetherfs::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double to_seconds(runtime::Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+double to_milliseconds(runtime::Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+// Returns 0 if `divisor` is 0.
+template <typename Dividend, typename Divisor>
+double get_ratio(Dividend dividend, Divisor divisor) {
+  return divisor == 0 ? 0 : static_cast<double>(dividend) / static_cast<double>(divisor);
+}
+
+double get_rate(std::uint64_t count, runtime::Duration duration) {
+  return get_ratio(count, to_seconds(duration));
+}
+
+double get_cpu_microseconds_per_operation(const BenchmarkResult& result) {
+  return get_ratio(result.server_cpu_time->count(), result.statistics.operation_count);
+}
+
+Json format_timeline(const Statistics& statistics) {
+  Json timeline = Json::array();
+  runtime::Duration start{};
+  for (const TimelineInterval& interval : statistics.timeline) {
+    timeline.push_back({{"start_s", to_seconds(start)},
+                        {"operations", interval.operation_count},
+                        {"max_ms", to_milliseconds(interval.max_latency)}});
+    start += statistics.timeline_interval;
+  }
+  return timeline;
+}
+
+}  // namespace
+
+std::string format_json_report(const BenchmarkOptions& options, const BenchmarkResult& result) {
+  const Statistics& statistics = result.statistics;
+  const RenameCounts& renames = statistics.renames;
+  Json report = {
+      {"workload", options.workload_type.name},
+      {"clients", options.workload.client_count},
+      {"seed", options.workload.seed},
+      {"directory", result.directory},
+      {"seconds", to_seconds(statistics.elapsed)},
+      {"operations", statistics.operation_count},
+      {"unstarted_operations", statistics.unstarted_count},
+      {"ops_per_s", get_rate(statistics.operation_count, statistics.elapsed)},
+      {"renames_per_s", get_rate(renames.total, statistics.elapsed)},
+      {"p50_ms", to_milliseconds(statistics.latencies.get_quantile(0.5))},
+      {"p99_ms", to_milliseconds(statistics.latencies.get_quantile(0.99))},
+      {"p999_ms", to_milliseconds(statistics.latencies.get_quantile(0.999))},
+      {"max_ms", to_milliseconds(statistics.latencies.get_max())},
+      {"longest_stall_ms", to_milliseconds(statistics.longest_stall)},
+      {"violations", statistics.violation_count},
+      {"violation_descriptions", statistics.violation_descriptions},
+      {"operations_by_name", statistics.counts_by_name},
+      {"cross_directory_rename_share", get_ratio(renames.cross_directory, renames.total)},
+      {"directory_rename_share", get_ratio(renames.directory, renames.total)},
+      {"replacing_rename_share", get_ratio(renames.replacing, renames.total)},
+  };
+  if (result.server_cpu_time) {
+    report["cross_partition_rename_share"] = get_ratio(renames.cross_partition, renames.total);
+    report["server_cpu_us_per_op"] = get_cpu_microseconds_per_operation(result);
+  }
+  if (!statistics.timeline.empty()) report["timeline"] = format_timeline(statistics);
+  // A description may quote a name that is not UTF-8.
+  return report.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+std::string format_text_report(const BenchmarkResult& result) {
+  const Statistics& statistics = result.statistics;
+  const LatencyHistogram& latencies = statistics.latencies;
+  std::string report = fmt::format(
+      "throughput     {:.0f} operations/s, {:.0f} renames/s\n"
+      "latency        p50 {:.2f} ms, p99 {:.2f} ms, max {:.2f} ms\n"
+      "longest stall  {:.0f} ms\n"
+      "checked        {} operations in {:.1f} s, {} violations\n",
+      get_rate(statistics.operation_count, statistics.elapsed),
+      get_rate(statistics.renames.total, statistics.elapsed),
+      to_milliseconds(latencies.get_quantile(0.5)), to_milliseconds(latencies.get_quantile(0.99)),
+      to_milliseconds(latencies.get_max()), to_milliseconds(statistics.longest_stall),
+      statistics.operation_count, to_seconds(statistics.elapsed), statistics.violation_count);
+  if (statistics.unstarted_count > 0) {
+    report += fmt::format("never started  {} scheduled operations\n", statistics.unstarted_count);
+  }
+  if (result.server_cpu_time) {
+    report += fmt::format(
+        "servers        {:.1f} us of CPU per operation, {:.0f}% of renames across partitions\n",
+        get_cpu_microseconds_per_operation(result),
+        100 * get_ratio(statistics.renames.cross_partition, statistics.renames.total));
+  }
+  runtime::Duration start{};
+  for (const TimelineInterval& interval : statistics.timeline) {
+    report += fmt::format("{:10.3f} s   {} operations, max {:.2f} ms\n", to_seconds(start),
+                          interval.operation_count, to_milliseconds(interval.max_latency));
+    start += statistics.timeline_interval;
+  }
+  return report;
+}
+
+}  // namespace tetherfs::bench

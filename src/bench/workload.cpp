@@ -1,0 +1,43 @@
+#include "bench/workload.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+
+#include "base/ids.h"
+#include "bench/mix/mix.h"
+#include "bench/publish/publish.h"
+
+namespace tetherfs::bench {
+namespace {
+
+constexpr std::size_t kClientsPerProject = 50;
+
+constexpr auto kWorkloadTypes = std::to_array<WorkloadType>({
+    {"mix", create_mix_workload},
+    {"publish", create_publish_workload},
+});
+
+}  // namespace
+
+std::size_t WorkloadOptions::get_project_count() const {
+  return (client_count + kClientsPerProject - 1) / kClientsPerProject;
+}
+
+std::size_t WorkloadOptions::get_project(std::size_t client_index) const {
+  return client_index * get_project_count() / client_count;
+}
+
+std::uint64_t WorkloadOptions::derive_seed(std::initializer_list<std::uint64_t> keys) const {
+  return XXH3_64bits_withSeed(keys.begin(), keys.size() * sizeof(std::uint64_t), seed);
+}
+
+std::span<const WorkloadType> get_workload_types() { return kWorkloadTypes; }
+
+bool spans_partitions(std::initializer_list<ObjectId> ids) {
+  return std::ranges::adjacent_find(ids, std::not_equal_to{}, get_partition) != ids.end();
+}
+
+}  // namespace tetherfs::bench

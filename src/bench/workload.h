@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "bench/backend.h"
+#include "bench/client_pool.h"
+
+namespace tetherfs::bench {
+
+struct RenameTraits {
+  bool is_cross_directory = false;
+  // The directories, the moved object and the replaced object are not all in one partition.
+  // Meaningful only on TetherFS.
+  bool is_cross_partition = false;
+  bool moves_directory = false;
+  bool replaces_target = false;
+};
+
+// One application call and the check of its answer.
+struct Operation {
+  std::string_view name;  // A string literal. The report counts operations by it.
+  Task<void> task;        // Throws Violation.
+  // After a violation in a mutation the expected state is unknown, so the client stops.
+  bool is_mutation = false;
+  std::optional<RenameTraits> rename = std::nullopt;
+};
+
+// The generator and the expected state of one client. It has one operation in flight.
+class WorkloadClient {
+ public:
+  virtual ~WorkloadClient() = default;
+
+  // Runs once on each client before the measurement. Throws Violation.
+  virtual Task<void> prepare() = 0;
+  // The caller awaits the result before it calls again. `elapsed` is the time since the start of
+  // the measurement.
+  virtual Operation generate_operation(runtime::Duration elapsed) = 0;
+};
+
+// The state that the clients of one run share.
+class Workload {
+ public:
+  virtual ~Workload() = default;
+
+  // Builds the tree in the empty directory `root`. Throws Violation.
+  virtual void preload(ClientPool& pool, const Directory& root) = 0;
+  // Called after preload. The workload and `context` outlive the result.
+  [[nodiscard]] virtual std::unique_ptr<WorkloadClient> create_client(ClientContext& context) = 0;
+};
+
+struct WorkloadOptions {
+  std::size_t client_count = 64;
+  std::size_t file_count = 100'000;
+  std::optional<std::size_t> content_bytes;  // Empty selects the workload's default.
+  std::uint64_t seed = 0;
+
+  // Clients form projects of at most 50 consecutive indexes.
+  [[nodiscard]] std::size_t get_project_count() const;
+  [[nodiscard]] std::size_t get_project(std::size_t client_index) const;
+  // Returns a seed for the stream of random numbers that `keys` identify.
+  [[nodiscard]] std::uint64_t derive_seed(std::initializer_list<std::uint64_t> keys) const;
+};
+
+struct WorkloadType {
+  std::string_view name;
+  std::unique_ptr<Workload> (*create)(const WorkloadOptions& options);
+};
+
+// Returns every registered workload.
+[[nodiscard]] std::span<const WorkloadType> get_workload_types();
+
+// Returns whether `ids` belong to more than one partition.
+[[nodiscard]] bool spans_partitions(std::initializer_list<ObjectId> ids);
+
+}  // namespace tetherfs::bench

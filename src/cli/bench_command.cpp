@@ -1,0 +1,194 @@
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <chrono>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include <fmt/format.h>
+
+#include "base/limits.h"
+#include "bench/benchmark.h"
+#include "bench/library_backend.h"
+#include "bench/posix_backend.h"
+#include "bench/report.h"
+#include "cli/cluster_health.h"
+#include "cli/commands.h"
+#include "cli/escape.h"
+#include "cli/options.h"
+
+namespace tetherfs::cli {
+namespace {
+
+struct BenchArguments {
+  std::string workload_name;
+  std::optional<std::filesystem::path> config_path;
+  std::vector<std::filesystem::path> mount_points;
+  bench::WorkloadOptions workload{.seed = std::random_device()()};
+  bench::Schedule schedule;
+  double seconds = 10;
+  double timeout_seconds = 60;
+  unsigned thread_count = std::max(1U, std::thread::hardware_concurrency() / 2);
+  unsigned timeline_milliseconds = 0;
+  bool uses_paths = false;
+  bool is_json = false;
+};
+
+// Sums the CPU time that the servers spend between calls. For a server that exits, the time since
+// its last sample is lost.
+class ServerCpuMeter {
+ public:
+  explicit ServerCpuMeter(client::ClientConfig config) : config_(std::move(config)) {}
+
+  std::chrono::microseconds operator()() {
+    for (const ServerHealth& server : collect_cluster_health(config_).servers) {
+      if (server.error) continue;
+      const std::chrono::microseconds sample(server.status.process_cpu_microseconds());
+      auto& previous = samples_.try_emplace(server.info.id(), sample).first->second;
+      const bool has_restarted = sample < previous;
+      total_ += has_restarted ? sample : sample - previous;
+      previous = sample;
+    }
+    return total_;
+  }
+
+ private:
+  client::ClientConfig config_;
+  std::map<std::uint32_t, std::chrono::microseconds> samples_;
+  std::chrono::microseconds total_{};
+};
+
+std::chrono::milliseconds to_duration(double seconds) {
+  return std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
+}
+
+bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
+  bench::BenchmarkOptions options{
+      .workload_type = *std::ranges::find(bench::get_workload_types(), arguments.workload_name,
+                                          &bench::WorkloadType::name),
+      .workload = arguments.workload,
+      .schedule = arguments.schedule,
+      .thread_count = arguments.thread_count,
+      .timeline_interval = std::chrono::milliseconds(arguments.timeline_milliseconds)};
+  options.schedule.duration = to_duration(arguments.seconds);
+  options.on_preloaded = [&arguments](const std::string& directory) {
+    fmt::print(stderr, "Measuring {} in {} with seed {}\n", arguments.workload_name, directory,
+               arguments.workload.seed);
+  };
+  if (arguments.config_path) {
+    const client::ClientConfig config = client::load_client_config(*arguments.config_path);
+    options.sample_server_cpu = ServerCpuMeter(config);
+    options.create_backend = bench::make_library_factory(
+        config,
+        {.uses_paths = arguments.uses_paths, .timeout = to_duration(arguments.timeout_seconds)});
+  }
+  if (!arguments.mount_points.empty()) {
+    options.create_backend = bench::make_posix_factory(arguments.mount_points);
+    options.thread_count = arguments.workload.client_count;
+  }
+  return options;
+}
+
+int run_bench(const BenchArguments& arguments) {
+  if (!arguments.config_path && arguments.mount_points.empty()) {
+    print_error("bench requires --config or --mount");
+    return kExitUsage;
+  }
+  // Every client connects to every shard, which exceeds the usual soft limit of 1,024.
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+
+  const bench::BenchmarkOptions options = make_options(arguments);
+  const bench::BenchmarkResult result = bench::run_benchmark(options);
+  fmt::print("{}", arguments.is_json ? bench::format_json_report(options, result)
+                                     : bench::format_text_report(result));
+  for (const std::string& description : result.statistics.violation_descriptions) {
+    print_error("violation: " + escape_name(description));
+  }
+  return result.statistics.violation_count == 0 ? kExitSuccess : kExitFailure;
+}
+
+template <typename Value>
+CLI::Option* add_number_option(CLI::App& command, const char* name, Value& value, double minimum,
+                               double maximum, const char* description) {
+  return command.add_option(name, value, description)
+      ->check(CLI::Range(minimum, maximum).description(""))
+      ->type_name("N");
+}
+
+void add_load_options(CLI::App& command, BenchArguments& arguments) {
+  bench::WorkloadOptions& workload = arguments.workload;
+  add_number_option(command, "--clients", workload.client_count, 1, 1e5,
+                    "Clients, each with one operation in flight")
+      ->capture_default_str();
+  add_number_option(command, "--seconds", arguments.seconds, 0.001, 1e7,
+                    "Duration of the measurement")
+      ->capture_default_str();
+  add_number_option(command, "--operations", arguments.schedule.operation_limit, 1, 1e15,
+                    "End earlier, after this many operations");
+  add_number_option(command, "--rate", arguments.schedule.rate, 0.001, 1e8,
+                    "Start this many operations per second, instead of one per answer");
+  add_number_option(command, "--files", workload.file_count, 1, 1e10, "Files that mix preloads")
+      ->capture_default_str();
+  add_number_option(command, "--content-bytes", workload.content_bytes, 0, kMaxInlineFileBytes,
+                    "Size of a new file: at most 512 for mix and 4096 for publish by default");
+  command
+      .add_option("--seed", workload.seed, "Seed of the tree and the operations; default random")
+      ->check(CLI::NonNegativeNumber)
+      ->type_name("N");
+}
+
+void add_target_options(CLI::App& command, BenchArguments& arguments) {
+  command
+      .add_option("--config", arguments.config_path,
+                  "Client config file; with --mount, only for the servers' figures")
+      ->type_name("FILE");
+  CLI::Option* mount = command
+                           .add_option("--mount", arguments.mount_points,
+                                       "Use POSIX calls below DIR; repeat for each mount")
+                           ->check(CLI::ExistingDirectory)
+                           ->allow_extra_args(false)
+                           ->type_name("DIR");
+  command.add_flag("--paths", arguments.uses_paths, "Library: use full paths, as mounts do");
+  add_number_option(command, "--threads", arguments.thread_count, 1, 1024,
+                    "Library: event loops; default half of the cores")
+      ->excludes(mount);
+  add_number_option(command, "--timeout-seconds", arguments.timeout_seconds, 0.001, 1e6,
+                    "Library: how long a call retries before it is a violation")
+      ->excludes(mount)
+      ->capture_default_str();
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app) {
+  const auto arguments = std::make_shared<BenchArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "bench", "Run a workload and check every answer; exit status 0 only if all are correct");
+  std::vector<std::string> workload_names;
+  for (const bench::WorkloadType& type : bench::get_workload_types()) {
+    workload_names.emplace_back(type.name);
+  }
+  command.add_option("WORKLOAD", arguments->workload_name, "The workload")
+      ->required()
+      ->check(CLI::IsMember(workload_names));
+  add_target_options(command, *arguments);
+  add_load_options(command, *arguments);
+  add_number_option(command, "--timeline-ms", arguments->timeline_milliseconds, 1, 1e7,
+                    "Also report each interval of this length");
+  add_json_flag(command, arguments->is_json);
+  set_examples(command, {"tetherfs bench mix --config client.toml --clients 256 --files 1000000",
+                         "tetherfs bench mix --config client.toml --rate 50000 --timeline-ms 100",
+                         "tetherfs bench publish --mount /mnt/a --mount /mnt/b --json"});
+  set_action(command, [arguments] { return run_bench(*arguments); });
+}
+
+}  // namespace tetherfs::cli
