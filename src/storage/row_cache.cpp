@@ -8,8 +8,9 @@
 namespace tetherfs::storage {
 namespace {
 
-// The Row, its slots in the table and the queue, and the header of its first tree node.
-constexpr std::size_t kRowBytes = sizeof(RowCache::Row) + 64;
+// The Row, its slot in the queue, the header of its first tree node, and its share of a table that
+// constant eviction keeps less than half full.
+constexpr std::size_t kRowBytes = sizeof(RowCache::Row) + 128;
 // Tree nodes are about three quarters full.
 constexpr std::size_t kCellSlotBytes = sizeof(RowCache::Cells::value_type) * 4 / 3;
 
@@ -22,7 +23,7 @@ absl::string_view to_lookup_key(std::string_view column) { return {column.data()
 
 std::size_t count_heap_bytes(const std::string& text) {
   constexpr std::size_t kInlineCapacity = 15;
-  constexpr std::size_t kAllocationOverhead = 8;
+  constexpr std::size_t kAllocationOverhead = 16;
   return text.capacity() > kInlineCapacity ? text.capacity() + kAllocationOverhead : 0;
 }
 
