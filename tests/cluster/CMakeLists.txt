@@ -4,5 +4,9 @@ add_executable(cluster_test ${sources})
 target_link_libraries(cluster_test PRIVATE tetherfs_bench GTest::gmock GTest::gtest_main)
 target_compile_definitions(cluster_test PRIVATE TETHERFS_BINARY="$<TARGET_FILE:tetherfs>")
 add_dependencies(cluster_test tetherfs)
-gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST
+gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                      PROPERTIES LABELS cluster TIMEOUT 300 PROCESSORS 2)
+
+add_library(failing_sync MODULE preload/failing_sync.cpp)
+target_compile_definitions(cluster_test PRIVATE FAILING_SYNC_LIBRARY="$<TARGET_FILE:failing_sync>")
+add_dependencies(cluster_test failing_sync)
