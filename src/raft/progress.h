@@ -31,9 +31,9 @@ struct Progress {
   void record_sent(std::uint64_t entry_count, std::uint64_t byte_count);
   void record_accepted(LogIndex index);
 
-  // A probe can be lost even if the member already has every entry.
+  // A probe or snapshot chunk can be lost even if the member already has every entry.
   [[nodiscard]] bool awaits_response(LogIndex last_index) const {
-    return mode == Mode::kProbe || match_index < last_index;
+    return mode != Mode::kReplicate || match_index < last_index;
   }
 
   Mode mode = Mode::kReplicate;

@@ -82,6 +82,67 @@ TEST_F(NodeTest, CandidateWithAShorterLogLoses) {
   EXPECT_TRUE(get_node(kB).is_leader());
 }
 
+TEST_F(NodeTest, GrantsOneVotePerTermAcrossARestart) {
+  proto::RaftMessage request;
+  request.set_term(2);
+  request.mutable_vote_request()->set_last_index(1);
+  request.mutable_vote_request()->set_last_term(1);
+  const auto is_granted = [&](ServerId candidate) {
+    get_node(kC).receive(candidate, request);
+    return std::ranges::any_of(group->run_until_idle(), [](const Packet& packet) {
+      return packet.sender == kC && packet.message.vote_response().is_granted();
+    });
+  };
+  EXPECT_TRUE(is_granted(kA));
+  EXPECT_FALSE(is_granted(kB));
+  group->restart_server(kC);
+  EXPECT_FALSE(is_granted(kB));
+  EXPECT_TRUE(is_granted(kA));
+}
+
+TEST_F(NodeTest, NewLeaderActsOnEarlierTermsOnlyThroughAnEntryOfItsOwn) {
+  group->set_isolated(kA, true);
+  group->set_isolated(kB, true);
+  propose_commands(kA, 1);
+  group->restart_server(kA);
+  const auto receive_from_b = [&](proto::RaftMessage message) {
+    message.set_term(get_node(kA).get_term());
+    get_node(kA).receive(kB, std::move(message));
+    group->run_until_idle();
+  };
+  get_node(kA).campaign();
+  proto::RaftMessage message;
+  for (const bool is_pre_vote : {true, false}) {
+    message.mutable_vote_response()->set_is_granted(true);
+    message.mutable_vote_response()->set_is_pre_vote(is_pre_vote);
+    receive_from_b(message);
+  }
+  ASSERT_TRUE(get_node(kA).is_leader());
+
+  const ReadRound round = *get_node(kA).request_read_round();
+  message.mutable_append_accepted()->set_match_index(2);
+  receive_from_b(message);
+  message.mutable_heartbeat_response()->set_read_round(round);
+  receive_from_b(message);
+  EXPECT_EQ(get_node(kA).get_commit_index(), 0);
+  EXPECT_EQ(get_node(kA).get_confirmed_read_round(), 0);
+  EXPECT_TRUE(propose_membership({kA, kB}).has_error(Error::kOverloaded));
+
+  message.mutable_append_accepted()->set_match_index(3);
+  receive_from_b(message);
+  EXPECT_EQ(get_node(kA).get_commit_index(), 3);
+  EXPECT_EQ(get_node(kA).get_confirmed_read_round(), round);
+}
+
+TEST_F(NodeTest, RepeatsALostProbeToAMemberThatHasEveryEntry) {
+  group->set_isolated(kB, true);
+  get_node(kA).on_peer_restarted(kB);
+  group->run_until_idle();
+  group->set_isolated(kB, false);
+  group->run_ticks(5);
+  EXPECT_TRUE(get_node(kA).is_in_sync(kB));
+}
+
 TEST_F(NodeTest, VoteIsSentOnlyOnceDurable) {
   group->set_isolated(kA, true);
   group->set_disk_stalled(kC, true);

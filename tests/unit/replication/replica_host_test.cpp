@@ -68,7 +68,6 @@ TEST_F(ReplicaHostTest, RefusesProposalsBeyondTheUncommittedLimit) {
 
 TEST_F(ReplicaHostTest, StatusListsOnlyLiveMembersAsInSync) {
   start_cluster();
-  run_for(100ms);
   EXPECT_THAT(cluster->get_replica(kServer1).get_status().in_sync_servers(), ElementsAre(1, 2, 3));
   cluster->crash_server(kServer2);
   run_for(1s);

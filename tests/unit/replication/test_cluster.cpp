@@ -226,6 +226,7 @@ bool TestCluster::has_converged() {
     const std::optional<ServerId> leader = find_leader(group);
     if (!leader) return false;
     GroupReplica& expected = get_replica(*leader, group);
+    if (expected.get_status().in_sync_servers_size() != std::ssize(servers_)) return false;
     return std::ranges::all_of(servers_, [&](ServerId server) {
       if (!is_running(server)) return false;
       GroupReplica& replica = get_replica(server, group);
