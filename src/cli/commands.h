@@ -10,5 +10,6 @@ void add_server_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
+void add_fsck_command(CLI::App& app);
 
 }  // namespace tetherfs::cli

@@ -73,15 +73,10 @@ int print_path(const HandleArguments& arguments) {
 }
 
 void add_options(CLI::App& command, HandleArguments& arguments) {
-  constexpr double kMaxTimeoutSeconds = 1e6;
   add_config_option(command, arguments.config_path);
   command.add_option("--server", arguments.client_options.pinned_server, "Ask only this server")
       ->type_name("I");
-  command
-      .add_option("--timeout-seconds", arguments.timeout_seconds,
-                  "How long to retry while unavailable")
-      ->check(CLI::Range(0.001, kMaxTimeoutSeconds).description(""))
-      ->capture_default_str();
+  add_timeout_option(command, arguments.timeout_seconds);
 }
 
 }  // namespace

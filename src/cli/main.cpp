@@ -16,6 +16,7 @@ void add_commands(CLI::App& app) {
   add_status_command(app);
   add_handle_command(app);
   add_bench_command(app);
+  add_fsck_command(app);
 }
 
 int run_command_line(int argument_count, char** arguments) {

@@ -30,6 +30,13 @@ void add_json_flag(CLI::App& command, bool& is_json) {
   command.add_flag("--json", is_json, "Print one JSON object");
 }
 
+void add_timeout_option(CLI::App& command, double& timeout_seconds) {
+  constexpr double kMaxTimeoutSeconds = 1e6;
+  command.add_option("--timeout-seconds", timeout_seconds, "How long to retry while unavailable")
+      ->check(CLI::Range(0.001, kMaxTimeoutSeconds).description(""))
+      ->capture_default_str();
+}
+
 void print_error(std::string_view message) { fmt::print(stderr, "tetherfs: {}\n", message); }
 
 }  // namespace tetherfs::cli

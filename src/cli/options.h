@@ -29,6 +29,9 @@ void add_config_option(CLI::App& command, std::filesystem::path& config_path,
 
 void add_json_flag(CLI::App& command, bool& is_json);
 
+// Adds --timeout-seconds, whose default is the current value of `timeout_seconds`.
+void add_timeout_option(CLI::App& command, double& timeout_seconds);
+
 // Prints "tetherfs: <message>" to standard error.
 void print_error(std::string_view message);
 

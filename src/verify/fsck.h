@@ -40,6 +40,8 @@ struct Defect {
 struct FsckOptions {
   // How long to retry one request before its partition counts as unavailable.
   runtime::Duration request_timeout = std::chrono::seconds(30);
+  // Bounds the records held in memory at once. More suspect records than this cost more scans.
+  std::uint64_t max_suspect_record_count = 4'000'000;
 };
 
 struct FsckReport {
@@ -49,6 +51,8 @@ struct FsckReport {
   std::uint64_t entry_count = 0;
   std::uint64_t orphan_count = 0;
   std::uint64_t intent_count = 0;
+  // Objects whose records disagreed but which changed during the check, and so were not judged.
+  std::uint64_t changed_count = 0;
 
   std::vector<Defect> defects;
   // If any partition is listed, the check is incomplete.
@@ -60,7 +64,12 @@ struct FsckReport {
 };
 
 // Scans every partition of `map` in parallel and checks the tree. Changes nothing, and reports no
-// false defect while clients change the tree.
+// false defect while clients change the tree. Memory is proportional to the number of directories.
+//
+// 1. A scan sums up the records in hash buckets, in which those that agree cancel out.
+// 2. If a bucket has a remainder, a second scan collects its records and finds the suspect objects.
+// 3. A third scan and a lookup of each name judge the suspects again, between two linearizable
+//    reads of their change times. A defect is reported only if that time has not changed.
 Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
                           FsckOptions options = {});
 

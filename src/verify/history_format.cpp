@@ -102,7 +102,7 @@ std::string format_call(const Call& call) {
         }
       },
       call);
-  return fmt::format("{}({})", kCallNames[call.index()], fmt::join(fields, ", "));
+  return fmt::format("{}({})", get_name(call), fmt::join(fields, ", "));
 }
 
 std::string format_reply(std::monostate /*reply*/) { return "ok"; }
@@ -141,6 +141,8 @@ std::string format_id(ObjectId id) {
   if (is_placeholder(id)) return "?";
   return fmt::format("{}:{}", to_underlying(get_partition(id)), to_underlying(id) & kMaxSerial);
 }
+
+std::string_view get_name(const Call& call) { return kCallNames[call.index()]; }
 
 std::string_view format_type(ObjectType type) {
   switch (type) {

@@ -11,6 +11,8 @@ namespace tetherfs::verify {
 
 // Returns the partition and the serial, as in "3:17".
 [[nodiscard]] std::string format_id(ObjectId id);
+// Returns the name of the Client method.
+[[nodiscard]] std::string_view get_name(const Call& call);
 [[nodiscard]] std::string_view format_type(ObjectType type);
 [[nodiscard]] std::string quote_bytes(std::string_view bytes);
 [[nodiscard]] std::string format_result(const Result<Reply>& result);

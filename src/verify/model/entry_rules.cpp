@@ -111,11 +111,8 @@ StepReply rename_to_same_object(Step& step, const RenameOperand& source,
 }  // namespace
 
 StepReply execute(Step& step, const calls::CreateFile& call) {
-  if (step.cursor.step_count > 0) {
-    const Object* existing = require_found_object(step);
-    if (!existing) return std::nullopt;
-    return CreateResult{existing->get_attributes(), false};
-  }
+  if (step.cursor.step_count > 0)
+    return CreateResult{get_found_object(step).get_attributes(), false};
   const bool is_too_large = call.options.content.size() > kMaxInlineFileBytes;
   const Object* parent = step.tree.find_object(call.directory);
   if (!call.options.exclusive && parent && parent->entries.contains(call.name)) {

@@ -10,10 +10,24 @@ DirectoryEntry make_entry(const std::string& name, const Object& child) {
   return {.name = name, .id = child.get_attributes().id, .type = child.inode.type};
 }
 
-StepReply get_found_attributes(Step& step) {
-  const Object* object = require_found_object(step);
-  if (!object) return std::nullopt;
-  return object->get_attributes();
+const Object* require_parent_of(Step& step, ObjectId id) {
+  const Object* directory = require_directory(step, id, 0);
+  if (!directory) return nullptr;
+  // A lookup of ".." needs search permission, but reconnecting a handle does not.
+  step.errors.allow_if(!has_access(step.user, directory->inode, kAccessExecute),
+                       Error::kAccessDenied);
+  return directory->id == kRootId ? directory : step.tree.find_parent(*directory);
+}
+
+// Returns what the component `name` of a path leads to from the object found so far.
+const Object* require_component(Step& step, const std::string& name) {
+  const Object& directory = get_found_object(step);
+  // The caller passed no handle, so a directory that was removed during the walk is not stale.
+  step.errors.require_if(!directory.has_name(), Error::kNotFound);
+  if (step.errors.must_fail()) return nullptr;
+  if (name == ".") return require_directory(step, directory.id, 0);
+  if (name == "..") return require_parent_of(step, directory.id);
+  return require_child(step, directory.id, name);
 }
 
 }  // namespace
@@ -25,26 +39,29 @@ StepReply execute(Step& step, const calls::LookupEntry& call) {
 }
 
 StepReply execute(Step& step, const calls::Lookup& call) {
-  if (step.cursor.step_count > 0) return get_found_attributes(step);
+  if (step.cursor.step_count > 0) return get_found_object(step).get_attributes();
   return continue_at(step, require_child(step, call.directory, call.name));
 }
 
 StepReply execute(Step& step, const calls::LookupPath& call) {
   const std::vector<std::string> names = split_path(call.path);
-  if (step.cursor.step_count == names.size()) return get_found_attributes(step);
-  return continue_at(step, require_child(step, step.cursor.object, names[step.cursor.step_count]));
+  if (step.cursor.step_count < names.size()) {
+    return continue_at(step, require_component(step, names[step.cursor.step_count]));
+  }
+  const Object& object = get_found_object(step);
+  step.errors.allow_if(!object.has_name(), Error::kNotFound);
+  return object.get_attributes();
 }
 
 StepReply execute(Step& step, const calls::ReadFile& call) {
   if (step.cursor.step_count == 0) {
     return continue_at(step, require_child(step, call.directory, call.name));
   }
-  const Object* file = require_found_object(step);
-  if (!file) return std::nullopt;
-  require_regular_file(step, *file);
-  require_access(step, *file, kAccessRead);
+  const Object& file = get_found_object(step);
+  require_regular_file(step, file);
+  require_access(step, file, kAccessRead);
   if (step.errors.must_fail()) return std::nullopt;
-  return FileContent{file->get_attributes(), file->inode.content};
+  return FileContent{file.get_attributes(), file.inode.content};
 }
 
 StepReply execute(Step& step, const calls::ReadDirectory& call) {
@@ -59,13 +76,9 @@ StepReply execute(Step& step, const calls::ReadDirectory& call) {
 }
 
 StepReply execute(Step& step, const calls::GetParent& call) {
-  const Object* directory = require_directory(step, call.directory, 0);
-  if (!directory) return std::nullopt;
-  // A lookup of ".." needs search permission, but reconnecting a handle does not.
-  step.errors.allow_if(!has_access(step.user, directory->inode, kAccessExecute),
-                       Error::kAccessDenied);
-  const Object* parent = step.tree.find_parent(*directory);
-  return parent ? parent->get_attributes().id : kRootId;
+  const Object* parent = require_parent_of(step, call.directory);
+  if (!parent) return std::nullopt;
+  return parent->get_attributes().id;
 }
 
 StepReply execute(Step& step, const calls::ResolvePath& call) {

@@ -15,7 +15,9 @@ StepReply execute_step(Step& step, const Call& call) {
 }
 
 std::vector<std::string> split_path(const std::string& path) {
-  return absl::StrSplit(path, '/', absl::SkipEmpty());
+  std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
+  if (path.ends_with('/')) components.emplace_back(".");
+  return components;
 }
 
 namespace rules {
@@ -69,10 +71,8 @@ StepReply continue_at(Step& step, const Object* object) {
   return std::nullopt;
 }
 
-const Object* require_found_object(Step& step) {
-  const Object* object = require_object(step, step.cursor.object, Via::kDescriptor);
-  step.used_orphan = nullptr;  // The client holds no descriptor, so kStale proves no collection.
-  return object;
+const Object& get_found_object(const Step& step) {
+  return *step.tree.find_object(step.cursor.object);
 }
 
 }  // namespace rules

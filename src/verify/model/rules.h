@@ -58,7 +58,7 @@ using StepReply = std::optional<Reply>;
 // every entry, in name order and without cookies, and a resolved path is one of the object's paths.
 StepReply execute_step(Step& step, const Call& call);
 
-// Returns the non-empty components of `path`.
+// Returns the non-empty components of `path`. A trailing slash counts as the component ".".
 [[nodiscard]] std::vector<std::string> split_path(const std::string& path);
 
 namespace rules {
@@ -76,7 +76,7 @@ void require_regular_file(Step& step, const Object& object);
 // Ends a step that found `object`, or failed.
 StepReply continue_at(Step& step, const Object* object);
 // Returns the object that the previous step found. It may have lost its name since then.
-const Object* require_found_object(Step& step);
+[[nodiscard]] const Object& get_found_object(const Step& step);
 
 // lookup_rules.cpp
 StepReply execute(Step& step, const calls::LookupEntry& call);

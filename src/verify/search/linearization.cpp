@@ -100,7 +100,7 @@ std::uint64_t Linearization::get_hash() const {
     // The tree's hash may omit the object, but this operation can still observe it.
     const Inode& inode = model_.get_tree().find_object(cursor.object)->inode;
     hash ^= hash_fields(inode.content, operation, cursor.step_count, cursor.object, inode.mode,
-                        inode.uid, inode.gid, inode.is_collected);
+                        inode.uid, inode.gid);
   }
   return hash;
 }

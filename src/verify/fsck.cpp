@@ -1,0 +1,96 @@
+#include "verify/fsck.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "verify/fsck/cluster_reader.h"
+#include "verify/fsck/confirmation.h"
+#include "verify/fsck/object_records.h"
+#include "verify/fsck/scan_summary.h"
+#include "verify/history_format.h"
+
+namespace tetherfs::verify {
+namespace {
+
+Task<std::vector<ObjectId>> find_suspect_objects(ClusterReader& reader, const BucketSet& buckets) {
+  const std::map<ObjectId, ObjectRecords> objects = co_await collect_records(
+      reader, [&buckets](ObjectId id) { return buckets[get_bucket_index(id)]; });
+  std::vector<ObjectId> suspects;
+  for (const auto& [id, records] : objects) {
+    if (!find_defects(id, records).empty()) suspects.push_back(id);
+  }
+  co_return suspects;
+}
+
+}  // namespace
+
+Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
+                          FsckOptions options) {
+  ClusterReader reader(loop, caller, map.partitions_size(), options.request_timeout);
+  ScanSummary summary;
+  co_await reader.scan_partitions([&summary](GroupId partition, const proto::ScanReply& page) {
+    summary.add_page(partition, page);
+  });
+
+  FsckReport report = summary.get_counts();
+  for (const BucketSet& buckets : summary.group_suspect_buckets(options.max_suspect_record_count)) {
+    if (reader.has_failed()) break;
+    co_await confirm_object_defects(reader, co_await find_suspect_objects(reader, buckets), report);
+  }
+  co_await confirm_unreachable_directories(reader, summary.find_detached_directories(), report);
+
+  std::ranges::sort(report.defects, {}, [](const Defect& defect) {
+    return std::tie(defect.object, defect.kind, defect.description);
+  });
+  report.unavailable_partitions = reader.get_unavailable_partitions();
+  co_return report;
+}
+
+std::string_view get_name(DefectKind kind) {
+  switch (kind) {
+    case DefectKind::kMissingRoot:
+      return "missing_root";
+    case DefectKind::kDanglingEntry:
+      return "dangling_entry";
+    case DefectKind::kLinkMismatch:
+      return "link_mismatch";
+    case DefectKind::kWrongType:
+      return "wrong_type";
+    case DefectKind::kWrongLinkCount:
+      return "wrong_link_count";
+    case DefectKind::kWrongDirectorySize:
+      return "wrong_directory_size";
+    case DefectKind::kWrongCookieOrder:
+      return "wrong_cookie_order";
+    case DefectKind::kContentSizeMismatch:
+      return "content_size_mismatch";
+    case DefectKind::kUnreachableDirectory:
+      return "unreachable_directory";
+    case DefectKind::kEntryInRemovedDirectory:
+      return "entry_in_removed_directory";
+  }
+  abort_process("invalid DefectKind");
+}
+
+std::string format_report(const FsckReport& report) {
+  std::string text = fmt::format(
+      "objects: {}, directories: {}, entries: {}, orphans: {}, intents: {}\n", report.object_count,
+      report.directory_count, report.entry_count, report.orphan_count, report.intent_count);
+  if (report.changed_count > 0) {
+    text += fmt::format("objects skipped because they changed during the check: {}\n",
+                        report.changed_count);
+  }
+  for (const Defect& defect : report.defects) {
+    text += fmt::format("{}: object {}: {}\n", get_name(defect.kind), format_id(defect.object),
+                        defect.description);
+  }
+  for (const GroupId partition : report.unavailable_partitions) {
+    text += fmt::format("partition {} is unavailable\n", to_underlying(partition));
+  }
+  return text;
+}
+
+}  // namespace tetherfs::verify

@@ -1,0 +1,108 @@
+#include "verify/fsck/cluster_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error_table.h"
+#include "protocol/conversions.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::verify {
+namespace {
+
+constexpr std::size_t kMaxConcurrentTasks = 128;
+
+Task<void> run_worker(std::size_t& next_index, std::size_t task_count,
+                      const std::function<Task<void>(std::size_t)>& start_task) {
+  while (next_index < task_count) co_await start_task(next_index++);
+}
+
+// The errors that describe the tree. A damaged record may hold an invalid id or name.
+bool is_absence(Error error) {
+  return error == Error::kStale || error == Error::kNotFound || error == Error::kNotDirectory ||
+         error == Error::kInvalidArgument || error == Error::kNameTooLong;
+}
+
+}  // namespace
+
+Task<void> ClusterReader::scan_partitions(PageVisitor visitor) {
+  co_await run_concurrently(partition_count_, [this, &visitor](std::size_t partition) {
+    return scan_partition(GroupId{static_cast<std::uint32_t>(partition)}, visitor);
+  });
+}
+
+Task<std::optional<Attributes>> ClusterReader::get_attributes(ObjectId object) {
+  proto::Query query;
+  query.mutable_get_attributes()->add_objects(to_underlying(object));
+  query.mutable_get_attributes()->set_via_descriptor(true);
+  const auto reply = co_await send_query(object, std::move(query));
+  if (!reply) co_return std::nullopt;
+  const auto& items = reply->get_attributes().items();
+  if (items.size() == 1 && items[0].error() == 0) co_return protocol::decode(items[0].attributes());
+  if (items.size() != 1 || !is_absence(decode_error(items[0].error()))) {
+    unavailable_partitions_.insert(get_partition(object));
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<DirectoryEntry>> ClusterReader::lookup_entry(ObjectId directory,
+                                                                std::string name) {
+  proto::Query query;
+  query.mutable_lookup()->set_directory(to_underlying(directory));
+  query.mutable_lookup()->set_name(std::move(name));
+  const auto reply = co_await send_query(directory, std::move(query));
+  if (!reply) co_return std::nullopt;
+  co_return protocol::decode(reply->lookup().entry());
+}
+
+Task<std::optional<ObjectId>> ClusterReader::get_parent(ObjectId directory) {
+  proto::Query query;
+  query.mutable_get_parent()->set_directory(to_underlying(directory));
+  const auto reply = co_await send_query(directory, std::move(query));
+  if (!reply) co_return std::nullopt;
+  co_return ObjectId{reply->get_parent().parent()};
+}
+
+Task<void> ClusterReader::run_concurrently(std::size_t task_count,
+                                           std::function<Task<void>(std::size_t)> start_task) {
+  std::size_t next_index = 0;
+  std::vector<Task<void>> workers;
+  while (workers.size() < std::min(task_count, kMaxConcurrentTasks)) {
+    workers.push_back(run_worker(next_index, task_count, start_task));
+  }
+  co_await runtime::when_all(loop_, std::move(workers));
+}
+
+Task<void> ClusterReader::scan_partition(GroupId partition, const PageVisitor& visitor) {
+  proto::Request request;
+  request.mutable_scan();
+  do {
+    const Result<proto::Response> response = co_await send_request(partition, request);
+    if (!response) {
+      unavailable_partitions_.insert(partition);
+      co_return;
+    }
+    visitor(partition, response->scan());
+    request.mutable_scan()->set_cursor(response->scan().next_cursor());
+  } while (!request.scan().cursor().empty());
+}
+
+Task<std::optional<proto::QueryReply>> ClusterReader::send_query(ObjectId object,
+                                                                 proto::Query query) {
+  const GroupId partition = get_partition(object);
+  if (has_failed() || to_underlying(partition) >= partition_count_) co_return std::nullopt;
+  proto::Request request;
+  *request.mutable_query() = std::move(query);
+  Result<proto::Response> response = co_await send_request(partition, std::move(request));
+  if (response) co_return std::move(*response->mutable_query());
+  if (!is_absence(response.error())) unavailable_partitions_.insert(partition);
+  co_return std::nullopt;
+}
+
+Task<Result<proto::Response>> ClusterReader::send_request(GroupId partition,
+                                                          proto::Request request) {
+  request.set_group(to_underlying(partition));
+  return caller_.call(std::move(request), loop_.get_monotonic_time() + request_timeout_);
+}
+
+}  // namespace tetherfs::verify

@@ -1,0 +1,100 @@
+#include "verify/fsck/confirmation.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "verify/fsck/object_records.h"
+#include "verify/history_format.h"
+
+namespace tetherfs::verify {
+namespace {
+
+// Includes the change time. Empty for an absent object, which stays absent: a read of an id waits
+// for the transaction that creates it, and no id is issued twice.
+using Version = std::optional<Attributes>;
+
+Task<void> read_version(ClusterReader& reader, ObjectId object, Version& version) {
+  version = co_await reader.get_attributes(object);
+}
+
+// A transaction that had committed before the object's first read may still have been pending in a
+// directory's partition during the scan. A lookup waits for it.
+Task<void> refresh_naming_entries(ClusterReader& reader, ObjectId id, ObjectRecords& records) {
+  std::set<EntryName> names = records.links;
+  for (const auto& [name, type] : records.naming_entries) names.insert(name);
+  records.naming_entries.clear();
+  for (const EntryName& name : names) {
+    const auto entry = co_await reader.lookup_entry(name.directory, name.name);
+    if (entry && entry->id == id) records.naming_entries[name] = entry->type;
+  }
+}
+
+Task<void> judge_object(ClusterReader& reader, ObjectId id, const Version& before,
+                        ObjectRecords& records, FsckReport& report) {
+  bool is_unchanged = records.attributes == before;
+  if (is_unchanged) {
+    co_await refresh_naming_entries(reader, id, records);
+    is_unchanged = co_await reader.get_attributes(id) == before;
+  }
+  if (reader.has_failed()) co_return;
+  if (is_unchanged) {
+    std::ranges::move(find_defects(id, records), std::back_inserter(report.defects));
+  } else {
+    ++report.changed_count;
+  }
+}
+
+Task<void> judge_ancestry(ClusterReader& reader, ObjectId start, FsckReport& report) {
+  std::map<ObjectId, Version> versions;
+  std::optional<ObjectId> directory = start;
+  ObjectId last_directory = start;
+  while (directory && !versions.contains(*directory)) {
+    if (directory == kRootId) co_return;
+    last_directory = *directory;
+    versions[last_directory] = co_await reader.get_attributes(last_directory);
+    directory = co_await reader.get_parent(last_directory);
+  }
+  if (!versions[start] || versions[start]->link_count == 0) co_return;
+  // If no directory has changed since before its link was read, all links held at one instant.
+  for (const auto& [id, version] : versions) {
+    if (co_await reader.get_attributes(id) == version) continue;
+    ++report.changed_count;
+    co_return;
+  }
+  if (reader.has_failed()) co_return;
+  report.defects.push_back(
+      {DefectKind::kUnreachableDirectory, start,
+       directory ? fmt::format("its parent links form a cycle through {}", format_id(*directory))
+                 : fmt::format("its parent links end at {}", format_id(last_directory))});
+}
+
+}  // namespace
+
+Task<void> confirm_object_defects(ClusterReader& reader, std::vector<ObjectId> suspects,
+                                  FsckReport& report) {
+  if (suspects.empty()) co_return;
+  std::vector<Version> versions(suspects.size());
+  co_await reader.run_concurrently(suspects.size(), [&](std::size_t index) {
+    return read_version(reader, suspects[index], versions[index]);
+  });
+  if (reader.has_failed()) co_return;
+  std::map<ObjectId, ObjectRecords> records = co_await collect_records(
+      reader, [&suspects](ObjectId id) { return std::ranges::binary_search(suspects, id); });
+  co_await reader.run_concurrently(suspects.size(), [&](std::size_t index) {
+    return judge_object(reader, suspects[index], versions[index], records[suspects[index]], report);
+  });
+}
+
+Task<void> confirm_unreachable_directories(ClusterReader& reader, std::vector<ObjectId> suspects,
+                                           FsckReport& report) {
+  co_await reader.run_concurrently(suspects.size(), [&](std::size_t index) {
+    return judge_ancestry(reader, suspects[index], report);
+  });
+}
+
+}  // namespace tetherfs::verify

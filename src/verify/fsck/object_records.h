@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "verify/fsck.h"
+#include "verify/fsck/cluster_reader.h"
+
+namespace tetherfs::verify {
+
+struct EntryName {
+  ObjectId directory{};
+  std::string name;
+
+  auto operator<=>(const EntryName&) const = default;
+};
+
+// Everything that the partitions store about one object.
+struct ObjectRecords {
+  std::optional<Attributes> attributes;
+  std::uint64_t content_bytes = 0;
+  std::set<EntryName> links;
+  std::map<EntryName, ObjectType> naming_entries;
+
+  // About the entries that it contains.
+  std::uint64_t entry_count = 0;
+  std::uint64_t subdirectory_count = 0;
+  bool has_ordered_cookies = true;
+};
+
+// Scans every partition and returns the records of the objects that `is_selected` accepts. A
+// selected root is in the result even if it has no record.
+Task<std::map<ObjectId, ObjectRecords>> collect_records(ClusterReader& reader,
+                                                        std::function<bool(ObjectId)> is_selected);
+
+// Returns every way in which `records` contradict each other.
+[[nodiscard]] std::vector<Defect> find_defects(ObjectId id, const ObjectRecords& records);
+
+}  // namespace tetherfs::verify
