@@ -5,7 +5,6 @@
 
 #include <chrono>
 #include <fstream>
-#include <limits>
 #include <optional>
 #include <utility>
 
@@ -18,6 +17,7 @@ namespace {
 
 constexpr const char* kEphemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range";
 constexpr unsigned kFirstPort = 10000;
+constexpr unsigned kLastPort = 65000;
 
 // The search starts one port later after each interval. Clusters that are formatted within minutes
 // of each other therefore get different ports, even if the earlier one is stopped.
@@ -27,9 +27,11 @@ std::vector<std::uint16_t> list_candidate_ports() {
   unsigned first_ephemeral = 0;
   unsigned last_ephemeral = 0;
   std::ifstream(kEphemeralRangePath) >> first_ephemeral >> last_ephemeral;
+  const bool is_every_port_ephemeral = first_ephemeral <= kFirstPort && last_ephemeral >= kLastPort;
   std::vector<std::uint16_t> ports;
-  for (unsigned port = kFirstPort; port <= std::numeric_limits<std::uint16_t>::max(); ++port) {
-    if (port < first_ephemeral || port > last_ephemeral) ports.push_back(port);
+  for (unsigned port = kFirstPort; port <= kLastPort; ++port) {
+    if (is_every_port_ephemeral || port < first_ephemeral || port > last_ephemeral)
+      ports.push_back(port);
   }
   return ports;
 }

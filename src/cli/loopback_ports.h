@@ -9,7 +9,8 @@
 namespace tetherfs::cli {
 
 // Free loopback TCP ports, which no other PortReservation selects while this one exists. They are
-// outside the ephemeral range, so an outgoing connection cannot take one while its server is down.
+// outside the ephemeral range, if that leaves any, so that an outgoing connection cannot take one
+// while its server is down.
 class PortReservation {
  public:
   // Throws SetupError if fewer than `port_count` ports are free.

@@ -52,6 +52,7 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
+      .path = path,
       .file_system = FileSystemId{table.get_id("file_system_id")},
       .server = ServerId{table.get_integer<std::uint32_t>(
           "server_id", 1, std::numeric_limits<std::uint32_t>::max())},

@@ -16,6 +16,7 @@ inline constexpr std::uint32_t kMaxShardCount = 256;
 
 // The content of server.toml. See docs/configuration.md.
 struct ServerConfig {
+  std::filesystem::path path;  // Of the config file, for error messages.
   FileSystemId file_system{};
   ServerId server{};
   std::string listen_address;

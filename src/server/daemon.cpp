@@ -60,8 +60,12 @@ class Threads {
     std::vector<runtime::TcpNetwork*> networks;
     networks.reserve(shards_.size());
     for (ShardThread& shard : shards_) networks.push_back(&shard.network);
-    listener_ = std::make_unique<runtime::TcpListener>(shards_.front().loop, config.listen_address,
-                                                       networks);
+    try {
+      listener_ = std::make_unique<runtime::TcpListener>(shards_.front().loop,
+                                                         config.listen_address, networks);
+    } catch (const SetupError& error) {
+      throw SetupError(fmt::format("{}: {}", config.path.string(), error.what()));
+    }
   }
 
   ServerRuntime make_runtime(runtime::Disk& disk, storage::KeyValueStore& store) {

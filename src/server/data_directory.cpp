@@ -21,7 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLockFileName = "lock";
-constexpr std::string_view kLogFilePrefix = "wal-";
+constexpr std::string_view kLogFilePrefix = "wal-0";  // Excludes spare segments.
 
 // A process-associated record lock, unlike flock(2), lets F_GETLK name its owner.
 constexpr flock kExclusiveLock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
