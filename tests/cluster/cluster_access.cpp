@@ -33,6 +33,11 @@ int find_leader(const TestCluster& cluster, int partition) {
   return leader;
 }
 
+Arguments make_server_command(const TestCluster& cluster, int server) {
+  return make_tetherfs_command(
+      {"server", "--config", cluster.get_server_directory(server) / "server.toml"});
+}
+
 std::string get_address(const TestCluster& cluster, int server) {
   return client::load_client_config(cluster.get_client_config()).servers.at(server - 1).address;
 }

@@ -50,6 +50,9 @@ ObjectId create_top_directory(BlockingClient& client, const std::string& name,
 // Waits until `partition` has a leader, and returns it.
 [[nodiscard]] int find_leader(const TestCluster& cluster, int partition);
 
+// Returns the command line that runs `server` in the foreground.
+[[nodiscard]] Arguments make_server_command(const TestCluster& cluster, int server);
+
 [[nodiscard]] std::string get_address(const TestCluster& cluster, int server);
 // Sets `key` in the config file of `server` to the TOML value `value`.
 void set_config_value(const TestCluster& cluster, int server, std::string_view key,
