@@ -9,6 +9,7 @@ void add_cluster_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
+void add_fs_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 

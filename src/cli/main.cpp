@@ -15,6 +15,7 @@ void add_commands(CLI::App& app) {
   add_server_command(app);
   add_status_command(app);
   add_handle_command(app);
+  add_fs_command(app);
   add_bench_command(app);
   add_fsck_command(app);
 }
