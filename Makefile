@@ -25,6 +25,8 @@ demo: build
 
 test: lint $(PRESET_TESTS)
 	scripts/check_planted_bugs.sh build/release/tetherfs build/asan/tetherfs
+	scripts/demo.sh build/release/tetherfs
+	scripts/demo.sh build/release/tetherfs --library
 
 $(PRESET_TESTS): test-%: test-packages
 	cmake --preset $* -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
