@@ -13,6 +13,7 @@ namespace {
 void add_commands(CLI::App& app) {
   add_cluster_command(app);
   add_server_command(app);
+  add_mount_command(app);
   add_status_command(app);
   add_handle_command(app);
   add_fs_command(app);

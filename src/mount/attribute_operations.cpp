@@ -1,0 +1,57 @@
+#include "base/limits.h"
+#include "mount/kernel_types.h"
+#include "mount/operations.h"
+#include "mount/upcall.h"
+
+// The kernel does not say whether fstat, fchmod, fchown or futimens came through a descriptor, so
+// these operations always reach orphans.
+namespace tetherfs::mount {
+namespace {
+
+Task<Reply> get_attributes(Upcall upcall, ObjectId object) {
+  upcall.get_state().threads.record_get_attributes(upcall.get_thread());
+  const auto attributes = co_await upcall.get_client().get_attributes(
+      upcall.get_context_without_groups(), object, Via::kDescriptor);
+  if (!attributes) co_return attributes.error();
+  co_return *attributes;
+}
+
+Task<Reply> set_attributes(Upcall upcall, ObjectId object, AttributeChanges changes,
+                           bool has_descriptor) {
+  // Via::kDescriptor would skip the write permission that truncate(2) requires.
+  const Via via = changes.size && !has_descriptor ? Via::kHandle : Via::kDescriptor;
+  const auto attributes =
+      co_await upcall.get_client().set_attributes(upcall.get_context(), object, changes, via);
+  if (!attributes) co_return attributes.error();
+  co_return *attributes;
+}
+
+// Servers do not report their capacity. The nominal size keeps programs that check for free space
+// from refusing to write.
+Task<Reply> get_file_system_statistics(Upcall /*upcall*/) {
+  constexpr std::uint64_t kBlockBytes = 4 * kKibibyte;
+  constexpr std::uint64_t kNominalBlockCount = (std::uint64_t{1} << 50) / kBlockBytes;
+  struct statvfs statistics{};
+  statistics.f_bsize = statistics.f_frsize = kBlockBytes;
+  statistics.f_blocks = statistics.f_bfree = statistics.f_bavail = kNominalBlockCount;
+  statistics.f_namemax = kMaxNameBytes;
+  co_return statistics;
+}
+
+}  // namespace
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
+    Upcall::serve(request, get_attributes, to_object_id(node));
+  };
+  operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields,
+                          fuse_file_info* file) {
+    Upcall::serve(request, set_attributes, to_object_id(node),
+                  to_attribute_changes(*values, fields), file != nullptr);
+  };
+  operations.statfs = [](fuse_req_t request, fuse_ino_t) {
+    Upcall::serve(request, get_file_system_statistics);
+  };
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "mount/fuse.h"
+#include "tetherfs/types.h"
+
+// Converts between the library's types and the kernel's.
+namespace tetherfs::mount {
+
+static_assert(to_underlying(kRootId) == FUSE_ROOT_ID);
+
+// A node id is an ObjectId, which has 63 bits. With this bit set, it names the same object, but the
+// kernel treats it as another inode. See ThreadTracker::record_lookup.
+inline constexpr fuse_ino_t kAliasBit = fuse_ino_t{1} << 63;
+
+[[nodiscard]] constexpr ObjectId to_object_id(fuse_ino_t node) {
+  return ObjectId{node & ~kAliasBit};
+}
+
+[[nodiscard]] constexpr mode_t to_type_bits(ObjectType type) {
+  return mode_t{to_underlying(type)} << 12;
+}
+
+[[nodiscard]] struct stat to_stat(const Attributes& attributes);
+
+// Returns an entry that the kernel must not cache. Its generation makes the kernel refuse the file
+// handles of other file systems.
+[[nodiscard]] fuse_entry_param to_entry(const Attributes& attributes, FileSystemId file_system);
+
+// `fields` is a mask of FUSE_SET_ATTR_ bits. A time is clamped to the range of Timestamp.
+[[nodiscard]] AttributeChanges to_attribute_changes(const struct stat& values, int fields);
+
+// Returns the permissions that open(2) with `open_flags` requires.
+[[nodiscard]] std::uint32_t to_access_mask(int open_flags);
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,95 @@
+#include "mount/mount.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <string>
+#include <system_error>
+
+#include <asio/signal_set.hpp>
+#include <fmt/core.h>
+
+#include "client/factory.h"
+#include "mount/device_reader.h"
+#include "mount/operations.h"
+#include "mount/upcall.h"
+#include "runtime/asio_event_loop.h"
+#include "runtime/tcp_network.h"
+
+namespace tetherfs::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kDevicePath = "/dev/fuse";
+
+fuse_lowlevel_ops make_operations() {
+  fuse_lowlevel_ops operations{};
+  // The writeback cache stays off, because the kernel would trust its own copy of each file's size.
+  operations.init = [](void* /*user_data*/, fuse_conn_info* connection) {
+    connection->want |=
+        FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS;
+  };
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_open_operations(operations);
+  add_data_operations(operations);
+  add_listing_operations(operations);
+  return operations;
+}
+
+fuse_session* create_session(MountState** state) {
+  // ThreadTracker depends on default_permissions. See journal/mount.md.
+  std::string options = "-ofsname=tetherfs,subtype=tetherfs,default_permissions";
+  if (geteuid() == 0) options += ",allow_other";
+  std::string program = "tetherfs";
+  std::array argument_vector{program.data(), options.data()};
+  fuse_args arguments{.argc = argument_vector.size(), .argv = argument_vector.data()};
+  const fuse_lowlevel_ops operations = make_operations();
+  fuse_session* session =
+      fuse_session_new(&arguments, &operations, sizeof operations, static_cast<void*>(state));
+  fuse_opt_free_args(&arguments);
+  if (session == nullptr) throw SetupError("cannot create a FUSE session");
+  return session;
+}
+
+}  // namespace
+
+fs::path validate_mountpoint(const fs::path& mountpoint) {
+  std::error_code error;
+  const bool is_directory = fs::is_directory(mountpoint, error);
+  if (!is_directory) {
+    throw SetupError(fmt::format("mountpoint {}: {}", mountpoint.string(),
+                                 error ? error.message() : "Not a directory"));
+  }
+  if (access(kDevicePath, R_OK | W_OK) != 0) {
+    throw SetupError(fmt::format("FUSE is unavailable: {}: {}", kDevicePath, std::strerror(errno)));
+  }
+  return fs::canonical(mountpoint);
+}
+
+Mount::Mount(const fs::path& path) : session_(create_session(&state_), fuse_session_destroy) {
+  // libfuse prints the cause.
+  if (fuse_session_mount(session_.get(), path.c_str()) != 0) {
+    throw SetupError(fmt::format("cannot mount on {}", path.string()));
+  }
+}
+
+Mount::~Mount() { fuse_session_unmount(session_.get()); }
+
+void Mount::serve(const client::ClientConfig& config) {
+  runtime::AsioEventLoop loop;
+  runtime::TcpNetwork network(loop);
+  const std::unique_ptr<Client> client = client::create_client(loop, network, config);
+  MountState state{loop, *client};
+  state_ = &state;
+  const DeviceReader reader(loop, *session_);
+  asio::signal_set signals(loop.get_io_context(), SIGINT, SIGTERM, SIGHUP);
+  signals.async_wait([&loop](std::error_code /*error*/, int /*signal*/) { loop.stop(); });
+  loop.run();
+  state_ = nullptr;
+}
+
+}  // namespace tetherfs::mount

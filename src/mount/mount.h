@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "client/config.h"
+
+struct fuse_session;
+
+namespace tetherfs::mount {
+
+struct MountState;
+
+// Returns the absolute path of `mountpoint`. Throws SetupError if it is no directory or if FUSE is
+// unavailable.
+[[nodiscard]] std::filesystem::path validate_mountpoint(const std::filesystem::path& mountpoint);
+
+// One mounted file system. Construction starts no thread and opens no socket, so the process may
+// fork before it calls serve. System calls on the mount wait until then.
+class Mount {
+ public:
+  // `path` is a result of validate_mountpoint. Throws SetupError. A mount by root is open to all
+  // users, and any other only to its user.
+  explicit Mount(const std::filesystem::path& path);
+  Mount(const Mount&) = delete;
+  Mount& operator=(const Mount&) = delete;
+  // Unmounts, unless that has happened.
+  ~Mount();
+
+  // Answers upcalls on the calling thread until the file system is unmounted, or until SIGINT,
+  // SIGTERM or SIGHUP. Call once.
+  void serve(const client::ClientConfig& config);
+
+ private:
+  MountState* state_ = nullptr;  // Set during serve. Its address is the session's user data.
+  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;
+};
+
+}  // namespace tetherfs::mount

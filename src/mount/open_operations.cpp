@@ -1,0 +1,85 @@
+#include <fcntl.h>
+
+#include <string>
+
+#include "mount/kernel_types.h"
+#include "mount/operations.h"
+#include "mount/upcall.h"
+
+namespace tetherfs::mount {
+namespace {
+
+fuse_file_info add_descriptor(const Upcall& upcall, const Attributes& object) {
+  fuse_file_info file{};
+  file.fh = upcall.get_state().descriptors.add(object.id);
+  // The page cache limits reads to the kernel's copy of the size, and splits appends at pages.
+  file.direct_io = object.type == ObjectType::kFile;
+  return file;
+}
+
+// Returns the attributes of `object` after any truncation.
+Task<Result<Attributes>> apply_truncate_flag(const Upcall& upcall, Attributes object, int flags) {
+  if ((flags & O_TRUNC) == 0) co_return object;
+  co_return co_await upcall.get_client().set_attributes(upcall.get_context(), object.id,
+                                                        {.size = 0}, Via::kDescriptor);
+}
+
+Task<Reply> open_object(Upcall upcall, ObjectId id, int flags) {
+  MountState& state = upcall.get_state();
+  auto object = co_await state.client.check_access(upcall.get_context(), id, to_access_mask(flags));
+  if (!object) co_return object.error();
+  // An object that is open on this mount can be opened again through /proc/PID/fd.
+  const bool is_orphan = object->link_count == 0 && !state.descriptors.is_open(id);
+  if (state.threads.record_open(upcall.get_thread(), id, is_orphan)) co_return Error::kStale;
+  object = co_await apply_truncate_flag(upcall, *object, flags);
+  if (!object) co_return object.error();
+  co_return add_descriptor(upcall, *object);
+}
+
+// Another client created the name after the kernel's lookup. The kernel takes the object for a new
+// file, so it neither checks its permissions nor truncates it.
+Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing, int flags) {
+  if (existing.type == ObjectType::kDirectory) co_return Error::kIsDirectory;
+  // ESTALE makes the kernel look the name up again and follow the link.
+  if (existing.type == ObjectType::kSymlink) co_return Error::kStale;
+  const auto file = co_await upcall.get_client().check_access(upcall.get_context(), existing.id,
+                                                              to_access_mask(flags));
+  if (!file) co_return file;
+  co_return co_await apply_truncate_flag(upcall, *file, flags);
+}
+
+Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
+                            int flags) {
+  const auto result = co_await upcall.get_client().create_file(
+      upcall.get_context(), directory, std::move(name),
+      {.mode = mode & ALLPERMS, .exclusive = (flags & O_EXCL) != 0});
+  if (!result) co_return to_entry_error(result.error());
+  Result<Attributes> file = result->attributes;
+  if (!result->created) file = co_await open_existing(upcall, *file, flags);
+  if (!file) co_return file.error();
+  co_return CreateReply{upcall.make_entry(*file), add_descriptor(upcall, *file)};
+}
+
+Task<Reply> release_descriptor(Upcall upcall, std::uint64_t descriptor) {
+  upcall.get_state().descriptors.remove(descriptor);
+  co_return EmptyReply{};
+}
+
+}  // namespace
+
+void add_open_operations(fuse_lowlevel_ops& operations) {
+  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    Upcall::serve(request, open_object, to_object_id(node), file->flags);
+  };
+  operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                         fuse_file_info* file) {
+    Upcall::serve(request, create_and_open, to_object_id(parent), name, mode, file->flags);
+  };
+  operations.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    Upcall::serve(request, release_descriptor, file->fh);
+  };
+  operations.opendir = operations.open;
+  operations.releasedir = operations.release;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,102 @@
+#include "mount/upcall.h"
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <optional>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/limits.h"
+#include "mount/kernel_types.h"
+#include "mount/kill_watcher.h"
+#include "runtime/future.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// Sending fails only if the file system is no longer mounted.
+struct ReplySender {
+  fuse_req_t request;
+
+  void operator()(EmptyReply /*reply*/) const { fuse_reply_err(request, 0); }
+  void operator()(Error error) const { fuse_reply_err(request, to_errno(error)); }
+  void operator()(const fuse_entry_param& entry) const { fuse_reply_entry(request, &entry); }
+  void operator()(const Attributes& attributes) const {
+    const struct stat values = to_stat(attributes);
+    fuse_reply_attr(request, &values, /*attr_timeout=*/0);
+  }
+  void operator()(const fuse_file_info& file) const { fuse_reply_open(request, &file); }
+  void operator()(const CreateReply& reply) const {
+    fuse_reply_create(request, &reply.entry, &reply.file);
+  }
+  void operator()(const DataReply& reply) const {
+    fuse_reply_buf(request, reply.data.data(), reply.data.size());
+  }
+  void operator()(const SymlinkReply& reply) const {
+    fuse_reply_readlink(request, reply.target.c_str());
+  }
+  void operator()(WriteReply reply) const { fuse_reply_write(request, reply.byte_count); }
+  void operator()(const struct statvfs& statistics) const {
+    fuse_reply_statfs(request, &statistics);
+  }
+};
+
+// Holds nothing if the caller was killed.
+using ReplyPromise = runtime::Promise<std::optional<Reply>>;
+
+Task<void> run_handler(Task<Reply> handler, ReplyPromise promise) {
+  promise.set_value(co_await handler);
+}
+
+Task<std::optional<Reply>> run_until_killed(Upcall upcall, Task<Reply> handler) {
+  runtime::EventLoop& loop = upcall.get_state().loop;
+  const ReplyPromise promise(loop);
+  runtime::TaskScope scope;
+  const KillWatcher watcher(loop, upcall.get_request(), [&] {
+    scope.cancel_all();
+    promise.set_value(std::nullopt);
+  });
+  scope.spawn(run_handler(std::move(handler), promise));
+  co_return co_await promise.get_future();
+}
+
+Task<void> answer_upcall(Upcall upcall, Task<Reply> handler) {
+  fuse_req_t request = upcall.get_request();
+  absl::Cleanup answer_at_shutdown = [request] { fuse_reply_err(request, ENOTCONN); };
+  const std::optional<Reply> reply = co_await run_until_killed(upcall, std::move(handler));
+  std::move(answer_at_shutdown).Cancel();
+  if (reply) {
+    std::visit(ReplySender{request}, *reply);
+  } else {
+    fuse_reply_err(request, EINTR);
+  }
+}
+
+}  // namespace
+
+Context Upcall::get_context() const {
+  Context context = get_context_without_groups();
+  if (context.credentials.uid == 0) return context;
+  // Missing groups cannot grant access, because the kernel checks the permissions too.
+  std::array<gid_t, kMaxSupplementaryGroups> groups;
+  const int capacity = groups.size();
+  const int count = std::clamp(fuse_req_getgroups(request_, capacity, groups.data()), 0, capacity);
+  context.credentials.supplementary_groups.assign(groups.begin(), groups.begin() + count);
+  return context;
+}
+
+Context Upcall::get_context_without_groups() const {
+  const fuse_ctx& caller = *fuse_req_ctx(request_);
+  return {.credentials = {.uid = caller.uid, .gid = caller.gid}, .timeout = std::nullopt};
+}
+
+fuse_entry_param Upcall::make_entry(const Attributes& attributes) const {
+  return to_entry(attributes, get_client().get_handle(attributes.id).file_system);
+}
+
+void Upcall::spawn(Task<Reply> handler) const {
+  get_state().upcalls.spawn(answer_upcall(*this, std::move(handler)));
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <sys/statvfs.h>
+
+#include <cstddef>
+#include <string>
+#include <utility>
+#include <variant>
+
+#include "mount/descriptor_table.h"
+#include "mount/fuse.h"
+#include "mount/thread_tracker.h"
+#include "runtime/event_loop.h"
+#include "runtime/task_scope.h"
+#include "tetherfs/client.h"
+
+namespace tetherfs::mount {
+
+// What all upcalls of one mount share.
+struct MountState {
+  runtime::EventLoop& loop;
+  Client& client;
+  DescriptorTable descriptors{client};
+  ThreadTracker threads{};
+  runtime::TaskScope upcalls{};
+};
+
+struct EmptyReply {};
+struct CreateReply {
+  fuse_entry_param entry;
+  fuse_file_info file;
+};
+struct DataReply {
+  std::string data;
+};
+struct SymlinkReply {
+  std::string target;
+};
+struct WriteReply {
+  std::size_t byte_count = 0;
+};
+
+// The answer to an upcall.
+using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
+                           CreateReply, DataReply, SymlinkReply, WriteReply, struct statvfs>;
+
+// One request from the kernel. Valid until it is answered.
+class Upcall {
+ public:
+  explicit Upcall(fuse_req_t request) : request_(request) {}
+
+  // Runs `handler(upcall, arguments...)`, which returns a Task<Reply>, and sends that reply.
+  // Returns at the Task's first suspension. If the calling process is killed, the Task is
+  // cancelled.
+  template <typename Handler, typename... Arguments>
+  static void serve(fuse_req_t request, Handler handler, Arguments... arguments) {
+    const Upcall upcall(request);
+    upcall.spawn(handler(upcall, std::move(arguments)...));
+  }
+
+  [[nodiscard]] fuse_req_t get_request() const { return request_; }
+  [[nodiscard]] MountState& get_state() const {
+    return **static_cast<MountState**>(fuse_req_userdata(request_));
+  }
+  [[nodiscard]] Client& get_client() const { return get_state().client; }
+  [[nodiscard]] pid_t get_thread() const { return fuse_req_ctx(request_)->pid; }
+
+  // Returns the caller's credentials, and no timeout: an upcall waits while its partition is
+  // unavailable.
+  [[nodiscard]] Context get_context() const;
+  // For operations that check no permission. It saves reading the caller's groups from /proc.
+  [[nodiscard]] Context get_context_without_groups() const;
+
+  [[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes) const;
+
+ private:
+  void spawn(Task<Reply> handler) const;
+
+  fuse_req_t request_;
+};
+
+// Returns the error for an operation on an entry. In a removed directory, the library reports
+// Error::kStale and a local file system reports ENOENT.
+[[nodiscard]] constexpr Error to_entry_error(Error error) {
+  return error == Error::kStale ? Error::kNotFound : error;
+}
+
+}  // namespace tetherfs::mount

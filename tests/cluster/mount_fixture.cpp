@@ -1,0 +1,84 @@
+#include "cluster/mount_fixture.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <stdexcept>
+
+#include <fmt/core.h>
+
+#include "runtime/file_descriptor.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+// $1 is the test process, $2 the daemon and $3 the mountpoint. The timeout is below that of CTest.
+constexpr const char* kWatchdogScript = R"(
+  for second in $(seq 240); do kill -0 "$1" && sleep 1 || break; done >/dev/null 2>&1
+  kill -KILL "$2"
+  fusermount3 -uzq "$3")";
+
+fs::path create_mountpoint(const fs::path& path) {
+  fs::create_directory(path);
+  return fs::canonical(path);
+}
+
+}  // namespace
+
+std::optional<std::string> find_fuse_error() {
+  const runtime::FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  if (!device.is_open()) return fmt::format("cannot open /dev/fuse: {}", std::strerror(errno));
+  if (geteuid() != 0) return std::nullopt;
+  // Root in a container may have the device and lack the capability.
+  const TemporaryDirectory directory;
+  const fs::path path = create_mountpoint(directory.get_path() / "probe");
+  const std::string options =
+      fmt::format("fd={},rootmode=40000,user_id=0,group_id=0", device.get());
+  if (mount("probe", path.c_str(), "fuse", 0, options.c_str()) != 0) {
+    return fmt::format("cannot mount a FUSE file system: {}", std::strerror(errno));
+  }
+  umount2(path.c_str(), MNT_DETACH);
+  return std::nullopt;
+}
+
+bool is_mounted(const fs::path& path) {
+  return read_text_file("/proc/self/mounts").find(fmt::format(" {} ", path.string())) !=
+         std::string::npos;
+}
+
+TestMount::TestMount(const TestCluster& cluster, const std::string& name)
+    : path_(create_mountpoint(cluster.get_scratch_directory() / name)),
+      daemon_(make_tetherfs_command({"mount", "--foreground", "--timeout-seconds", "60", "--config",
+                                     cluster.get_client_config(), path_})),
+      watchdog_({"sh", "-c", kWatchdogScript, "watchdog", std::to_string(getpid()),
+                 std::to_string(get_pid()), path_}) {
+  const auto has_finished = [this] { return is_mounted(path_) || !is_process_running(get_pid()); };
+  if (!wait_until(has_finished) || !is_mounted(path_)) {
+    throw std::runtime_error("mount failed: " + testing::PrintToString(daemon_.wait_for_exit()));
+  }
+}
+
+TestMount::~TestMount() {
+  kill(get_pid(), SIGCONT);
+  run_command({"fusermount3", "-uz", path_});
+  EXPECT_NO_THROW({
+    const CommandResult result = daemon_.wait_for_exit();
+    EXPECT_EQ(result.exit_status, 0) << result;
+  });
+}
+
+void MountTest::SetUp() {
+  if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
+  cluster.emplace(3, options_);
+  a = mount_a.emplace(*cluster, "a").get_path();
+  remount_b();
+}
+
+void MountTest::remount_b() { b = mount_b.emplace(*cluster, "b").get_path(); }
+
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include <gtest/gtest.h>
+
+#include "cluster/process.h"
+#include "cluster/test_cluster.h"
+
+namespace tetherfs::cluster_test {
+
+// Returns why this process cannot mount any FUSE file system, or nothing if it can.
+[[nodiscard]] std::optional<std::string> find_fuse_error();
+
+[[nodiscard]] bool is_mounted(const std::filesystem::path& path);
+
+// A `tetherfs mount --foreground` process on a new directory of the cluster's scratch directory.
+// A thread that waits for a FUSE reply cannot be killed, so a watchdog process kills the daemon if
+// the test exits or exceeds a timeout.
+class TestMount {
+ public:
+  // Returns when mounted. Throws std::runtime_error on failure.
+  TestMount(const TestCluster& cluster, const std::string& name);
+  TestMount(const TestMount&) = delete;
+  TestMount& operator=(const TestMount&) = delete;
+  // Unmounts, and fails the test unless the daemon exits with status 0.
+  ~TestMount();
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] pid_t get_pid() const { return daemon_.get_pid(); }
+
+ private:
+  std::filesystem::path path_;
+  Process daemon_;
+  Process watchdog_;
+};
+
+// Three servers and the mounts `a` and `b`. Skips the test where FUSE is unavailable.
+class MountTest : public testing::Test {
+ protected:
+  // Passes `options` to `tetherfs cluster start`.
+  explicit MountTest(Arguments options = {}) : options_(std::move(options)) {}
+
+  void SetUp() override;
+
+  // Replaces the mount `b` with one that has an empty kernel cache.
+  void remount_b();
+
+  std::optional<TestCluster> cluster;
+  std::optional<TestMount> mount_a;
+  std::optional<TestMount> mount_b;
+  std::filesystem::path a;
+  std::filesystem::path b;
+
+ private:
+  Arguments options_;
+};
+
+}  // namespace tetherfs::cluster_test
