@@ -7,3 +7,32 @@ add_executable(simulated_runtime_test ${runtime_test_sources})
 target_link_libraries(simulated_runtime_test PRIVATE tetherfs_simulated_runtime GTest::gmock
                       GTest::gtest_main)
 gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit)
+
+file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp)
+add_executable(tetherfs_simulator ${simulator_sources})
+target_link_libraries(tetherfs_simulator PRIVATE tetherfs_server tetherfs_simulated_runtime
+                      tetherfs_verify)
+if(NOT TETHERFS_SANITIZERS)
+  target_link_libraries(tetherfs_simulator PRIVATE PkgConfig::jemalloc)
+endif()
+
+function(add_simulation_test name)
+  add_test(NAME simulation.${name} COMMAND ${ARGN})
+  set_tests_properties(simulation.${name} PROPERTIES LABELS simulation TIMEOUT 1800)
+endfunction()
+
+if(TETHERFS_SANITIZERS)
+  add_simulation_test(fixed_seeds tetherfs_simulator --seeds 20)
+else()
+  add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200)
+endif()
+add_simulation_test(replay ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
+                    -P ${CMAKE_CURRENT_SOURCE_DIR}/compare_replays.cmake)
+
+if(TETHERFS_PLANTED_BUGS)
+  foreach(bug no-ancestor-validation read-ignores-intent no-stored-reply no-generation-check
+              acknowledge-before-sync)
+    add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 100
+                        --expect-violations 3)
+  endforeach()
+endif()

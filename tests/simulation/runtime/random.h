@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <iterator>
 #include <random>
+#include <utility>
+#include <vector>
 
 #include "runtime/event_loop.h"
 
@@ -53,6 +55,13 @@ class Random {
   template <typename T>
   T choose_value(std::initializer_list<T> values) {
     return choose_element(values);
+  }
+
+  template <typename T>
+  void shuffle_elements(std::vector<T>& elements) {
+    for (std::size_t count = elements.size(); count > 1; --count) {
+      std::swap(elements[count - 1], elements[generate_below(count)]);
+    }
   }
 
  private:

@@ -3,8 +3,10 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <type_traits>
 #include <utility>
+#include <variant>
 
 #include "base/check.h"
 #include "runtime/task_scope.h"
@@ -29,19 +31,27 @@ class Simulation : public Scheduler {
   // Starts `task` and runs events until it finishes. Aborts if `timeout` expires first.
   template <typename T>
   T run_task(Task<T> task, Duration timeout = std::chrono::minutes(10)) {
-    if constexpr (std::is_void_v<T>) {
-      runtime::TaskScope scope;
-      scope.spawn(std::move(task));
-      check(run_until([&] { return scope.get_task_count() == 0; }, timeout),
-            "the task did not finish within the virtual timeout");
-    } else {
-      std::optional<T> result;
-      run_task(store_result(std::move(task), result), timeout);
-      return std::move(*result);
-    }
+    auto result = try_run_task(std::move(task), timeout);
+    check(result.has_value(), "the task did not finish within the virtual timeout");
+    if constexpr (!std::is_void_v<T>) return std::move(*result);
+  }
+
+  // Like run_task, but cancels `task` and returns nothing if `timeout` expires.
+  template <typename T>
+  auto try_run_task(Task<T> task, Duration timeout) {
+    std::optional<std::conditional_t<std::is_void_v<T>, std::monostate, T>> result;
+    runtime::TaskScope scope;
+    scope.spawn(store_result(std::move(task), result));
+    std::ignore = run_until([&] { return result.has_value(); }, timeout);
+    return result;
   }
 
  private:
+  static Task<void> store_result(Task<void> task, std::optional<std::monostate>& result) {
+    co_await task;
+    result.emplace();
+  }
+
   template <typename T>
   static Task<void> store_result(Task<T> task, std::optional<T>& result) {
     result.emplace(co_await task);

@@ -1,0 +1,61 @@
+#include "simulation/client_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/factory.h"
+
+namespace tetherfs::simulation {
+
+ClientNode::ClientNode(Simulation& simulation, const Configuration& configuration,
+                       Workload& workload, verify::HistoryRecorder& recorder, std::uint32_t index)
+    : simulation_(simulation),
+      configuration_(configuration),
+      workload_(workload),
+      recorder_(recorder),
+      index_(index) {
+  restart();
+}
+
+void ClientNode::restart() {
+  stop();
+  const proto::ClusterMap& map = configuration_.cluster_map;
+  client::ClientConfig config{.file_system = FileSystemId{map.parameters().file_system_id()}};
+  for (const proto::ServerInfo& server : map.servers()) {
+    config.servers.push_back({ServerId{server.id()}, server.address()});
+  }
+  Random& random = simulation_.get_random();
+  ClientOptions options;
+  if (random.generate_bool(0.35)) options.pinned_server = random.choose_element(map.servers()).id();
+
+  Process& process = process_.emplace(simulation_, fmt::format("client-{}", index_));
+  spdlog::info("{} starts with pinned server {}", process.get_address(),
+               options.pinned_server.value_or(0));
+  client_ = client::create_client(process.get_loop(), process.get_network(), config, options);
+  recording_client_.emplace(*client_, recorder_, index_);
+}
+
+void ClientNode::queue_scenarios(std::uint32_t count) {
+  queued_count_ = count;
+  process_->get_loop().post([this] {
+    while (queued_count_ > 0 && workers_.get_task_count() < configuration_.workload.worker_count) {
+      workers_.spawn(run_worker());
+    }
+  });
+}
+
+void ClientNode::stop() {
+  if (process_) process_->crash();
+  queued_count_ = 0;
+  workers_.cancel_all();
+  recording_client_.reset();
+  client_.reset();
+}
+
+Task<void> ClientNode::run_worker() {
+  while (queued_count_ > 0) {
+    --queued_count_;
+    co_await workload_.run_scenario(get_session());
+  }
+}
+
+}  // namespace tetherfs::simulation

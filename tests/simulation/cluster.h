@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "simulation/server_node.h"
+
+namespace tetherfs::simulation {
+
+// All servers of a seed, and the checks that read their replicas directly.
+class Cluster {
+ public:
+  // Starts every server. The references must outlive the cluster.
+  Cluster(Simulation& simulation, const Configuration& configuration);
+
+  [[nodiscard]] std::deque<ServerNode>& get_nodes() { return nodes_; }
+
+  // Returns the running server that leads `group` in the highest term, or null.
+  [[nodiscard]] ServerNode* find_leader(GroupId group);
+
+  // Throws SeedFailure if a running replica's digest differs from any digest that a call has seen
+  // for the same group and applied index.
+  void check_digests();
+  // Returns whether, in each group, all running replicas have applied the whole of the same log.
+  [[nodiscard]] bool is_converged();
+
+  // Returns one line per running replica.
+  [[nodiscard]] std::string format_replicas();
+  void add_counters(Counters& counters) const;
+
+ private:
+  struct RunningReplica {
+    ServerNode* node;
+    proto::ReplicaStatus status;
+  };
+
+  [[nodiscard]] std::map<GroupId, std::vector<RunningReplica>> list_replicas();
+
+  std::deque<ServerNode> nodes_;
+  std::map<std::pair<GroupId, LogIndex>, std::uint64_t> digests_;
+  std::uint64_t digest_comparison_count_ = 0;
+};
+
+}  // namespace tetherfs::simulation

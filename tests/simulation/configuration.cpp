@@ -1,0 +1,146 @@
+#include "simulation/configuration.h"
+
+#include <vector>
+
+#include <fmt/chrono.h>
+
+#include "base/limits.h"
+#include "control/placement.h"
+
+namespace tetherfs::simulation {
+
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::milliseconds;
+
+// Returns `default_value` for about half of the seeds, and otherwise one of `alternatives`.
+template <typename T>
+T vary_option(Random& random, T default_value,
+              std::initializer_list<std::type_identity_t<T>> alternatives) {
+  return random.generate_bool(0.5) ? default_value : random.choose_value(alternatives);
+}
+
+proto::ClusterMap generate_cluster_map(Random& random) {
+  std::vector<proto::ServerInfo> servers(random.generate_between(3, 7));
+  for (std::uint32_t index = 0; index < servers.size(); ++index) {
+    servers[index].set_id(index + 1);
+    servers[index].set_address(fmt::format("server-{}:7000", index + 1));
+  }
+  proto::FileSystemParameters parameters;
+  parameters.set_file_system_id(random.generate_bits());
+  parameters.set_name_hash_seed(random.generate_bits());
+  parameters.set_object_number_bits(
+      random.choose_value({4U, 4U, 5U, 6U, kDefaultObjectNumberBits}));
+  parameters.set_orphan_grace_milliseconds(random.choose_value({500, 1000, 2000}));
+  const std::uint32_t replica_count = servers.size() >= 5 ? random.choose_value({3, 5}) : 3;
+  const std::uint32_t partition_count = random.choose_value({1, 2, 3, 3, 4, 4, 6, 8});
+  return control::make_initial_map(servers, replica_count, partition_count, parameters);
+}
+
+NetworkOptions generate_network_options(Random& random) {
+  NetworkOptions options;
+  options.latency.max = vary_option(random, options.latency.max, {1ms, 5ms});
+  options.loss_probability = vary_option(random, 0.0, {0.0005, 0.003, 0.02});
+  options.duplication_probability = vary_option(random, 0.0, {0.005, 0.05});
+  options.reordering_probability = vary_option(random, 0.0, {0.01, 0.1});
+  options.refusal_probability = vary_option(random, 0.0, {0.2});
+  options.reordering_delay.max = random.choose_value<Duration>({2ms, 20ms, 200ms, 2s});
+  return options;
+}
+
+replication::ReplicationOptions generate_replication_options(Random& random) {
+  replication::ReplicationOptions options;
+  options.preferred_leader_delay = vary_option(random, options.preferred_leader_delay, {100ms, 1s});
+  options.cached_entry_bytes = vary_option(random, options.cached_entry_bytes, {1, 2 * kKibibyte});
+  options.retained_entry_count =
+      random.choose_value<std::uint64_t>({1, 4, 16, options.retained_entry_count});
+  options.max_compaction_delay = vary_option(random, options.max_compaction_delay, {50ms, 1s});
+  options.max_apply_batch = vary_option(random, options.max_apply_batch, {1, 3});
+  options.snapshot_chunk_bytes =
+      vary_option(random, options.snapshot_chunk_bytes, {100, kKibibyte});
+
+  raft::Options& raft = options.raft;
+  raft.max_append_bytes = vary_option(random, raft.max_append_bytes, {1, kKibibyte});
+  raft.max_inflight_entries = vary_option(random, raft.max_inflight_entries, {1, 4});
+  raft.max_uncommitted_bytes = vary_option(random, raft.max_uncommitted_bytes, {kKibibyte});
+  return options;
+}
+
+// Small budgets make a short run evict, flush, truncate the log and send snapshots.
+server::ServerOptions generate_server_options(Random& random) {
+  server::ServerOptions options;
+  options.pool.retransmit_interval = random.choose_value<Duration>({20ms, 100ms, 500ms});
+  options.rpc_server.max_active_requests =
+      vary_option(random, options.rpc_server.max_active_requests, {4, 16});
+
+  options.replication = generate_replication_options(random);
+
+  options.log.segment_bytes = random.choose_value({2, 8, 32}) * kKibibyte;
+  options.log.budget_bytes = options.log.segment_bytes * random.choose_value({2, 4, 32});
+  options.log.backlog_bytes = vary_option(random, options.log.backlog_bytes, {4 * kKibibyte});
+
+  options.store.cache_bytes = vary_option(random, options.store.cache_bytes, {0, 2 * kKibibyte});
+  options.store.dirty_bytes =
+      vary_option(random, options.store.dirty_bytes, {kKibibyte, 8 * kKibibyte});
+  options.store.flush_bytes = vary_option(random, options.store.flush_bytes, {1, kKibibyte});
+  options.store.sync_interval = vary_option(random, options.store.sync_interval, {10ms, 100ms});
+
+  options.metadata.session_timeout =
+      vary_option(random, options.metadata.session_timeout, {2s, 10s});
+  options.metadata.intent_timeout =
+      vary_option(random, options.metadata.intent_timeout, {2ms, 20ms});
+  options.forward_timeout = vary_option(random, options.forward_timeout, {300ms});
+  options.map_refresh_interval = vary_option(random, options.map_refresh_interval, {1s});
+  return options;
+}
+
+WorkloadOptions generate_workload_options(Random& random) {
+  WorkloadOptions options;
+  options.client_count = random.generate_between(2, 5);
+  options.worker_count = random.generate_between(1, 2);
+  options.name_count = random.generate_between(2, 6);
+  options.max_directory_count = random.generate_between(3, 10);
+  options.max_entry_count = options.max_directory_count + random.generate_between(2, 12);
+  options.unprivileged_probability = vary_option(random, 0.0, {0.1, 0.5});
+  options.short_timeout_probability = vary_option(random, 0.0, {0.02, 0.1});
+  options.large_content_probability = vary_option(random, 0.02, {0.3});
+  return options;
+}
+
+}  // namespace
+
+Duration Configuration::get_orphan_grace() const {
+  return milliseconds(cluster_map.parameters().orphan_grace_milliseconds());
+}
+
+Configuration generate_configuration(Random& random) {
+  Configuration configuration;
+  configuration.cluster_map = generate_cluster_map(random);
+  configuration.max_shard_count = random.generate_between(1, 3);
+  configuration.max_clock_drift = vary_option(random, 0.0, {0.001, 0.05});
+  ProcessOptions& process = configuration.process;
+  process.loop_latency.max = vary_option(random, process.loop_latency.max, {300us, 2ms});
+  process.executor_latency.max = vary_option(random, process.executor_latency.max, {2ms, 8ms});
+  configuration.network = generate_network_options(random);
+  configuration.server = generate_server_options(random);
+  configuration.workload = generate_workload_options(random);
+  return configuration;
+}
+
+std::string format_configuration(const Configuration& configuration) {
+  const proto::ClusterMap& map = configuration.cluster_map;
+  const NetworkOptions& network = configuration.network;
+  return fmt::format(
+      "servers={} replicas={} partitions={} max_shards={} number_bits={} orphan_grace={} "
+      "session_timeout={} clients={} loss={} duplication={} reordering={} reordering_delay={}",
+      map.servers_size(), map.partitions(0).servers_size(), map.partitions_size(),
+      configuration.max_shard_count, map.parameters().object_number_bits(),
+      duration_cast<milliseconds>(configuration.get_orphan_grace()),
+      duration_cast<milliseconds>(configuration.server.metadata.session_timeout),
+      configuration.workload.client_count, network.loss_probability,
+      network.duplication_probability, network.reordering_probability,
+      duration_cast<milliseconds>(network.reordering_delay.max));
+}
+
+}  // namespace tetherfs::simulation

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/cluster.pb.h"
+#include "server/options.h"
+#include "simulation/runtime/process.h"
+
+namespace tetherfs::simulation {
+
+struct WorkloadOptions {
+  std::uint32_t client_count = 0;
+  std::uint32_t worker_count = 0;  // Per client.
+  std::uint32_t name_count = 0;
+  // Above these sizes, creations turn into removals.
+  std::uint32_t max_directory_count = 0;
+  std::uint32_t max_entry_count = 0;
+  double unprivileged_probability = 0;
+  double short_timeout_probability = 0;
+  double large_content_probability = 0;
+};
+
+// What one seed runs. The faults and the operation mix are drawn by their own classes.
+struct Configuration {
+  [[nodiscard]] std::uint32_t get_partition_count() const { return cluster_map.partitions_size(); }
+  [[nodiscard]] Duration get_orphan_grace() const;
+
+  proto::ClusterMap cluster_map;
+  std::uint32_t max_shard_count = 0;
+  double max_clock_drift = 0;
+  ProcessOptions process;
+  NetworkOptions network;  // Until the liveness phase.
+  server::ServerOptions server;
+  WorkloadOptions workload;
+};
+
+[[nodiscard]] Configuration generate_configuration(Random& random);
+
+// Returns the main parameters on one line.
+[[nodiscard]] std::string format_configuration(const Configuration& configuration);
+
+}  // namespace tetherfs::simulation

@@ -1,0 +1,203 @@
+#include "simulation/fault_injector.h"
+
+#include <utility>
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace tetherfs::simulation {
+
+using namespace std::chrono_literals;
+
+FaultInjector::FaultInjector(Simulation& simulation, const Configuration& configuration,
+                             Cluster& cluster, std::deque<ClientNode>& clients, Counters& counters)
+    : simulation_(simulation),
+      random_(simulation.get_random()),
+      network_(simulation.get_network()),
+      configuration_(configuration),
+      cluster_(cluster),
+      clients_(clients),
+      counters_(counters),
+      enabled_faults_{
+          {"kill", &FaultInjector::kill_server},
+          {"power_loss", &FaultInjector::cut_power},
+          {"power_loss_during_sync", &FaultInjector::cut_power_during_sync},
+          {"power_loss_of_all_servers", &FaultInjector::cut_power_of_all_servers},
+          {"pause", &FaultInjector::pause_server},
+          {"slow_disk", &FaultInjector::slow_down_disk},
+          {"clock_jump", &FaultInjector::jump_server_clock},
+          {"isolation", &FaultInjector::isolate_server},
+          {"network_split", &FaultInjector::split_network},
+          {"one_way_partition", &FaultInjector::block_random_directions},
+          {"connection_reset", &FaultInjector::reset_connections},
+          {"silent_connection", &FaultInjector::silence_connections},
+          {"client", &FaultInjector::disturb_client},
+      } {
+  random_.shuffle_elements(enabled_faults_);
+  enabled_faults_.resize(random_.generate_between<std::size_t>(1, enabled_faults_.size()));
+  network_.set_options(configuration.network);
+}
+
+void FaultInjector::inject_fault() {
+  const Fault& fault = random_.choose_element(enabled_faults_);
+  ServerNode& target = choose_target();
+  spdlog::info("fault {} with target {}", fault.name, target.get_address());
+  ++counters_[fmt::format("fault.{}", fault.name)];
+  (this->*fault.inject)(target);
+}
+
+void FaultInjector::heal_all_faults() {
+  spdlog::info("all faults end");
+  network_.set_options({.latency = configuration_.network.latency});
+  network_.heal_partitions();
+  for (ServerNode& node : cluster_.get_nodes()) {
+    node.get_disk().schedule_power_loss(0, nullptr);
+    node.ensure_running();
+    node.set_paused(false);
+    node.set_wall_offset(0s);
+    node.set_executor_latency(configuration_.process.executor_latency);
+  }
+  for (ClientNode& client : clients_) {
+    client.get_process().resume();
+    client.get_process().get_clock().set_wall_offset(0s);
+  }
+}
+
+void FaultInjector::kill_server(ServerNode& target) { crash_and_restart(target, CrashKind::kKill); }
+
+void FaultInjector::cut_power(ServerNode& target) {
+  crash_and_restart(target, CrashKind::kPowerLoss);
+}
+
+// After a kill, the interrupted sync may be one of the recovery.
+void FaultInjector::cut_power_during_sync(ServerNode& target) {
+  if (random_.generate_bool(0.3)) kill_server(target);
+  target.get_disk().schedule_power_loss(random_.generate_below(4), [this, &target] {
+    spdlog::info("{} loses power during a sync", target.get_address());
+    cut_power(target);
+  });
+}
+
+void FaultInjector::cut_power_of_all_servers(ServerNode& /*target*/) {
+  for (ServerNode& node : cluster_.get_nodes()) cut_power(node);
+}
+
+void FaultInjector::pause_server(ServerNode& target) {
+  target.set_paused(true);
+  schedule_recovery("pause of " + target.get_address(), [&target] { target.set_paused(false); });
+}
+
+void FaultInjector::slow_down_disk(ServerNode& target) {
+  target.set_executor_latency({5ms, random_.choose_value<Duration>({30ms, 400ms})});
+  schedule_recovery("slow disk of " + target.get_address(), [this, &target] {
+    target.set_executor_latency(configuration_.process.executor_latency);
+  });
+}
+
+void FaultInjector::jump_server_clock(ServerNode& target) {
+  target.set_wall_offset(generate_clock_offset());
+}
+
+// Clients still reach the server, so a deposed leader gets the chance to serve a stale read.
+void FaultInjector::isolate_server(ServerNode& target) {
+  network_.partition_hosts({target.get_address()}, list_other_servers(target));
+  schedule_network_recovery();
+}
+
+void FaultInjector::split_network(ServerNode& target) {
+  std::vector<std::string> target_side{target.get_address()};
+  std::vector<std::string> other_side;
+  for (const std::string& address : list_other_hosts(target)) {
+    (random_.generate_bool(0.35) ? target_side : other_side).push_back(address);
+  }
+  spdlog::info("{} are cut off from the other hosts", target_side);
+  network_.partition_hosts(target_side, other_side);
+  schedule_network_recovery();
+}
+
+void FaultInjector::block_random_directions(ServerNode& target) {
+  const bool is_outbound = random_.generate_bool(0.5);
+  const double probability = random_.choose_value({0.4, 1.0});
+  for (const std::string& address : list_other_hosts(target)) {
+    if (!random_.generate_bool(probability)) continue;
+    const std::string& sender = is_outbound ? target.get_address() : address;
+    const std::string& receiver = is_outbound ? address : target.get_address();
+    spdlog::info("{} cannot send to {}", sender, receiver);
+    network_.block_direction(sender, receiver);
+  }
+  schedule_network_recovery();
+}
+
+void FaultInjector::reset_connections(ServerNode& target) {
+  network_.reset_connections(target.get_address(), random_.choose_value({0.3, 1.0}));
+}
+
+void FaultInjector::silence_connections(ServerNode& target) {
+  network_.silence_connections(target.get_address(), random_.choose_value({0.3, 1.0}));
+}
+
+void FaultInjector::disturb_client(ServerNode& /*target*/) {
+  ClientNode& client = random_.choose_element(clients_);
+  switch (random_.generate_below(3)) {
+    case 0:
+      return client.restart();
+    case 1:
+      return client.get_process().get_clock().set_wall_offset(generate_clock_offset());
+    default:
+      client.get_process().pause();
+      return schedule_recovery("pause of " + client.get_process().get_address(),
+                               [&client] { client.get_process().resume(); });
+  }
+}
+
+void FaultInjector::crash_and_restart(ServerNode& target, CrashKind kind) {
+  target.crash(kind);
+  schedule_recovery("outage of " + target.get_address(), [&target] { target.ensure_running(); });
+}
+
+// Recoveries are idempotent, so one that runs after heal_all_faults has no effect.
+void FaultInjector::schedule_recovery(std::string description, Callback recover) {
+  const auto max_duration = random_.choose_value<Duration>({20ms, 300ms, 1s, 1s, 3s});
+  simulation_.schedule_after(
+      random_.generate_duration({max_duration / 4, max_duration}),
+      [description = std::move(description), recover = std::move(recover)]() mutable {
+        spdlog::info("the {} ends", description);
+        recover();
+      });
+}
+
+void FaultInjector::schedule_network_recovery() {
+  schedule_recovery("network partition", [this] { network_.heal_partitions(); });
+}
+
+ServerNode& FaultInjector::choose_target() {
+  const GroupId partition{random_.generate_below(configuration_.get_partition_count())};
+  ServerNode* leader = cluster_.find_leader(partition);
+  if (leader != nullptr && random_.generate_bool(0.7)) return *leader;
+  return random_.choose_element(cluster_.get_nodes());
+}
+
+Duration FaultInjector::generate_clock_offset() {
+  const auto limit = random_.choose_value<Duration>({50ms, 5s, 50s, 3h});
+  const Duration offset = random_.generate_duration({-limit, limit});
+  spdlog::info("the wall clock offset becomes {}",
+               duration_cast<std::chrono::milliseconds>(offset));
+  return offset;
+}
+
+std::vector<std::string> FaultInjector::list_other_servers(const ServerNode& target) {
+  std::vector<std::string> addresses;
+  for (const ServerNode& node : cluster_.get_nodes()) {
+    if (&node != &target) addresses.push_back(node.get_address());
+  }
+  return addresses;
+}
+
+std::vector<std::string> FaultInjector::list_other_hosts(const ServerNode& target) {
+  std::vector<std::string> addresses = list_other_servers(target);
+  for (ClientNode& client : clients_) addresses.push_back(client.get_process().get_address());
+  return addresses;
+}
+
+}  // namespace tetherfs::simulation

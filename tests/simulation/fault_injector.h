@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "simulation/client_node.h"
+#include "simulation/cluster.h"
+
+namespace tetherfs::simulation {
+
+// Injects faults of a subset of the kinds. Most end by themselves, and they may overlap.
+class FaultInjector {
+ public:
+  // Draws the seed's subset and turns on the frame faults. The references must outlive the
+  // injector.
+  FaultInjector(Simulation& simulation, const Configuration& configuration, Cluster& cluster,
+                std::deque<ClientNode>& clients, Counters& counters);
+
+  void inject_fault();
+  // Ends every fault for good: all processes run, with correct clocks on a reliable network.
+  void heal_all_faults();
+
+ private:
+  struct Fault {
+    std::string_view name;
+    void (FaultInjector::*inject)(ServerNode& target);
+  };
+
+  void kill_server(ServerNode& target);
+  void cut_power(ServerNode& target);
+  void cut_power_during_sync(ServerNode& target);
+  void cut_power_of_all_servers(ServerNode& target);
+  void pause_server(ServerNode& target);
+  void slow_down_disk(ServerNode& target);
+  void jump_server_clock(ServerNode& target);
+  void isolate_server(ServerNode& target);
+  void split_network(ServerNode& target);
+  void block_random_directions(ServerNode& target);
+  void reset_connections(ServerNode& target);
+  void silence_connections(ServerNode& target);
+  void disturb_client(ServerNode& target);
+
+  void crash_and_restart(ServerNode& target, CrashKind kind);
+  void schedule_recovery(std::string description, Callback recover);
+  void schedule_network_recovery();
+  [[nodiscard]] ServerNode& choose_target();
+  [[nodiscard]] Duration generate_clock_offset();
+  [[nodiscard]] std::vector<std::string> list_other_servers(const ServerNode& target);
+  [[nodiscard]] std::vector<std::string> list_other_hosts(const ServerNode& target);
+
+  Simulation& simulation_;
+  Random& random_;
+  SimulatedNetwork& network_;
+  const Configuration& configuration_;
+  Cluster& cluster_;
+  std::deque<ClientNode>& clients_;
+  Counters& counters_;
+  std::vector<Fault> enabled_faults_;
+};
+
+}  // namespace tetherfs::simulation

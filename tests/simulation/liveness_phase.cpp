@@ -1,0 +1,208 @@
+#include "simulation/liveness_phase.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "base/limits.h"
+#include "verify/history_format.h"
+
+namespace tetherfs::simulation {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStepTimeout = 30s;
+constexpr Duration kPollInterval = 200ms;
+// Covers the longest delay of a reordered frame and the timeout of a silent connection.
+constexpr Duration kSettleTime = 3s;
+
+class LivenessPhase {
+ public:
+  explicit LivenessPhase(Testbed& testbed) : testbed_(testbed), simulation_(testbed.simulation) {}
+
+  void run_steps() {
+    testbed_.faults.heal_all_faults();
+    testbed_.workload.disable_timeouts();
+    wait_for_idle_clients("the pending operations finish");
+    simulation_.run_for(kSettleTime);
+    run_new_operations();
+
+    const std::vector<EntryHint> entries = read_tree();
+    wait_for_report("no intent remains",
+                    [](const auto& report) { return report.intent_count == 0; });
+    check_replicas();
+
+    remove_entries(entries);
+    wait_for_object_count("only the root remains", 1);
+    check_orphan_retention();
+    check_replicas();
+  }
+
+ private:
+  [[noreturn]] void fail_step(std::string_view step, std::string_view details = {}) {
+    throw SeedFailure(Outcome::kNoProgress,
+                      fmt::format("timeout while waiting until {}\n{}{}", step, details,
+                                  testbed_.cluster.format_replicas()));
+  }
+
+  void wait_until(std::string_view step, absl::FunctionRef<bool()> is_done) {
+    if (!simulation_.run_until(is_done, kStepTimeout)) fail_step(step);
+  }
+
+  // For a condition that is too expensive to evaluate after each event.
+  [[nodiscard]] bool poll_until(absl::FunctionRef<bool()> is_done) {
+    const Duration deadline = simulation_.get_time() + kStepTimeout;
+    while (!is_done()) {
+      if (simulation_.get_time() > deadline) return false;
+      simulation_.run_for(kPollInterval);
+    }
+    return true;
+  }
+
+  void wait_for_idle_clients(std::string_view step) {
+    wait_until(step, [&] { return std::ranges::all_of(testbed_.clients, &ClientNode::is_idle); });
+  }
+
+  void wait_for_report(std::string_view step,
+                       absl::FunctionRef<bool(const verify::FsckReport&)> is_expected) {
+    FsckNode& fsck = testbed_.fsck;
+    const auto wait_for_fsck = [&] { wait_until("fsck finishes", [&] { return fsck.is_idle(); }); };
+    wait_for_fsck();
+    const bool is_done = poll_until([&] {
+      fsck.start_check();
+      wait_for_fsck();
+      return fsck.check_last_report().is_consistent() && is_expected(fsck.check_last_report());
+    });
+    if (!is_done) fail_step(step, verify::format_report(fsck.check_last_report()));
+  }
+
+  void wait_for_object_count(std::string_view step, std::uint64_t object_count) {
+    wait_for_report(step, [&](const verify::FsckReport& report) {
+      return report.object_count == object_count && report.intent_count == 0;
+    });
+  }
+
+  template <typename T>
+  T run_call(Task<T> call) {
+    std::optional<T> result = simulation_.try_run_task(std::move(call), kStepTimeout);
+    if (!result) fail_step("a call returns");
+    return std::move(*result);
+  }
+
+  template <typename T>
+  Result<T> require_success(std::string_view call_name, Task<Result<T>> call) {
+    Result<T> result = run_call(std::move(call));
+    if (result) return result;
+    throw SeedFailure(Outcome::kViolation, fmt::format("{} failed without a fault: {}", call_name,
+                                                       get_message(result.error())));
+  }
+
+  Client& choose_client() {
+    return testbed_.random.choose_element(testbed_.clients).get_session().client;
+  }
+
+  void run_new_operations() {
+    const std::size_t first_index = testbed_.recorder.get_operation_count();
+    testbed_.queue_scenarios(10);
+    wait_for_idle_clients("the new operations finish");
+    const verify::History history = testbed_.recorder.get_history();
+    for (const verify::Operation& operation : std::span(history).subspan(first_index)) {
+      const Result<verify::Reply>& result = operation.result;
+      if (result.has_error(Error::kUnavailable) || result.has_error(Error::kOutcomeUnknown)) {
+        throw SeedFailure(Outcome::kNoProgress, "no definite result without a fault: " +
+                                                    verify::format_operation(operation));
+      }
+    }
+  }
+
+  // Returns every entry, each directory's after its own.
+  std::vector<EntryHint> read_tree() {
+    std::vector<EntryHint> entries;
+    std::set<ObjectId> visited_directories;
+    read_subtree(kRootId, visited_directories, entries);
+
+    Client& client = choose_client();
+    std::vector<Handle> handles;
+    for (const ObjectId id : testbed_.workload.get_hints().get_seen_ids()) {
+      handles.push_back(client.get_handle(id));
+    }
+    run_call(client.open_handles(context_, handles));
+    run_call(client.resolve_paths(context_, handles));
+    return entries;
+  }
+
+  void read_subtree(ObjectId directory, std::set<ObjectId>& visited_directories,
+                    std::vector<EntryHint>& entries) {
+    if (!visited_directories.insert(directory).second) {
+      throw SeedFailure(Outcome::kViolation, "a directory has two names");
+    }
+    Client& client = choose_client();
+    const DirectoryPage page = *require_success(
+        "read_directory", client.read_directory(context_, directory, 0, kMaxPageEntries));
+    for (const DirectoryEntry& entry : page.entries) {
+      entries.push_back({{directory, entry.name}, entry.id, entry.type});
+      if (entry.type == ObjectType::kDirectory) {
+        read_subtree(entry.id, visited_directories, entries);
+      } else if (entry.type == ObjectType::kSymlink) {
+        std::ignore = require_success("read_symlink", client.read_symlink(context_, entry.id));
+      } else {
+        std::ignore =
+            require_success("read_file", client.read_file(context_, directory, entry.name));
+      }
+    }
+  }
+
+  void remove_entries(const std::vector<EntryHint>& entries) {
+    for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+      const auto remove =
+          entry->type == ObjectType::kDirectory ? &Client::remove_directory : &Client::unlink;
+      std::ignore = require_success(
+          "a removal", (choose_client().*remove)(context_, entry->key.directory, entry->key.name));
+    }
+  }
+
+  void check_replicas() {
+    if (!poll_until([&] { return testbed_.cluster.is_converged(); }))
+      fail_step("the replicas converge");
+    testbed_.cluster.check_digests();
+  }
+
+  ObjectId create_orphan(Client& client) {
+    const ObjectId file =
+        require_success("create_file", client.create_file(context_, kRootId, "orphan", {}))
+            ->attributes.id;
+    client.retain(file);
+    std::ignore = require_success("unlink", client.unlink(context_, kRootId, "orphan"));
+    return file;
+  }
+
+  void check_orphan_retention() {
+    Client& client = choose_client();
+    const ObjectId retained_file = create_orphan(client);
+    client.release(create_orphan(client));
+    wait_for_object_count("the released orphan is freed", 2);
+    if (ServerNode* leader = testbed_.cluster.find_leader(kRootPartition)) {
+      leader->crash(CrashKind::kKill);
+      leader->ensure_running();
+    }
+    simulation_.run_for(3 * testbed_.configuration.get_orphan_grace());
+    std::ignore = require_success("read of a retained orphan",
+                                  client.read(context_, retained_file, 0, 1, Via::kDescriptor));
+    client.release(retained_file);
+    wait_for_object_count("the retained orphan is freed after its release", 1);
+  }
+
+  Testbed& testbed_;
+  Simulation& simulation_;
+  const Context context_{.timeout = std::nullopt};
+};
+
+}  // namespace
+
+void run_liveness_phase(Testbed& testbed) { LivenessPhase(testbed).run_steps(); }
+
+}  // namespace tetherfs::simulation

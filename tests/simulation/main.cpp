@@ -1,0 +1,132 @@
+#include <cstdint>
+#include <cstdlib>
+#include <map>
+#include <string>
+#include <thread>
+
+#include <CLI/CLI.hpp>
+#include <fmt/core.h>
+
+#include "base/planted_bug.h"
+#include "simulation/seed_pool.h"
+
+namespace tetherfs::simulation {
+
+namespace {
+
+struct Arguments {
+  std::string program;
+  std::uint64_t first_seed = 1;
+  std::uint64_t seed_count = 1;
+  unsigned job_count = std::max(std::thread::hardware_concurrency(), 1U);
+  bool is_verbose = false;
+  std::string planted_bug;
+  std::uint64_t expected_violation_count = 0;
+};
+
+struct Totals {
+  std::map<Outcome, std::uint64_t> seed_counts;
+  std::uint64_t trace_hash = 0;  // Independent of the order in which the seeds finish.
+  Counters counters;
+};
+
+std::string_view get_name(Outcome outcome) {
+  switch (outcome) {
+    case Outcome::kPassed:
+      return "passed";
+    case Outcome::kViolation:
+      return "violation";
+    case Outcome::kNoProgress:
+      return "no progress";
+    case Outcome::kUndecided:
+      return "undecided";
+    case Outcome::kAborted:
+      return "aborted";
+  }
+}
+
+void add_options(CLI::App& app, Arguments& arguments) {
+  CLI::Option* seed = app.add_option("--seed", arguments.first_seed, "Run only this seed");
+  app.add_option("--seeds", arguments.seed_count, "Run this many consecutive seeds")
+      ->check(CLI::PositiveNumber)
+      ->excludes(seed);
+  app.add_option("--first-seed", arguments.first_seed, "The first seed of --seeds (default 1)")
+      ->excludes(seed);
+  app.add_option("--jobs", arguments.job_count, "Seeds that run at once (default: one per core)")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--verbose", arguments.is_verbose, "Print the whole log and history of each seed");
+#ifdef TETHERFS_PLANTED_BUGS
+  static const std::map<std::string, PlantedBug> planted_bugs = {
+      {"no-ancestor-validation", PlantedBug::kNoAncestorValidation},
+      {"read-ignores-intent", PlantedBug::kReadIgnoresIntent},
+      {"no-stored-reply", PlantedBug::kNoStoredReply},
+      {"no-generation-check", PlantedBug::kNoGenerationCheck},
+      {"acknowledge-before-sync", PlantedBug::kAcknowledgeBeforeSync},
+  };
+  CLI::Option* bug =
+      app.add_option("--planted-bug", arguments.planted_bug,
+                     "Enable a bug that the checks must detect")
+          ->check(CLI::IsMember(planted_bugs))
+          ->each([](const std::string& name) { planted_bug = planted_bugs.at(name); });
+  app.add_option("--expect-violations", arguments.expected_violation_count,
+                 "Succeed as soon as this many seeds have a violation, and fail if fewer do")
+      ->needs(bug);
+#endif
+}
+
+void report_seed(const Arguments& arguments, const FinishedSeed& finished, Totals& totals) {
+  const SeedResult& result = finished.result;
+  ++totals.seed_counts[result.outcome];
+  totals.trace_hash += result.trace_hash;
+  for (const auto& [name, count] : result.counters) totals.counters[name] += count;
+
+  fmt::print("{}", finished.output);
+  if (result.outcome == Outcome::kPassed) return;
+  fmt::print("seed {}: {}. Replay: {} --seed {} --verbose{}\n\n", finished.seed,
+             get_name(result.outcome), arguments.program, finished.seed,
+             arguments.planted_bug.empty() ? "" : " --planted-bug " + arguments.planted_bug);
+}
+
+void print_totals(const Totals& totals) {
+  for (const auto& [name, count] : totals.counters) fmt::print("{:<48} {:>12}\n", name, count);
+  fmt::print("trace hash: {:016x}\n", totals.trace_hash);
+  for (const auto& [outcome, count] : totals.seed_counts) {
+    if (count > 0) fmt::print("{}: {} seeds\n", get_name(outcome), count);
+  }
+}
+
+// Returns whether the run succeeded.
+bool run_seeds(const Arguments& arguments) {
+  Totals totals;
+  const auto has_expected_violations = [&] {
+    return arguments.expected_violation_count > 0 &&
+           totals.seed_counts[Outcome::kViolation] >= arguments.expected_violation_count;
+  };
+  SeedPool pool(arguments.is_verbose);
+  std::uint64_t started_count = 0;
+  do {
+    while (started_count < arguments.seed_count && pool.get_running_count() < arguments.job_count) {
+      pool.start_seed(arguments.first_seed + started_count++);
+    }
+    report_seed(arguments, pool.wait_for_seed(), totals);
+  } while ((started_count < arguments.seed_count || pool.get_running_count() > 0) &&
+           !has_expected_violations());
+  print_totals(totals);
+  if (arguments.expected_violation_count > 0) return has_expected_violations();
+  return totals.seed_counts[Outcome::kPassed] == arguments.seed_count;
+}
+
+}  // namespace
+
+}  // namespace tetherfs::simulation
+
+int main(int argc, char** argv) try {
+  CLI::App app("Runs TetherFS servers and clients under simulated faults and checks every result.");
+  tetherfs::simulation::Arguments arguments{.program = argv[0]};
+  add_options(app, arguments);
+  CLI11_PARSE(app, argc, argv);
+  return run_seeds(arguments) ? EXIT_SUCCESS : EXIT_FAILURE;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "error: %s\n", error.what());
+  return EXIT_FAILURE;
+}

@@ -1,0 +1,109 @@
+#include "simulation/run_seed.h"
+
+#include <optional>
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/liveness_phase.h"
+#include "simulation/testbed.h"
+#include "simulation/trace.h"
+#include "verify/history_checker.h"
+#include "verify/history_format.h"
+
+namespace tetherfs::simulation {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kRoundCount = 14;
+
+// A fault strikes during a burst of operations. Smaller bursts follow while it lasts.
+void run_round(Testbed& testbed) {
+  Random& random = testbed.random;
+  testbed.queue_scenarios(random.generate_between(5, 20));
+  if (random.generate_bool(0.3)) testbed.fsck.start_check();
+  for (int fault_count = random.choose_value({0, 1, 1, 1, 2}); fault_count > 0; --fault_count) {
+    testbed.simulation.run_for(random.generate_duration({0ms, random.choose_value({5ms, 40ms})}));
+    testbed.faults.inject_fault();
+  }
+  for (int burst_count = random.generate_between(1, 6); burst_count > 0; --burst_count) {
+    testbed.simulation.run_for(random.generate_duration({20ms, 400ms}));
+    testbed.queue_scenarios(random.generate_between(1, 4));
+  }
+  testbed.cluster.check_digests();
+}
+
+std::optional<SeedFailure> run_phases(Testbed& testbed) {
+  try {
+    for (int round = 0; round < kRoundCount; ++round) run_round(testbed);
+    run_liveness_phase(testbed);
+  } catch (const SeedFailure& failure) {
+    return failure;
+  }
+  return std::nullopt;
+}
+
+std::optional<SeedFailure> check_history(const verify::History& history, Testbed& testbed) {
+  const Configuration& configuration = testbed.configuration;
+  const verify::CheckResult result = verify::check_history(
+      history, {.allow_no_space = configuration.cluster_map.parameters().object_number_bits() <
+                                  kDefaultObjectNumberBits,
+                // A duplicate of a refused request may still be executed.
+                .unavailable_is_unknown = configuration.network.duplication_probability > 0});
+  testbed.counters["check.history_steps"] += result.step_count;
+  if (result.verdict == verify::Verdict::kLinearizable) return std::nullopt;
+  const bool is_violation = result.verdict == verify::Verdict::kViolation;
+  return SeedFailure(is_violation ? Outcome::kViolation : Outcome::kUndecided, result.explanation);
+}
+
+void count_operations(const verify::History& history, Counters& counters) {
+  counters["history.operations"] += history.size();
+  for (const verify::Operation& operation : history) {
+    if (operation.result) {
+      ++counters[fmt::format("success.{}", verify::get_name(operation.call))];
+    } else {
+      ++counters[fmt::format("error.{}", get_message(operation.result.error()))];
+    }
+  }
+}
+
+}  // namespace
+
+SeedResult run_seed(std::uint64_t seed, bool is_verbose) {
+  Simulation simulation(seed);
+  Trace trace(simulation, is_verbose);
+  Testbed testbed(simulation, trace.get_recorder());
+  spdlog::info(format_configuration(testbed.configuration));
+  const std::optional<SeedFailure> run_failure = run_phases(testbed);
+
+  const verify::History history = testbed.recorder.get_history();
+  for (const verify::Operation& operation : history) {
+    const std::string line = verify::format_operation(operation);
+    simulation.add_to_trace_hash(line);
+    if (is_verbose) fmt::print("{}\n", line);
+  }
+  const std::optional<SeedFailure> history_failure = check_history(history, testbed);
+
+  Outcome outcome = Outcome::kPassed;
+  if (run_failure || history_failure)
+    fmt::print("{}\n", format_configuration(testbed.configuration));
+  if (run_failure) {
+    fmt::print("{}\n{}", run_failure->what(), trace.format_tail());
+    outcome = run_failure->get_outcome();
+  }
+  if (history_failure) {
+    fmt::print("history check: {}\n", history_failure->what());
+    if (!run_failure || history_failure->get_outcome() == Outcome::kViolation)
+      outcome = history_failure->get_outcome();
+  }
+
+  Counters& counters = testbed.counters;
+  count_operations(history, counters);
+  testbed.cluster.add_counters(counters);
+  counters["history.recycled_numbers"] += testbed.workload.get_hints().get_recycled_count();
+  counters["history.virtual_seconds"] += simulation.get_time() / 1s;
+  return {outcome, simulation.get_trace_hash(), counters};
+}
+
+}  // namespace tetherfs::simulation

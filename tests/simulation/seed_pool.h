@@ -1,0 +1,48 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <cstdio>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "simulation/outcome.h"
+
+namespace tetherfs::simulation {
+
+struct FinishedSeed {
+  std::uint64_t seed = 0;
+  SeedResult result;
+  std::string output;  // Standard output and standard error.
+};
+
+// Runs each seed in a child process, so that an abort fails only that seed.
+class SeedPool {
+ public:
+  explicit SeedPool(bool is_verbose) : is_verbose_(is_verbose) {}
+  // Kills the children that are still running.
+  ~SeedPool();
+
+  void start_seed(std::uint64_t seed);
+  [[nodiscard]] std::size_t get_running_count() const { return children_.size(); }
+  // Waits for any child. At least one must be running.
+  [[nodiscard]] FinishedSeed wait_for_seed();
+
+ private:
+  using TemporaryFile = std::unique_ptr<std::FILE, decltype(&std::fclose)>;
+
+  struct Child {
+    std::uint64_t seed = 0;
+    TemporaryFile output{std::tmpfile(), &std::fclose};
+    TemporaryFile result{std::tmpfile(), &std::fclose};
+  };
+
+  [[noreturn]] void run_child(const Child& child) const;
+
+  bool is_verbose_;
+  std::map<pid_t, Child> children_;
+};
+
+}  // namespace tetherfs::simulation

@@ -1,0 +1,89 @@
+#include "simulation/server_node.h"
+
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+namespace tetherfs::simulation {
+
+ServerNode::ServerNode(Simulation& simulation, const Configuration& configuration,
+                       const proto::ServerInfo& info)
+    : simulation_(simulation),
+      configuration_(configuration),
+      info_(info),
+      disk_(simulation.get_random()) {}
+
+ServerNode::~ServerNode() { crash(CrashKind::kKill); }
+
+void ServerNode::ensure_running() {
+  if (is_running()) return;
+  if (server_) destroy_server();
+
+  Random& random = simulation_.get_random();
+  ProcessOptions options = configuration_.process;
+  options.loop_count = random.generate_between(1U, configuration_.max_shard_count);
+  options.clock_rate = 1 + configuration_.max_clock_drift * random.generate_between(-1, 1);
+  spdlog::info("{} starts with {} shards", get_address(), options.loop_count);
+  Process& process = process_.emplace(simulation_, get_address(), options);
+  process.get_clock().set_wall_offset(wall_offset_);
+
+  executors_ = {&process.create_executor(), &process.create_executor(), &process.create_executor()};
+  server::ServerRuntime runtime{.disk = disk_,
+                                .store = store_,
+                                .log_executor = *executors_[0],
+                                .store_write_executor = *executors_[1],
+                                .store_sync_executor = *executors_[2]};
+  for (ShardIndex shard = 0; shard < options.loop_count; ++shard) {
+    runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
+  }
+  server_.emplace(std::move(runtime), get_id(), configuration_.cluster_map, configuration_.server);
+}
+
+void ServerNode::crash(CrashKind kind) {
+  if (!process_) return;
+  has_lost_power_ |= kind == CrashKind::kPowerLoss;
+  process_->crash(kind);
+}
+
+void ServerNode::set_paused(bool is_paused) {
+  if (is_paused) {
+    process_->pause();
+  } else {
+    process_->resume();
+  }
+}
+
+void ServerNode::set_wall_offset(Duration offset) {
+  wall_offset_ = offset;
+  process_->get_clock().set_wall_offset(offset);
+}
+
+void ServerNode::set_executor_latency(DurationRange latency) {
+  for (SimulatedExecutor* executor : executors_) executor->set_latency(latency);
+}
+
+void ServerNode::add_counters(Counters& counters) const {
+  for (const auto& [name, count] : previous_counters_) counters[name] += count;
+  if (server_) add_current_counters(counters);
+  counters["disk.torn_writes"] += disk_.get_torn_write_count();
+  counters["store.reads"] += store_.get_read_count();
+  counters["store.syncs"] += store_.get_sync_count();
+}
+
+void ServerNode::destroy_server() {
+  add_current_counters(previous_counters_);
+  server_.reset();
+  process_.reset();
+  // The store has no log of its own, so even a kill loses its unsynced batches.
+  store_.crash(simulation_.get_random().generate_bits());
+  if (std::exchange(has_lost_power_, false)) disk_.crash();
+}
+
+void ServerNode::add_current_counters(Counters& counters) const {
+  for (ShardIndex shard = 0; shard < process_->get_loop_count(); ++shard) {
+    const proto::ShardStatus status = server_->get_shard_status(shard);
+    for (const auto& [name, count] : status.counters()) counters["server." + name] += count;
+  }
+}
+
+}  // namespace tetherfs::simulation

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "server/server.h"
+#include "simulation/configuration.h"
+#include "simulation/outcome.h"
+#include "simulation/runtime/process.h"
+#include "simulation/runtime/simulated_disk.h"
+#include "simulation/runtime/simulated_key_value_store.h"
+
+namespace tetherfs::simulation {
+
+// A machine that runs the production server. Its disk, store and wall clock outlive crashes.
+class ServerNode {
+ public:
+  // The references must outlive the node. The server is stopped until ensure_running.
+  ServerNode(Simulation& simulation, const Configuration& configuration,
+             const proto::ServerInfo& info);
+  ~ServerNode();
+
+  [[nodiscard]] ServerId get_id() const { return ServerId{info_.id()}; }
+  [[nodiscard]] const std::string& get_address() const { return info_.address(); }
+  [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+
+  // A paused server counts as running.
+  [[nodiscard]] bool is_running() const { return process_ && !process_->is_crashed(); }
+  // Requires is_running.
+  [[nodiscard]] const server::Server& get_server() const { return *server_; }
+
+  // Starts the server, with a random shard count, unless it is running.
+  void ensure_running();
+  // May be called from a callback of the server. A kill keeps the unsynced writes to the disk,
+  // which a later power loss may still discard.
+  void crash(CrashKind kind);
+  void set_paused(bool is_paused);
+  void set_wall_offset(Duration offset);
+  void set_executor_latency(DurationRange latency);
+
+  // Adds the counters of every run of the server.
+  void add_counters(Counters& counters) const;
+
+ private:
+  void destroy_server();
+  void add_current_counters(Counters& counters) const;
+
+  Simulation& simulation_;
+  const Configuration& configuration_;
+  const proto::ServerInfo& info_;
+  SimulatedDisk disk_;
+  SimulatedKeyValueStore store_;
+  Duration wall_offset_{};
+  bool has_lost_power_ = false;
+  Counters previous_counters_;
+  std::optional<Process> process_;
+  std::vector<SimulatedExecutor*> executors_;
+  std::optional<server::Server> server_;
+};
+
+}  // namespace tetherfs::simulation

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "simulation/client_node.h"
+#include "simulation/cluster.h"
+#include "simulation/fault_injector.h"
+#include "simulation/fsck_node.h"
+
+namespace tetherfs::simulation {
+
+// Everything that one seed runs.
+struct Testbed {
+  // The references must outlive the testbed.
+  Testbed(Simulation& scheduler, verify::HistoryRecorder& history_recorder)
+      : simulation(scheduler), recorder(history_recorder) {
+    for (std::uint32_t index = 0; index < configuration.workload.client_count; ++index) {
+      clients.emplace_back(simulation, configuration, workload, recorder, index);
+    }
+  }
+
+  void queue_scenarios(std::uint32_t count_per_client) {
+    for (ClientNode& client : clients) client.queue_scenarios(count_per_client);
+  }
+
+  Simulation& simulation;
+  verify::HistoryRecorder& recorder;
+  Random& random = simulation.get_random();
+  const Configuration configuration = generate_configuration(random);
+  Counters counters;
+  Workload workload{random, configuration};
+  Cluster cluster{simulation, configuration};
+  std::deque<ClientNode> clients;
+  FsckNode fsck{simulation, configuration.cluster_map};
+  FaultInjector faults{simulation, configuration, cluster, clients, counters};
+};
+
+}  // namespace tetherfs::simulation

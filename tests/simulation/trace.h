@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include <spdlog/sinks/ringbuffer_sink.h>
+
+#include "simulation/runtime/scheduler.h"
+#include "verify/history_recorder.h"
+
+namespace tetherfs::simulation {
+
+// While it exists, receives the log of the simulator and of the production code, and stamps each
+// line with the virtual time. A fatal signal prints the end of the trace. At most one exists at a
+// time.
+class Trace {
+ public:
+  // With `is_verbose`, every line also goes to standard output. `scheduler` must outlive the trace.
+  Trace(const Scheduler& scheduler, bool is_verbose);
+  Trace(const Trace&) = delete;
+  Trace& operator=(const Trace&) = delete;
+  ~Trace();
+
+  // The recorder is part of the trace, so that a fatal signal can print it.
+  [[nodiscard]] verify::HistoryRecorder& get_recorder() { return recorder_; }
+
+  // Returns the last log lines, the operations in progress and the last operations.
+  [[nodiscard]] std::string format_tail() const;
+
+ private:
+  std::shared_ptr<spdlog::sinks::ringbuffer_sink_st> last_lines_;
+  verify::HistoryRecorder recorder_;
+};
+
+}  // namespace tetherfs::simulation
