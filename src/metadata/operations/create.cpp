@@ -33,6 +33,8 @@ Object make_object(const proto::CreateRequest& request, const proto::Credentials
   object.first_link = {ObjectId{request.directory()}, request.name()};
   if (object.is_directory()) {
     object.depth = entry.directory_depth() + 1;
+    // As with mkdir(2) on Linux, only the parent decides whether a directory is setgid.
+    object.mode &= ACCESSPERMS | S_ISVTX;
     if (entry.has_inherited_gid()) object.mode |= S_ISGID;
   } else if ((object.mode & S_IXGRP) != 0 && !is_in_group_or_root(caller, object.gid)) {
     object.mode &= ~std::uint32_t{S_ISGID};

@@ -57,6 +57,18 @@ TEST_F(OperationsTest, ExchangeUpdatesSubdirectoryCounts) {
   EXPECT_EQ(get_attributes(right).value().link_count, 3);
 }
 
+TEST_F(OperationsTest, NewDirectoryIgnoresRequestedSetuidAndSetgidBits) {
+  proto::Request request = make_mkdir(kRootId, "directory", 1);
+  request.mutable_mutation()->mutable_create()->set_mode(07777);
+  EXPECT_EQ(get_attributes(create(request)).value().mode, 01777);
+}
+
+TEST_F(OperationsTest, ModeOfASymlinkCannotChange) {
+  proto::Request request = make_create(kRootId, "symlink", "target");
+  request.mutable_mutation()->mutable_create()->set_type(to_underlying(ObjectType::kSymlink));
+  EXPECT_TRUE(send(make_chmod(create(request), 0600)).has_error(Error::kUnsupported));
+}
+
 TEST_F(OperationsTest, StickyDirectoryProtectsAFileOfAnotherPartition) {
   const ObjectId shared = create(make_mkdir(kRootId, "shared", 1));
   ASSERT_TRUE(send(make_chmod(shared, 01777)));
