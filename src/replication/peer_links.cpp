@@ -13,7 +13,10 @@ namespace {
 constexpr std::size_t kFullBatchBytes = kMebibyte;
 
 // Returns true if `ticks` has just reached zero.
-bool count_down(std::uint32_t& ticks) { return ticks > 0 && --ticks == 0; }
+bool count_down(std::uint32_t& ticks) {
+  if (ticks == 0) return false;
+  return --ticks == 0;
+}
 
 }  // namespace
 
