@@ -26,13 +26,17 @@ connections, so a request sent behind `hello` would be "maybe delivered".
 ## Detecting a silent server
 
 A timeout per request cannot tell a slow request from a dead server, so silence is measured per
-connection, with pings. Three details matter:
+connection, with pings. Four details matter:
 
 - The monitor counts checks, not elapsed time, and skips a check that runs late. Otherwise a client
   that was itself paused would fail every server on waking, before reading their replies.
 - After 200 ms the calls fail but the connection stays, and new calls fail at once. Until the
   election ends, followers keep hinting at the paused leader; with a fresh connection each hint would
   cost another 200 ms. A server that only stalled is usable again as soon as its `pong` arrives.
+- Silence of one shard makes the server's other shards suspect until one answers a ping. At first each
+  connection judged alone. With 64 clients and a two-shard server stopped by `SIGSTOP`, the longest
+  stall was then 453, 337 and 259 ms in three runs, and afterwards 348 and 338 ms. The machine was too
+  busy for these runs to show a gain; the change removes the case of one call waiting 200 ms per shard.
 - Backpressure stops the server from reading pings, so a paused connection sends pongs unasked.
   Connections between servers are not paused for active requests: those requests wait for
   replication traffic on the same connections, which would deadlock.

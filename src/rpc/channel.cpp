@@ -35,6 +35,7 @@ Channel::Channel(ConnectionPool& pool, Endpoint endpoint)
     : pool_(pool),
       loop_(pool.loop_),
       endpoint_(endpoint),
+      server_(pool.servers_.at(endpoint.server)),
       reconnect_backoff_(pool.options_.min_reconnect_delay, pool.options_.max_reconnect_delay),
       monitor_(loop_, pool.options_.silence_timeout / kChecksPerSilenceTimeout,
                [this] { check_connection(); }) {}
@@ -47,8 +48,7 @@ bool Channel::connect() {
   if (connection_) return true;
   const MonotonicTime now = loop_.get_monotonic_time();
   if (now < reconnect_time_) return false;
-  connection_ =
-      pool_.network_.connect(pool_.servers_.at(endpoint_.server).address, endpoint_.shard);
+  connection_ = pool_.network_.connect(server_.address, endpoint_.shard);
   connection_->start(*this);
   send_envelope(*connection_, make_hello(pool_.identity_, endpoint_.server));
   monitor_.start(now);
@@ -58,7 +58,13 @@ bool Channel::connect() {
 Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTime deadline) {
   if (!connect()) co_return refusal_.empty() ? Error::kUnavailable : Error::kIncompatible;
   const MonotonicTime now = loop_.get_monotonic_time();
-  if (is_unresponsive_ || is_queue_full() || now >= deadline) co_return Error::kUnavailable;
+  if (server_.is_unresponsive && !monitor_.is_started()) {
+    // Another shard went silent. If this one is alive, its pong ends the suspicion.
+    send_ping();
+    monitor_.start(now);
+  }
+  if (is_unresponsive_ || server_.is_unresponsive || is_queue_full() || now >= deadline)
+    co_return Error::kUnavailable;
 
   request.set_call_id(++last_call_id_);
   PendingCall call{.channel = this,
@@ -130,6 +136,7 @@ void Channel::fail_all_calls() {
 void Channel::on_frame(std::string_view frame) {
   monitor_.record_input();
   is_unresponsive_ = false;
+  server_.is_unresponsive = false;
 
   proto::Envelope envelope;
   const bool is_parsed = parse_envelope(frame, envelope);
@@ -152,11 +159,10 @@ void Channel::on_frame(std::string_view frame) {
 }
 
 void Channel::complete_handshake(const proto::HelloReply& reply) {
-  ConnectionPool::Server& server = pool_.servers_.at(endpoint_.server);
   if (const std::string refusal = find_refusal(reply, endpoint_.server); !refusal.empty()) {
     if (refusal != refusal_) {
       spdlog::error("cannot use server {} at {}: {}", to_underlying(endpoint_.server),
-                    server.address, refusal);
+                    server_.address, refusal);
     }
     while (!calls_.empty()) finish_call(*calls_.begin()->second, Error::kIncompatible);
     refusal_ = refusal;
@@ -166,7 +172,7 @@ void Channel::complete_handshake(const proto::HelloReply& reply) {
   is_established_ = true;
   refusal_.clear();
   reconnect_backoff_.reset();
-  server.shard_count = reply.shard_count();
+  server_.shard_count = reply.shard_count();
   service_calls();
   if (calls_.empty()) monitor_.stop();
   if (pool_.connect_handler_) pool_.connect_handler_(endpoint_);
@@ -188,17 +194,22 @@ void Channel::close_connection() {
 
 void Channel::check_connection() {
   const runtime::Duration silence = monitor_.get_silence();
-  if (silence >= pool_.options_.silence_timeout) {
+  if (silence >= pool_.options_.silence_timeout && !is_unresponsive_) {
+    spdlog::debug("server {} shard {} is unresponsive", to_underlying(endpoint_.server),
+                  endpoint_.shard);
     is_unresponsive_ = true;
+    server_.is_unresponsive = true;
     fail_all_calls();
   }
   if (silence >= pool_.options_.close_timeout) return on_close();
-  if (is_established_ && silence > runtime::Duration()) {
-    proto::Envelope envelope;
-    envelope.mutable_ping();
-    send_envelope(*connection_, envelope);
-  }
+  if (is_established_ && silence > runtime::Duration()) send_ping();
   service_calls();
+}
+
+void Channel::send_ping() {
+  proto::Envelope envelope;
+  envelope.mutable_ping();
+  send_envelope(*connection_, envelope);
 }
 
 // Transmits in the order of call ids, because the server executes only ids that rise.

@@ -43,11 +43,13 @@ class Channel final : private runtime::ConnectionHandler {
   void complete_handshake(const proto::HelloReply& reply);
   void close_connection();
   void check_connection();
+  void send_ping();
   void service_calls();
 
   ConnectionPool& pool_;
   runtime::EventLoop& loop_;
   Endpoint endpoint_;
+  ConnectionPool::Server& server_;
 
   std::unique_ptr<runtime::Connection> connection_;
   bool is_established_ = false;

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,8 +26,9 @@ namespace tetherfs::rpc {
 inline constexpr std::size_t kMaxPeerBatchBytes = kMaxFrameBytes - 16;
 
 struct PoolOptions {
-  // A server that sends nothing for this long, although it is pinged, is unresponsive: calls to it
-  // fail, new ones at once, until it sends a frame.
+  // A shard that sends nothing for this long, although it is pinged, is unresponsive: calls to it
+  // fail, new ones at once, until it sends a frame. New calls to the server's other shards fail at
+  // once too, until any of them sends a frame.
   runtime::Duration silence_timeout = std::chrono::milliseconds(200);
   // A connection that has been silent for this long is closed.
   runtime::Duration close_timeout = std::chrono::seconds(1);
@@ -96,6 +98,8 @@ class ConnectionPool {
   struct Server {
     std::string address;
     std::optional<std::uint32_t> shard_count;
+    // A shard has gone silent, and no shard has sent a frame since.
+    bool is_unresponsive = false;
   };
 
   // Returns null if the server has no address.
@@ -107,7 +111,7 @@ class ConnectionPool {
   PoolOptions options_;
   EndpointHandler connect_handler_;
   EndpointHandler close_handler_;
-  absl::btree_map<ServerId, Server> servers_;
+  std::map<ServerId, Server> servers_;  // Channels refer to the elements.
   absl::btree_map<Endpoint, std::unique_ptr<Channel>> channels_;
 };
 

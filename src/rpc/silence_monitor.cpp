@@ -9,7 +9,7 @@ SilenceMonitor::SilenceMonitor(runtime::EventLoop& loop, runtime::Duration inter
     : loop_(loop), interval_(interval), on_check_(std::move(on_check)), timer_(loop) {}
 
 void SilenceMonitor::start(runtime::MonotonicTime now) {
-  if (timer_.is_pending()) return;
+  if (is_started()) return;
   silence_ = {};
   has_input_ = false;
   schedule_check(now);

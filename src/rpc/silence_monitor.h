@@ -17,6 +17,7 @@ class SilenceMonitor {
   void stop() { timer_.cancel(); }
   void record_input() { has_input_ = true; }
 
+  [[nodiscard]] bool is_started() const { return timer_.is_pending(); }
   [[nodiscard]] runtime::Duration get_interval() const { return interval_; }
   // A multiple of the interval, as of the latest check.
   [[nodiscard]] runtime::Duration get_silence() const { return silence_; }

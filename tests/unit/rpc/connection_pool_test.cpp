@@ -89,6 +89,23 @@ TEST_F(ConnectionPoolTest, PausedServerFailsCallsUntilItAnswersAgain) {
   EXPECT_THAT(call_once(), succeeds());
 }
 
+TEST_F(ConnectionPoolTest, SilenceOfOneShardFailsCallsToAnotherOnlyUntilThatAnswersAPing) {
+  start_server(1, {.shard_count = 2});
+  const auto call_second_shard = [&] {
+    proto::Request request;
+    return simulation.run_task(pool->call({ServerId{1}, 1}, request, make_deadline()));
+  };
+  ASSERT_THAT(call_once(), succeeds());
+  simulation.get_network().silence_connections(get_address(1));
+  ASSERT_THAT(call_second_shard(), succeeds());
+  ASSERT_THAT(call_once(), fails_with(Error::kInterrupted));
+
+  EXPECT_THAT(call_second_shard(), fails_with(Error::kUnavailable));
+  simulation.run_for(1ms);
+  EXPECT_THAT(call_second_shard(), succeeds());
+  EXPECT_THAT(call_once(), fails_with(Error::kUnavailable));
+}
+
 TEST_F(ConnectionPoolTest, SlowRequestOnALiveConnectionRunsOnceAndSucceeds) {
   handler.delay = 30s;
   EXPECT_THAT(call_once(), succeeds());
