@@ -37,7 +37,7 @@ class InboundHandler {
 struct RpcServerOptions {
   runtime::Duration handshake_timeout = std::chrono::seconds(5);
   // At either limit, receipt from a client pauses. A server gets Error::kOverloaded instead, so
-  // that its replication traffic never waits behind requests.
+  // that its replication traffic never waits behind requests. Transaction messages are exempt.
   std::size_t max_active_requests = 4096;
   std::size_t max_active_request_bytes = 32 * kMebibyte;
   // Above this, requests get Error::kOverloaded. It also bounds requests of closed connections.

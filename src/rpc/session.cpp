@@ -20,6 +20,13 @@ bool is_allowed_from_client(const proto::Request& request) {
          request.has_get_shard_status() || request.body_case() == proto::Request::BODY_NOT_SET;
 }
 
+// The sender may hold locks for which the connection's active requests wait, so a refusal could
+// deadlock. The requests that the sender has admitted bound the number of these.
+bool is_part_of_transaction(const proto::Request& request) {
+  return request.has_prepare() || request.has_resolve() || request.has_inquire() ||
+         request.has_read_links();
+}
+
 }  // namespace
 
 Session::Session(RpcServer& server, std::uint64_t id,
@@ -105,7 +112,7 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   if (!sender_ && !is_allowed_from_client(request)) {
     return send_error(call_id, Error::kNotPermitted);
   }
-  if (has_too_many_requests() ||
+  if ((has_too_many_requests() && !is_part_of_transaction(request)) ||
       server_.get_active_request_count() >= server_.options_.max_active_requests_per_shard) {
     return send_error(call_id, Error::kOverloaded);
   }

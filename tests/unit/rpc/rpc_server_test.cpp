@@ -173,6 +173,20 @@ TEST_F(RpcServerTest, PeerBatchesDoNotWaitBehindExcessRequests) {
   EXPECT_EQ(handler.peer_batches.size(), 1);
 }
 
+TEST_F(RpcServerTest, TransactionMessagesAreAdmittedAboveTheConnectionLimit) {
+  ScriptedHandler& handler = start_server(1, {.rpc = {.max_active_requests = 1}});
+  handler.delay = 1h;
+  reset_pool(kServerIdentity);
+  std::vector<proto::Request> requests(5);
+  requests[1].mutable_prepare();
+  requests[2].mutable_resolve();
+  requests[3].mutable_inquire();
+  requests[4].mutable_read_links();
+  for (const proto::Request& request : requests) start_call(request);
+  simulation.run_for(10ms);
+  EXPECT_EQ(handler.requests.size(), requests.size());
+}
+
 TEST_F(RpcServerTest, RequestsOfClosedConnectionsCountTowardTheShardLimit) {
   start_server(1, {.rpc = {.max_active_requests_per_shard = 1}}).delay = 1h;
   EXPECT_THAT(call_once(10ms), fails_with(Error::kInterrupted));
