@@ -1,0 +1,101 @@
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "cluster/mount_fixture.h"
+#include "cluster/test_cluster.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using testing::HasSubstr;
+
+// Runs `tetherfs bench` and calls `inject_fault` once the measurement has begun. The report is in
+// the result's output, and the log in its error_output.
+CommandResult run_bench(const TestCluster& cluster, Arguments arguments,
+                        const std::function<void()>& inject_fault) {
+  const std::filesystem::path log = cluster.get_scratch_directory() / "bench.log";
+  write_text_file(log, "");
+  arguments.insert(arguments.begin(),
+                   {"sh", "-c", R"(exec "$@" 2>"$0")", log, TETHERFS_BINARY, "bench", "--config",
+                    cluster.get_client_config(), "--clients=8", "--files=300", "--json"});
+  Process bench(arguments);
+  EXPECT_TRUE(
+      wait_until([&] { return read_text_file(log).find("Measuring") != std::string::npos; }));
+  inject_fault();
+  CommandResult result = bench.wait_for_exit();
+  result.error_output = read_text_file(log);
+  return result;
+}
+
+void expect_correct_run(const CommandResult& result) {
+  ASSERT_EQ(result.exit_status, 0) << result;
+  const auto report = nlohmann::json::parse(result.output);
+  EXPECT_EQ(report.at("violations"), 0);
+  EXPECT_GT(report.at("operations"), 0);
+  EXPECT_GT(report.at("server_cpu_us_per_op"), 0);
+}
+
+// Runs `arguments` on a healthy cluster, and then once for each server with that server killed.
+void expect_correct_runs_through_kills(const TestCluster& cluster, Arguments arguments) {
+  arguments.emplace_back("--seconds=1.5");
+  expect_correct_run(run_bench(cluster, arguments, [] {}));
+  for (int server = 1; server <= cluster.get_server_count(); ++server) {
+    cluster.start();
+    cluster.wait_until_replicated();
+    expect_correct_run(run_bench(cluster, arguments, [&] { cluster.kill_server(server); }));
+  }
+  const CommandResult fsck = run_tetherfs({"fsck", "--config", cluster.get_admin_config()});
+  EXPECT_EQ(fsck.exit_status, 0) << fsck;
+}
+
+TEST(BenchLibraryTest, MixIsCorrectThroughKills) {
+  expect_correct_runs_through_kills(TestCluster(), {"mix", "--threads=2"});
+}
+
+TEST(BenchLibraryTest, OpenLoopMixByPathIsCorrectThroughKills) {
+  expect_correct_runs_through_kills(TestCluster(), {"mix", "--threads=2", "--paths", "--rate=500"});
+}
+
+TEST(BenchLibraryTest, PublishIsCorrectThroughKills) {
+  expect_correct_runs_through_kills(TestCluster(), {"publish", "--threads=2"});
+}
+
+TEST(BenchLibraryTest, FailsWithADescriptionWhenTheClusterStops) {
+  const TestCluster cluster;
+
+  const CommandResult result = run_bench(
+      cluster, {"publish", "--seconds=600", "--timeout-seconds=5"}, [&] { cluster.stop(); });
+
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_GT(nlohmann::json::parse(result.output).at("violations"), 0);
+  EXPECT_THAT(result.error_output, HasSubstr("violation: client "));
+}
+
+TEST(BenchCommandTest, RejectsBadArguments) {
+  for (const Arguments& arguments : {Arguments{"bench", "mix"},
+                                     {"bench", "unknown", "--config", "client.toml"},
+                                     {"bench", "mix", "--config", "client.toml", "--clients=0"},
+                                     {"bench", "mix", "--config", "client.toml", "--rate=0"},
+                                     {"bench", "mix", "--mount", "missing-directory"}}) {
+    const CommandResult result = run_tetherfs(arguments);
+    EXPECT_EQ(result.exit_status, 2) << result;
+  }
+}
+
+using BenchMountTest = MountTest;
+
+TEST_F(BenchMountTest, MixIsCorrectThroughKills) {
+  expect_correct_runs_through_kills(*cluster, {"mix", "--mount", a, "--mount", b});
+}
+
+TEST_F(BenchMountTest, PublishIsCorrectThroughKills) {
+  expect_correct_runs_through_kills(*cluster, {"publish", "--mount", a, "--mount", b});
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
