@@ -78,6 +78,7 @@ class ClusterStarter {
 
   void throw_if_failed() const {
     std::vector<std::string> messages;
+    messages.reserve(failures_.size());
     for (const auto& [id, message] : failures_) messages.push_back(message);
     if (!messages.empty()) throw SetupError(fmt::format("{}", fmt::join(messages, "\n")));
   }

@@ -31,7 +31,7 @@ TEST(ClusterCommandTest, StartFormatsThreeServersInARelativeDirectoryWithSpaces)
   const TemporaryDirectory scratch;
   ASSERT_THAT(run_command({"env", "--chdir", scratch.get_path(), TETHERFS_BINARY, "cluster",
                            "start", "./my cluster/"}),
-              Succeeded());
+              has_exit_status(0));
 
   const fs::path directory = scratch.get_path() / "my cluster";
   for (const char* file : {"client.toml", "admin.toml", "server-1/server.toml", "server-2/pid",
@@ -39,7 +39,7 @@ TEST(ClusterCommandTest, StartFormatsThreeServersInARelativeDirectoryWithSpaces)
     EXPECT_TRUE(fs::exists(directory / file)) << file;
   }
   EXPECT_FALSE(fs::exists(directory / "server-4"));
-  EXPECT_THAT(run_tetherfs({"status", "--config", directory / "admin.toml"}), Succeeded());
+  EXPECT_THAT(run_tetherfs({"status", "--config", directory / "admin.toml"}), has_exit_status(0));
   const Attributes root =
       get_value(BlockingClient(directory / "client.toml").get_attributes(kRootId));
   EXPECT_EQ(root.uid, geteuid());
@@ -66,12 +66,12 @@ TEST(ClusterCommandTest, SecondStartKeepsRunningServersAndStoredOptions) {
 TEST(ClusterCommandTest, ConflictingFormatOptionsAreRefused) {
   const TestCluster cluster(1, {"--object-number-bits", "12"});
   EXPECT_THAT(run_start(cluster.get_directory(), {"--servers", "1", "--object-number-bits", "12"}),
-              Succeeded());
+              has_exit_status(0));
   EXPECT_THAT(run_start(cluster.get_directory(), {"--servers", "2"}),
-              FailedWith(1, "cluster.toml: --servers 2 conflicts with --servers 1"));
+              has_failure(1, "cluster.toml: --servers 2 conflicts with --servers 1"));
   EXPECT_THAT(run_start(cluster.get_directory(), {"--object-number-bits", "13"}),
-              FailedWith(1, "conflicts"));
-  EXPECT_THAT(run_start(cluster.get_directory(), {"--servers", "0"}), FailedWith(2, "--servers"));
+              has_failure(1, "conflicts"));
+  EXPECT_THAT(run_start(cluster.get_directory(), {"--servers", "0"}), has_failure(2, "--servers"));
 }
 
 TEST(ClusterCommandTest, RecycledPidFoolsNeitherStartNorStop) {
@@ -119,7 +119,7 @@ TEST(ClusterCommandTest, ServerExitsWithStatusZeroOnSigterm) {
   Process server(make_server_command(cluster, 1));
   cluster.wait_until_replicated();
   ASSERT_EQ(kill(server.get_pid(), SIGTERM), 0);
-  EXPECT_THAT(server.wait_for_exit(), Succeeded());
+  EXPECT_THAT(server.wait_for_exit(), has_exit_status(0));
 }
 
 TEST(ClusterCommandTest, ConcurrentStartsUseDistinctPortsOutsideTheEphemeralRange) {
@@ -130,7 +130,7 @@ TEST(ClusterCommandTest, ConcurrentStartsUseDistinctPortsOutsideTheEphemeralRang
     commands.emplace_back(
         make_tetherfs_command({"cluster", "start", scratch.get_path() / name, "--cores", "1"}));
   }
-  for (Process& command : commands) ASSERT_THAT(command.wait_for_exit(), Succeeded());
+  for (Process& command : commands) ASSERT_THAT(command.wait_for_exit(), has_exit_status(0));
 
   int first_ephemeral = 0;
   int last_ephemeral = 0;
@@ -155,10 +155,11 @@ TEST(ClusterCommandTest, StartReportsTheErrorOfAServerWhosePortIsInUse) {
   const runtime::TcpListener listener(loop, get_address(cluster, 2), {&network});
   EXPECT_THAT(
       run_start(cluster.get_directory()),
-      FailedWith(1, fmt::format(
-                        "server 2 failed to start: {}: cannot listen on {}: Address already in use",
-                        (cluster.get_server_directory(2) / "server.toml").string(),
-                        get_address(cluster, 2))));
+      has_failure(
+          1,
+          fmt::format("server 2 failed to start: {}: cannot listen on {}: Address already in use",
+                      (cluster.get_server_directory(2) / "server.toml").string(),
+                      get_address(cluster, 2))));
 }
 
 TEST(ClusterCommandTest, InterruptedFormatIsRedone) {
@@ -176,11 +177,11 @@ TEST(ClusterCommandTest, FormatNeverOverwritesExistingFiles) {
   cluster.stop();
   EXPECT_THAT(
       run_tetherfs({"cluster", "format", cluster.get_directory(), "--address", "127.0.0.1:1"}),
-      FailedWith(1, "already formatted"));
+      has_failure(1, "already formatted"));
   fs::remove(cluster.get_directory() / "cluster.toml");
-  EXPECT_THAT(run_start(cluster.get_directory()), FailedWith(1, "formatting would overwrite it"));
+  EXPECT_THAT(run_start(cluster.get_directory()), has_failure(1, "formatting would overwrite it"));
   EXPECT_THAT(run_tetherfs({"cluster", "stop", cluster.get_directory()}),
-              FailedWith(1, "cluster.toml"));
+              has_failure(1, "cluster.toml"));
   EXPECT_TRUE(fs::exists(cluster.get_server_directory(1) / "data" / "store"));
 }
 
@@ -190,7 +191,7 @@ TEST(ClusterCommandTest, FormattedServerDirectoryRunsAfterAMove) {
   const fs::path directory = port_owner.get_scratch_directory() / "new";
   ASSERT_THAT(run_tetherfs({"cluster", "format", directory, "--cores", "1", "--address",
                             get_address(port_owner, 1) + "@rack"}),
-              Succeeded());
+              has_exit_status(0));
   fs::rename(directory / "server-1", directory / "moved");
 
   const Process server(
@@ -206,9 +207,9 @@ TEST(ClusterCommandTest, FormatRefusesBadAddressesAndTooFewFailureDomains) {
     return run_tetherfs(
         {"cluster", "format", scratch.get_path() / "new", "--address", first, "--address", second});
   };
-  EXPECT_THAT(run_format("127.0.0.1:1", "127.0.0.1"), FailedWith(1, "HOST:PORT"));
-  EXPECT_THAT(run_format("127.0.0.1:1@a", "127.0.0.1:1@b"), FailedWith(1, "distinct"));
-  EXPECT_THAT(run_format("127.0.0.1:1@a", "127.0.0.1:2@a"), FailedWith(1, "failure domains"));
+  EXPECT_THAT(run_format("127.0.0.1:1", "127.0.0.1"), has_failure(1, "HOST:PORT"));
+  EXPECT_THAT(run_format("127.0.0.1:1@a", "127.0.0.1:1@b"), has_failure(1, "distinct"));
+  EXPECT_THAT(run_format("127.0.0.1:1@a", "127.0.0.1:2@a"), has_failure(1, "failure domains"));
 }
 
 }  // namespace

@@ -8,14 +8,21 @@
 
 namespace tetherfs::cluster_test {
 
-// Matchers for a CommandResult.
+using CommandMatcher = testing::Matcher<const CommandResult&>;
 
-MATCHER(Succeeded, "has exit status 0") { return arg.exit_status == 0; }
+inline CommandMatcher has_exit_status(int exit_status) {
+  return testing::Field("exit_status", &CommandResult::exit_status, exit_status);
+}
 
-MATCHER_P(Printed, output, "") { return arg.exit_status == 0 && arg.output == output; }
+inline CommandMatcher has_output(const std::string& output) {
+  return testing::AllOf(has_exit_status(0),
+                        testing::Field("output", &CommandResult::output, output));
+}
 
-MATCHER_P2(FailedWith, exit_status, message, "") {
-  return arg.exit_status == exit_status && arg.error_output.find(message) != std::string::npos;
+inline CommandMatcher has_failure(int exit_status, const std::string& message) {
+  return testing::AllOf(
+      has_exit_status(exit_status),
+      testing::Field("error_output", &CommandResult::error_output, testing::HasSubstr(message)));
 }
 
 }  // namespace tetherfs::cluster_test

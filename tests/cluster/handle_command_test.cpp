@@ -29,7 +29,7 @@ class HandleCommandTest : public testing::Test {
 
   std::string get_handle(const std::string& path) {
     const CommandResult result = run_handle("get", path);
-    EXPECT_THAT(result, Succeeded());
+    EXPECT_THAT(result, has_exit_status(0));
     return result.output.substr(0, result.output.find('\n'));
   }
 
@@ -45,29 +45,29 @@ TEST_F(HandleCommandTest, HandleFollowsRenamesAndBecomesStaleOnEveryServer) {
 
   get_value(client_->rename(kRootId, "before", kRootId, "after"));
   for (int server = 1; server <= 4; ++server)
-    EXPECT_THAT(resolve_on_server(server, handle), Printed("/after/file\n"));
+    EXPECT_THAT(resolve_on_server(server, handle), has_output("/after/file\n"));
 
   get_value(client_->unlink(directory, "file"));
   get_value(client_->create_file(directory, "file"));
   for (int server = 1; server <= 4; ++server)
-    EXPECT_THAT(resolve_on_server(server, handle), FailedWith(3, "stale handle"));
+    EXPECT_THAT(resolve_on_server(server, handle), has_failure(3, "stale handle"));
 }
 
 TEST_F(HandleCommandTest, DeadServerIsUnavailableOnlyWhenItIsSelected) {
   const std::string handle = get_handle("/");
   cluster_.kill_server(1);
   EXPECT_THAT(run_handle("resolve", handle, {"--server", "1", "--timeout-seconds", "0.2"}),
-              FailedWith(4, "unavailable"));
-  EXPECT_THAT(run_handle("resolve", handle), Printed("/\n"));
+              has_failure(4, "unavailable"));
+  EXPECT_THAT(run_handle("resolve", handle), has_output("/\n"));
 }
 
 TEST_F(HandleCommandTest, BadOperandsGetClearErrors) {
   std::string damaged = get_handle("/");
   damaged[20] = damaged[20] == '0' ? '1' : '0';
-  EXPECT_THAT(run_handle("resolve", damaged), FailedWith(1, "invalid handle"));
-  EXPECT_THAT(run_handle("resolve", "not a handle"), FailedWith(1, "invalid handle"));
-  EXPECT_THAT(run_handle("get", "/missing"), FailedWith(1, "/missing: no such file"));
-  EXPECT_THAT(resolve_on_server(9, get_handle("/")), FailedWith(1, "server 9"));
+  EXPECT_THAT(run_handle("resolve", damaged), has_failure(1, "invalid handle"));
+  EXPECT_THAT(run_handle("resolve", "not a handle"), has_failure(1, "invalid handle"));
+  EXPECT_THAT(run_handle("get", "/missing"), has_failure(1, "/missing: no such file"));
+  EXPECT_THAT(resolve_on_server(9, get_handle("/")), has_failure(1, "server 9"));
 }
 
 TEST_F(HandleCommandTest, HandlesThatThisFileSystemNeverIssuedAreStale) {
@@ -76,7 +76,7 @@ TEST_F(HandleCommandTest, HandlesThatThisFileSystemNeverIssuedAreStale) {
        {Handle{FileSystemId{1}, kRootId}, Handle{file_system, make_object_id(GroupId{1}, 12345)},
         Handle{file_system, make_object_id(GroupId{4}, 1)},
         Handle{file_system, make_object_id(kControlGroup, 1)}}) {
-    EXPECT_THAT(run_handle("resolve", encode_handle(handle)), FailedWith(3, "stale handle"));
+    EXPECT_THAT(run_handle("resolve", encode_handle(handle)), has_failure(3, "stale handle"));
   }
 }
 
@@ -92,7 +92,7 @@ TEST_F(HandleCommandTest, EscapesOnlyAmbiguousAndUnprintableBytes) {
   };
   for (const auto& [name, output] : outputs_by_name) {
     get_value(client_->create_file(kRootId, name));
-    EXPECT_THAT(run_handle("resolve", get_handle("/" + name)), Printed("/" + output + "\n"));
+    EXPECT_THAT(run_handle("resolve", get_handle("/" + name)), has_output("/" + output + "\n"));
   }
 }
 

@@ -27,13 +27,14 @@ class ServerStartTest : public testing::Test {
 TEST_F(ServerStartTest, WrongConfigIsReportedWithFileAndCause) {
   set_config_value(cluster_, 1, "cores", "0");
   const std::string message = config_path_.string() + ":1: cores: expected a value from 1";
-  EXPECT_THAT(run_server(), FailedWith(1, "tetherfs: " + message));
-  EXPECT_THAT(run_tetherfs({"cluster", "start", cluster_.get_directory()}), FailedWith(1, message));
+  EXPECT_THAT(run_server(), has_failure(1, "tetherfs: " + message));
+  EXPECT_THAT(run_tetherfs({"cluster", "start", cluster_.get_directory()}),
+              has_failure(1, message));
 
   fs::copy_file(cluster_.get_client_config(), config_path_, fs::copy_options::overwrite_existing);
-  EXPECT_THAT(run_server(), FailedWith(1, "servers: unknown key"));
+  EXPECT_THAT(run_server(), has_failure(1, "servers: unknown key"));
   fs::remove(config_path_);
-  EXPECT_THAT(run_server(), FailedWith(1, config_path_.string() + ": cannot read"));
+  EXPECT_THAT(run_server(), has_failure(1, config_path_.string() + ": cannot read"));
 }
 
 TEST_F(ServerStartTest, DataDirectoryOfAnotherClusterIsRefused) {
@@ -43,39 +44,41 @@ TEST_F(ServerStartTest, DataDirectoryOfAnotherClusterIsRefused) {
   fs::copy(other.get_server_directory(1) / "data", data_path_, fs::copy_options::recursive);
   const std::string message =
       data_path_.string() + "/identity: the data directory belongs to another cluster";
-  EXPECT_THAT(run_server(), FailedWith(1, message));
-  EXPECT_THAT(run_tetherfs({"cluster", "start", cluster_.get_directory()}), FailedWith(1, message));
+  EXPECT_THAT(run_server(), has_failure(1, message));
+  EXPECT_THAT(run_tetherfs({"cluster", "start", cluster_.get_directory()}),
+              has_failure(1, message));
 }
 
 TEST_F(ServerStartTest, DataDirectoryOfAnotherServerIsRefused) {
   set_config_value(cluster_, 1, "data_directory", "'../server-2/data'");
-  EXPECT_THAT(run_server(), FailedWith(1, "belongs to server 2"));
+  EXPECT_THAT(run_server(), has_failure(1, "belongs to server 2"));
 }
 
 TEST_F(ServerStartTest, MissingOrEmptyDataDirectoryIsNeverFormattedAgain) {
   fs::remove_all(data_path_);
-  EXPECT_THAT(run_server(), FailedWith(1, data_path_.string() + ": the data directory is missing"));
+  EXPECT_THAT(run_server(),
+              has_failure(1, data_path_.string() + ": the data directory is missing"));
   EXPECT_FALSE(fs::exists(data_path_));
 
   fs::create_directory(data_path_);
   EXPECT_THAT(run_tetherfs({"cluster", "start", cluster_.get_directory()}),
-              FailedWith(1, "cannot start without its data"));
+              has_failure(1, "cannot start without its data"));
   EXPECT_TRUE(fs::is_empty(data_path_));
 }
 
 TEST_F(ServerStartTest, LostStoreOrLogIsRefused) {
   fs::remove_all(data_path_ / "store");
-  EXPECT_THAT(run_server(), FailedWith(1, "the store is missing"));
+  EXPECT_THAT(run_server(), has_failure(1, "the store is missing"));
   for (const fs::path& file : fs::directory_iterator(data_path_)) {
     if (file.filename().string().starts_with("wal-")) fs::remove(file);
   }
-  EXPECT_THAT(run_server(), FailedWith(1, "the write-ahead log is missing"));
+  EXPECT_THAT(run_server(), has_failure(1, "the write-ahead log is missing"));
 }
 
 TEST_F(ServerStartTest, SecondProcessOnADataDirectoryIsRefused) {
   cluster_.start();
   EXPECT_THAT(run_server(),
-              FailedWith(1, fmt::format("in use by process {}", cluster_.get_pid(1))));
+              has_failure(1, fmt::format("in use by process {}", cluster_.get_pid(1))));
   cluster_.wait_until_replicated();
 }
 
@@ -92,7 +95,7 @@ TEST(FailedSyncTest, StopsTheServerWithoutAcknowledgingTheOperation) {
   write_text_file(trigger, "");
   EXPECT_FALSE(
       create_client(cluster, kAnyServer, std::chrono::seconds(2))->create_file(kRootId, "after"));
-  EXPECT_THAT(server.wait_for_exit(), FailedWith(1, "Input/output error"));
+  EXPECT_THAT(server.wait_for_exit(), has_failure(1, "Input/output error"));
 
   cluster.start();
   EXPECT_EQ(describe_result(create_client(cluster)->lookup(kRootId, "before")), "success");

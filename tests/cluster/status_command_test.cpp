@@ -75,7 +75,7 @@ TEST(StatusCommandTest, NamesAServerOfAnotherFileSystem) {
   EXPECT_THAT(nlohmann::json::parse(result.output)["problems"][0].get<std::string>(),
               HasSubstr("another file system id"));
   EXPECT_THAT(run_tetherfs({"handle", "get", "--config", config, "/"}),
-              FailedWith(1, "another file system id"));
+              has_failure(1, "another file system id"));
 }
 
 }  // namespace
