@@ -28,12 +28,18 @@ enum class Error : std::uint32_t {
   kUnavailable = 16,     // No majority answered before the timeout. A mutation was not applied.
   kOutcomeUnknown = 17,  // The mutation was applied once or not at all.
   kIncompatible = 18,    // The server belongs to another file system or protocol version.
+  kWouldBlock = 19,      // Another owner holds a conflicting file lock.
+  kLockLost = 20,        // The file lock that guarded this call has expired.
+  kTooManyLocks = 21,
+  kNoAttribute = 22,  // The object has no extended attribute with that name.
+  kCorrupt = 23,      // Every replica of the data fails its checksum.
 
   // The library retries the following errors and never returns them.
   kNotLeader = 100,
   kOverloaded = 101,
-  kInterrupted = 102,  // A connection or leadership was lost while the request was in progress.
-  kConflict = 103,     // The transaction attempt must release its intents and restart.
+  kInterrupted = 102,   // A connection or leadership was lost while the request was in progress.
+  kConflict = 103,      // The transaction attempt must release its intents and restart.
+  kChunkExpired = 104,  // The chunk was collected. Upload it again, or read the extents again.
 };
 
 // Returns a short lower-case description, such as "stale handle".

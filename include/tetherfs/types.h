@@ -19,9 +19,13 @@ using Timestamp = std::chrono::sys_time<std::chrono::nanoseconds>;
 
 // The values are wire and disk numbers, equal to the file type bits of st_mode shifted right by 12.
 enum class ObjectType : std::uint8_t {
+  kFifo = 1,
+  kCharacterDevice = 2,
   kDirectory = 4,
+  kBlockDevice = 6,
   kFile = 8,
   kSymlink = 10,
+  kSocket = 12,
 };
 
 struct Credentials {
@@ -43,7 +47,9 @@ struct Attributes {
   std::uint64_t size = 0;  // For a directory, its entry count.
   Timestamp access_time;   // Reads do not update it.
   Timestamp modification_time;
-  Timestamp change_time;  // Strictly increases with every change to the object.
+  Timestamp change_time;              // Strictly increases with every change to the object.
+  std::uint64_t allocated_bytes = 0;  // The size without holes.
+  std::uint64_t device = 0;           // The dev_t of a device file.
 
   bool operator==(const Attributes&) const = default;
 };

@@ -33,10 +33,16 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kUnsupported, EOPNOTSUPP, "operation not supported"},
     {Error::kUnavailable, EIO, "unavailable", RetryClass::kNotApplied},
     {Error::kOutcomeUnknown, EIO, "outcome unknown"},
+    {Error::kWouldBlock, EAGAIN, "file is locked"},
+    {Error::kLockLost, EIO, "file lock expired"},
+    {Error::kTooManyLocks, ENOLCK, "too many file locks"},
+    {Error::kNoAttribute, ENODATA, "no such attribute"},
+    {Error::kCorrupt, EIO, "every replica of the data is damaged"},
     {Error::kNotLeader, EIO, "server is not the leader", RetryClass::kNotApplied},
     {Error::kOverloaded, EIO, "server is overloaded", RetryClass::kNotApplied},
     {Error::kInterrupted, EIO, "request interrupted", RetryClass::kMaybeApplied},
     {Error::kConflict, EIO, "transaction conflict"},
+    {Error::kChunkExpired, EIO, "chunk was collected"},
 });
 
 // Returns the first row for an unknown error.

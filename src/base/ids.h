@@ -10,7 +10,8 @@ namespace tetherfs {
 // Servers are numbered from 1.
 enum class ServerId : std::uint32_t {};
 
-// A Raft group. Groups below kMaxPartitionCount are the metadata partitions.
+// A Raft group. Groups below kMaxPartitionCount are the metadata partitions, and chunk group i is
+// kFirstChunkGroup + i.
 enum class GroupId : std::uint32_t {};
 
 using Term = std::uint64_t;
@@ -22,6 +23,8 @@ using ShardIndex = std::uint32_t;
 inline constexpr std::uint32_t kMaxPartitionCount = 1U << 15;
 inline constexpr GroupId kRootPartition{0};
 inline constexpr GroupId kControlGroup{kMaxPartitionCount};
+// Above every group that an ObjectId can name.
+inline constexpr GroupId kFirstChunkGroup{1U << 16};
 
 // An ObjectId is a 15-bit partition and a 48-bit serial. The low bits of the serial are the object
 // number, which is recycled; the remaining bits are the generation.
@@ -45,6 +48,8 @@ template <typename Enum>
 [[nodiscard]] constexpr bool is_partition(GroupId group) {
   return to_underlying(group) < kMaxPartitionCount;
 }
+
+[[nodiscard]] constexpr bool is_chunk_group(GroupId group) { return group >= kFirstChunkGroup; }
 
 // Returns the shard that hosts `group` on a server with `shard_count` event loops.
 [[nodiscard]] constexpr ShardIndex get_shard(GroupId group, std::uint32_t shard_count) {

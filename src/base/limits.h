@@ -13,9 +13,25 @@ inline constexpr std::size_t kMebibyte = 1024 * kKibibyte;
 inline constexpr std::size_t kMaxFrameBytes = 8 * kMebibyte;
 inline constexpr std::size_t kMaxNameBytes = 255;
 inline constexpr std::size_t kMaxSymlinkTargetBytes = 4095;
-inline constexpr std::size_t kMaxInlineFileBytes = 32 * kKibibyte;
 inline constexpr std::size_t kMaxSupplementaryGroups = 1024;
 inline constexpr std::uint32_t kMaxLinkCount = 65000;
+
+inline constexpr std::uint64_t kMaxFileBytes = std::uint64_t{1} << 50;
+// File data per log entry and per stored extent. More goes into chunks.
+inline constexpr std::size_t kMaxInlineBytes = 32 * kKibibyte;
+inline constexpr std::size_t kMaxChunkBytes = 4 * kMebibyte;
+inline constexpr std::size_t kMaxExtentsPerWrite = 256;
+// The total length of the extents of one write, holes included.
+inline constexpr std::size_t kMaxWriteBytes = 1024 * kMebibyte;
+inline constexpr std::size_t kMaxChunkBatch = 1024;
+
+inline constexpr std::size_t kMaxXattrValueBytes = 64 * kKibibyte;
+// The names and values of one object.
+inline constexpr std::size_t kMaxXattrBytesPerObject = 128 * kKibibyte;
+inline constexpr std::size_t kMaxXattrsPerObject = 250;
+
+// Disjoint ranges that one owner may lock in one file.
+inline constexpr int kMaxLockRangesPerOwner = 1024;
 
 // Larger page sizes are reduced to this value.
 inline constexpr std::uint32_t kMaxPageEntries = 4096;

@@ -13,6 +13,8 @@ enum class PlantedBug : std::uint8_t {
   kNoStoredReply,
   kNoGenerationCheck,
   kAcknowledgeBeforeSync,
+  kNoChunkFence,
+  kNoLockFence,
 };
 
 #ifdef TETHERFS_PLANTED_BUGS

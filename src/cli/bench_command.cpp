@@ -138,7 +138,7 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
                     "Start this many operations per second, instead of one per answer");
   add_number_option(command, "--files", workload.file_count, 1, 1e10, "Files that mix preloads")
       ->capture_default_str();
-  add_number_option(command, "--content-bytes", workload.content_bytes, 0, kMaxInlineFileBytes,
+  add_number_option(command, "--content-bytes", workload.content_bytes, 0, kMaxInlineBytes,
                     "Size of a new file: at most 512 for mix and 4096 for publish by default");
   command
       .add_option("--seed", workload.seed, "Seed of the tree and the operations; default random")

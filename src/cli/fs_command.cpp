@@ -52,7 +52,7 @@ void create_directory(BlockingClient& client, const FsArguments& arguments) {
 
 void create_file(BlockingClient& client, const FsArguments& arguments) {
   // One byte more than the limit is enough for the server to refuse the file.
-  std::string content(kMaxInlineFileBytes + 1, '\0');
+  std::string content(kMaxInlineBytes + 1, '\0');
   content.resize(std::cin.read(content.data(), std::ssize(content)).gcount());
   const auto [parent, name] = resolve_parent(client, arguments.path);
   get_value(arguments.path, client.create_file(parent, name, {.content = std::move(content)}));

@@ -45,7 +45,7 @@ Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId
 Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId directory,
                                        std::string name, CreateOptions options) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
-  if (options.content.size() > kMaxInlineFileBytes) co_return Error::kFileTooLarge;
+  if (options.content.size() > kMaxInlineBytes) co_return Error::kFileTooLarge;
   proto::Mutation mutation = make_create(directory, std::move(name), ObjectType::kFile,
                                          options.mode, std::move(options.content));
   if (options.exclusive) {
@@ -137,7 +137,7 @@ Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId ob
 
 Task<Result<Attributes>> write(Session& session, Call call, ObjectId file,
                                std::optional<std::uint64_t> offset, std::string data, Via via) {
-  if (data.size() > kMaxInlineFileBytes) co_return Error::kFileTooLarge;
+  if (data.size() > kMaxInlineBytes) co_return Error::kFileTooLarge;
   proto::Mutation mutation;
   proto::WriteRequest& request = *mutation.mutable_write();
   request.set_object(to_underlying(file));

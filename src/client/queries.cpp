@@ -31,7 +31,7 @@ Task<Result<proto::LookupReply>> send_lookup(Session& session, const Call& call,
 Task<Result<FileContent>> read_object(Session& session, const Call& call, ObjectId object,
                                       Detail detail) {
   if (detail == proto::LookupRequest::CONTENT) {
-    co_return co_await read(session, call, object, 0, kMaxInlineFileBytes, Via::kHandle);
+    co_return co_await read(session, call, object, 0, kMaxInlineBytes, Via::kHandle);
   }
   const auto attributes = co_await get_attributes(session, call, object, Via::kHandle);
   if (!attributes) co_return attributes.error();

@@ -44,7 +44,7 @@ class Applier {
     if (outcome.reply) return outcome;
 
     Execution execution(state_, mutation.credentials(), command.plan());
-    auto result = run_mutation(mutation, execution, state_, point_.time);
+    auto result = run_mutation(mutation, execution, state_, point_);
     if (result.has_error(Error::kConflict)) {
       outcome.blocking_lock = execution.get_blocking_lock();
       return outcome;
@@ -93,6 +93,19 @@ class Applier {
         state_.objects.erase(ObjectId{intent.step().object()});
       }
     }
+  }
+
+  // Leaves the bytes and the attributes as they were, so no intent conflicts with it.
+  bool replace_extents(const proto::ReplaceExtentsCommand& command) {
+    auto file = state_.objects.find(ObjectId{command.object()});
+    const auto is_unchanged = [&](const auto& old) { return state_.extents.contains(*file, old); };
+    const auto is_fenced = [&](const auto& extent) { return state_.chunks.is_fenced(extent); };
+    if (!file || !std::ranges::all_of(command.old_extents(), is_unchanged) ||
+        std::ranges::any_of(command.new_extents(), is_fenced)) {
+      return false;
+    }
+    state_.extents.write(*file, command.new_extents(), 0, point_.index);
+    return true;
   }
 
  private:
@@ -148,6 +161,10 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
   switch (command.kind_case()) {
     case proto::PartitionCommand::kMutate:
       applied.outcome = applier.mutate(command.mutate());
+      if (const proto::Mutation& mutation = command.mutate().mutation();
+          mutation.has_set_file_lock()) {
+        applied.unlocked_files.push_back(ObjectId{mutation.set_file_lock().object()});
+      }
       break;
     case proto::PartitionCommand::kPrepare:
       applied.outcome = applier.prepare(command.prepare());
@@ -166,6 +183,26 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       break;
     case proto::PartitionCommand::kExpireSessions:
       state.sessions.expire(command.expire_sessions());
+      break;
+    case proto::PartitionCommand::kTrimObjects:
+      state.trims.trim_next(index);
+      break;
+    case proto::PartitionCommand::kForgetGarbage:
+      state.chunks.forget_garbage(command.forget_garbage());
+      break;
+    case proto::PartitionCommand::kFenceChunks:
+      applied.outcome = state.chunks.fence(command.fence_chunks());
+      break;
+    case proto::PartitionCommand::kReplaceExtents:
+      applied.outcome = applier.replace_extents(command.replace_extents());
+      break;
+    case proto::PartitionCommand::kClearWindowMarks:
+      for (const auto& mark : command.clear_window_marks().marks()) {
+        state.window_marks.clear({ObjectId{mark.object()}, mark.window(), mark.index()});
+      }
+      break;
+    case proto::PartitionCommand::kExpireLease:
+      applied.unlocked_files = state.file_locks.expire(command.expire_lease());
       break;
     case proto::PartitionCommand::KIND_NOT_SET:
       abort_process("the log holds a command that this version cannot apply");

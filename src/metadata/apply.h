@@ -25,6 +25,7 @@ struct PrepareOutcome {
 struct AppliedCommand {
   std::any outcome;
   std::vector<Lock> released_locks;
+  std::vector<ObjectId> unlocked_files;  // Their advisory locks have changed.
 };
 
 // The deterministic transition function of a partition.

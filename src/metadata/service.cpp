@@ -23,7 +23,8 @@ class PartitionReplica final : public Partition {
   PartitionReplica(ShardContext& shard, replication::Replica& replica)
       : shard_(shard),
         replica_(replica),
-        state_(replica.get_group(), replica.get_store(), shard.cluster_map.parameters()) {}
+        state_(replica.get_group(), replica.get_store(), shard.cluster_map.parameters(),
+               shard.entry_history) {}
 
   ~PartitionReplica() override { stop_leader(); }
 
@@ -33,7 +34,7 @@ class PartitionReplica final : public Partition {
     const auto command = parse_record<proto::PartitionCommand>(command_bytes);
     shard_.clock.observe(protocol::decode_time(command.time()));
     AppliedCommand applied = apply_command(state_, index, command);
-    if (leader_) leader_->on_command_applied(applied.released_locks);
+    if (leader_) leader_->on_command_applied(applied);
     return std::move(applied.outcome);
   }
 
@@ -69,9 +70,16 @@ class PartitionReplica final : public Partition {
 
 class ShardService final : public Service {
  public:
-  ShardService(runtime::EventLoop& loop, rpc::Caller& caller, const proto::ClusterMap& cluster_map,
-               ServiceOptions options)
-      : shard_{loop, caller, cluster_map, options, HybridClock(loop, options.max_clock_skew), {}} {}
+  ShardService(runtime::EventLoop& loop, rpc::Caller& caller, rpc::ChunkClient& chunk_client,
+               const proto::ClusterMap& cluster_map, ServiceOptions options)
+      : shard_{loop,
+               caller,
+               chunk_client,
+               cluster_map,
+               options,
+               HybridClock(loop, options.max_clock_skew),
+               EntryHistory(options.entry_history),
+               {}} {}
 
   std::unique_ptr<Partition> create_partition(replication::Replica& replica) override {
     return std::make_unique<PartitionReplica>(shard_, replica);
@@ -100,7 +108,10 @@ class ShardService final : public Service {
             {"lock_waits", counters.lock_waits},
             {"intent_inquiries", counters.intent_inquiries},
             {"orphans_collected", counters.orphans_collected},
-            {"sessions_expired", counters.sessions_expired}};
+            {"sessions_expired", counters.sessions_expired},
+            {"leases_expired", counters.leases_expired},
+            {"windows_compacted", counters.windows_compacted},
+            {"chunks_released", counters.chunks_released}};
   }
 
  private:
@@ -110,9 +121,10 @@ class ShardService final : public Service {
 }  // namespace
 
 std::unique_ptr<Service> create_service(runtime::EventLoop& loop, rpc::Caller& caller,
+                                        rpc::ChunkClient& chunk_client,
                                         const proto::ClusterMap& cluster_map,
                                         ServiceOptions options) {
-  return std::make_unique<ShardService>(loop, caller, cluster_map, options);
+  return std::make_unique<ShardService>(loop, caller, chunk_client, cluster_map, options);
 }
 
 }  // namespace tetherfs::metadata

@@ -6,9 +6,11 @@
 #include <memory>
 #include <string>
 
+#include "metadata/state/entry_history.h"
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
 #include "rpc/caller.h"
+#include "rpc/chunk_client.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::metadata {
@@ -16,9 +18,9 @@ namespace tetherfs::metadata {
 // One replica of a metadata partition: its state machine, and the request handling of its leader.
 class Partition : public replication::StateMachine {
  public:
-  // Answers a mutation, query, report_open, scan or server-to-server request addressed to this
-  // partition. Returns Error::kNotLeader, with no effect, unless this replica leads. Sets every
-  // field of the response except call_id and leader_hint. `request` is untrusted.
+  // Answers a mutation, query, report_open, renew_lease, scan or server-to-server request addressed
+  // to this partition. Returns Error::kNotLeader, with no effect, unless this replica leads. Sets
+  // every field of the response except call_id and leader_hint. `request` is untrusted.
   virtual Task<proto::Response> handle_request(const proto::Request& request) = 0;
 
   [[nodiscard]] virtual std::uint64_t get_object_count() const = 0;
@@ -31,6 +33,9 @@ struct ServiceOptions {
   runtime::Duration intent_timeout = std::chrono::milliseconds(100);
   // A received timestamp that is further ahead of the local clock is ignored.
   runtime::Duration max_clock_skew = std::chrono::minutes(1);
+  // A part of a file is compacted once it has not been written for this long.
+  runtime::Duration compaction_delay = std::chrono::seconds(5);
+  EntryHistoryOptions entry_history;
 };
 
 // The metadata service of one shard. It must outlive its partitions.
@@ -52,6 +57,7 @@ class Service {
 
 // The references must outlive the result. The owner may update `cluster_map` in place.
 [[nodiscard]] std::unique_ptr<Service> create_service(runtime::EventLoop& loop, rpc::Caller& caller,
+                                                      rpc::ChunkClient& chunk_client,
                                                       const proto::ClusterMap& cluster_map,
                                                       ServiceOptions options);
 

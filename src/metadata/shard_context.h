@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 
@@ -27,12 +28,25 @@ struct Counters {
   std::uint64_t intent_inquiries = 0;
   std::uint64_t orphans_collected = 0;
   std::uint64_t sessions_expired = 0;
+  std::uint64_t leases_expired = 0;
+  std::uint64_t windows_compacted = 0;
+  std::uint64_t chunks_released = 0;
 };
 
 // What the partitions of one shard share.
 struct ShardContext {
   [[nodiscard]] runtime::MonotonicTime make_deadline() const {
     return loop.get_monotonic_time() + kRequestTimeout;
+  }
+
+  [[nodiscard]] runtime::Duration get_orphan_grace_period() const {
+    return std::chrono::milliseconds(cluster_map.parameters().orphan_grace_milliseconds());
+  }
+
+  // Returns how often a leader looks for something to free.
+  [[nodiscard]] runtime::Duration get_collection_interval() const {
+    return std::clamp<runtime::Duration>(get_orphan_grace_period() / 8,
+                                         std::chrono::milliseconds(10), std::chrono::seconds(1));
   }
 
   // Returns the priority of a request that starts now.
@@ -42,9 +56,11 @@ struct ShardContext {
 
   runtime::EventLoop& loop;
   rpc::Caller& caller;
+  rpc::ChunkClient& chunk_client;
   const proto::ClusterMap& cluster_map;
   ServiceOptions options;
   HybridClock clock;
+  EntryHistory entry_history;
   Counters counters;
 };
 

@@ -43,7 +43,7 @@ struct stat to_stat(const Attributes& attributes) {
   result.st_uid = attributes.uid;
   result.st_gid = attributes.gid;
   result.st_size = static_cast<off_t>(attributes.size);
-  result.st_blksize = kMaxInlineFileBytes;
+  result.st_blksize = kMaxInlineBytes;
   result.st_blocks = (result.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
   result.st_atim = to_timespec(attributes.access_time);
   result.st_mtim = to_timespec(attributes.modification_time);

@@ -22,4 +22,10 @@ bool has_replica_on(const proto::GroupPlacement& group, ServerId server) {
   return std::ranges::count(group.servers(), to_underlying(server)) != 0;
 }
 
+std::chrono::milliseconds get_lock_lease_period(const proto::FileSystemParameters& parameters) {
+  constexpr std::chrono::seconds kDefaultPeriod(15);
+  const std::chrono::milliseconds period(parameters.lock_lease_milliseconds());
+  return period.count() > 0 ? period : kDefaultPeriod;
+}
+
 }  // namespace tetherfs::protocol

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <vector>
 
 #include "base/ids.h"
@@ -14,5 +15,8 @@ namespace tetherfs::protocol {
 [[nodiscard]] std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& map);
 
 [[nodiscard]] bool has_replica_on(const proto::GroupPlacement& group, ServerId server);
+
+[[nodiscard]] std::chrono::milliseconds get_lock_lease_period(
+    const proto::FileSystemParameters& parameters);
 
 }  // namespace tetherfs::protocol

@@ -33,6 +33,8 @@ void encode(const Attributes& attributes, proto::Attributes& message) {
   message.set_gid(attributes.gid);
   message.set_link_count(attributes.link_count);
   message.set_size(attributes.size);
+  message.set_allocated_bytes(attributes.allocated_bytes);
+  message.set_device(attributes.device);
   message.set_access_time(encode_time(attributes.access_time));
   message.set_modification_time(encode_time(attributes.modification_time));
   message.set_change_time(encode_time(attributes.change_time));
@@ -48,7 +50,9 @@ Attributes decode(const proto::Attributes& message) {
           .size = message.size(),
           .access_time = decode_time(message.access_time()),
           .modification_time = decode_time(message.modification_time()),
-          .change_time = decode_time(message.change_time())};
+          .change_time = decode_time(message.change_time()),
+          .allocated_bytes = message.allocated_bytes(),
+          .device = message.device()};
 }
 
 DirectoryEntry decode(const proto::Entry& message) {

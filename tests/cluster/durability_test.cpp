@@ -28,7 +28,7 @@ class Publisher {
         get_value(client.create_file(staging_, "temp", {.content = name})).attributes.id;
     get_value(client.rename(staging_, "temp", output_, name, RenameMode::kNoReplace));
     files_[name] = file;
-    if (index < kMaxInlineFileBytes)
+    if (index < kMaxInlineBytes)
       ASSERT_EQ(get_value(client.write(counter_, std::nullopt, "x")).size, index + 1);
     if (index % 3 != 2) return;
     get_value(client.unlink(output_, std::to_string(index - 1)));
@@ -116,7 +116,7 @@ TEST(DurabilityTest, ServerCatchesUpBySnapshotAndServesItsData) {
   const ObjectId directory =
       create_top_directory(*client, "data", 2);  // Server 3 prefers to lead it.
   const auto make_content = [](int index) {
-    return fmt::format("{:<{}}", index, kMaxInlineFileBytes);
+    return fmt::format("{:<{}}", index, kMaxInlineBytes);
   };
 
   cluster.kill_server(3);

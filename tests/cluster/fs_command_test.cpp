@@ -42,7 +42,7 @@ TEST_F(FsCommandTest, PublishesListsAndRemovesFiles) {
 }
 
 TEST_F(FsCommandTest, RefusesAnOversizedFileInsteadOfTruncatingIt) {
-  const CommandResult result = run_fs({"put", "/big"}, std::string(2 * kMaxInlineFileBytes, 'x'));
+  const CommandResult result = run_fs({"put", "/big"}, std::string(2 * kMaxInlineBytes, 'x'));
 
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.error_output, HasSubstr("/big: file too large"));

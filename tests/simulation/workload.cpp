@@ -125,7 +125,7 @@ Task<void> Workload::write_random_file(Session session) {
   const ObjectId file = hints_.choose_object(ObjectType::kFile);
   std::optional<std::uint64_t> offset;
   if (random_.generate_bool(0.4)) offset = random_.generate_below(40);
-  if (random_.generate_bool(0.01)) offset = kMaxInlineFileBytes - random_.generate_below(12);
+  if (random_.generate_bool(0.01)) offset = kMaxInlineBytes - random_.generate_below(12);
   const std::string data = generate_content();
   const Via via = choose_via();
   return discard_result(session.client.write(generate_context(), file, offset, data, via));

@@ -5,7 +5,9 @@
 
 #include "base/error_table.h"
 #include "metadata/leader/coordinator.h"
+#include "metadata/leader/extent_compaction.h"
 #include "metadata/leader/session_expiry.h"
+#include "metadata/leader/space_reclamation.h"
 #include "metadata/operations/queries.h"
 #include "runtime/timer.h"
 
@@ -36,14 +38,23 @@ Leader::Leader(ShardContext& shard, replication::Replica& replica, const Partiti
       attempts_(term_),
       participant_(term_),
       orphan_collector_(term_),
+      file_lock_monitor_(term_),
       placement_(term_) {}
 
 void Leader::start() {
   term_.spawn(initialize_partition());
   term_.spawn(expire_sessions_periodically(term_));
+  term_.spawn(reclaim_space_periodically(term_));
+  term_.spawn(compact_extents_periodically(term_));
+  file_lock_monitor_.start();
   attempts_.start();
   participant_.watch_intents();
   orphan_collector_.start();
+}
+
+void Leader::stop() {
+  term_.end();
+  file_lock_monitor_.stop();
 }
 
 Task<void> Leader::initialize_partition() {
@@ -54,8 +65,9 @@ Task<void> Leader::initialize_partition() {
   }
 }
 
-void Leader::on_command_applied(const std::vector<Lock>& released_locks) {
-  for (const Lock& lock : released_locks) term_.wait_queue.notify_released(lock);
+void Leader::on_command_applied(const AppliedCommand& applied) {
+  for (const Lock& lock : applied.released_locks) term_.wait_queue.notify_released(lock);
+  for (const ObjectId file : applied.unlocked_files) file_lock_monitor_.notify_changed(file);
   participant_.watch_intents();
 }
 
@@ -83,6 +95,11 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
       return handle_read_links(request.read_links(), response);
     case proto::Request::kGetLoad:
       return handle_get_load(response);
+    case proto::Request::kRenewLease:
+      return store_reply(file_lock_monitor_.handle_renewal(request.renew_lease()),
+                         *response.mutable_renew_lease());
+    case proto::Request::kFenceChunks:
+      return handle_fence_chunks(request.fence_chunks(), response);
     default:
       return fail_with(Error::kUnsupported);
   }
@@ -91,6 +108,7 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
 Task<Result<void>> Leader::handle_mutation(const proto::Mutation& mutation,
                                            proto::Response& response) {
   ++term_.shard.counters.mutations;
+  if (mutation.has_set_file_lock()) file_lock_monitor_.renew_lease(mutation.id().client());
   Coordinator coordinator(term_, attempts_, mutation,
                           placement_.choose_partition(mutation.create()));
   auto record = co_await coordinator.run();
@@ -111,6 +129,9 @@ Task<Result<void>> Leader::handle_query(const proto::Query& query, proto::Respon
   ++counters.queries;
   counters.name_lookups += query.has_lookup() ? 1 : 0;
   counters.handle_lookups += query.get_attributes().objects().size();
+  if (query.test_file_lock().waits()) {
+    co_await file_lock_monitor_.wait_for_release(query.test_file_lock());
+  }
   co_return co_await read_linearizably(
       query.credentials(), term_.shard.make_priority(), std::nullopt,
       [&](View& view) { return store_reply(run_query(query, view), *response.mutable_query()); });
@@ -141,6 +162,16 @@ Task<Result<void>> Leader::handle_report_open(const proto::ReportOpenRequest& re
   orphan_collector_.handle_report(request);
   // The client must report again if a later leader already exists.
   return term_.wait_for_read_barrier();
+}
+
+Task<Result<void>> Leader::handle_fence_chunks(const proto::FenceChunksRequest& request,
+                                               proto::Response& response) {
+  proto::PartitionCommand command;
+  *command.mutable_fence_chunks() = request;
+  auto applied = co_await term_.propose(command);
+  if (!applied) co_return applied.error();
+  *response.mutable_fence_chunks() = std::any_cast<proto::FenceChunksReply>(std::move(*applied));
+  co_return {};
 }
 
 Task<Result<void>> Leader::handle_get_load(proto::Response& response) {

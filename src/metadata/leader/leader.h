@@ -1,9 +1,9 @@
 #pragma once
 
-#include <vector>
-
+#include "metadata/apply.h"
 #include "metadata/leader/attempt_registry.h"
 #include "metadata/leader/directory_placement.h"
+#include "metadata/leader/file_lock_monitor.h"
 #include "metadata/leader/orphan_collector.h"
 #include "metadata/leader/participant.h"
 #include "metadata/operations/view.h"
@@ -18,9 +18,9 @@ class Leader {
          Term term);
 
   void start();
-  void stop() { term_.end(); }
+  void stop();
 
-  void on_command_applied(const std::vector<Lock>& released_locks);
+  void on_command_applied(const AppliedCommand& applied);
 
   // Sets the body of `response`, or returns its error. `request` must have passed validate_request.
   Task<Result<void>> handle_request(const proto::Request& request, proto::Response& response);
@@ -36,6 +36,8 @@ class Leader {
                                        proto::Response& response);
   Task<Result<void>> handle_scan(const proto::ScanRequest& request, proto::Response& response);
   Task<Result<void>> handle_report_open(const proto::ReportOpenRequest& request);
+  Task<Result<void>> handle_fence_chunks(const proto::FenceChunksRequest& request,
+                                         proto::Response& response);
   Task<Result<void>> handle_get_load(proto::Response& response);
 
   // Runs `read` behind a read barrier, at an instant when it meets no intent.
@@ -46,6 +48,7 @@ class Leader {
   AttemptRegistry attempts_;
   Participant participant_;
   OrphanCollector orphan_collector_;
+  FileLockMonitor file_lock_monitor_;
   DirectoryPlacement placement_;
 };
 

@@ -1,7 +1,5 @@
 #include "metadata/leader/orphan_collector.h"
 
-#include <algorithm>
-#include <chrono>
 #include <utility>
 
 #include "runtime/timer.h"
@@ -10,14 +8,11 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr std::size_t kMaxOrphansPerCommand = 256;
-constexpr runtime::Duration kMinInterval = std::chrono::milliseconds(10);
-constexpr runtime::Duration kMaxInterval = std::chrono::seconds(1);
 
 }  // namespace
 
 OrphanCollector::OrphanCollector(LeaderTerm& term)
-    : term_(term),
-      grace_period_(std::chrono::milliseconds(term.state.parameters.orphan_grace_milliseconds())) {}
+    : term_(term), grace_period_(term.shard.get_orphan_grace_period()) {}
 
 void OrphanCollector::handle_report(const proto::ReportOpenRequest& request) {
   reported_in_this_period_.insert(request.objects().begin(), request.objects().end());
@@ -25,7 +20,7 @@ void OrphanCollector::handle_report(const proto::ReportOpenRequest& request) {
 
 Task<void> OrphanCollector::collect_periodically() {
   runtime::EventLoop& loop = term_.shard.loop;
-  const runtime::Duration interval = std::clamp(grace_period_ / 8, kMinInterval, kMaxInterval);
+  const runtime::Duration interval = term_.shard.get_collection_interval();
   // The sum of the intervals slept. Unlike the clock, it does not advance while this process is
   // paused and therefore deaf to reports.
   runtime::Duration elapsed{};

@@ -6,6 +6,10 @@
 namespace tetherfs::metadata {
 namespace {
 
+bool is_device(ObjectType type) {
+  return type == ObjectType::kCharacterDevice || type == ObjectType::kBlockDevice;
+}
+
 // Returns the answer if the request ends without creating an object.
 std::optional<MutationResult> check_name_is_free(const proto::CreateRequest& request,
                                                  const Result<proto::EntryState>& entry) {
@@ -30,6 +34,7 @@ Object make_object(const proto::CreateRequest& request, const proto::Credentials
   object.uid = caller.uid();
   object.gid = entry.has_inherited_gid() ? entry.inherited_gid() : caller.gid();
   object.link_count = object.is_directory() ? 2 : 1;
+  if (is_device(object.type)) object.device = request.device();
   object.first_link = {ObjectId{request.directory()}, request.name()};
   if (object.is_directory()) {
     object.depth = entry.directory_depth() + 1;
@@ -44,17 +49,21 @@ Object make_object(const proto::CreateRequest& request, const proto::Credentials
 
 }  // namespace
 
-MutationResult apply_create(const proto::CreateRequest& request, Execution& execution,
-                            PartitionState& state, Timestamp time) {
+MutationResult apply_create(const proto::CreateRequest& request, const LocalMutation& mutation) {
+  Execution& execution = mutation.execution;
+  PartitionState& state = mutation.state;
   const auto entry = execution.inspect_entry({ObjectId{request.directory()}, request.name()});
   if (auto answer = check_name_is_free(request, entry)) return std::move(*answer);
+  if (is_device(static_cast<ObjectType>(request.type())) && !is_root(execution.get_caller())) {
+    return Error::kNotPermitted;
+  }
   const auto id = state.objects.allocate();
   if (!id) return id.error();
 
   Object object = make_object(request, execution.get_caller(), *entry);
   object.id = *id;
-  mark_created(object, time);
-  state.objects.set_content(object, request.content());
+  mark_created(object, mutation.point.time);
+  state.extents.write_initial_content(object, request.content(), mutation.point.index);
   state.objects.put(object);
   execution.set_entry(object.first_link, EntryTarget{object.id, object.type});
   return make_attributes_reply(object);

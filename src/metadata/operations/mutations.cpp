@@ -18,18 +18,29 @@ std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Exe
 }
 
 MutationResult run_mutation(const proto::Mutation& mutation, Execution& execution,
-                            PartitionState& state, Timestamp time) {
-  if (auto result = plan_mutation(mutation, execution, time)) return std::move(*result);
+                            PartitionState& state, ApplyPoint point) {
+  if (auto result = plan_mutation(mutation, execution, point.time)) return std::move(*result);
+  const LocalMutation local{execution, state, point, mutation.id().client()};
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate:
-      return apply_create(mutation.create(), execution, state, time);
+      return apply_create(mutation.create(), local);
     case proto::Mutation::kSetAttributes:
-      return apply_set_attributes(mutation.set_attributes(), execution, state, time);
+      return apply_set_attributes(mutation.set_attributes(), local);
     case proto::Mutation::kWrite:
-      return apply_write(mutation.write(), execution, state, time);
+      return apply_write(mutation.write(), local);
+    case proto::Mutation::kSetXattr:
+      return apply_set_xattr(mutation.set_xattr(), local);
+    case proto::Mutation::kSetFileLock:
+      return apply_set_file_lock(mutation.set_file_lock(), local);
     default:
       abort_process("the log holds a mutation that this version cannot apply");
   }
+}
+
+Result<void> LocalMutation::check_lease(std::uint64_t lease) const {
+  if (lease == 0 || lease == state.file_locks.get_lease(client)) return {};
+  if (is_planted(PlantedBug::kNoLockFence)) return {};
+  return Error::kLockLost;
 }
 
 proto::MutationReply make_attributes_reply(const Attributes& attributes) {

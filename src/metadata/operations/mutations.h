@@ -15,20 +15,33 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
 MutationResult plan_remote_create(const proto::CreateRequest& request, Execution& execution,
                                   Timestamp time);
 
-// These involve the home partition alone. They change `state` once nothing can fail any more.
-MutationResult apply_create(const proto::CreateRequest& request, Execution& execution,
-                            PartitionState& state, Timestamp time);
-MutationResult apply_set_attributes(const proto::SetAttributesRequest& request, View& view,
-                                    PartitionState& state, Timestamp time);
-MutationResult apply_write(const proto::WriteRequest& request, View& view, PartitionState& state,
-                           Timestamp time);
+// A mutation of the home partition alone, while its log entry is applied.
+struct LocalMutation {
+  Execution& execution;
+  PartitionState& state;
+  ApplyPoint point;
+  std::uint64_t client = 0;
+
+  // Returns Error::kLockLost if `lease` is set and is no longer the client's.
+  Result<void> check_lease(std::uint64_t lease) const;
+};
+
+// These change the state once nothing can fail any more.
+MutationResult apply_create(const proto::CreateRequest& request, const LocalMutation& mutation);
+MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
+                                    const LocalMutation& mutation);
+MutationResult apply_write(const proto::WriteRequest& request, const LocalMutation& mutation);
+MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
+                               const LocalMutation& mutation);
+MutationResult apply_set_file_lock(const proto::SetFileLockRequest& request,
+                                   const LocalMutation& mutation);
 
 // Runs a mutation that consists of steps. Returns nothing for the other kinds.
 [[nodiscard]] std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation,
                                                           Execution& execution, Timestamp time);
 // Runs any mutation while its log entry is applied. The caller applies the steps of `execution`.
 MutationResult run_mutation(const proto::Mutation& mutation, Execution& execution,
-                            PartitionState& state, Timestamp time);
+                            PartitionState& state, ApplyPoint point);
 
 [[nodiscard]] proto::MutationReply make_attributes_reply(const Attributes& attributes);
 

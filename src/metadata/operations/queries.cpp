@@ -1,9 +1,6 @@
 #include "metadata/operations/queries.h"
 
-#include <algorithm>
-
 #include "base/error_table.h"
-#include "base/limits.h"
 #include "metadata/operations/permissions.h"
 #include "protocol/conversions.h"
 
@@ -29,7 +26,7 @@ Result<void> lookup(const proto::LookupRequest& request, View& view, proto::Look
                                     : view.read_object(target->id, Via::kHandle);
   if (!object) return object.error();
   protocol::encode(*object, *reply.mutable_attributes());
-  if (reads_content) reply.mutable_content()->assign(state.objects.get_content(*object));
+  if (reads_content) *reply.mutable_content() = state.extents.read(*object, 0, object->size);
   return {};
 }
 
@@ -52,30 +49,17 @@ Result<void> read_file(const proto::ReadRequest& request, View& view, proto::Rea
   const auto file = view.read_file(ObjectId{request.object()}, get_via(request), kAccessRead);
   if (!file) return file.error();
   protocol::encode(*file, *reply.mutable_attributes());
-  const std::string_view content = view.get_state().objects.get_content(*file);
-  reply.mutable_data()->assign(
-      content.substr(std::min(request.offset(), content.size()), request.length()));
+  *reply.mutable_content() =
+      view.get_state().extents.read(*file, request.offset(), request.length());
   return {};
 }
 
 Result<void> read_symlink(const proto::ReadSymlinkRequest& request, View& view,
-                          proto::ReadReply& reply) {
+                          proto::ReadSymlinkReply& reply) {
   const auto symlink = view.read_object(ObjectId{request.object()}, Via::kDescriptor);
   if (!symlink) return symlink.error();
   if (symlink->type != ObjectType::kSymlink) return Error::kInvalidArgument;
-  protocol::encode(*symlink, *reply.mutable_attributes());
-  reply.mutable_data()->assign(view.get_state().objects.get_content(*symlink));
-  return {};
-}
-
-Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& view,
-                            proto::ReadDirectoryReply& reply) {
-  const auto directory = view.read_object(ObjectId{request.directory()}, Via::kHandle);
-  if (!directory) return directory.error();
-  if (!directory->is_directory()) return Error::kNotDirectory;
-  if (!has_access(view.get_caller(), *directory, kAccessRead)) return Error::kAccessDenied;
-  reply = view.get_state().entries.list(directory->id, request.after_cookie(),
-                                        std::min(request.max_entries(), kMaxPageEntries));
+  reply.set_target(view.get_state().extents.read(*symlink, 0, symlink->size).extents(0).data());
   return {};
 }
 
@@ -99,11 +83,15 @@ Result<void> dispatch_query(const proto::Query& query, View& view, proto::QueryR
     case proto::Query::kRead:
       return read_file(query.read(), view, *reply.mutable_read());
     case proto::Query::kReadSymlink:
-      return read_symlink(query.read_symlink(), view, *reply.mutable_read());
+      return read_symlink(query.read_symlink(), view, *reply.mutable_read_symlink());
     case proto::Query::kReadDirectory:
       return read_directory(query.read_directory(), view, *reply.mutable_read_directory());
     case proto::Query::kGetParent:
       return get_parent(query.get_parent(), view, *reply.mutable_get_parent());
+    case proto::Query::kGetXattr:
+      return get_xattr(query.get_xattr(), view, *reply.mutable_get_xattr());
+    case proto::Query::kTestFileLock:
+      return test_file_lock(query.test_file_lock(), view, *reply.mutable_test_file_lock());
     case proto::Query::OPERATION_NOT_SET:
       break;
   }

@@ -7,6 +7,13 @@ namespace tetherfs::metadata {
 
 Result<proto::QueryReply> run_query(const proto::Query& query, View& view);
 
+Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& view,
+                            proto::ReadDirectoryReply& reply);
+Result<void> get_xattr(const proto::GetXattrRequest& request, View& view,
+                       proto::GetXattrReply& reply);
+Result<void> test_file_lock(const proto::TestFileLockRequest& request, View& view,
+                            proto::TestFileLockReply& reply);
+
 Result<proto::ReadLinksReply> read_links(const proto::ReadLinksRequest& request, View& view);
 
 Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,

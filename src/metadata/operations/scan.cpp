@@ -1,6 +1,7 @@
 #include "base/limits.h"
 #include "metadata/operations/queries.h"
 #include "protocol/conversions.h"
+#include "protocol/extent.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -16,45 +17,61 @@ class PageBuilder {
   // For a page that starts within the row `number`.
   void resume_row(std::uint64_t number) {
     if (const auto record = state_.store.get({kObjectTable, number}, kRecordColumn)) {
-      owner_ = state_.objects.parse_object(number, *record).id;
+      owner_ = state_.objects.parse_object(number, *record);
     }
   }
 
   void add_cell(std::uint64_t number, std::string_view column, std::string_view value) {
     if (column == kRecordColumn) {
-      add_object(state_.objects.parse_object(number, value));
-      return;
+      owner_ = state_.objects.parse_object(number, value);
+    } else if (owner_.id == ObjectId{} || state_.objects.get_row(owner_.id).id != number) {
+      // A row without a record is damaged. Its cells get an owner that fsck will not find.
+      owner_ = {};
+      owner_.id = make_object_id(state_.partition, number);
     }
-    // A row without a record is damaged. Its cells get an id that fsck will not find.
-    const bool has_record = state_.objects.get_row(owner_).id == number && owner_ != ObjectId{};
-    const ObjectId owner = has_record ? owner_ : make_object_id(state_.partition, number);
-    if (const auto entry = parse_column(kEntryPrefix, column)) {
+    if (owner_.is_deleted) return;
+
+    if (column == kRecordColumn) {
+      add_object();
+    } else if (const auto entry = parse_column(kEntryPrefix, column)) {
       auto& item = *page_.add_entries();
-      item.set_directory(to_underlying(owner));
+      item.set_directory(to_underlying(owner_.id));
       decode_entry_cell(*entry, value, *item.mutable_entry());
     } else if (const auto link = parse_column(kLinkPrefix, column)) {
-      add_link(owner, {ObjectId{link->number}, std::string(link->name)});
-    } else if (column == kContentColumn && has_record && page_.objects_size() > 0) {
-      page_.mutable_objects()->rbegin()->set_content_bytes(value.size());
+      add_link({ObjectId{link->number}, std::string(link->name)});
+    } else if (column.starts_with(kExtentPrefix)) {
+      add_extent(parse_record<proto::ExtentRecord>(value).extent());
     }
   }
 
  private:
-  void add_object(const Object& object) {
-    owner_ = object.id;
-    protocol::encode(object, *page_.add_objects()->mutable_attributes());
-    if (!object.first_link.name.empty()) add_link(object.id, object.first_link);
+  void add_object() {
+    auto& item = *page_.add_objects();
+    protocol::encode(owner_, *item.mutable_attributes());
+    item.set_has_dead_extents(owner_.has_dead_extents);
+    if (!owner_.first_link.name.empty()) add_link(owner_.first_link);
   }
 
-  void add_link(ObjectId object, const Link& link) {
+  void add_extent(proto::Extent extent) {
+    if (owner_.has_dead_extents) {
+      if (extent.offset() >= owner_.size) return;
+      protocol::clip_extent(extent, 0, owner_.size);
+    }
+    if (extent.has_data()) extent.set_data("");
+    auto& item = *page_.add_extents();
+    item.set_object(to_underlying(owner_.id));
+    *item.mutable_extent() = std::move(extent);
+  }
+
+  void add_link(const Link& link) {
     auto& item = *page_.add_links();
-    item.set_object(to_underlying(object));
+    item.set_object(to_underlying(owner_.id));
     encode(link, *item.mutable_link());
   }
 
   const PartitionState& state_;
   proto::ScanReply& page_;
-  ObjectId owner_{};  // The object of the current row.
+  Object owner_;  // The object of the current row.
 };
 
 }  // namespace
@@ -76,8 +93,7 @@ Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
   state.store.scan_table(
       {kObjectTable, start.number}, start.name,
       [&](std::uint64_t number, std::string_view column, std::string_view value) {
-        // Content stays on the page of its record.
-        if (++cell_count > kMaxPageCells && column != kContentColumn) {
+        if (++cell_count > kMaxPageCells) {
           page.set_next_cursor(make_column({}, {number, column}));
           return false;
         }

@@ -1,7 +1,5 @@
 #include <sys/stat.h>
 
-#include <string>
-
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
 #include "protocol/conversions.h"
@@ -49,8 +47,9 @@ Timestamp get_new_time(const proto::TimeChange& change, const Object& object) {
 
 }  // namespace
 
-MutationResult apply_set_attributes(const proto::SetAttributesRequest& request, View& view,
-                                    PartitionState& state, Timestamp time) {
+MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
+                                    const LocalMutation& mutation) {
+  View& view = mutation.execution;
   const ObjectId id{request.object()};
   auto object = request.has_size() ? view.read_file(id, get_via(request), kAccessWrite)
                                    : view.read_object(id, get_via(request));
@@ -58,21 +57,21 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request, 
   if (request.has_mode() && object->type == ObjectType::kSymlink) return Error::kUnsupported;
   const auto permitted = check_permissions(request, view.get_caller(), *object);
   if (!permitted) return permitted.error();
+  if (const auto status = mutation.check_lease(request.lease()); !status) return status.error();
 
-  change_owner_and_mode(request, view.get_caller(), *object);
   if (request.has_size()) {
-    std::string content(state.objects.get_content(*object));
-    content.resize(request.size());
-    state.objects.set_content(*object, std::move(content));
-    mark_modified(*object, time);
+    const auto status = mutation.state.trims.resize(*object, request.size(), mutation.point.index);
+    if (!status) return status.error();
+    mark_modified(*object, mutation.point.time);
   } else {
-    mark_changed(*object, time);
+    mark_changed(*object, mutation.point.time);
   }
+  change_owner_and_mode(request, view.get_caller(), *object);
   if (request.has_access_time()) object->access_time = get_new_time(request.access_time(), *object);
   if (request.has_modification_time()) {
     object->modification_time = get_new_time(request.modification_time(), *object);
   }
-  state.objects.put(*object);
+  mutation.state.objects.put(*object);
   return make_attributes_reply(*object);
 }
 

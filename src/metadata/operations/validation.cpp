@@ -1,12 +1,18 @@
 #include "metadata/operations/validation.h"
 
 #include <algorithm>
+#include <array>
 #include <string_view>
+#include <utility>
 
 #include "base/limits.h"
 
 namespace tetherfs::metadata {
 namespace {
+
+constexpr std::array kTypesWithoutContent = {ObjectType::kDirectory, ObjectType::kFifo,
+                                             ObjectType::kSocket, ObjectType::kCharacterDevice,
+                                             ObjectType::kBlockDevice};
 
 class Validator {
  public:
@@ -20,6 +26,7 @@ class Validator {
     if (request.has_read_links()) check_batch(request.read_links().objects(), kMaxAttributeBatch);
     if (request.has_prepare()) check_local(request.prepare().step().object());
     if (request.has_inquire()) require(GroupId{request.inquire().attempt().home()} == partition_);
+    for (const auto& item : request.fence_chunks().items()) check_local(item.owner());
     return status_;
   }
 
@@ -62,14 +69,61 @@ class Validator {
     check_entry(request);
     const std::string& content = request.content();
     if (request.type() == to_underlying(ObjectType::kFile)) {
-      require(content.size() <= kMaxInlineFileBytes, Error::kFileTooLarge);
+      require(content.size() <= kMaxInlineBytes, Error::kFileTooLarge);
     } else if (request.type() == to_underlying(ObjectType::kSymlink)) {
       require(content.size() <= kMaxSymlinkTargetBytes, Error::kNameTooLong);
       require(!content.empty(), Error::kNotFound);
       require(content.find('\0') == std::string::npos);
     } else {
-      require(request.type() == to_underlying(ObjectType::kDirectory) && content.empty());
+      require(content.empty() && std::ranges::any_of(kTypesWithoutContent, [&](ObjectType type) {
+                return to_underlying(type) == request.type();
+              }));
     }
+  }
+
+  void check_extent(const proto::Extent& extent) {
+    require(extent.offset() <= kMaxFileBytes - extent.length(), Error::kFileTooLarge);
+    if (extent.has_data()) require(extent.length() > 0 && extent.length() == extent.data().size());
+    if (!extent.has_slice()) return;
+    const proto::Extent::ChunkSlice& slice = extent.slice();
+    require(extent.length() > 0 && slice.chunk().length() <= kMaxChunkBytes &&
+            std::uint64_t{slice.offset()} + extent.length() <= slice.chunk().length() &&
+            is_chunk_group(GroupId{slice.chunk().id().group()}));
+  }
+
+  void check_write(const proto::WriteRequest& request) {
+    check_local(request.object());
+    std::size_t inline_bytes = 0;
+    std::size_t total_bytes = 0;
+    for (const proto::Extent& extent : request.extents()) {
+      check_extent(extent);
+      inline_bytes += extent.data().size();
+      total_bytes += extent.length();
+      require(!request.keeps_size() || extent.source_case() == proto::Extent::SOURCE_NOT_SET);
+    }
+    require(std::cmp_less_equal(request.extents_size(), kMaxExtentsPerWrite) &&
+            inline_bytes <= kMaxInlineBytes && total_bytes <= kMaxWriteBytes);
+  }
+
+  void check_xattr_name(std::string_view name) {
+    constexpr std::string_view kNamespace = "user.";
+    require(name.size() <= kMaxNameBytes, Error::kNameTooLong);
+    require(name.starts_with(kNamespace), Error::kUnsupported);
+    require(name != kNamespace && name.find('\0') == std::string_view::npos);
+  }
+
+  void check_set_xattr(const proto::SetXattrRequest& request) {
+    check_local(request.object());
+    check_xattr_name(request.name());
+    require(request.value().size() <= kMaxXattrValueBytes, Error::kNoSpace);
+    require(proto::SetXattrRequest::Condition_IsValid(request.condition()));
+  }
+
+  template <typename Request>
+  void check_file_lock(const Request& request) {
+    check_local(request.object());
+    require(request.range().first_byte() <= request.range().last_byte() &&
+            proto::FileLockRange::Mode_IsValid(request.range().mode()));
   }
 
   void check_rename(const proto::RenameRequest& request) {
@@ -95,11 +149,14 @@ class Validator {
         return check_rename(mutation.rename());
       case proto::Mutation::kSetAttributes:
         check_local(mutation.set_attributes().object());
-        return require(mutation.set_attributes().size() <= kMaxInlineFileBytes,
-                       Error::kFileTooLarge);
+        return require(mutation.set_attributes().size() <= kMaxFileBytes, Error::kFileTooLarge);
       case proto::Mutation::kWrite:
-        check_local(mutation.write().object());
-        return require(mutation.write().data().size() <= kMaxInlineFileBytes, Error::kFileTooLarge);
+        return check_write(mutation.write());
+      case proto::Mutation::kSetXattr:
+        return check_set_xattr(mutation.set_xattr());
+      case proto::Mutation::kSetFileLock:
+        require(mutation.set_file_lock().owner().client() == mutation.id().client());
+        return check_file_lock(mutation.set_file_lock());
       case proto::Mutation::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }
@@ -123,6 +180,11 @@ class Validator {
         return check_local(query.read_directory().directory());
       case proto::Query::kGetParent:
         return check_local(query.get_parent().directory());
+      case proto::Query::kGetXattr:
+        if (query.get_xattr().has_name()) check_xattr_name(query.get_xattr().name());
+        return check_local(query.get_xattr().object());
+      case proto::Query::kTestFileLock:
+        return check_file_lock(query.test_file_lock());
       case proto::Query::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }

@@ -1,27 +1,34 @@
 #include <algorithm>
-#include <string>
 
 #include "base/limits.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
+#include "protocol/extent.h"
 
 namespace tetherfs::metadata {
 
-MutationResult apply_write(const proto::WriteRequest& request, View& view, PartitionState& state,
-                           Timestamp time) {
-  auto file = view.read_file(ObjectId{request.object()}, get_via(request), kAccessWrite);
+MutationResult apply_write(const proto::WriteRequest& request, const LocalMutation& mutation) {
+  PartitionState& state = mutation.state;
+  auto file =
+      mutation.execution.read_file(ObjectId{request.object()}, get_via(request), kAccessWrite);
   if (!file) return file.error();
-  const std::string& data = request.data();
-  if (data.empty()) return make_attributes_reply(*file);
-  const std::uint64_t offset = request.has_offset() ? request.offset() : file->size;
-  if (offset > kMaxInlineFileBytes - data.size()) return Error::kFileTooLarge;
+  if (const auto status = mutation.check_lease(request.lease()); !status) return status.error();
+  if (request.extents().empty()) return make_attributes_reply(*file);
 
-  std::string content(state.objects.get_content(*file));
-  content.resize(std::max(content.size(), offset + data.size()));
-  content.replace(offset, data.size(), data);
-  state.objects.set_content(*file, std::move(content));
-  if (!is_root(view.get_caller())) clear_privilege_bits(*file);
-  mark_modified(*file, time);
+  const std::uint64_t base_offset = request.appends() ? file->size : 0;
+  std::uint64_t size = file->size;
+  for (const proto::Extent& extent : request.extents()) {
+    if (state.chunks.is_fenced(extent)) return Error::kChunkExpired;
+    if (!request.keeps_size())
+      size = std::max(size, base_offset + protocol::get_end_offset(extent));
+  }
+  if (size > kMaxFileBytes) return Error::kFileTooLarge;
+  const auto resized = state.trims.resize(*file, size, mutation.point.index);
+  if (!resized) return resized.error();
+
+  state.extents.write(*file, request.extents(), base_offset, mutation.point.index);
+  if (!is_root(mutation.execution.get_caller())) clear_privilege_bits(*file);
+  mark_modified(*file, mutation.point.time);
   state.objects.put(*file);
   return make_attributes_reply(*file);
 }

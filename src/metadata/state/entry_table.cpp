@@ -14,8 +14,9 @@ constexpr std::uint64_t kMaxCookie = std::numeric_limits<std::int64_t>::max();
 
 }  // namespace
 
-EntryTable::EntryTable(storage::RowStore& store, ObjectTable& objects, std::uint64_t name_hash_seed)
-    : store_(store), objects_(objects), name_hash_seed_(name_hash_seed) {}
+EntryTable::EntryTable(storage::RowStore& store, ObjectTable& objects, EntryHistory& history,
+                       std::uint64_t name_hash_seed)
+    : store_(store), objects_(objects), history_(history), name_hash_seed_(name_hash_seed) {}
 
 std::uint64_t EntryTable::compute_cookie(std::string_view name) const {
   const std::uint64_t hash = XXH3_64bits_withSeed(name.data(), name.size(), name_hash_seed_);
@@ -31,12 +32,16 @@ std::optional<EntryTarget> EntryTable::find(ObjectId directory, std::string_view
 
 void EntryTable::set(Object& directory, std::string_view name, std::optional<EntryTarget> target,
                      Timestamp time) {
-  if (const auto previous = find(directory.id, name)) {
+  const std::uint64_t cookie = compute_cookie(name);
+  const auto previous = find(directory.id, name);
+  history_.record_change(directory, cookie, name, previous, time);
+  ++directory.entry_version;
+  if (previous) {
     --directory.size;
     if (previous->is_directory()) --directory.link_count;
   }
   const storage::RowKey row = objects_.get_row(directory.id);
-  const std::string column = make_column(kEntryPrefix, {compute_cookie(name), name});
+  const std::string column = make_column(kEntryPrefix, {cookie, name});
   if (target) {
     proto::EntryRecord record;
     record.set_target(to_underlying(target->id));
@@ -51,13 +56,14 @@ void EntryTable::set(Object& directory, std::string_view name, std::optional<Ent
   objects_.put(directory);
 }
 
-proto::ReadDirectoryReply EntryTable::list(ObjectId directory, std::uint64_t after_cookie,
+proto::ReadDirectoryReply EntryTable::list(const Object& directory, std::uint64_t version,
+                                           std::uint64_t after_cookie,
                                            std::uint32_t max_entries) const {
   proto::ReadDirectoryReply page;
   page.set_is_last(true);
   std::uint64_t last_cookie = std::min(after_cookie, kMaxCookie);
   std::uint32_t entry_count = 0;
-  store_.scan_row(objects_.get_row(directory), make_column(kEntryPrefix, {last_cookie + 1, {}}),
+  store_.scan_row(objects_.get_row(directory.id), make_column(kEntryPrefix, {last_cookie + 1, {}}),
                   [&](std::string_view column_bytes, std::string_view value) {
                     const auto column = parse_column(kEntryPrefix, column_bytes);
                     if (!column) return false;
@@ -69,6 +75,11 @@ proto::ReadDirectoryReply EntryTable::list(ObjectId directory, std::uint64_t aft
                     decode_entry_cell(*column, value, *page.add_entries());
                     return true;
                   });
+  page.set_last_cookie(last_cookie);
+  page.set_version(directory.entry_version);
+  if (can_list(directory, version)) {
+    history_.restore_page(directory.id, version, after_cookie, max_entries, page);
+  }
   return page;
 }
 

@@ -4,23 +4,17 @@
 #include <optional>
 #include <string_view>
 
+#include "metadata/state/entry_history.h"
 #include "metadata/state/object_table.h"
 
 namespace tetherfs::metadata {
-
-// The object that a directory entry points to.
-struct EntryTarget {
-  ObjectId id{};
-  ObjectType type = ObjectType::kFile;
-
-  [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
-};
 
 // Directory entries, stored in their directory's row in the order of a keyed hash of the name. That
 // hash is the readdir cookie, so a cookie is valid on every replica and across changes.
 class EntryTable {
  public:
-  EntryTable(storage::RowStore& store, ObjectTable& objects, std::uint64_t name_hash_seed);
+  EntryTable(storage::RowStore& store, ObjectTable& objects, EntryHistory& history,
+             std::uint64_t name_hash_seed);
 
   [[nodiscard]] std::optional<EntryTarget> find(ObjectId directory, std::string_view name) const;
 
@@ -28,15 +22,21 @@ class EntryTable {
   void set(Object& directory, std::string_view name, std::optional<EntryTarget> target,
            Timestamp time);
 
-  // Names with equal cookies stay on one page, which may then exceed `max_entries`.
-  [[nodiscard]] proto::ReadDirectoryReply list(ObjectId directory, std::uint64_t after_cookie,
+  // Shows the entries at `version` if that can be restored, otherwise the current ones. Names with
+  // equal cookies stay on one page, which may then exceed `max_entries`.
+  [[nodiscard]] proto::ReadDirectoryReply list(const Object& directory, std::uint64_t version,
+                                               std::uint64_t after_cookie,
                                                std::uint32_t max_entries) const;
+  [[nodiscard]] bool can_list(const Object& directory, std::uint64_t version) const {
+    return history_.can_restore(directory, version);
+  }
 
   [[nodiscard]] std::uint64_t compute_cookie(std::string_view name) const;
 
  private:
   storage::RowStore& store_;
   ObjectTable& objects_;
+  EntryHistory& history_;
   std::uint64_t name_hash_seed_;
 };
 

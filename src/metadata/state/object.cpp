@@ -37,6 +37,11 @@ proto::ObjectRecord encode_record(const Object& object, std::uint64_t generation
   record.set_name(object.first_link.name);
   record.set_link_version(object.link_version);
   record.set_depth(object.depth);
+  if (!object.is_directory()) record.set_hole_bytes(object.size - object.allocated_bytes);
+  record.set_device(object.device);
+  record.set_entry_version(object.entry_version);
+  record.set_has_dead_extents(object.has_dead_extents);
+  record.set_is_deleted(object.is_deleted);
   return record;
 }
 
@@ -55,6 +60,11 @@ Object decode_record(proto::ObjectRecord record, ObjectId id) {
   object.first_link = {ObjectId{record.parent()}, std::move(*record.mutable_name())};
   object.link_version = record.link_version();
   object.depth = record.depth();
+  if (!object.is_directory()) object.allocated_bytes = record.size() - record.hole_bytes();
+  object.device = record.device();
+  object.entry_version = record.entry_version();
+  object.has_dead_extents = record.has_dead_extents();
+  object.is_deleted = record.is_deleted();
   return object;
 }
 

@@ -21,8 +21,13 @@ struct Object : Attributes {
   // The link that resolve_paths follows. Empty for the root and for an orphan. Further hard links
   // are separate cells.
   Link first_link;
-  std::uint64_t link_version = 0;  // Increases whenever `first_link` changes.
-  std::uint32_t depth = 0;         // Of a directory when it was created. Only guides placement.
+  std::uint64_t link_version = 0;   // Increases whenever `first_link` changes.
+  std::uint32_t depth = 0;          // Of a directory when it was created. Only guides placement.
+  std::uint64_t entry_version = 0;  // Increases by one with each change to a directory's entries.
+  // Extents beyond the size remain from a truncation. The file cannot grow until they are erased.
+  bool has_dead_extents = false;
+  // The object was collected and is stale. The record keeps its number until its cells are erased.
+  bool is_deleted = false;
 
   [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
   [[nodiscard]] bool is_orphan() const { return link_count == 0; }

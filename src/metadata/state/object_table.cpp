@@ -31,6 +31,12 @@ Object ObjectTable::parse_object(std::uint64_t number, std::string_view record_b
 }
 
 Result<Object> ObjectTable::find(ObjectId id) const {
+  auto object = find_including_deleted(id);
+  if (object && object->is_deleted) return Error::kStale;
+  return object;
+}
+
+Result<Object> ObjectTable::find_including_deleted(ObjectId id) const {
   const storage::RowKey row = get_row(id);
   const auto record_bytes = store_.get(row, kRecordColumn);
   if (!record_bytes) return Error::kStale;
@@ -69,26 +75,9 @@ Result<ObjectId> ObjectTable::allocate() {
 }
 
 void ObjectTable::erase(ObjectId id) {
-  store_.erase(get_row(id), kContentColumn);
   store_.erase(get_row(id), kRecordColumn);
   header_.update(
       [](proto::PartitionHeader& header) { header.set_object_count(header.object_count() - 1); });
-}
-
-std::string_view ObjectTable::get_content(const Object& object) const {
-  if (object.size == 0) return {};
-  const auto content = store_.get(get_row(object.id), kContentColumn);
-  check(content && content->size() == object.size, "an object's content has its recorded size");
-  return *content;
-}
-
-void ObjectTable::set_content(Object& object, std::string content) {
-  const bool had_content = std::exchange(object.size, content.size()) > 0;
-  if (!content.empty()) {
-    store_.put(get_row(object.id), kContentColumn, std::move(content));
-  } else if (had_content) {
-    store_.erase(get_row(object.id), kContentColumn);
-  }
 }
 
 bool ObjectTable::has_link(const Object& object, const Link& link) const {

@@ -11,7 +11,7 @@
 
 namespace tetherfs::metadata {
 
-// The partition's objects, stored by number, with their content and parent links. Functions that
+// The partition's objects, stored by number, with their parent links. Functions that
 // take an Object& change the caller's copy, which the caller then passes to put.
 class ObjectTable {
  public:
@@ -19,18 +19,16 @@ class ObjectTable {
 
   // Returns Error::kStale if the number of `id` is free or has another generation. Finds orphans.
   Result<Object> find(ObjectId id) const;
+  // As find, but also finds an object that is deleted and not yet erased.
+  Result<Object> find_including_deleted(ObjectId id) const;
   void put(const Object& object);
 
   // Returns an id that was never issued and whose number is free. The caller must put an object
   // with that id in the same command. Error::kConflict means that the search reached its bound and
   // that another command will continue it.
   Result<ObjectId> allocate();
-  // Frees an object that has no entries and no links.
+  // Frees the number of an object whose row has no other cell.
   void erase(ObjectId id);
-
-  // The result is valid until the next call to the store.
-  [[nodiscard]] std::string_view get_content(const Object& object) const;
-  void set_content(Object& object, std::string content);
 
   [[nodiscard]] bool has_link(const Object& object, const Link& link) const;
   void add_link(Object& object, const Link& link);

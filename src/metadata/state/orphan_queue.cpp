@@ -9,14 +9,13 @@ void OrphanQueue::push(Item item) {
 std::vector<OrphanQueue::Item> OrphanQueue::list(Item after, LogIndex max_index,
                                                  std::size_t max_count) const {
   std::vector<Item> items;
-  store_.scan_row(
-      kOrphanRow, make_column({after.index, to_underlying(after.object) + 1}),
-      [&](std::string_view column, std::string_view /*value*/) {
-        const LogIndex index = read_big_endian(column);
-        if (index > max_index) return false;
-        items.push_back({index, ObjectId{read_big_endian(column.substr(sizeof index))}});
-        return items.size() < max_count;
-      });
+  store_.scan_row(kOrphanRow, make_column({after.index, to_underlying(after.object) + 1}),
+                  [&](std::string_view column, std::string_view /*value*/) {
+                    const LogIndex index = read_big_endian(column);
+                    if (index > max_index) return false;
+                    items.push_back({index, ObjectId{get_column_number(column, 1)}});
+                    return items.size() < max_count;
+                  });
   return items;
 }
 
@@ -28,7 +27,7 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex 
     if (orphan.is_open()) {
       push({index, ObjectId{orphan.object()}});
     } else {
-      objects_.erase(ObjectId{orphan.object()});
+      trims_.delete_object(ObjectId{orphan.object()}, index);
     }
   }
 }

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "metadata/state/object_table.h"
+#include "metadata/state/trim_queue.h"
 
 namespace tetherfs::metadata {
 
@@ -15,7 +15,7 @@ class OrphanQueue {
     ObjectId object{};
   };
 
-  OrphanQueue(storage::RowStore& store, ObjectTable& objects) : store_(store), objects_(objects) {}
+  OrphanQueue(storage::RowStore& store, TrimQueue& trims) : store_(store), trims_(trims) {}
 
   void push(Item item);
 
@@ -27,7 +27,7 @@ class OrphanQueue {
 
  private:
   storage::RowStore& store_;
-  ObjectTable& objects_;
+  TrimQueue& trims_;
 };
 
 }  // namespace tetherfs::metadata

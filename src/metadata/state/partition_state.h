@@ -2,11 +2,13 @@
 
 #include "metadata/state/commit_table.h"
 #include "metadata/state/entry_table.h"
+#include "metadata/state/file_lock_table.h"
 #include "metadata/state/header.h"
 #include "metadata/state/intent_table.h"
 #include "metadata/state/object_table.h"
 #include "metadata/state/orphan_queue.h"
 #include "metadata/state/session_table.h"
+#include "metadata/state/xattr_table.h"
 #include "protocol/cluster.pb.h"
 
 namespace tetherfs::metadata {
@@ -14,14 +16,21 @@ namespace tetherfs::metadata {
 // The replicated state of one partition. Only applying a command changes it.
 struct PartitionState {
   PartitionState(GroupId group, storage::RowStore& row_store,
-                 const proto::FileSystemParameters& file_system_parameters)
+                 const proto::FileSystemParameters& file_system_parameters,
+                 EntryHistory& entry_history)
       : partition(group),
         parameters(file_system_parameters),
         store(row_store),
         header(store),
         objects(store, header, partition, parameters.object_number_bits()),
-        entries(store, objects, parameters.name_hash_seed()),
-        orphans(store, objects),
+        entries(store, objects, entry_history, parameters.name_hash_seed()),
+        chunks(store, objects),
+        window_marks(store),
+        extents(store, objects, chunks, window_marks),
+        trims(store, objects, extents),
+        xattrs(store, objects),
+        file_locks(store, objects),
+        orphans(store, trims),
         sessions(store, header),
         intents(store),
         commits(store) {}
@@ -31,6 +40,7 @@ struct PartitionState {
   void load() {
     header.load();
     intents.load();
+    file_locks.load();
   }
 
   [[nodiscard]] bool is_initialized() const { return header->format_version() != 0; }
@@ -42,6 +52,12 @@ struct PartitionState {
   Header header;
   ObjectTable objects;
   EntryTable entries;
+  ChunkTable chunks;
+  WindowMarks window_marks;
+  ExtentTable extents;
+  TrimQueue trims;
+  XattrTable xattrs;
+  FileLockTable file_locks;
   OrphanQueue orphans;
   SessionTable sessions;
   IntentTable intents;

@@ -18,17 +18,25 @@ inline constexpr std::uint32_t kPartitionFormatVersion = 1;
 inline constexpr std::uint8_t kPartitionTable = 1;
 inline constexpr std::uint8_t kObjectTable = 2;   // One row per object number.
 inline constexpr std::uint8_t kSessionTable = 3;  // One row per client.
+inline constexpr std::uint8_t kLeaseTable = 4;    // One row per client that has a lock lease.
 
 inline constexpr storage::RowKey kHeaderRow{kPartitionTable, 0};
-inline constexpr storage::RowKey kIntentRow{kPartitionTable, 1};  // By log index.
-inline constexpr storage::RowKey kCommitRow{kPartitionTable, 2};  // By attempt term and counter.
-inline constexpr storage::RowKey kOrphanRow{kPartitionTable, 3};  // By log index and object id.
+inline constexpr storage::RowKey kIntentRow{kPartitionTable, 1};   // By log index.
+inline constexpr storage::RowKey kCommitRow{kPartitionTable, 2};   // By attempt term and counter.
+inline constexpr storage::RowKey kOrphanRow{kPartitionTable, 3};   // By log index and object id.
+inline constexpr storage::RowKey kTrimRow{kPartitionTable, 4};     // By object id.
+inline constexpr storage::RowKey kGarbageRow{kPartitionTable, 5};  // By chunk id.
+inline constexpr storage::RowKey kFenceRow{kPartitionTable, 6};    // By chunk group.
+inline constexpr storage::RowKey kWindowRow{kPartitionTable, 7};   // By object id and window.
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;
-inline constexpr std::string_view kContentColumn = "c";
-inline constexpr std::string_view kEntryPrefix = "e";  // Followed by the cookie and the name.
-inline constexpr std::string_view kLinkPrefix = "l";   // Followed by the directory and the name.
+inline constexpr std::string_view kXattrPrefix = "a";     // Followed by the name.
+inline constexpr std::string_view kEntryPrefix = "e";     // Followed by the cookie and the name.
+inline constexpr std::string_view kFileLockPrefix = "k";  // Followed by the owner.
+inline constexpr std::string_view kLinkPrefix = "l";      // Followed by the directory and the name.
+inline constexpr std::string_view kChunkUsePrefix = "r";  // Followed by the chunk id.
+inline constexpr std::string_view kExtentPrefix = "x";    // Followed by the extent's end offset.
 
 // Returns a column that sorts by `numbers`.
 [[nodiscard]] inline std::string make_column(std::initializer_list<std::uint64_t> numbers) {
@@ -37,7 +45,12 @@ inline constexpr std::string_view kLinkPrefix = "l";   // Followed by the direct
   return column;
 }
 
-// An entry or link column without its prefix.
+// Returns number `index` of a column from make_column.
+[[nodiscard]] inline std::uint64_t get_column_number(std::string_view column, std::size_t index) {
+  return read_big_endian(column.substr(index * sizeof(std::uint64_t)));
+}
+
+// A column of an object's row without its prefix.
 struct NamedColumn {
   std::uint64_t number = 0;
   std::string_view name;

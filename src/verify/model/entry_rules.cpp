@@ -113,7 +113,7 @@ StepReply rename_to_same_object(Step& step, const RenameOperand& source,
 StepReply execute(Step& step, const calls::CreateFile& call) {
   if (step.cursor.step_count > 0)
     return CreateResult{get_found_object(step).get_attributes(), false};
-  const bool is_too_large = call.options.content.size() > kMaxInlineFileBytes;
+  const bool is_too_large = call.options.content.size() > kMaxInlineBytes;
   const Object* parent = step.tree.find_object(call.directory);
   if (!call.options.exclusive && parent && parent->entries.contains(call.name)) {
     step.errors.allow_if(is_too_large, Error::kFileTooLarge);

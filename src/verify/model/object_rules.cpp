@@ -64,7 +64,7 @@ StepReply execute(Step& step, const calls::GetAttributes& call) {
 
 StepReply execute(Step& step, const calls::SetAttributes& call) {
   const AttributeChanges& changes = call.changes;
-  step.errors.require_if(changes.size > kMaxInlineFileBytes, Error::kFileTooLarge);
+  step.errors.require_if(changes.size > kMaxInlineBytes, Error::kFileTooLarge);
   const Object* object = require_object(step, call.object, call.via);
   if (!object) return std::nullopt;
   if (changes.size) require_content_access(step, *object, call.via, kAccessWrite);
@@ -96,8 +96,7 @@ StepReply execute(Step& step, const calls::Read& call) {
 StepReply execute(Step& step, const calls::Write& call) {
   const Object* file = require_object(step, call.object, call.via);
   const std::uint64_t offset = call.offset.value_or(file ? file->inode.content.size() : 0);
-  const bool is_too_large =
-      offset > kMaxInlineFileBytes || call.data.size() > kMaxInlineFileBytes - offset;
+  const bool is_too_large = offset > kMaxInlineBytes || call.data.size() > kMaxInlineBytes - offset;
   step.errors.require_if(is_too_large && !call.data.empty(), Error::kFileTooLarge);
   step.errors.allow_if(is_too_large && call.data.empty(), Error::kFileTooLarge);
   if (file) require_content_access(step, *file, call.via, kAccessWrite);

@@ -81,22 +81,6 @@ TEST_F(OperationsTest, StickyDirectoryProtectsAFileOfAnotherPartition) {
   EXPECT_TRUE(send(make_remove(shared, "own")));
 }
 
-TEST_F(OperationsTest, WriteIsBoundedByTheInlineLimit) {
-  const ObjectId file = create(make_create(kRootId, "file", "abc"));
-  const auto write_at = [&](std::uint64_t offset) {
-    proto::Request request = make_mutation(file);
-    auto& write = *request.mutable_mutation()->mutable_write();
-    write.set_object(to_underlying(file));
-    write.set_offset(offset);
-    write.set_data("z");
-    return send(request);
-  };
-  EXPECT_TRUE(write_at(kMaxInlineFileBytes).has_error(Error::kFileTooLarge));
-  EXPECT_TRUE(write_at(UINT64_MAX).has_error(Error::kFileTooLarge));
-  EXPECT_EQ(write_at(kMaxInlineFileBytes - 1).value().mutation().attributes().size(),
-            kMaxInlineFileBytes);
-}
-
 TEST_F(OperationsTest, PagesReturnEachEntryOnce) {
   constexpr int kFileCount = 50;
   for (int index = 0; index < kFileCount; ++index) {
@@ -127,11 +111,50 @@ TEST_F(OperationsTest, ScanContinuesWithinALargeDirectory) {
     request.mutable_scan();
     const proto::ScanReply page = send(request).value().scan();
     for (const auto& entry : page.entries()) entry_count += ObjectId{entry.directory()} == kRootId;
-    for (const auto& object : page.objects()) file_count += object.content_bytes() == 7;
+    for (const auto& item : page.extents()) file_count += item.extent().length() == 7;
     request.mutable_scan()->set_cursor(page.next_cursor());
   } while (!request.scan().cursor().empty());
   EXPECT_EQ(entry_count, kFileCount);
   EXPECT_EQ(file_count, kFileCount);
+}
+
+TEST_F(OperationsTest, OnlyRootCreatesDeviceFiles) {
+  ASSERT_TRUE(send(make_chmod(kRootId, 0777)));
+  const auto make_mknod = [&](const std::string& name, ObjectType type) {
+    proto::Request request = make_create(kRootId, name);
+    request.mutable_mutation()->mutable_create()->set_type(to_underlying(type));
+    request.mutable_mutation()->mutable_create()->set_device(259);
+    return request;
+  };
+  EXPECT_EQ(get_attributes(create(make_mknod("a", ObjectType::kBlockDevice))).value().device, 259);
+  caller_.set_uid(1000);
+  EXPECT_TRUE(send(make_mknod("b", ObjectType::kBlockDevice)).has_error(Error::kNotPermitted));
+  EXPECT_EQ(get_attributes(create(make_mknod("c", ObjectType::kFifo))).value().device, 0);
+}
+
+TEST_F(OperationsTest, XattrsFollowTheirConditionsAndLimits) {
+  const ObjectId file = create(make_create(kRootId, "file"));
+  const auto set_xattr = [&](const std::string& name, std::size_t value_bytes,
+                             proto::SetXattrRequest::Condition condition = {}) {
+    proto::Request request = make_mutation(file);
+    auto& change = *request.mutable_mutation()->mutable_set_xattr();
+    change.set_object(to_underlying(file));
+    change.set_name(name);
+    change.set_value(std::string(value_bytes, 'v'));
+    change.set_condition(condition);
+    return send(request);
+  };
+  EXPECT_TRUE(set_xattr("trusted.a", 1).has_error(Error::kUnsupported));
+  EXPECT_TRUE(
+      set_xattr("user.a", 1, proto::SetXattrRequest::MUST_EXIST).has_error(Error::kNoAttribute));
+  EXPECT_TRUE(set_xattr("user.a", kMaxXattrValueBytes));
+  EXPECT_TRUE(
+      set_xattr("user.a", 1, proto::SetXattrRequest::MUST_BE_ABSENT).has_error(Error::kExists));
+  EXPECT_TRUE(set_xattr("user.b", kMaxXattrValueBytes).has_error(Error::kNoSpace));
+
+  proto::Request listing = make_query(file);
+  listing.mutable_query()->mutable_get_xattr()->set_object(to_underlying(file));
+  EXPECT_EQ(send(listing).value().query().get_xattr().names_size(), 1);
 }
 
 TEST_F(OperationsTest, ClockFollowsOnlyPlausibleTimestamps) {

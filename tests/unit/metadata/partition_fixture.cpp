@@ -12,8 +12,9 @@ PartitionTest::PartitionTest(unsigned object_number_bits) {
   auto& parameters = *cluster_map_.mutable_parameters();
   parameters.set_object_number_bits(object_number_bits);
   parameters.set_orphan_grace_milliseconds(std::chrono::milliseconds(kOrphanGrace).count());
-  service_ = create_service(process_.get_loop(), *this, cluster_map_,
-                            {.session_timeout = kSessionTimeout});
+  service_ = create_service(process_.get_loop(), *this, chunk_group_, cluster_map_,
+                            {.session_timeout = kSessionTimeout,
+                             .entry_history = {.min_entry_count = 4, .max_age = kHistoryAge}});
   for (std::uint32_t index = 0; index < kPartitionCount; ++index) {
     cluster_map_.add_partitions()->set_group(index);
     FakeReplica& replica = replicas_.emplace_back(process_.get_loop(), GroupId{index});
@@ -23,6 +24,7 @@ PartitionTest::PartitionTest(unsigned object_number_bits) {
 }
 
 Task<Reply> PartitionTest::call(proto::Request request, runtime::MonotonicTime deadline) {
+  if (request.has_delete_chunks()) co_return chunk_group_.delete_chunks(request.delete_chunks());
   if (request.group() >= kPartitionCount) co_return Error::kStale;
   runtime::EventLoop& loop = process_.get_loop();
   for (; loop.get_monotonic_time() < deadline;

@@ -12,6 +12,7 @@
 
 #include "metadata/service.h"
 #include "simulation/runtime/process.h"
+#include "unit/metadata/fake_chunk_group.h"
 #include "unit/metadata/fake_replica.h"
 
 namespace tetherfs::metadata {
@@ -25,6 +26,8 @@ class PartitionTest : public testing::Test, public rpc::Caller {
  protected:
   static constexpr std::uint32_t kPartitionCount = 4;
   static constexpr auto kOrphanGrace = std::chrono::seconds(10);
+  static constexpr auto kLockLease = std::chrono::seconds(15);
+  static constexpr auto kHistoryAge = std::chrono::minutes(1);
   static constexpr auto kSessionTimeout = std::chrono::minutes(10);
 
   explicit PartitionTest(unsigned object_number_bits = 32);
@@ -70,6 +73,7 @@ class PartitionTest : public testing::Test, public rpc::Caller {
   std::function<bool(const proto::Request&)> is_held_ = [](const proto::Request&) { return false; };
   std::vector<proto::Request> delivered_requests_;
 
+  FakeChunkGroup chunk_group_{process_.get_loop()};
   proto::ClusterMap cluster_map_;
   std::unique_ptr<Service> service_;
   std::deque<FakeReplica> replicas_;

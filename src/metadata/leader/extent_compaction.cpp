@@ -1,0 +1,197 @@
+#include "metadata/leader/extent_compaction.h"
+
+#include <algorithm>
+#include <chrono>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "protocol/extent.h"
+#include "runtime/timer.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr std::size_t kMaxVisitedExtents = 8192;
+constexpr std::size_t kMaxRepackedExtents = 1024;
+// Fewer chunks and inline extents than this are not worth merging.
+constexpr std::size_t kMinSourceCount = 8;
+constexpr int kMaxMarksPerCommand = 256;
+constexpr runtime::Duration kTransferTimeout = std::chrono::seconds(10);
+
+// Why an extent should be repacked, most urgent first.
+enum class Defect : std::uint8_t { kWastesChunk, kInline, kShort, kNone };
+
+struct Fragment {
+  proto::ExtentRecord record;
+  Defect defect = Defect::kNone;
+
+  [[nodiscard]] std::uint64_t get_offset() const { return record.extent().offset(); }
+};
+
+Defect find_defect(const PartitionState& state, const Object& file, const proto::Extent& extent) {
+  if (extent.has_data()) return file.size > kMaxInlineBytes ? Defect::kInline : Defect::kNone;
+  const proto::ChunkReference& chunk = extent.slice().chunk();
+  if (2 * state.chunks.get_referenced_bytes(file.id, chunk.id()) < chunk.length()) {
+    return Defect::kWastesChunk;
+  }
+  return extent.length() < kShortExtentBytes ? Defect::kShort : Defect::kNone;
+}
+
+// Returns the most urgent fragments of the window that fit in one chunk, by offset.
+std::vector<Fragment> select_fragments(const PartitionState& state, const Object& file,
+                                       std::uint64_t window) {
+  const std::uint64_t end_offset = std::min(file.size, (window + 1) * kWindowBytes);
+  std::vector<Fragment> fragments;
+  state.extents.visit(file.id, window * kWindowBytes, [&](proto::ExtentRecord record) {
+    if (protocol::get_end_offset(record.extent()) > end_offset) return false;
+    fragments.push_back({std::move(record)});
+    return fragments.size() < kMaxVisitedExtents;
+  });
+  for (Fragment& fragment : fragments) {
+    fragment.defect = find_defect(state, file, fragment.record.extent());
+  }
+  std::ranges::sort(fragments, {},
+                    [](const Fragment& item) { return std::pair(item.defect, item.get_offset()); });
+
+  std::size_t byte_count = 0;
+  std::size_t fragment_count = 0;
+  for (const Fragment& fragment : fragments) {
+    byte_count += fragment.record.extent().length();
+    if (fragment.defect == Defect::kNone || byte_count > kMaxChunkBytes) break;
+    if (++fragment_count == kMaxRepackedExtents) break;
+  }
+  fragments.resize(fragment_count);
+  std::ranges::sort(fragments, {}, &Fragment::get_offset);
+  return fragments;
+}
+
+// False for the result of repacking, so that compaction ends.
+bool is_worth_repacking(const std::vector<Fragment>& fragments) {
+  std::set<std::string> chunks;
+  std::size_t inline_count = 0;
+  std::size_t inline_bytes = 0;
+  for (const auto& [record, defect] : fragments) {
+    if (defect == Defect::kWastesChunk) return true;
+    if (defect == Defect::kShort)
+      chunks.insert(record.extent().slice().chunk().SerializeAsString());
+    inline_count += defect == Defect::kInline ? 1 : 0;
+    inline_bytes += record.extent().data().size();
+  }
+  return chunks.size() + inline_count >= kMinSourceCount || inline_bytes > kMaxInlineBytes;
+}
+
+Task<Result<std::string>> read_extent(ShardContext& shard, const proto::Extent& extent,
+                                      runtime::MonotonicTime deadline) {
+  if (extent.has_data()) co_return extent.data();
+  co_return co_await shard.chunk_client.read_chunk(extent.slice().chunk(), extent.slice().offset(),
+                                                   extent.length(), deadline);
+}
+
+// Returns the bytes of `fragments`, concatenated.
+Task<Result<std::string>> read_fragments(ShardContext& shard,
+                                         const std::vector<Fragment>& fragments,
+                                         runtime::MonotonicTime deadline) {
+  std::vector<Task<Result<std::string>>> reads;
+  reads.reserve(fragments.size());
+  for (const Fragment& fragment : fragments) {
+    reads.push_back(read_extent(shard, fragment.record.extent(), deadline));
+  }
+  std::string data;
+  for (const auto& part : co_await runtime::when_all(shard.loop, std::move(reads))) {
+    if (!part) co_return part.error();
+    data += *part;
+  }
+  co_return data;
+}
+
+// Returns a command whose new extents are slices of a chunk that is still to be filled in.
+proto::ReplaceExtentsCommand make_replacement(ObjectId file,
+                                              const std::vector<Fragment>& fragments) {
+  proto::ReplaceExtentsCommand replacement;
+  replacement.set_object(to_underlying(file));
+  proto::Extent* run = nullptr;
+  std::uint32_t chunk_offset = 0;
+  for (const Fragment& fragment : fragments) {
+    const proto::Extent& extent = fragment.record.extent();
+    proto::ExtentRecord& old_extent = *replacement.add_old_extents();
+    old_extent.set_version(fragment.record.version());
+    old_extent.mutable_extent()->set_offset(extent.offset());
+    old_extent.mutable_extent()->set_length(extent.length());
+
+    if (run == nullptr || protocol::get_end_offset(*run) != extent.offset()) {
+      run = replacement.add_new_extents();
+      run->set_offset(extent.offset());
+      run->mutable_slice()->set_offset(chunk_offset);
+    }
+    run->set_length(run->length() + extent.length());
+    chunk_offset += extent.length();
+  }
+  return replacement;
+}
+
+// After a failure the window stays marked, so the next pass tries again.
+Task<void> repack(LeaderTerm& term, const Object& file, const std::vector<Fragment>& fragments) {
+  ShardContext& shard = term.shard;
+  const runtime::MonotonicTime deadline = shard.loop.get_monotonic_time() + kTransferTimeout;
+  auto data = co_await read_fragments(shard, fragments, deadline);
+  if (!data) co_return;
+
+  proto::PartitionCommand command;
+  auto& replacement = *command.mutable_replace_extents() = make_replacement(file.id, fragments);
+  if (file.size <= kMaxInlineBytes) {
+    for (proto::Extent& extent : *replacement.mutable_new_extents()) {
+      extent.set_data(data->substr(extent.slice().offset(), extent.length()));
+    }
+  } else {
+    const auto chunk = co_await shard.chunk_client.write_chunk(file.id, std::move(*data), deadline);
+    if (!chunk) co_return;
+    for (proto::Extent& extent : *replacement.mutable_new_extents()) {
+      *extent.mutable_slice()->mutable_chunk() = *chunk;
+    }
+  }
+  const auto is_replaced = co_await term.propose(command);
+  if (is_replaced && std::any_cast<bool>(*is_replaced)) ++shard.counters.windows_compacted;
+}
+
+// Returns false if the window needs no compaction.
+Task<bool> compact_window(LeaderTerm& term, WindowMark mark) {
+  const auto file = term.state.objects.find(mark.object);
+  if (!file) co_return false;
+  const std::vector<Fragment> fragments = select_fragments(term.state, *file, mark.window);
+  if (!is_worth_repacking(fragments)) co_return false;
+  co_await repack(term, *file, fragments);
+  co_return true;
+}
+
+Task<void> compact_marked_windows(LeaderTerm& term, LogIndex max_index) {
+  auto mark = term.state.window_marks.find_first(ObjectId{}, 0);
+  while (mark) {
+    proto::PartitionCommand command;
+    for (int count = 0; mark && count < kMaxMarksPerCommand; ++count) {
+      if (mark->index <= max_index && !co_await compact_window(term, *mark)) {
+        auto& cleared = *command.mutable_clear_window_marks()->add_marks();
+        cleared.set_object(to_underlying(mark->object));
+        cleared.set_window(mark->window);
+        cleared.set_index(mark->index);
+      }
+      mark = term.state.window_marks.find_first(mark->object, mark->window + 1);
+    }
+    if (command.has_clear_window_marks()) std::ignore = co_await term.propose(command);
+    co_await runtime::sleep_for(term.shard.loop, {});
+  }
+}
+
+}  // namespace
+
+Task<void> compact_extents_periodically(LeaderTerm& term) {
+  while (true) {
+    const LogIndex old_index = term.get_applied_index();
+    co_await runtime::sleep_for(term.shard.loop, term.shard.options.compaction_delay);
+    co_await compact_marked_windows(term, old_index);
+  }
+}
+
+}  // namespace tetherfs::metadata

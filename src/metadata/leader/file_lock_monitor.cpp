@@ -1,0 +1,85 @@
+#include "metadata/leader/file_lock_monitor.h"
+
+#include <chrono>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "protocol/cluster_map.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr int kChecksPerLease = 10;
+constexpr runtime::Duration kMaxWait = std::chrono::seconds(1);
+
+}  // namespace
+
+void FileLockMonitor::stop() {
+  for (const auto& [file, waiting] : waiting_requests_) waiting.wakeup.set_value(true);
+}
+
+void FileLockMonitor::renew_lease(std::uint64_t client) { missed_check_counts_.erase(client); }
+
+Task<Result<proto::RenewLeaseReply>> FileLockMonitor::handle_renewal(
+    const proto::RenewLeaseRequest& request) {
+  // A lease whose expiry is proposed but not applied must not be confirmed.
+  const bool is_expiring = expiring_clients_.contains(request.client());
+  renew_lease(request.client());
+  const auto status = co_await term_.wait_for_read_barrier();
+  if (!status) co_return status.error();
+  if (is_expiring) co_return Error::kUnavailable;
+  proto::RenewLeaseReply reply;
+  reply.set_lease(term_.state.file_locks.get_lease(request.client()));
+  co_return reply;
+}
+
+bool FileLockMonitor::has_conflict(const proto::TestFileLockRequest& request) const {
+  return term_.state.file_locks
+      .find_conflict(ObjectId{request.object()}, request.owner(), request.range())
+      .has_conflict();
+}
+
+Task<void> FileLockMonitor::wait_for_release(const proto::TestFileLockRequest& request) {
+  if (!has_conflict(request)) co_return;
+  const runtime::Promise<bool> wakeup(term_.shard.loop);
+  const auto position =
+      waiting_requests_.emplace(ObjectId{request.object()}, WaitingRequest{&request, wakeup});
+  const absl::Cleanup stop_waiting = [&] { waiting_requests_.erase(position); };
+  runtime::Timer timeout(term_.shard.loop);
+  timeout.start_after(kMaxWait, [&] { wakeup.set_value(false); });
+  co_await wakeup.get_future();
+}
+
+void FileLockMonitor::notify_changed(ObjectId file) {
+  const auto [begin, end] = waiting_requests_.equal_range(file);
+  for (auto position = begin; position != end; ++position) {
+    if (!has_conflict(*position->second.request)) position->second.wakeup.set_value(true);
+  }
+}
+
+Task<void> FileLockMonitor::expire_leases_periodically() {
+  const runtime::Duration lease_period = protocol::get_lock_lease_period(term_.state.parameters);
+  while (true) {
+    co_await runtime::sleep_for(term_.shard.loop, lease_period / kChecksPerLease);
+    for (const auto& [client, lease] : term_.state.file_locks.get_leases()) {
+      if (++missed_check_counts_[client] > kChecksPerLease &&
+          expiring_clients_.insert(client).second) {
+        term_.spawn(expire_lease(client, lease));
+      }
+    }
+  }
+}
+
+Task<void> FileLockMonitor::expire_lease(std::uint64_t client, LogIndex lease) {
+  proto::PartitionCommand command;
+  command.mutable_expire_lease()->set_client(client);
+  command.mutable_expire_lease()->set_lease(lease);
+  if (co_await term_.propose(command)) {
+    ++term_.shard.counters.leases_expired;
+    missed_check_counts_.erase(client);
+  }
+  expiring_clients_.erase(client);
+}
+
+}  // namespace tetherfs::metadata

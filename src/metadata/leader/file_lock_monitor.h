@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "metadata/leader/leader_term.h"
+
+namespace tetherfs::metadata {
+
+// The leader's soft state about advisory locks: when each lease was renewed, and who waits for a
+// release. A new leader gives every lease a whole period.
+class FileLockMonitor {
+ public:
+  explicit FileLockMonitor(LeaderTerm& term) : term_(term) {}
+
+  void start() { term_.spawn(expire_leases_periodically()); }
+  // Wakes all waiting requests.
+  void stop();
+
+  void renew_lease(std::uint64_t client);
+  Task<Result<proto::RenewLeaseReply>> handle_renewal(const proto::RenewLeaseRequest& request);
+
+  // Returns when `request` seems to have no conflict, or after about a second.
+  Task<void> wait_for_release(const proto::TestFileLockRequest& request);
+  void notify_changed(ObjectId file);
+
+ private:
+  struct WaitingRequest {
+    const proto::TestFileLockRequest* request;
+    runtime::Promise<bool> wakeup;
+  };
+
+  [[nodiscard]] bool has_conflict(const proto::TestFileLockRequest& request) const;
+  Task<void> expire_leases_periodically();
+  Task<void> expire_lease(std::uint64_t client, LogIndex lease);
+
+  LeaderTerm& term_;
+  // By client: the checks since its last renewal. Counting them, unlike reading a clock, does not
+  // expire leases while this process is paused and therefore deaf to renewals.
+  absl::flat_hash_map<std::uint64_t, int> missed_check_counts_;
+  absl::flat_hash_set<std::uint64_t> expiring_clients_;
+  std::multimap<ObjectId, WaitingRequest> waiting_requests_;
+};
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,78 @@
+#include <sys/stat.h>
+
+#include "base/limits.h"
+#include "metadata/operations/mutations.h"
+#include "metadata/operations/permissions.h"
+#include "metadata/operations/queries.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+// The permission bits of other types guard something else than the object's own data.
+bool supports_xattrs(const Object& object) {
+  return object.type == ObjectType::kFile || object.is_directory();
+}
+
+bool has_room(const XattrTable& xattrs, const proto::SetXattrRequest& request) {
+  std::size_t xattr_count = 1;
+  std::size_t byte_count = request.name().size() + request.value().size();
+  xattrs.visit(ObjectId{request.object()}, [&](std::string_view name, std::string_view value) {
+    if (name == request.name()) return;
+    ++xattr_count;
+    byte_count += name.size() + value.size();
+  });
+  return xattr_count <= kMaxXattrsPerObject && byte_count <= kMaxXattrBytesPerObject;
+}
+
+}  // namespace
+
+MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
+                               const LocalMutation& mutation) {
+  const proto::Credentials& caller = mutation.execution.get_caller();
+  XattrTable& xattrs = mutation.state.xattrs;
+  auto object = mutation.execution.read_object(ObjectId{request.object()}, get_via(request));
+  if (!object) return object.error();
+  const bool is_sticky_directory = object->is_directory() && (object->mode & S_ISVTX) != 0;
+  if (!supports_xattrs(*object) || (is_sticky_directory && !is_owner_or_root(caller, *object))) {
+    return Error::kNotPermitted;
+  }
+  if (!has_access(caller, *object, kAccessWrite)) return Error::kAccessDenied;
+
+  const bool exists = xattrs.find(object->id, request.name()).has_value();
+  if (exists && request.condition() == proto::SetXattrRequest::MUST_BE_ABSENT)
+    return Error::kExists;
+  if (!exists &&
+      (!request.has_value() || request.condition() == proto::SetXattrRequest::MUST_EXIST)) {
+    return Error::kNoAttribute;
+  }
+  if (request.has_value()) {
+    if (!has_room(xattrs, request)) return Error::kNoSpace;
+    xattrs.put(object->id, request.name(), request.value());
+  } else {
+    xattrs.erase(object->id, request.name());
+  }
+  mark_changed(*object, mutation.point.time);
+  mutation.state.objects.put(*object);
+  return {};
+}
+
+Result<void> get_xattr(const proto::GetXattrRequest& request, View& view,
+                       proto::GetXattrReply& reply) {
+  const XattrTable& xattrs = view.get_state().xattrs;
+  const auto object = view.read_object(ObjectId{request.object()}, get_via(request));
+  if (!object) return object.error();
+  if (!request.has_name()) {
+    xattrs.visit(object->id, [&](std::string_view name, std::string_view /*value*/) {
+      reply.add_names()->assign(name);
+    });
+    return {};
+  }
+  if (!supports_xattrs(*object)) return Error::kNoAttribute;
+  if (!has_access(view.get_caller(), *object, kAccessRead)) return Error::kAccessDenied;
+  const auto value = xattrs.find(object->id, request.name());
+  if (!value) return Error::kNoAttribute;
+  reply.mutable_value()->assign(*value);
+  return {};
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,87 @@
+#include "metadata/state/chunk_table.h"
+
+#include "base/limits.h"
+#include "base/planted_bug.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+std::string encode_chunk_id(const proto::ChunkId& chunk) {
+  return make_column({chunk.group(), chunk.term(), chunk.counter()});
+}
+
+std::string make_use_column(const proto::ChunkId& chunk) {
+  return std::string(kChunkUsePrefix) + encode_chunk_id(chunk);
+}
+
+}  // namespace
+
+std::uint64_t ChunkTable::get_referenced_bytes(ObjectId owner, const proto::ChunkId& chunk) const {
+  const auto use =
+      find_record<proto::ChunkUseRecord>(store_, objects_.get_row(owner), make_use_column(chunk));
+  return use ? use->referenced_bytes() : 0;
+}
+
+void ChunkTable::set_referenced_bytes(ObjectId owner, const proto::ChunkId& chunk,
+                                      std::uint64_t byte_count) {
+  if (byte_count == 0) {
+    store_.erase(objects_.get_row(owner), make_use_column(chunk));
+    store_.put(kGarbageRow, encode_chunk_id(chunk), chunk.SerializeAsString());
+    return;
+  }
+  proto::ChunkUseRecord use;
+  use.set_referenced_bytes(byte_count);
+  store_.put(objects_.get_row(owner), make_use_column(chunk), use.SerializeAsString());
+}
+
+void ChunkTable::add_reference(ObjectId owner, const proto::Extent& extent) {
+  if (!extent.has_slice()) return;
+  const proto::ChunkId& chunk = extent.slice().chunk().id();
+  set_referenced_bytes(owner, chunk, get_referenced_bytes(owner, chunk) + extent.length());
+}
+
+void ChunkTable::remove_reference(ObjectId owner, const proto::Extent& extent,
+                                  std::uint64_t byte_count) {
+  if (!extent.has_slice()) return;
+  const proto::ChunkId& chunk = extent.slice().chunk().id();
+  set_referenced_bytes(owner, chunk, get_referenced_bytes(owner, chunk) - byte_count);
+}
+
+bool ChunkTable::is_fenced(const proto::ChunkId& chunk) const {
+  const auto fence = store_.get(kFenceRow, make_column({chunk.group()}));
+  return fence && encode_chunk_id(chunk) <= *fence;
+}
+
+bool ChunkTable::is_fenced(const proto::Extent& extent) const {
+  return extent.has_slice() && is_fenced(extent.slice().chunk().id()) &&
+         !is_planted(PlantedBug::kNoChunkFence);
+}
+
+proto::FenceChunksReply ChunkTable::fence(const proto::FenceChunksRequest& request) {
+  proto::FenceChunksReply reply;
+  for (const auto& item : request.items()) {
+    if (!is_fenced(item.chunk())) {
+      store_.put(kFenceRow, make_column({item.chunk().group()}), encode_chunk_id(item.chunk()));
+    }
+    reply.add_is_referenced(get_referenced_bytes(ObjectId{item.owner()}, item.chunk()) > 0);
+  }
+  return reply;
+}
+
+std::vector<proto::ChunkId> ChunkTable::list_garbage(std::uint64_t first_group) const {
+  std::vector<proto::ChunkId> chunks;
+  store_.scan_row(kGarbageRow, make_column({first_group}),
+                  [&](std::string_view /*column*/, std::string_view value) {
+                    auto chunk = parse_record<proto::ChunkId>(value);
+                    if (!chunks.empty() && chunk.group() != chunks.front().group()) return false;
+                    chunks.push_back(std::move(chunk));
+                    return chunks.size() < kMaxChunkBatch;
+                  });
+  return chunks;
+}
+
+void ChunkTable::forget_garbage(const proto::ForgetGarbageCommand& command) {
+  for (const auto& chunk : command.chunks()) store_.erase(kGarbageRow, encode_chunk_id(chunk));
+}
+
+}  // namespace tetherfs::metadata

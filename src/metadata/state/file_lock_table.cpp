@@ -1,0 +1,104 @@
+#include "metadata/state/file_lock_table.h"
+
+#include <string>
+
+#include "base/limits.h"
+#include "protocol/lock_ranges.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+storage::RowKey get_lease_row(std::uint64_t client) { return {kLeaseTable, client}; }
+
+std::string make_owner_column(const proto::FileLockOwner& owner) {
+  return std::string(kFileLockPrefix) +
+         make_column({owner.client(), owner.token(), owner.is_flock() ? 1U : 0U});
+}
+
+}  // namespace
+
+void FileLockTable::load() {
+  leases_.clear();
+  store_.scan_table(get_lease_row(0), kRecordColumn,
+                    [&](std::uint64_t client, std::string_view column, std::string_view value) {
+                      if (column == kRecordColumn) leases_[client] = read_big_endian(value);
+                      return true;
+                    });
+}
+
+LogIndex FileLockTable::get_lease(std::uint64_t client) const {
+  const auto lease = leases_.find(client);
+  return lease == leases_.end() ? 0 : lease->second;
+}
+
+proto::TestFileLockReply FileLockTable::find_conflict(ObjectId file,
+                                                      const proto::FileLockOwner& owner,
+                                                      const proto::FileLockRange& range) const {
+  const std::string own_column = make_owner_column(owner);
+  proto::TestFileLockReply reply;
+  store_.scan_row(objects_.get_row(file), kFileLockPrefix,
+                  [&](std::string_view column, std::string_view value) {
+                    if (!column.starts_with(kFileLockPrefix)) return false;
+                    if (column == own_column) return true;
+                    const auto record = parse_record<proto::FileLockRecord>(value);
+                    if (record.owner().is_flock() != owner.is_flock()) return true;
+                    for (const auto& held : record.ranges()) {
+                      if (!protocol::is_lock_conflict(held, range)) continue;
+                      *reply.mutable_conflict() = held;
+                      reply.set_conflict_client(record.owner().client());
+                      return false;
+                    }
+                    return true;
+                  });
+  return reply;
+}
+
+Result<void> FileLockTable::set(ObjectId file, const proto::FileLockOwner& owner,
+                                const proto::FileLockRange& range, LogIndex index) {
+  const storage::RowKey file_row = objects_.get_row(file);
+  const storage::RowKey lease_row = get_lease_row(owner.client());
+  const std::string owner_column = make_owner_column(owner);
+  const std::string lease_column = make_column({to_underlying(file)}) + owner_column;
+
+  auto record = find_record<proto::FileLockRecord>(store_, file_row, owner_column)
+                    .value_or(proto::FileLockRecord());
+  *record.mutable_owner() = owner;
+  *record.mutable_ranges() = protocol::set_lock_range(record.ranges(), range);
+  if (record.ranges_size() > kMaxLockRangesPerOwner) return Error::kTooManyLocks;
+  if (record.ranges().empty()) {
+    store_.erase(file_row, owner_column);
+    store_.erase(lease_row, lease_column);
+    return {};
+  }
+  if (leases_.try_emplace(owner.client(), index).second) {
+    store_.declare_row_empty(lease_row);
+    store_.put(lease_row, kRecordColumn, make_column({index}));
+  }
+  store_.put(file_row, owner_column, record.SerializeAsString());
+  store_.put(lease_row, lease_column, {});
+  return {};
+}
+
+std::vector<ObjectId> FileLockTable::expire(const proto::ExpireLeaseCommand& command) {
+  if (get_lease(command.client()) != command.lease()) return {};
+  leases_.erase(command.client());
+  const storage::RowKey lease_row = get_lease_row(command.client());
+  store_.erase(lease_row, kRecordColumn);
+
+  std::vector<std::string> columns;
+  store_.scan_row(lease_row, {}, [&](std::string_view column, std::string_view /*value*/) {
+    columns.emplace_back(column);
+    return true;
+  });
+  std::vector<ObjectId> files;
+  for (const std::string& column : columns) {
+    // If the file's number was recycled, this client has no other lease there, so the cell is
+    // absent or is listed in this row too.
+    const NamedColumn lock = *parse_column({}, column);
+    store_.erase(objects_.get_row(files.emplace_back(ObjectId{lock.number})), lock.name);
+    store_.erase(lease_row, column);
+  }
+  return files;
+}
+
+}  // namespace tetherfs::metadata

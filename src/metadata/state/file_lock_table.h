@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "metadata/state/object_table.h"
+
+namespace tetherfs::metadata {
+
+// Advisory locks and the leases that they belong to. The ranges of an owner are a cell of the
+// file's row. A client's lease row lists those cells, so that its expiry finds them.
+class FileLockTable {
+ public:
+  // Lease numbers by client. A lease's number is the log index at which it began.
+  using Leases = std::map<std::uint64_t, LogIndex>;
+
+  FileLockTable(storage::RowStore& store, ObjectTable& objects)
+      : store_(store), objects_(objects) {}
+
+  void load();
+
+  [[nodiscard]] const Leases& get_leases() const { return leases_; }
+  // Returns 0 if `client` has no lease.
+  [[nodiscard]] LogIndex get_lease(std::uint64_t client) const;
+
+  [[nodiscard]] proto::TestFileLockReply find_conflict(ObjectId file,
+                                                       const proto::FileLockOwner& owner,
+                                                       const proto::FileLockRange& range) const;
+
+  // Begins a lease at `index` if the owner's client needs one. Does not check for conflicts.
+  Result<void> set(ObjectId file, const proto::FileLockOwner& owner,
+                   const proto::FileLockRange& range, LogIndex index);
+
+  // Releases the locks of the lease, and returns their files.
+  std::vector<ObjectId> expire(const proto::ExpireLeaseCommand& command);
+
+ private:
+  storage::RowStore& store_;
+  ObjectTable& objects_;
+  Leases leases_;
+};
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "base/ids.h"
+#include "protocol/rpc.pb.h"
+#include "rpc/chunk_client.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::metadata {
+
+// One chunk group in memory.
+class FakeChunkGroup final : public rpc::ChunkClient {
+ public:
+  static constexpr auto kTransferTime = std::chrono::milliseconds(50);
+
+  explicit FakeChunkGroup(runtime::EventLoop& loop) : loop_(loop) {}
+
+  proto::ChunkReference store_chunk(std::string data) {
+    proto::ChunkReference chunk;
+    chunk.mutable_id()->set_group(to_underlying(kFirstChunkGroup));
+    chunk.mutable_id()->set_counter(++last_counter_);
+    chunk.set_length(data.size());
+    chunks[last_counter_] = std::move(data);
+    return chunk;
+  }
+
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId /*owner*/, std::string data,
+                                                  runtime::MonotonicTime /*deadline*/) override {
+    const proto::ChunkReference chunk = store_chunk(std::move(data));
+    co_await runtime::sleep_for(loop_, kTransferTime);
+    co_return chunk;
+  }
+
+  Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
+                                       std::uint32_t length,
+                                       runtime::MonotonicTime /*deadline*/) override {
+    co_await runtime::sleep_for(loop_, kTransferTime);
+    if (!chunks.contains(chunk.id().counter())) co_return Error::kChunkExpired;
+    co_return chunks.at(chunk.id().counter()).substr(offset, length);
+  }
+
+  proto::Response delete_chunks(const proto::DeleteChunksRequest& request) {
+    for (const proto::ChunkId& chunk : request.chunks()) chunks.erase(chunk.counter());
+    return {};
+  }
+
+  std::map<std::uint64_t, std::string> chunks;  // By counter.
+
+ private:
+  runtime::EventLoop& loop_;
+  std::uint64_t last_counter_ = 0;
+};
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,115 @@
+#include <array>
+#include <random>
+
+#include "protocol/lock_ranges.h"
+#include "unit/metadata/partition_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using Range = proto::FileLockRange;
+
+Range make_range(Range::Mode mode, std::uint64_t first_byte = 0,
+                 std::uint64_t last_byte = UINT64_MAX) {
+  Range range;
+  range.set_mode(mode);
+  range.set_first_byte(first_byte);
+  range.set_last_byte(last_byte);
+  return range;
+}
+
+class FileLockTest : public PartitionTest {
+ protected:
+  Reply set_lock(std::uint64_t client, const Range& range, bool is_flock = false) {
+    proto::Request request = make_mutation(file_);
+    request.mutable_mutation()->mutable_id()->set_client(client);
+    auto& lock = *request.mutable_mutation()->mutable_set_file_lock();
+    lock.set_object(to_underlying(file_));
+    lock.mutable_owner()->set_client(client);
+    lock.mutable_owner()->set_is_flock(is_flock);
+    *lock.mutable_range() = range;
+    return send(request);
+  }
+
+  std::uint64_t renew_lease(std::uint64_t client) {
+    proto::Request request;
+    request.mutable_renew_lease()->set_client(client);
+    return send(request).value().renew_lease().lease();
+  }
+
+  Reply write_under_lease(std::uint64_t lease) {
+    proto::Request request = make_mutation(file_);
+    request.mutable_mutation()->mutable_write()->set_object(to_underlying(file_));
+    request.mutable_mutation()->mutable_write()->set_lease(lease);
+    return send(request);
+  }
+
+  ObjectId file_ = create(make_create(kRootId, "file"));
+};
+
+TEST(LockRangesTest, RandomChangesMatchAnArray) {
+  std::mt19937 random(3);
+  std::array<Range::Mode, 24> expected{};
+  protocol::LockRanges ranges;
+  for (int step = 0; step < 2000; ++step) {
+    const std::size_t first = random() % expected.size();
+    const std::size_t last = first + random() % (expected.size() - first);
+    const auto mode = static_cast<Range::Mode>(random() % 3);
+    std::fill(&expected[first], &expected[last] + 1, mode);
+    ranges = protocol::set_lock_range(ranges, make_range(mode, first, last));
+
+    decltype(expected) actual{};
+    for (const Range& range : ranges) {
+      ASSERT_TRUE(range.first_byte() == 0 || actual[range.first_byte() - 1] != range.mode());
+      std::fill(&actual[range.first_byte()], &actual[range.last_byte()] + 1, range.mode());
+    }
+    ASSERT_EQ(actual, expected);
+  }
+}
+
+TEST_F(FileLockTest, OnlyOverlappingRangesOfOneKindConflict) {
+  ASSERT_TRUE(set_lock(1, make_range(Range::EXCLUSIVE, 10, 19)));
+  EXPECT_TRUE(set_lock(2, make_range(Range::SHARED, 19, 30)).has_error(Error::kWouldBlock));
+  EXPECT_TRUE(set_lock(2, make_range(Range::SHARED, 20, 30)));
+  EXPECT_TRUE(set_lock(1, make_range(Range::SHARED)));
+  EXPECT_TRUE(set_lock(3, make_range(Range::EXCLUSIVE), /*is_flock=*/true));
+}
+
+TEST_F(FileLockTest, RenewedLockSurvivesFailovers) {
+  const std::uint64_t lease = set_lock(1, make_range(Range::EXCLUSIVE)).value().mutation().lease();
+  for (int round = 0; round < 6; ++round) {
+    if (round % 3 == 0) replicas_[0].fail_over();
+    run_for(kLockLease * 2 / 3);
+    EXPECT_EQ(renew_lease(1), lease);
+  }
+  EXPECT_TRUE(set_lock(2, make_range(Range::SHARED)).has_error(Error::kWouldBlock));
+  EXPECT_TRUE(write_under_lease(lease));
+}
+
+TEST_F(FileLockTest, ExpiredLockIsReleasedAndFencesItsWriter) {
+  const std::uint64_t lease = set_lock(1, make_range(Range::EXCLUSIVE)).value().mutation().lease();
+  run_for(kLockLease * 3 / 2);
+  EXPECT_EQ(renew_lease(1), 0);
+  EXPECT_TRUE(set_lock(2, make_range(Range::SHARED)));
+  EXPECT_NE(set_lock(1, make_range(Range::SHARED)).value().mutation().lease(), lease);
+  EXPECT_TRUE(write_under_lease(lease).has_error(Error::kLockLost));
+}
+
+TEST_F(FileLockTest, WaitingTestReturnsAtTheRelease) {
+  ASSERT_TRUE(set_lock(1, make_range(Range::EXCLUSIVE)));
+  proto::Request request = make_query(file_);
+  auto& test = *request.mutable_query()->mutable_test_file_lock();
+  test.set_object(to_underlying(file_));
+  *test.mutable_range() = make_range(Range::SHARED);
+  test.set_waits(true);
+  const Call& waiting = start(request);
+  run_for(std::chrono::milliseconds(100));
+  EXPECT_FALSE(waiting);
+
+  ASSERT_TRUE(set_lock(1, make_range(Range::UNLOCKED)));
+  run_for(std::chrono::milliseconds(10));
+  EXPECT_FALSE(waiting.value().value().query().test_file_lock().has_conflict());
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata

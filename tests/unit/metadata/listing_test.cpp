@@ -1,0 +1,69 @@
+#include <map>
+#include <random>
+
+#include "unit/metadata/partition_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+class ListingTest : public PartitionTest {
+ protected:
+  using Entries = std::map<std::string, ObjectId>;
+
+  proto::ReadDirectoryReply read_page(const std::optional<proto::ReadDirectoryReply>& previous) {
+    proto::Request request = make_listing(kRootId, previous ? previous->last_cookie() : 0, 3);
+    if (previous)
+      request.mutable_query()->mutable_read_directory()->set_version(previous->version());
+    return send(request).value().query().read_directory();
+  }
+
+  void change_random_entry(int name_count) {
+    const std::string name = std::to_string(random_() % name_count);
+    const std::string other_name = std::to_string(random_() % name_count);
+    if (!entries_.contains(name)) {
+      entries_[name] = create(make_create(kRootId, name));
+    } else if (random_() % 2 == 0) {
+      ASSERT_TRUE(send(make_rename(kRootId, name, kRootId, other_name)));
+      entries_[other_name] = entries_.extract(name).mapped();
+    } else {
+      ASSERT_TRUE(send(make_remove(kRootId, name)));
+      entries_.erase(name);
+    }
+  }
+
+  std::mt19937 random_{5};
+  Entries entries_;
+};
+
+TEST_F(ListingTest, AllPagesShowTheDirectoryAsItWasAtTheFirst) {
+  for (int round = 0; round < 60; ++round) {
+    const Entries expected = entries_;
+    Entries listed;
+    std::optional<proto::ReadDirectoryReply> page;
+    do {
+      page = read_page(page);
+      ASSERT_LE(page->entries_size(), 3);
+      for (const proto::Entry& entry : page->entries()) {
+        ASSERT_TRUE(listed.emplace(entry.name(), ObjectId{entry.id()}).second);
+      }
+      for (auto count = random_() % 20; count > 0; --count) change_random_entry(8 + round);
+      if (random_() % 8 == 0) replicas_[0].fail_over();
+    } while (!page->is_last());
+    ASSERT_EQ(listed, expected);
+  }
+}
+
+TEST_F(ListingTest, PageReportsThatItsVersionIsGone) {
+  while (entries_.size() < 20) change_random_entry(100);
+  const proto::ReadDirectoryReply first_page = read_page({});
+  run_for(2 * kHistoryAge);
+  EXPECT_EQ(read_page(first_page).version(), first_page.version());
+
+  change_random_entry(100);
+  run_for(2 * kHistoryAge);
+  change_random_entry(100);
+  EXPECT_GT(read_page(first_page).version(), first_page.version());
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata
