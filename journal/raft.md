@@ -71,6 +71,10 @@ way. A late notification then releases a message of an old term, which Raft alre
 - A leader repeated probes only to members that lacked entries. If the probe to a restarted member
   of an idle group was lost, the group was reported as degraded until the next write. The fault test
   missed it because it compared replicas and not the leader's view of them; it now does both.
+- A member counted as in sync once it had the log, so a restarted server could be handed its groups
+  while it was still replaying them. The hint was one failed transfer and six peer timeouts when a
+  server returned under load; that cause was inferred from counters, not profiled. Members now report
+  their applied index, and groups that replay together share one budget per loop iteration.
 - Random schedules are weaker than expected. Of ten deliberate breaks of Raft's rules, 60 seeds
   caught five. They missed a commit by counting an old term's replicas, a double vote, a vote before
   its sync, a leader that counts itself before its sync, and a membership change before the first

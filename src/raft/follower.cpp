@@ -54,6 +54,7 @@ void Node::handle_heartbeat_request(ServerId leader, const proto::HeartbeatReque
   }
   proto::RaftMessage message;
   message.mutable_heartbeat_response()->set_commit_index(commit_index_);
+  message.mutable_heartbeat_response()->set_applied_index(applied_index_);
   message.mutable_heartbeat_response()->set_read_round(request.read_round());
   send(leader, std::move(message));
 }

@@ -95,8 +95,13 @@ bool Node::is_majority_reachable() const {
 
 bool Node::has_committed_in_term() const { return log_.get_term(commit_index_) == get_term(); }
 
+bool Node::has_apply_lag(const Progress& progress) const {
+  return commit_index_ - std::min(progress.applied_index, commit_index_) >
+         options_.max_apply_lag_entries;
+}
+
 bool Node::needs_heartbeat(const Leader& leader, const Progress& progress) const {
-  return !progress.commit_index ||
+  return !progress.commit_index || has_apply_lag(progress) ||
          *progress.commit_index < std::min(commit_index_, progress.match_index) ||
          (progress.read_round < leader.sent_read_round &&
           get_confirmed_read_round() < leader.sent_read_round);
@@ -171,6 +176,7 @@ void Node::handle_heartbeat_response(ServerId sender, const proto::HeartbeatResp
   if (progress == nullptr || response.read_round() > std::get<Leader>(role_).sent_read_round)
     return;
   progress->commit_index = std::max(progress->commit_index.value_or(0), response.commit_index());
+  progress->applied_index = response.applied_index();
   progress->read_round = std::max(progress->read_round, response.read_round());
 }
 

@@ -23,7 +23,7 @@ bool Node::is_in_sync(ServerId member) const {
   const Progress* progress = find_progress(member);
   if (progress == nullptr) return member == id_ && is_leader();
   return is_reachable(member) && progress->mode == Mode::kReplicate && progress->match_index > 0 &&
-         progress->next_index > commit_index_;
+         progress->next_index > commit_index_ && !has_apply_lag(*progress);
 }
 
 bool Node::needs_snapshot(ServerId member) const {

@@ -26,6 +26,7 @@ Node::Node(ServerId id, Options options, HardState hard_state, Log log, LogIndex
       hard_state_(hard_state),
       log_(std::move(log)),
       commit_index_(commit_index),
+      applied_index_(commit_index),
       random_(random_seed) {
   check(commit_index_ >= log_.get_base_index() && commit_index_ <= log_.get_last_index(),
         "commit_index is in the log");

@@ -30,6 +30,8 @@ struct Options {
   std::uint64_t max_inflight_bytes = 2 * kMebibyte;  // Per member.
   std::uint64_t max_inflight_entries = 8192;         // Per member.
   std::uint64_t max_uncommitted_bytes = 8 * kMebibyte;
+  // A member with more committed entries than this left to apply is not in sync.
+  std::uint64_t max_apply_lag_entries = 8192;
 };
 
 struct HardState {
@@ -71,7 +73,7 @@ struct Output {
 // reports the liveness of peers instead, and ticks the node only while needs_tick holds.
 class Node {
  public:
-  // `log` and `hard_state` are durable, and the entries up to `commit_index` are committed. All
+  // `log` and `hard_state` are durable, and the entries up to `commit_index` are applied. All
   // peers start as unreachable.
   Node(ServerId id, Options options, HardState hard_state, Log log, LogIndex commit_index,
        std::uint64_t random_seed);
@@ -90,6 +92,7 @@ class Node {
   [[nodiscard]] Output take_output();
   // All writes up to `write` are durable.
   void on_write_durable(WriteId write);
+  void set_applied_index(LogIndex index) { applied_index_ = index; }
 
   // Sets whether messages pass in both directions. A leader sends nothing to an unreachable member,
   // and steps down once a majority is unreachable.
@@ -120,8 +123,8 @@ class Node {
 
   // Returns null unless this node leads and `member` is another member.
   [[nodiscard]] const Progress* find_progress(ServerId member) const;
-  // True if this node leads, and `member` is reachable and lacks no committed entry but those in
-  // flight.
+  // True if this node leads, and `member` is reachable, lacks no committed entry but those in
+  // flight, and could take over without a long replay.
   [[nodiscard]] bool is_in_sync(ServerId member) const;
   [[nodiscard]] bool needs_snapshot(ServerId member) const;
   void on_snapshot_ended(ServerId member);
@@ -196,6 +199,7 @@ class Node {
   [[nodiscard]] Result<void> check_accepts_proposals() const;
   [[nodiscard]] bool is_majority_reachable() const;
   [[nodiscard]] bool has_committed_in_term() const;
+  [[nodiscard]] bool has_apply_lag(const Progress& progress) const;
   [[nodiscard]] bool needs_heartbeat(const Leader& leader, const Progress& progress) const;
   [[nodiscard]] bool leader_needs_tick(const Leader& leader) const;
   void tick_leader(Leader& leader);
@@ -220,6 +224,7 @@ class Node {
   HardState hard_state_;
   Log log_;
   LogIndex commit_index_;
+  LogIndex applied_index_;
   std::variant<Follower, Candidate, Leader> role_;
   ServerList reachable_peers_;
 

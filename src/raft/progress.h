@@ -47,6 +47,7 @@ struct Progress {
   bool is_fetching_entries = false;
   // Has no value until the member has confirmed that it knows this leader.
   std::optional<LogIndex> commit_index;
+  LogIndex applied_index = 0;  // As last reported. A restart lowers it.
   ReadRound read_round = 0;
 };
 

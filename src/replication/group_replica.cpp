@@ -147,13 +147,13 @@ std::optional<raft::WriteId> GroupReplica::write_output() {
   return output.write->id;
 }
 
-bool GroupReplica::apply_committed_entries() {
+bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
   if (snapshot_receiver_.is_installing()) return true;
-  const LogIndex last_index =
-      std::min(node_.get_commit_index(), get_applied_index() + shard_.options.max_apply_batch);
+  const LogIndex last_index = std::min(node_.get_commit_index(), get_applied_index() + max_count);
   while (get_applied_index() < last_index && !shard_.store.is_backlogged()) {
     apply_entry(get_applied_index() + 1);
   }
+  node_.set_applied_index(get_applied_index());
   if (is_leading()) {
     complete_barriers();
   } else {

@@ -59,7 +59,7 @@ class GroupReplica final : public Replica {
   // Adds the node's output to the shard's batches. Returns the write to report once it is durable.
   [[nodiscard]] std::optional<raft::WriteId> write_output();
   // Also completes proposals and barriers. Returns false if committed entries remain.
-  [[nodiscard]] bool apply_committed_entries();
+  [[nodiscard]] bool apply_committed_entries(std::uint64_t max_count);
 
  private:
   struct Proposal {

@@ -30,8 +30,9 @@ struct ReplicationOptions {
   std::uint64_t retained_entry_count = 100'000;
   // A leader postpones compaction for at most this long for a live member that needs the entries.
   runtime::Duration max_compaction_delay = std::chrono::minutes(1);
-  // Per group and loop iteration, so that a replay does not delay liveness messages.
-  std::uint32_t max_apply_batch = 256;
+  // Entries per group and loop iteration, so that a replay does not delay liveness messages. Groups
+  // that replay at the same time divide it among themselves.
+  std::uint32_t max_apply_batch = 512;
 
   // Each transfer has one chunk in flight.
   std::size_t snapshot_chunk_bytes = 512 * kKibibyte;

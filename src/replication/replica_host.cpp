@@ -139,8 +139,12 @@ void ReplicaHost::flush() {
   write_log_batch(std::move(writes));
   shard_.links.flush();
 
+  const std::size_t sharing_count = std::max<std::size_t>(std::exchange(replaying_count_, 0), 1);
+  const std::uint64_t apply_count = (shard_.options.max_apply_batch + sharing_count - 1) / sharing_count;
   for (Slot* slot : slots) {
-    if (!slot->replica->apply_committed_entries() && !std::exchange(slot->is_unapplied, true)) {
+    // A slot that exhausted its share waits for resume_applying.
+    if (!slot->replica->apply_committed_entries(slot->is_unapplied ? 0 : apply_count) &&
+        !std::exchange(slot->is_unapplied, true)) {
       unapplied_slots_.push_back(slot);
     }
     if (!slot->is_ticking && slot->replica->needs_tick()) {
@@ -169,6 +173,7 @@ void ReplicaHost::resume_applying() {
   if (!unapplied_slots_.empty()) {
     std::ranges::rotate(unapplied_slots_, unapplied_slots_.begin() + 1);
   }
+  replaying_count_ += unapplied_slots_.size();
   for (Slot* slot : std::exchange(unapplied_slots_, {})) {
     slot->is_unapplied = false;
     schedule_output(*slot);

@@ -84,6 +84,7 @@ class ReplicaHost {
   std::vector<Slot*> scheduled_slots_;
   std::vector<Slot*> ticking_slots_;
   std::vector<Slot*> unapplied_slots_;
+  std::size_t replaying_count_ = 0;  // The slots that resume_applying scheduled for the next flush.
   bool is_flush_scheduled_ = false;
   proto::PeerBatch inbound_batch_;
   runtime::Timer tick_timer_;

@@ -143,6 +143,16 @@ TEST_F(NodeTest, RepeatsALostProbeToAMemberThatHasEveryEntry) {
   EXPECT_TRUE(get_node(kA).is_in_sync(kB));
 }
 
+TEST_F(NodeTest, MemberIsNotInSyncUntilItHasApplied) {
+  start_group({.max_apply_lag_entries = 3});
+  propose_commands(kA, 10);
+  group->run_ticks(5);
+  EXPECT_FALSE(get_node(kA).is_in_sync(kB));
+  get_node(kB).set_applied_index(8);
+  group->run_ticks(1);
+  EXPECT_TRUE(get_node(kA).is_in_sync(kB));
+}
+
 TEST_F(NodeTest, VoteIsSentOnlyOnceDurable) {
   group->set_isolated(kA, true);
   group->set_disk_stalled(kC, true);
