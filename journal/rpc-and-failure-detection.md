@@ -41,6 +41,10 @@ connection, with pings. Four details matter:
   Connections between servers are not paused for active requests: those requests wait for
   replication traffic on the same connections, which would deadlock.
 
+Refusing excess requests from servers was not enough. The simulator found a stall in which prepares
+that waited for a lock filled the limit, and the holder's next message was refused. Transaction
+messages are therefore exempt from the limit of a connection, and have headroom above that of a shard.
+
 ## Cost of a round trip
 
 `Router::call` with an empty query to an `RpcServer` over loopback, one thread on each side, jemalloc,

@@ -41,6 +41,7 @@ struct RpcServerOptions {
   std::size_t max_active_requests = 4096;
   std::size_t max_active_request_bytes = 32 * kMebibyte;
   // Above this, requests get Error::kOverloaded. It also bounds requests of closed connections.
+  // Transaction messages are admitted up to twice this number.
   std::size_t max_active_requests_per_shard = 65536;
   // Receipt pauses while more response bytes than this are queued.
   std::size_t max_queued_bytes = 8 * kMebibyte;

@@ -112,10 +112,7 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   if (!sender_ && !is_allowed_from_client(request)) {
     return send_error(call_id, Error::kNotPermitted);
   }
-  if ((has_too_many_requests() && !is_part_of_transaction(request)) ||
-      server_.get_active_request_count() >= server_.options_.max_active_requests_per_shard) {
-    return send_error(call_id, Error::kOverloaded);
-  }
+  if (!has_capacity_for(request)) return send_error(call_id, Error::kOverloaded);
   server_.requests_.spawn(run_request(shared_from_this(), std::move(request), frame_bytes));
 }
 
@@ -155,6 +152,13 @@ void Session::send_pong() {
   proto::Envelope envelope;
   envelope.mutable_pong();
   send_envelope(*connection_, envelope);
+}
+
+bool Session::has_capacity_for(const proto::Request& request) const {
+  const std::size_t active_count = server_.get_active_request_count();
+  const std::size_t shard_limit = server_.options_.max_active_requests_per_shard;
+  if (is_part_of_transaction(request)) return active_count / 2 < shard_limit;
+  return active_count < shard_limit && !has_too_many_requests();
 }
 
 bool Session::has_too_many_requests() const {

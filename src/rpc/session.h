@@ -36,6 +36,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   void send_error(std::uint64_t call_id, Error error);
   void send_pong();
 
+  [[nodiscard]] bool has_capacity_for(const proto::Request& request) const;
   [[nodiscard]] bool has_too_many_requests() const;
   [[nodiscard]] bool is_queue_full() const;
   void update_backpressure();

@@ -187,6 +187,20 @@ TEST_F(RpcServerTest, TransactionMessagesAreAdmittedAboveTheConnectionLimit) {
   EXPECT_EQ(handler.requests.size(), requests.size());
 }
 
+TEST_F(RpcServerTest, TransactionMessagesHaveTwiceTheShardLimit) {
+  ScriptedHandler& handler = start_server(1, {.rpc = {.max_active_requests_per_shard = 2}});
+  handler.delay = 1h;
+  reset_pool(kServerIdentity);
+  proto::Request resolve;
+  resolve.mutable_resolve();
+  for (int index = 0; index < 3; ++index) start_call();
+  for (int index = 0; index < 3; ++index) start_call(resolve);
+  simulation.run_for(10ms);
+  EXPECT_EQ(handler.requests.size(), 4);
+  EXPECT_THAT(results,
+              ElementsAre(answers_with(Error::kOverloaded), answers_with(Error::kOverloaded)));
+}
+
 TEST_F(RpcServerTest, RequestsOfClosedConnectionsCountTowardTheShardLimit) {
   start_server(1, {.rpc = {.max_active_requests_per_shard = 1}}).delay = 1h;
   EXPECT_THAT(call_once(10ms), fails_with(Error::kInterrupted));
