@@ -1,7 +1,6 @@
 #include "base/limits.h"
 #include "metadata/operations/queries.h"
 #include "protocol/conversions.h"
-#include "protocol/extent.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -53,10 +52,6 @@ class PageBuilder {
   }
 
   void add_extent(proto::Extent extent) {
-    if (owner_.has_dead_extents) {
-      if (extent.offset() >= owner_.size) return;
-      protocol::clip_extent(extent, 0, owner_.size);
-    }
     if (extent.has_data()) extent.set_data("");
     auto& item = *page_.add_extents();
     item.set_object(to_underlying(owner_.id));

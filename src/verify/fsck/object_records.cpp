@@ -22,7 +22,11 @@ class RecordCollector {
     for (const proto::ScanReply::Object& object : page.objects()) {
       if (ObjectRecords* records = find_records(object.attributes().id())) {
         records->attributes = protocol::decode(object.attributes());
-        records->content_bytes = object.content_bytes();
+      }
+    }
+    for (const proto::ScanReply::StoredExtent& item : page.extents()) {
+      if (ObjectRecords* records = find_records(item.object())) {
+        records->content_bytes += item.extent().length();
       }
     }
     for (const proto::ScanReply::Link& item : page.links()) {
@@ -87,7 +91,7 @@ class DefectFinder {
       check_count(DefectKind::kWrongLinkCount, "link count", attributes->link_count,
                   records_.links.size());
       check_count(DefectKind::kContentSizeMismatch, "content length", records_.content_bytes,
-                  attributes->size);
+                  attributes->allocated_bytes);
     }
     return std::move(defects_);
   }

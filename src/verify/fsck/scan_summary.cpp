@@ -13,7 +13,7 @@ enum class Fact : std::uint8_t {
   kReference,     // Added by an entry with its type, subtracted once per counted link.
   kEntry,         // Added by an entry, subtracted by its directory's size.
   kSubdirectory,  // Added by an entry, subtracted by its directory's link count.
-  kContentByte,   // Added by the stored content, subtracted by the size.
+  kContentByte,   // Added by the stored content, subtracted by the allocated bytes.
   kBadCookie,     // Never subtracted.
 };
 
@@ -36,6 +36,10 @@ ScanSummary::ScanSummary() : buckets_(kBucketCount) {
 void ScanSummary::add_page(GroupId partition, const proto::ScanReply& page) {
   if (page.next_cursor().empty()) counts_.intent_count += page.intent_count();
   for (const proto::ScanReply::Object& object : page.objects()) add_object(object);
+  for (const proto::ScanReply::StoredExtent& item : page.extents()) {
+    const ObjectId object{item.object()};
+    get_bucket(object).sum += item.extent().length() * hash_fact(Fact::kContentByte, object);
+  }
   for (const proto::ScanReply::Link& item : page.links()) {
     const ObjectId object{item.object()};
     Bucket& bucket = get_bucket(object);
@@ -60,9 +64,9 @@ void ScanSummary::add_object(const proto::ScanReply::Object& object) {
   ++bucket.record_count;
   ++counts_.object_count;
   if (link_count == 0) ++counts_.orphan_count;
-  bucket.sum += object.content_bytes() * hash_fact(Fact::kContentByte, id);
   if (attributes.type != ObjectType::kDirectory) {
-    bucket.sum -= link_count * reference + attributes.size * hash_fact(Fact::kContentByte, id);
+    bucket.sum -=
+        link_count * reference + attributes.allocated_bytes * hash_fact(Fact::kContentByte, id);
     return;
   }
   ++counts_.directory_count;
