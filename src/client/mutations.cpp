@@ -142,8 +142,13 @@ Task<Result<Attributes>> write(Session& session, Call call, ObjectId file,
   proto::WriteRequest& request = *mutation.mutable_write();
   request.set_object(to_underlying(file));
   request.set_via_descriptor(via == Via::kDescriptor);
-  if (offset) request.set_offset(*offset);
-  request.set_data(std::move(data));
+  request.set_appends(!offset);
+  if (!data.empty()) {
+    proto::Extent& extent = *request.add_extents();
+    extent.set_offset(offset.value_or(0));
+    extent.set_length(static_cast<std::uint32_t>(data.size()));
+    extent.set_data(std::move(data));
+  }
   co_return co_await mutate_object(session, call, file, std::move(mutation));
 }
 

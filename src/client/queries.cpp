@@ -15,6 +15,14 @@ namespace {
 
 using Detail = proto::LookupRequest::Detail;
 
+std::string join_inline_extents(const proto::ExtentPage& page, std::uint64_t offset) {
+  std::string data(page.end_offset() - std::min(offset, page.end_offset()), '\0');
+  for (const proto::Extent& extent : page.extents()) {
+    data.replace(extent.offset() - offset, extent.data().size(), extent.data());
+  }
+  return data;
+}
+
 Task<Result<proto::LookupReply>> send_lookup(Session& session, const Call& call, ObjectId directory,
                                              const std::string& name, Detail detail) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
@@ -48,7 +56,7 @@ Task<Result<FileContent>> lookup_object(Session& session, const Call& call, Obje
     if (!reply) co_return reply.error();
     if (reply->has_attributes()) {
       co_return FileContent{.attributes = protocol::decode(reply->attributes()),
-                            .data = std::move(*reply->mutable_content())};
+                            .data = join_inline_extents(reply->content(), 0)};
     }
     const ObjectId object{reply->entry().id()};
     // Only a damaged tree has an entry that outlives its object. Retrying would never end.
@@ -153,7 +161,7 @@ Task<Result<FileContent>> read(Session& session, Call call, ObjectId file, std::
   auto reply = co_await session.send_query(call, get_partition(file), std::move(query));
   if (!reply) co_return reply.error();
   co_return FileContent{.attributes = protocol::decode(reply->read().attributes()),
-                        .data = std::move(*reply->mutable_read()->mutable_data())};
+                        .data = join_inline_extents(reply->read().content(), offset)};
 }
 
 Task<Result<FileContent>> read_file(Session& session, Call call, ObjectId directory,
@@ -166,7 +174,7 @@ Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId sym
   query.mutable_read_symlink()->set_object(to_underlying(symlink));
   const auto reply = co_await session.send_query(call, get_partition(symlink), std::move(query));
   if (!reply) co_return reply.error();
-  co_return reply->read().data();
+  co_return reply->read_symlink().target();
 }
 
 Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory) {
