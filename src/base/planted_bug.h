@@ -15,6 +15,7 @@ enum class PlantedBug : std::uint8_t {
   kAcknowledgeBeforeSync,
   kNoChunkFence,
   kNoLockFence,
+  kChunkAcknowledgedBeforeSync,
 };
 
 #ifdef TETHERFS_PLANTED_BUGS

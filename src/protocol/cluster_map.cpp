@@ -7,14 +7,17 @@ namespace tetherfs::protocol {
 
 const proto::GroupPlacement* find_group(const proto::ClusterMap& map, GroupId group) {
   if (group == kControlGroup) return &map.control_group();
-  if (std::cmp_greater_equal(to_underlying(group), map.partitions_size())) return nullptr;
-  return &map.partitions(static_cast<int>(group));
+  const auto& groups = is_chunk_group(group) ? map.chunk_groups() : map.partitions();
+  const std::uint32_t index =
+      to_underlying(group) - (is_chunk_group(group) ? to_underlying(kFirstChunkGroup) : 0);
+  return std::cmp_less(index, groups.size()) ? &groups[static_cast<int>(index)] : nullptr;
 }
 
 std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& map) {
   std::vector<const proto::GroupPlacement*> groups(map.partitions().pointer_begin(),
                                                    map.partitions().pointer_end());
   groups.push_back(&map.control_group());
+  groups.insert(groups.end(), map.chunk_groups().pointer_begin(), map.chunk_groups().pointer_end());
   return groups;
 }
 

@@ -11,7 +11,7 @@ namespace tetherfs::protocol {
 // Returns null if `map` has no such group.
 [[nodiscard]] const proto::GroupPlacement* find_group(const proto::ClusterMap& map, GroupId group);
 
-// Returns the partitions in ascending order, then the control group.
+// Returns every group in ascending order: the partitions, the control group, the chunk groups.
 [[nodiscard]] std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& map);
 
 [[nodiscard]] bool has_replica_on(const proto::GroupPlacement& group, ServerId server);

@@ -24,6 +24,7 @@ constexpr int kChecksPerSilenceTimeout = 4;
 // Lives in the frame of Channel::call.
 struct Channel::PendingCall {
   Channel* channel;  // Null once the call is not in calls_.
+  std::uint64_t id;
   proto::Request& request;
   MonotonicTime deadline;
   runtime::Promise<Result<proto::Response>> result;
@@ -66,13 +67,13 @@ Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTi
   if (is_unresponsive_ || server_.is_unresponsive || is_queue_full() || now >= deadline)
     co_return Error::kUnavailable;
 
-  request.set_call_id(++last_call_id_);
   PendingCall call{.channel = this,
+                   .id = ++last_call_id_,
                    .request = request,
                    .deadline = deadline,
                    .result = runtime::Promise<Result<proto::Response>>(loop_),
                    .deadline_timer = runtime::Timer(loop_)};
-  calls_.emplace_hint(calls_.end(), request.call_id(), &call);
+  calls_.emplace_hint(calls_.end(), call.id, &call);
   const absl::Cleanup unregister_on_cancel = [&call] {
     if (call.channel != nullptr) call.channel->unregister_call(call);
   };
@@ -104,6 +105,7 @@ bool Channel::is_queue_full() const { return get_queued_bytes() > pool_.options_
 // While the queue is full, the transmission is left to a later check_connection.
 void Channel::transmit(PendingCall& call, MonotonicTime now) {
   if (is_queue_full()) return;
+  call.request.set_call_id(call.id);
   if (!send_request(*connection_, call.request)) return finish_call(call, Error::kInvalidArgument);
   call.transmit_time = now;
 }
@@ -120,7 +122,7 @@ void Channel::finish_call(PendingCall& call, Result<proto::Response> result) {
 }
 
 void Channel::unregister_call(PendingCall& call) {
-  calls_.erase(call.request.call_id());
+  calls_.erase(call.id);
   call.deadline_timer.cancel();
   call.channel = nullptr;
 }

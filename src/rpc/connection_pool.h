@@ -70,7 +70,8 @@ class ConnectionPool {
   void connect(Endpoint endpoint);
 
   // Sets request.call_id and has `endpoint` execute `request` at most once. Response.error is not
-  // interpreted. `request` must outlive the Task. The errors, which also apply at `deadline`:
+  // interpreted. `request` must outlive the Task, and concurrent calls may share it. The errors,
+  // which also apply at `deadline`:
   //   kUnavailable      the request was certainly not delivered;
   //   kInterrupted      the request may have been delivered;
   //   kIncompatible     the server refused the handshake, and the cause was logged;

@@ -4,6 +4,7 @@
 
 #include "metadata/service.h"
 #include "replication/options.h"
+#include "rpc/cluster_chunk_client.h"
 #include "rpc/connection_pool.h"
 #include "rpc/rpc_server.h"
 #include "runtime/event_loop.h"
@@ -14,6 +15,7 @@ namespace tetherfs::server {
 
 struct ServerOptions {
   rpc::PoolOptions pool;
+  rpc::PoolOptions bulk_pool = rpc::kBulkPoolOptions;
   rpc::RpcServerOptions rpc_server;
   storage::LogOptions log;
   storage::StoreOptions store;

@@ -9,6 +9,7 @@
 #include "protocol/rpc.pb.h"
 #include "replication/pool_transport.h"
 #include "replication/replica_host.h"
+#include "rpc/cluster_chunk_client.h"
 #include "rpc/connection_pool.h"
 #include "rpc/router.h"
 #include "rpc/rpc_server.h"
@@ -55,6 +56,7 @@ class Shard final : public rpc::InboundHandler {
 
   rpc::ConnectionPool pool_;
   rpc::Router router_;
+  rpc::ClusterChunkClient chunk_client_;
   Dispatcher dispatcher_;
   std::unique_ptr<metadata::Service> metadata_;
   std::map<GroupId, const metadata::Partition*> partitions_;  // Owned by their replicas.

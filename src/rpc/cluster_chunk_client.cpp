@@ -1,0 +1,207 @@
+#include "rpc/cluster_chunk_client.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/error_table.h"
+#include "protocol/chunk_checksum.h"
+#include "protocol/cluster_map.h"
+#include "rpc/backoff.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+using runtime::MonotonicTime;
+
+constexpr runtime::Duration kMinBackoff = std::chrono::milliseconds(1);
+constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(100);
+// Ends an attempt at a server that answers pings while its disk is stalled.
+constexpr runtime::Duration kAttemptTimeout = std::chrono::seconds(30);
+
+// Returns false if `deadline` has passed.
+Task<bool> wait_to_retry(runtime::EventLoop& loop, Backoff& backoff, MonotonicTime deadline) {
+  const MonotonicTime now = loop.get_monotonic_time();
+  if (now >= deadline) co_return false;
+  co_await runtime::sleep_for(loop, std::min(backoff.draw_delay(loop), deadline - now));
+  co_return true;
+}
+
+// A server leads consecutive groups, so this stride reaches another server with each step. It is
+// coprime with the group count, so it visits every group.
+std::size_t compute_group_stride(const proto::ClusterMap& map) {
+  std::size_t stride = std::max(1, map.chunk_groups_size() / std::max(1, map.servers_size()));
+  while (std::gcd(stride, map.chunk_groups_size()) != 1) ++stride;
+  return stride;
+}
+
+// Moves the bytes of `reply` to `data` and shortens `read` by them, unless they were damaged in
+// transit. Returns whether it did.
+bool accept_reply(proto::ReadChunkReply& reply, proto::ReadChunkRequest& read, std::string& data) {
+  const std::size_t size = reply.data().size();
+  if (size == 0 || size > read.length() ||
+      protocol::compute_data_checksum(reply.data()) != reply.checksum()) {
+    return false;
+  }
+  read.set_offset(read.offset() + size);
+  read.set_length(read.length() - size);
+  if (data.empty()) {
+    data = std::move(*reply.mutable_data());
+  } else {
+    data += reply.data();
+  }
+  return true;
+}
+
+}  // namespace
+
+ClusterChunkClient::ClusterChunkClient(runtime::EventLoop& loop, runtime::Network& network,
+                                       Identity identity, const Router& router, PoolOptions options)
+    : loop_(loop), router_(router), pool_(loop, network, identity, options) {}
+
+Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId owner,
+                                                                    std::string data,
+                                                                    MonotonicTime deadline) {
+  if (data.empty() || data.size() > kMaxChunkBytes) co_return Error::kInvalidArgument;
+  const SharedClusterMap map = update_cluster_map();
+  proto::Request request;
+  proto::WriteChunkRequest& write = *request.mutable_write_chunk();
+  write.set_owner(to_underlying(owner));
+  write.set_checksum(protocol::compute_data_checksum(data));
+  write.set_data(std::move(data));
+
+  absl::flat_hash_set<std::uint32_t> full_groups;
+  Backoff backoff(kMinBackoff, kMaxBackoff);
+  while (std::cmp_less(full_groups.size(), map->chunk_groups_size())) {
+    const proto::GroupPlacement& group = choose_group(*map);
+    if (full_groups.contains(group.group())) continue;
+    Result<proto::Response> response = co_await call_leader(group, request, deadline);
+    if (response) co_return std::move(*response->mutable_write_chunk());
+    if (response.error() == Error::kStale) co_return Error::kStale;
+    if (response.error() == Error::kNoSpace) {
+      full_groups.insert(group.group());
+    } else if (!co_await wait_to_retry(loop_, backoff, deadline)) {
+      co_return Error::kUnavailable;
+    }
+  }
+  co_return Error::kNoSpace;
+}
+
+const proto::GroupPlacement& ClusterChunkClient::choose_group(const proto::ClusterMap& map) {
+  group_index_ = (group_index_ + group_stride_) % map.chunk_groups_size();
+  return map.chunk_groups(static_cast<int>(group_index_));
+}
+
+// Makes one attempt. After a failure, the next one follows the leader hint or tries the next
+// replica.
+Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::GroupPlacement& group,
+                                                              proto::Request& request,
+                                                              MonotonicTime deadline) {
+  const GroupId id{group.group()};
+  const auto& servers = group.servers();
+  const ServerId server = leaders_.try_emplace(id, ServerId{servers[0]}).first->second;
+  request.set_group(group.group());
+  Result<proto::Response> response = co_await call_replica(server, request, deadline);
+  const bool is_leader_lost = response.has_error(Error::kNotLeader) ||
+                              response.has_error(Error::kUnavailable) ||
+                              response.has_error(Error::kInterrupted);
+  if (is_leader_lost && leaders_[id] == server) {
+    const auto index = std::ranges::find(servers, to_underlying(server)) - servers.begin();
+    leaders_[id] = ServerId{servers[static_cast<int>(index + 1) % servers.size()]};
+  }
+  co_return response;
+}
+
+Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference chunk,
+                                                         std::uint32_t offset, std::uint32_t length,
+                                                         MonotonicTime deadline) {
+  const SharedClusterMap map = update_cluster_map();
+  const GroupId id{chunk.id().group()};
+  const proto::GroupPlacement* group = protocol::find_group(*map, id);
+  if (group == nullptr || !is_chunk_group(id) || std::uint64_t{offset} + length > chunk.length()) {
+    co_return Error::kInvalidArgument;
+  }
+  proto::Request request;
+  request.set_group(group->group());
+  proto::ReadChunkRequest& read = *request.mutable_read_chunk();
+  *read.mutable_chunk() = chunk.id();
+  read.set_offset(offset);
+  read.set_length(length);
+
+  std::string data;
+  Backoff backoff(kMinBackoff, kMaxBackoff);
+  // One round can also end in kCorrupt if the chunk is deleted just after the leader has answered.
+  bool was_corrupt = false;
+  while (read.length() > 0) {
+    const Result<void> status = co_await read_from_replicas(*group, request, data, deadline);
+    const bool is_corrupt = status.has_error(Error::kCorrupt);
+    if (std::exchange(was_corrupt, is_corrupt) && is_corrupt) co_return Error::kCorrupt;
+    if (status || is_corrupt) continue;
+    if (status.error() != Error::kUnavailable) co_return status.error();
+    if (!co_await wait_to_retry(loop_, backoff, deadline)) co_return Error::kUnavailable;
+  }
+  co_return data;
+}
+
+// Asks each replica in turn until one returns some of the requested bytes. Error::kCorrupt means
+// that none has the first of them, and that the leader listed the chunk.
+Task<Result<void>> ClusterChunkClient::read_from_replicas(const proto::GroupPlacement& group,
+                                                          proto::Request& request,
+                                                          std::string& data,
+                                                          MonotonicTime deadline) {
+  const std::size_t replica_count = group.servers_size();
+  const std::size_t first_index = replica_offset_ + request.read_chunk().chunk().counter();
+  std::size_t defective_count = 0;
+  bool is_listed = false;
+  for (std::size_t step = 0; step < replica_count; ++step) {
+    const ServerId server{group.servers(static_cast<int>((first_index + step) % replica_count))};
+    Result<proto::Response> response = co_await call_replica(server, request, deadline);
+    if (response) {
+      if (accept_reply(*response->mutable_read_chunk(), *request.mutable_read_chunk(), data)) {
+        co_return {};
+      }
+      continue;
+    }
+    const Error error = response.error();
+    if (error == Error::kChunkExpired || error == Error::kInvalidArgument) co_return error;
+    is_listed |= error == Error::kCorrupt;
+    if (error == Error::kCorrupt || error == Error::kNotFound) ++defective_count;
+  }
+  co_return is_listed&& defective_count == replica_count ? Error::kCorrupt : Error::kUnavailable;
+}
+
+Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
+                                                               proto::Request& request,
+                                                               MonotonicTime deadline) {
+  std::ignore = update_cluster_map();
+  deadline = std::min(deadline, loop_.get_monotonic_time() + kAttemptTimeout);
+  const GroupId group{request.group()};
+  const Endpoint endpoint = pool_.get_endpoint(server, group);
+  Result<proto::Response> response = co_await pool_.call(endpoint, request, deadline);
+  // The handshake may have shown that the group is on another shard.
+  if (const Endpoint current = pool_.get_endpoint(server, group);
+      current != endpoint && response && response->error() != 0) {
+    response = co_await pool_.call(current, request, deadline);
+  }
+  if (!response) co_return response;
+  if (response->leader_hint() != 0) leaders_[group] = ServerId{response->leader_hint()};
+  if (response->error() != 0) co_return decode_error(response->error());
+  co_return response;
+}
+
+SharedClusterMap ClusterChunkClient::update_cluster_map() {
+  if (cluster_map_ == router_.get_cluster_map()) return cluster_map_;
+  cluster_map_ = router_.get_cluster_map();
+  for (const proto::ServerInfo& server : cluster_map_->servers()) {
+    pool_.set_address(ServerId{server.id()}, server.address());
+  }
+  group_stride_ = compute_group_stride(*cluster_map_);
+  group_index_ = static_cast<std::uint32_t>(loop_.generate_random());
+  replica_offset_ = static_cast<std::uint32_t>(loop_.generate_random());
+  return cluster_map_;
+}
+
+}  // namespace tetherfs::rpc

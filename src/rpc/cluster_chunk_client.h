@@ -1,0 +1,66 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "rpc/chunk_client.h"
+#include "rpc/connection_pool.h"
+#include "rpc/router.h"
+
+namespace tetherfs::rpc {
+
+// For connections that carry chunks. The silence timeout outlasts a TCP retransmission on a
+// saturated link, and a request is not sent again merely because it waits for that link or a disk.
+inline constexpr PoolOptions kBulkPoolOptions{.silence_timeout = std::chrono::milliseconds(600),
+                                              .close_timeout = std::chrono::seconds(3),
+                                              .retransmit_interval = std::chrono::seconds(10),
+                                              .max_queued_bytes = 64 * kMebibyte};
+
+// The ChunkClient of a client or of a server's shard. It has connections of its own, so that no
+// other message waits behind a chunk, and it goes straight to the replicas even if `router` is
+// pinned to a server. Any number of calls may run at once; the caller bounds their memory.
+class ClusterChunkClient final : public ChunkClient {
+ public:
+  // `router` only supplies the cluster map, which must be loaded before the first call. The
+  // references must outlive the client. No Task of the client may resume after its destruction.
+  ClusterChunkClient(runtime::EventLoop& loop, runtime::Network& network, Identity identity,
+                     const Router& router, PoolOptions options = kBulkPoolOptions);
+
+  // Successive chunks go to groups with different leaders.
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::string data,
+                                                  runtime::MonotonicTime deadline) override;
+  // Succeeds if each block of the range is intact on some reachable replica.
+  Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
+                                       std::uint32_t length,
+                                       runtime::MonotonicTime deadline) override;
+
+  // Makes one attempt at the replica of request.group() on `server`, and returns a nonzero
+  // Response.error as the Error. Concurrent calls may share `request`, which must outlive the Task.
+  Task<Result<proto::Response>> call_replica(ServerId server, proto::Request& request,
+                                             runtime::MonotonicTime deadline);
+
+ private:
+  [[nodiscard]] SharedClusterMap update_cluster_map();
+  [[nodiscard]] const proto::GroupPlacement& choose_group(const proto::ClusterMap& map);
+  Task<Result<proto::Response>> call_leader(const proto::GroupPlacement& group,
+                                            proto::Request& request,
+                                            runtime::MonotonicTime deadline);
+  Task<Result<void>> read_from_replicas(const proto::GroupPlacement& group, proto::Request& request,
+                                        std::string& data, runtime::MonotonicTime deadline);
+
+  runtime::EventLoop& loop_;
+  const Router& router_;
+  ConnectionPool pool_;
+  SharedClusterMap cluster_map_;  // The map whose addresses `pool_` has.
+  absl::flat_hash_map<GroupId, ServerId> leaders_;
+  std::size_t group_stride_ = 1;
+  std::size_t group_index_ = 0;
+  // Spreads the clients that read one chunk over its replicas.
+  std::size_t replica_offset_ = 0;
+};
+
+}  // namespace tetherfs::rpc
