@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "tetherfs/blocking_file.h"
 #include "tetherfs/client.h"
 #include "tetherfs/client_options.h"
 #include "tetherfs/client_thread.h"
@@ -82,6 +83,9 @@ class BlockingClient {
     return call(&Client::read_symlink, symlink);
   }
   Result<ObjectId> get_parent(ObjectId directory) { return call(&Client::get_parent, directory); }
+
+  // The result must be destroyed before this client.
+  [[nodiscard]] BlockingFile open_file(const Attributes& file) { return {thread_, context_, file}; }
 
   void retain(ObjectId object);
   void release(ObjectId object);

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "tetherfs/file.h"
 #include "tetherfs/handle.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
@@ -13,16 +14,9 @@
 
 namespace tetherfs {
 
-// The caller of one operation.
-struct Context {
-  Credentials credentials;
-  // How long to retry while the partition is unavailable. Empty retries without limit.
-  std::optional<std::chrono::milliseconds> timeout = std::chrono::seconds(30);
-};
-
 struct CreateOptions {
   std::uint32_t mode = 0644;
-  std::string content;  // Stored atomically with a new file.
+  std::string content;  // Stored atomically with a new file. At most 32 KiB.
   // If false and the name exists, the existing object is returned unchanged.
   bool exclusive = true;
 };
@@ -43,6 +37,8 @@ struct DirectoryOptions {
 //
 // A Client belongs to one event loop, and its Tasks must be awaited there. Any number may be in
 // progress. Destroying a Task abandons the call; a mutation may still be applied.
+//
+// Only a File buffers writes. The calls of the same Client see them, and are ordered after them.
 class Client {
  public:
   virtual ~Client() = default;
@@ -68,11 +64,15 @@ class Client {
                                                     std::string name, DirectoryOptions options) = 0;
   virtual Task<Result<Attributes>> create_symlink(Context context, ObjectId directory,
                                                   std::string name, std::string target) = 0;
+  // A write barrier for `object`, as rename is.
   virtual Task<Result<Attributes>> create_link(Context context, ObjectId object, ObjectId directory,
                                                std::string name) = 0;
   virtual Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) = 0;
   virtual Task<Result<void>> remove_directory(Context context, ObjectId directory,
                                               std::string name) = 0;
+  // First flushes this client's buffered writes to every file that it moves, also below a
+  // directory. If one of those files has lost a write, it returns that error and changes nothing,
+  // until the file is removed or this client truncates it to zero.
   virtual Task<Result<void>> rename(Context context, ObjectId source_directory,
                                     std::string source_name, ObjectId target_directory,
                                     std::string target_name, RenameMode mode) = 0;
@@ -89,10 +89,10 @@ class Client {
   // Returns fewer than `length` bytes only at the end of the file.
   virtual Task<Result<FileContent>> read(Context context, ObjectId file, std::uint64_t offset,
                                          std::uint32_t length, Via via) = 0;
-  // Combines lookup with a read of the whole file.
+  // Combines lookup with a read of the whole file, which may have up to 1 GiB.
   virtual Task<Result<FileContent>> read_file(Context context, ObjectId directory,
                                               std::string name) = 0;
-  // An empty `offset` appends atomically.
+  // Stores up to 64 MiB atomically. An empty `offset` appends.
   virtual Task<Result<Attributes>> write(Context context, ObjectId file,
                                          std::optional<std::uint64_t> offset, std::string data,
                                          Via via) = 0;
@@ -105,6 +105,17 @@ class Client {
   // usable through Via::kDescriptor after its last name is removed. Neither call sends a request.
   virtual void retain(ObjectId object) = 0;
   virtual void release(ObjectId object) = 0;
+
+  // Buffered I/O
+
+  // `file` holds the attributes of a regular file, from any call. Sends no request: check_access
+  // checks permissions.
+  [[nodiscard]] virtual std::unique_ptr<File> open_file(const Attributes& file,
+                                                        std::optional<ExternalCache> cache) = 0;
+  // Waits until the earlier buffered writes to `file` are stored or lost. An empty `file` means all
+  // files, with the writes in their external caches. Call that before destroying the Client, which
+  // discards its buffers. Fails only by timeout: File::flush reports lost writes.
+  virtual Task<Result<void>> drain_writes(Context context, std::optional<ObjectId> file) = 0;
 
   // Handles
 

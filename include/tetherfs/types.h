@@ -36,6 +36,13 @@ struct Credentials {
   bool operator==(const Credentials&) const = default;
 };
 
+// The caller of one operation.
+struct Context {
+  Credentials credentials;
+  // How long to retry while the partition is unavailable. Empty retries without limit.
+  std::optional<std::chrono::milliseconds> timeout = std::chrono::seconds(30);
+};
+
 struct Attributes {
   ObjectId id{};
   ObjectType type = ObjectType::kFile;

@@ -23,6 +23,9 @@ inline constexpr std::size_t kMaxChunkBytes = 4 * kMebibyte;
 inline constexpr std::size_t kMaxExtentsPerWrite = 256;
 // The total length of the extents of one write, holes included.
 inline constexpr std::size_t kMaxWriteBytes = 1024 * kMebibyte;
+// Limits of the client's unbuffered calls, which hold all their data in memory.
+inline constexpr std::size_t kMaxAtomicWriteBytes = 64 * kMebibyte;
+inline constexpr std::size_t kMaxReadFileBytes = 1024 * kMebibyte;
 inline constexpr std::size_t kMaxChunkBatch = 1024;
 
 inline constexpr std::size_t kMaxXattrValueBytes = 64 * kKibibyte;

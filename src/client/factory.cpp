@@ -2,11 +2,15 @@
 
 #include <utility>
 
+#include "client/buffered_file.h"
+#include "client/content_reader.h"
+#include "client/file_table.h"
 #include "client/handle_batches.h"
 #include "client/mutations.h"
 #include "client/open_reporter.h"
 #include "client/queries.h"
 #include "client/session.h"
+#include "client/write_barrier.h"
 
 namespace tetherfs::client {
 namespace {
@@ -22,10 +26,11 @@ class ClusterClient final : public Client {
     return client::lookup_entry(session_, start_call(context), directory, std::move(name));
   }
   Task<Result<Attributes>> lookup(Context context, ObjectId directory, std::string name) override {
-    return client::lookup(session_, start_call(context), directory, std::move(name));
+    return merge_attributes(
+        client::lookup(session_, start_call(context), directory, std::move(name)));
   }
   Task<Result<Attributes>> lookup_path(Context context, std::string path) override {
-    return client::lookup_path(session_, start_call(context), std::move(path));
+    return merge_attributes(client::lookup_path(session_, start_call(context), std::move(path)));
   }
   Task<Result<DirectoryPage>> read_directory(Context context, ObjectId directory,
                                              std::uint64_t after_cookie,
@@ -35,8 +40,10 @@ class ClusterClient final : public Client {
   }
   Task<Result<CreateResult>> create_file(Context context, ObjectId directory, std::string name,
                                          CreateOptions options) override {
-    return client::create_file(session_, start_call(context), directory, std::move(name),
-                               std::move(options));
+    auto result = co_await client::create_file(session_, start_call(context), directory,
+                                               std::move(name), std::move(options));
+    if (result) files_.merge_attributes(result->attributes);
+    co_return result;
   }
   Task<Result<Attributes>> create_directory(Context context, ObjectId directory, std::string name,
                                             DirectoryOptions options) override {
@@ -50,7 +57,11 @@ class ClusterClient final : public Client {
   }
   Task<Result<Attributes>> create_link(Context context, ObjectId object, ObjectId directory,
                                        std::string name) override {
-    return client::create_link(session_, start_call(context), object, directory, std::move(name));
+    const Call call = start_call(context);
+    const auto flushed = co_await files_.flush_for_publication(call, object);
+    if (!flushed) co_return flushed.error();
+    co_return co_await merge_attributes(
+        client::create_link(session_, call, object, directory, std::move(name)));
   }
   Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) override {
     return client::remove_entry(session_, start_call(context), directory, std::move(name),
@@ -64,33 +75,57 @@ class ClusterClient final : public Client {
   Task<Result<void>> rename(Context context, ObjectId source_directory, std::string source_name,
                             ObjectId target_directory, std::string target_name,
                             RenameMode mode) override {
-    return client::rename(session_, start_call(context), source_directory, std::move(source_name),
-                          target_directory, std::move(target_name), mode);
+    const Call call = start_call(context);
+    auto flushed = co_await flush_entry(session_, files_, call, source_directory, source_name);
+    if (flushed && mode == RenameMode::kExchange) {
+      flushed = co_await flush_entry(session_, files_, call, target_directory, target_name);
+    }
+    if (!flushed) co_return flushed;
+    co_return co_await client::rename(session_, call, source_directory, std::move(source_name),
+                                      target_directory, std::move(target_name), mode);
   }
   Task<Result<Attributes>> get_attributes(Context context, ObjectId object, Via via) override {
-    return client::get_attributes(session_, start_call(context), object, via);
+    return merge_attributes(client::get_attributes(session_, start_call(context), object, via));
   }
   Task<Result<Attributes>> set_attributes(Context context, ObjectId object,
                                           AttributeChanges changes, Via via) override {
-    return client::set_attributes(session_, start_call(context), object, changes, via);
+    const Call call = start_call(context);
+    auto attributes = co_await files_.mutate(
+        call, object,
+        client::set_attributes(session_, call, object, changes, via, files_.get_lease(object)));
+    if (attributes && changes.size == 0) files_.clear_failure(object);
+    co_return attributes;
   }
   Task<Result<Attributes>> check_access(Context context, ObjectId object,
                                         std::uint32_t access_mask) override {
-    return client::get_attributes(session_, start_call(context), object, Via::kDescriptor,
-                                  access_mask);
+    return merge_attributes(client::get_attributes(session_, start_call(context), object,
+                                                   Via::kDescriptor, access_mask));
   }
   Task<Result<FileContent>> read(Context context, ObjectId file, std::uint64_t offset,
                                  std::uint32_t length, Via via) override {
-    return client::read(session_, start_call(context), file, offset, length, via);
+    const Call call = start_call(context);
+    if (const auto drained = co_await files_.drain(call, file); !drained) co_return drained.error();
+    co_return co_await content_.read(call, file, offset, length, via);
   }
   Task<Result<FileContent>> read_file(Context context, ObjectId directory,
                                       std::string name) override {
-    return client::read_file(session_, start_call(context), directory, std::move(name));
+    const Call call = start_call(context);
+    if (!files_.get_unflushed_files().empty()) {
+      const auto entry = co_await client::lookup_entry(session_, call, directory, name);
+      if (!entry) co_return entry.error();
+      const auto drained = co_await files_.drain(call, entry->id);
+      if (!drained) co_return drained.error();
+    }
+    co_return co_await content_.read_file(call, directory, name);
   }
   Task<Result<Attributes>> write(Context context, ObjectId file,
                                  std::optional<std::uint64_t> offset, std::string data,
                                  Via via) override {
-    return client::write(session_, start_call(context), file, offset, std::move(data), via);
+    const Call call = start_call(context);
+    const WriteTarget target{
+        .file = file, .via = via, .lease = files_.get_lease(file), .appends = !offset};
+    co_return co_await files_.mutate(
+        call, file, client::write(session_, call, target, offset.value_or(0), std::move(data)));
   }
   Task<Result<std::string>> read_symlink(Context context, ObjectId symlink) override {
     return client::read_symlink(session_, start_call(context), symlink);
@@ -100,11 +135,25 @@ class ClusterClient final : public Client {
   }
   Task<std::vector<Result<Attributes>>> open_handles(Context context,
                                                      std::vector<Handle> handles) override {
-    return client::open_handles(session_, start_call(context), std::move(handles));
+    auto results = co_await client::open_handles(session_, start_call(context), std::move(handles));
+    for (Result<Attributes>& attributes : results) {
+      if (attributes) files_.merge_attributes(*attributes);
+    }
+    co_return results;
   }
   Task<std::vector<Result<std::string>>> resolve_paths(Context context,
                                                        std::vector<Handle> handles) override {
     return client::resolve_paths(session_, start_call(context), std::move(handles));
+  }
+
+  [[nodiscard]] std::unique_ptr<File> open_file(const Attributes& file,
+                                                std::optional<ExternalCache> cache) override {
+    return open_buffered_file(session_, files_, content_, file, std::move(cache));
+  }
+  Task<Result<void>> drain_writes(Context context, std::optional<ObjectId> file) override {
+    const Call call = start_call(context);
+    if (file) co_return co_await files_.drain(call, *file);
+    co_return co_await files_.drain_all(call);
   }
 
   void retain(ObjectId object) override { open_reporter_.retain(object); }
@@ -117,8 +166,16 @@ class ClusterClient final : public Client {
  private:
   Call start_call(Context& context) const { return session_.start_call(std::move(context)); }
 
+  Task<Result<Attributes>> merge_attributes(Task<Result<Attributes>> query) {
+    auto attributes = co_await query;
+    if (attributes) files_.merge_attributes(*attributes);
+    co_return attributes;
+  }
+
   Session session_;
   OpenReporter open_reporter_{session_};
+  ContentReader content_{session_};
+  FileTable files_{session_, open_reporter_};
 };
 
 }  // namespace

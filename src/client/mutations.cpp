@@ -24,14 +24,6 @@ proto::Mutation make_create(ObjectId directory, std::string name, ObjectType typ
   return mutation;
 }
 
-// Sends `mutation` to the partition of `home`, and returns the attributes in the reply.
-Task<Result<Attributes>> mutate_object(Session& session, const Call& call, ObjectId home,
-                                       proto::Mutation mutation) {
-  const auto reply = co_await session.send_mutation(call, get_partition(home), std::move(mutation));
-  if (!reply) co_return reply.error();
-  co_return protocol::decode(reply->attributes());
-}
-
 Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId directory,
                                     proto::Mutation mutation) {
   const auto reply =
@@ -41,6 +33,13 @@ Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId
 }
 
 }  // namespace
+
+Task<Result<Attributes>> mutate_object(Session& session, const Call& call, ObjectId home,
+                                       proto::Mutation mutation) {
+  const auto reply = co_await session.send_mutation(call, get_partition(home), std::move(mutation));
+  if (!reply) co_return reply.error();
+  co_return protocol::decode(reply->attributes());
+}
 
 Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId directory,
                                        std::string name, CreateOptions options) {
@@ -126,30 +125,14 @@ Task<Result<void>> rename(Session& session, Call call, ObjectId source_directory
 }
 
 Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,
-                                        AttributeChanges changes, Via via) {
+                                        AttributeChanges changes, Via via, std::uint64_t lease) {
   proto::Mutation mutation;
   proto::SetAttributesRequest& request = *mutation.mutable_set_attributes();
   request.set_object(to_underlying(object));
   request.set_via_descriptor(via == Via::kDescriptor);
   protocol::encode(changes, request);
+  if (changes.size) request.set_lease(lease);
   co_return co_await mutate_object(session, call, object, std::move(mutation));
-}
-
-Task<Result<Attributes>> write(Session& session, Call call, ObjectId file,
-                               std::optional<std::uint64_t> offset, std::string data, Via via) {
-  if (data.size() > kMaxInlineBytes) co_return Error::kFileTooLarge;
-  proto::Mutation mutation;
-  proto::WriteRequest& request = *mutation.mutable_write();
-  request.set_object(to_underlying(file));
-  request.set_via_descriptor(via == Via::kDescriptor);
-  request.set_appends(!offset);
-  if (!data.empty()) {
-    proto::Extent& extent = *request.add_extents();
-    extent.set_offset(offset.value_or(0));
-    extent.set_length(static_cast<std::uint32_t>(data.size()));
-    extent.set_data(std::move(data));
-  }
-  co_return co_await mutate_object(session, call, file, std::move(mutation));
 }
 
 }  // namespace tetherfs::client

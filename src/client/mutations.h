@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 
 #include "client/session.h"
@@ -24,9 +23,12 @@ Task<Result<void>> remove_entry(Session& session, Call call, ObjectId directory,
 Task<Result<void>> rename(Session& session, Call call, ObjectId source_directory,
                           std::string source_name, ObjectId target_directory,
                           std::string target_name, RenameMode mode);
+// A truncation requires `lease`, as in WriteRequest.
 Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,
-                                        AttributeChanges changes, Via via);
-Task<Result<Attributes>> write(Session& session, Call call, ObjectId file,
-                               std::optional<std::uint64_t> offset, std::string data, Via via);
+                                        AttributeChanges changes, Via via, std::uint64_t lease);
+
+// Sends `mutation` to the partition of `home`, and returns the attributes in the reply.
+Task<Result<Attributes>> mutate_object(Session& session, const Call& call, ObjectId home,
+                                       proto::Mutation mutation);
 
 }  // namespace tetherfs::client

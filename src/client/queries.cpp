@@ -15,14 +15,6 @@ namespace {
 
 using Detail = proto::LookupRequest::Detail;
 
-std::string join_inline_extents(const proto::ExtentPage& page, std::uint64_t offset) {
-  std::string data(page.end_offset() - std::min(offset, page.end_offset()), '\0');
-  for (const proto::Extent& extent : page.extents()) {
-    data.replace(extent.offset() - offset, extent.data().size(), extent.data());
-  }
-  return data;
-}
-
 Task<Result<proto::LookupReply>> send_lookup(Session& session, const Call& call, ObjectId directory,
                                              const std::string& name, Detail detail) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
@@ -36,27 +28,31 @@ Task<Result<proto::LookupReply>> send_lookup(Session& session, const Call& call,
   co_return std::move(*reply->mutable_lookup());
 }
 
-Task<Result<FileContent>> read_object(Session& session, const Call& call, ObjectId object,
-                                      Detail detail) {
+Task<Result<proto::ReadReply>> read_object(Session& session, const Call& call, ObjectId object,
+                                           Detail detail) {
   if (detail == proto::LookupRequest::CONTENT) {
-    co_return co_await read(session, call, object, 0, kMaxInlineBytes, Via::kHandle);
+    co_return co_await read_extents(session, call, object, 0, kMaxFileBytes, Via::kHandle);
   }
   const auto attributes = co_await get_attributes(session, call, object, Via::kHandle);
   if (!attributes) co_return attributes.error();
-  co_return FileContent{.attributes = *attributes};
+  proto::ReadReply reply;
+  protocol::encode(*attributes, *reply.mutable_attributes());
+  co_return reply;
 }
 
 // An object in another partition than its entry takes a second request. If it is stale by then, its
 // name was removed or replaced, and only another lookup tells which.
-Task<Result<FileContent>> lookup_object(Session& session, const Call& call, ObjectId directory,
-                                        const std::string& name, Detail detail) {
+Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call, ObjectId directory,
+                                             const std::string& name, Detail detail) {
   std::optional<ObjectId> stale_object;
   while (true) {
     auto reply = co_await send_lookup(session, call, directory, name, detail);
     if (!reply) co_return reply.error();
     if (reply->has_attributes()) {
-      co_return FileContent{.attributes = protocol::decode(reply->attributes()),
-                            .data = join_inline_extents(reply->content(), 0)};
+      proto::ReadReply object;
+      object.set_allocated_attributes(reply->release_attributes());
+      object.set_allocated_content(reply->release_content());
+      co_return object;
     }
     const ObjectId object{reply->entry().id()};
     // Only a damaged tree has an entry that outlives its object. Retrying would never end.
@@ -108,7 +104,7 @@ Task<Result<Attributes>> lookup(Session& session, Call call, ObjectId directory,
   const auto object =
       co_await lookup_object(session, call, directory, name, proto::LookupRequest::ATTRIBUTES);
   if (!object) co_return object.error();
-  co_return object->attributes;
+  co_return protocol::decode(object->attributes());
 }
 
 Task<Result<Attributes>> lookup_path(Session& session, Call call, std::string path) {
@@ -150,8 +146,8 @@ Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId ob
   co_return protocol::decode(items[0].attributes());
 }
 
-Task<Result<FileContent>> read(Session& session, Call call, ObjectId file, std::uint64_t offset,
-                               std::uint32_t length, Via via) {
+Task<Result<proto::ReadReply>> read_extents(Session& session, const Call& call, ObjectId file,
+                                            std::uint64_t offset, std::uint64_t length, Via via) {
   proto::Query query;
   proto::ReadRequest& request = *query.mutable_read();
   request.set_object(to_underlying(file));
@@ -160,13 +156,12 @@ Task<Result<FileContent>> read(Session& session, Call call, ObjectId file, std::
   request.set_length(length);
   auto reply = co_await session.send_query(call, get_partition(file), std::move(query));
   if (!reply) co_return reply.error();
-  co_return FileContent{.attributes = protocol::decode(reply->read().attributes()),
-                        .data = join_inline_extents(reply->read().content(), offset)};
+  co_return std::move(*reply->mutable_read());
 }
 
-Task<Result<FileContent>> read_file(Session& session, Call call, ObjectId directory,
-                                    std::string name) {
-  co_return co_await lookup_object(session, call, directory, name, proto::LookupRequest::CONTENT);
+Task<Result<proto::ReadReply>> lookup_content(Session& session, const Call& call,
+                                              ObjectId directory, const std::string& name) {
+  return lookup_object(session, call, directory, name, proto::LookupRequest::CONTENT);
 }
 
 Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId symlink) {

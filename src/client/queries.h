@@ -17,11 +17,13 @@ Task<Result<DirectoryPage>> read_directory(Session& session, Call call, ObjectId
 // The caller must have the permissions in `access_mask`.
 Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId object, Via via,
                                         std::uint32_t access_mask = 0);
-Task<Result<FileContent>> read(Session& session, Call call, ObjectId file, std::uint64_t offset,
-                               std::uint32_t length, Via via);
-Task<Result<FileContent>> read_file(Session& session, Call call, ObjectId directory,
-                                    std::string name);
 Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId symlink);
 Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory);
+
+// Each returns a file's attributes and one page of its extents.
+Task<Result<proto::ReadReply>> read_extents(Session& session, const Call& call, ObjectId file,
+                                            std::uint64_t offset, std::uint64_t length, Via via);
+Task<Result<proto::ReadReply>> lookup_content(Session& session, const Call& call,
+                                              ObjectId directory, const std::string& name);
 
 }  // namespace tetherfs::client

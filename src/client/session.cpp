@@ -34,7 +34,8 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
       client_id_(loop.generate_random()),
       pool_(loop, network, {.file_system_id = to_underlying(config.file_system)}),
       router_(loop, pool_, rpc::make_seed_map(config.servers),
-              make_router_options(config, options)) {}
+              make_router_options(config, options)),
+      chunks_(loop, network, {.file_system_id = to_underlying(config.file_system)}, router_) {}
 
 Call Session::start_call(Context context) const {
   Call call{.credentials = std::move(context.credentials)};
@@ -108,7 +109,7 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
 bool Session::has_cluster_map() const { return router_.get_cluster_map()->partitions_size() > 0; }
 
 void Session::stamp_mutation(proto::Request& request) const {
-  const Timestamp time = router_.estimate_server_time().value_or(Timestamp{});
+  const Timestamp time = estimate_server_time();
   request.mutable_mutation()->mutable_id()->set_first_send_time(protocol::encode_time(time));
 }
 

@@ -5,6 +5,7 @@
 #include "client/config.h"
 #include "client/request_sequencer.h"
 #include "protocol/rpc.pb.h"
+#include "rpc/cluster_chunk_client.h"
 #include "rpc/connection_pool.h"
 #include "rpc/router.h"
 #include "runtime/event_loop.h"
@@ -37,6 +38,12 @@ class Session {
   Task<Result<void>> load_cluster_map(runtime::MonotonicTime deadline);
   // Requires a successful load_cluster_map.
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const;
+  // Its calls require a successful load_cluster_map.
+  [[nodiscard]] rpc::ChunkClient& get_chunk_client() { return chunks_; }
+  // Returns the epoch until a server has replied.
+  [[nodiscard]] Timestamp estimate_server_time() const {
+    return router_.estimate_server_time().value_or(Timestamp{});
+  }
 
   // Each sends its message to the leader of `partition`, and retries until the deadline.
   Task<Result<proto::Response>> send_request(GroupId partition, proto::Request request,
@@ -57,6 +64,7 @@ class Session {
   const std::uint64_t client_id_;
   rpc::ConnectionPool pool_;
   rpc::Router router_;
+  rpc::ClusterChunkClient chunks_;
   RequestSequencer sequencer_;
   bool is_fetching_map_ = false;
 };

@@ -58,6 +58,15 @@ class RecordingClient final : public Client {
   void retain(ObjectId object) override { client_.retain(object); }
   void release(ObjectId object) override { client_.release(object); }
 
+  // Buffered I/O is not linearizable, and is not recorded.
+  [[nodiscard]] std::unique_ptr<File> open_file(const Attributes& file,
+                                                std::optional<ExternalCache> cache) override {
+    return client_.open_file(file, std::move(cache));
+  }
+  Task<Result<void>> drain_writes(Context context, std::optional<ObjectId> file) override {
+    return client_.drain_writes(std::move(context), file);
+  }
+
   [[nodiscard]] Handle get_handle(ObjectId object) const override {
     return client_.get_handle(object);
   }

@@ -1,0 +1,136 @@
+#include "client/buffered_file.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "client/file_reader.h"
+
+namespace tetherfs::client {
+namespace {
+
+class BufferedFile final : public File {
+ public:
+  BufferedFile(Session& session, FileTable& files, ContentReader& content, const Attributes& file,
+               std::optional<ExternalCache> cache)
+      : session_(session),
+        files_(files),
+        content_(content),
+        id_(file.id),
+        state_(files.open(file)) {
+    if (cache) cache_registration_ = files_.add_external_cache(*state_, std::move(*cache));
+    // A failure that nobody has seen is reported even to a File that is opened later.
+    const auto& failure = state_->failure;
+    if (failure && failure->is_reported) ignored_failure_ = failure->sequence;
+  }
+  BufferedFile(const BufferedFile&) = delete;
+  BufferedFile& operator=(const BufferedFile&) = delete;
+  ~BufferedFile() override {
+    if (cache_registration_) files_.remove_external_cache(*state_, *cache_registration_);
+  }
+
+  Task<Result<std::string>> read(Context context, std::uint64_t offset,
+                                 std::uint32_t length) override {
+    offset = std::min(offset, kMaxFileBytes);
+    // Copied first, because a block that commits during the read leaves the buffer.
+    const std::vector<WriteBuffer::Piece> pieces = state_->buffer.read(offset, length);
+    const std::uint64_t buffered_end_offset =
+        std::clamp(state_->buffer.get_end_offset(), offset, offset + length);
+    auto data = co_await reader_.read(start_call(context), offset, length, state_->cache_epoch);
+    if (!data) co_return data;
+    data->resize(std::max<std::uint64_t>(data->size(), buffered_end_offset - offset));
+    for (const WriteBuffer::Piece& piece : pieces) {
+      data->replace(piece.offset - offset, piece.data.size(), piece.data);
+    }
+    co_return data;
+  }
+
+  Task<Result<void>> write(Context context, std::uint64_t offset, std::string data) override {
+    if (!is_valid_range(offset, data.size())) co_return Error::kFileTooLarge;
+    if (const auto status = report_failure(); !status) co_return status;
+    const Call call = start_call(context);
+    auto status = co_await files_.write(call, state_, offset, data);
+    // The commit may clear these bits, and a stat after the write must show that.
+    if (status && (state_->attributes.mode & (S_ISUID | S_ISGID)) != 0) {
+      status = co_await files_.drain(call, id_);
+    }
+    co_return status ? report_failure() : status;
+  }
+
+  Task<Result<void>> append(Context context, std::string data) override {
+    const Call call = start_call(context);
+    if (const auto flushed = co_await flush(call); !flushed) co_return flushed;
+    WriteTarget target = get_write_target();
+    target.appends = true;
+    co_return co_await mutate(call, client::write(session_, call, target, 0, std::move(data)));
+  }
+
+  Task<Result<void>> flush(Context context) override {
+    co_return co_await flush(start_call(context));
+  }
+
+  Task<Result<void>> punch_hole(Context context, std::uint64_t offset,
+                                std::uint64_t length) override {
+    const Call call = start_call(context);
+    co_return co_await mutate(
+        call, client::punch_hole(session_, call, get_write_target(), offset, length));
+  }
+
+  Task<Result<void>> extend(Context context, std::uint64_t size) override {
+    const Call call = start_call(context);
+    co_return co_await mutate(call, client::extend(session_, call, get_write_target(), size));
+  }
+
+  Task<Result<std::optional<std::uint64_t>>> seek(Context context, std::uint64_t offset,
+                                                  SeekTarget target) override {
+    const Call call = start_call(context);
+    if (const auto drained = co_await files_.drain(call, id_); !drained) co_return drained.error();
+    co_return co_await content_.seek(call, id_, offset, target);
+  }
+
+ private:
+  Call start_call(Context& context) const { return session_.start_call(std::move(context)); }
+
+  [[nodiscard]] WriteTarget get_write_target() const {
+    return {.file = id_, .lease = files_.get_lease(id_)};
+  }
+
+  Result<void> report_failure() {
+    auto& failure = state_->failure;
+    if (!failure || failure->sequence == ignored_failure_) return {};
+    failure->is_reported = true;
+    return failure->error;
+  }
+
+  Task<Result<void>> flush(const Call& call) {
+    const auto drained = co_await files_.drain(call, id_);
+    co_return drained ? report_failure() : drained;
+  }
+
+  Task<Result<void>> mutate(const Call& call, Task<Result<Attributes>> mutation) {
+    const auto attributes = co_await files_.mutate(call, id_, std::move(mutation));
+    if (!attributes) co_return attributes.error();
+    co_return {};
+  }
+
+  Session& session_;
+  FileTable& files_;
+  ContentReader& content_;
+  const ObjectId id_;
+  const std::shared_ptr<FileState> state_;
+  std::optional<FileTable::CacheRegistration> cache_registration_;
+  std::uint64_t ignored_failure_ = 0;  // A WriteFailure::sequence.
+  FileReader reader_{content_, id_};
+};
+
+}  // namespace
+
+std::unique_ptr<File> open_buffered_file(Session& session, FileTable& files, ContentReader& content,
+                                         const Attributes& file,
+                                         std::optional<ExternalCache> cache) {
+  return std::make_unique<BufferedFile>(session, files, content, file, std::move(cache));
+}
+
+}  // namespace tetherfs::client

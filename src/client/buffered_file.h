@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/content_reader.h"
+#include "client/file_table.h"
+#include "tetherfs/file.h"
+
+namespace tetherfs::client {
+
+// Implements Client::open_file. The references must outlive the result.
+[[nodiscard]] std::unique_ptr<File> open_buffered_file(Session& session, FileTable& files,
+                                                       ContentReader& content,
+                                                       const Attributes& file,
+                                                       std::optional<ExternalCache> cache);
+
+}  // namespace tetherfs::client

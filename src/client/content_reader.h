@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "client/chunk_cache.h"
+#include "client/session.h"
+#include "tetherfs/file.h"
+
+namespace tetherfs::client {
+
+// Reads the committed bytes of files. Every result belongs to one instant.
+class ContentReader {
+ public:
+  explicit ContentReader(Session& session)
+      : session_(session), cache_(session.get_loop(), session.get_chunk_client()) {}
+
+  // Implement the methods of Client and File that have the same names.
+  Task<Result<FileContent>> read(const Call& call, ObjectId file, std::uint64_t offset,
+                                 std::uint32_t length, Via via);
+  Task<Result<FileContent>> read_file(const Call& call, ObjectId directory,
+                                      const std::string& name);
+  Task<Result<std::optional<std::uint64_t>>> seek(const Call& call, ObjectId file,
+                                                  std::uint64_t offset, SeekTarget target);
+
+  // Returns the attributes of an open file and one page of its extents.
+  Task<Result<proto::ReadReply>> read_page(const Call& call, ObjectId file, std::uint64_t offset,
+                                           std::uint64_t length);
+
+  // Reads a range of the version of the file that `first_page` describes, which must start at or
+  // before `offset`. Returns Error::kChunkExpired if that version is no longer readable.
+  Task<Result<std::string>> read_version(const Call& call, const proto::ReadReply& first_page,
+                                         std::uint64_t offset, std::uint64_t length);
+
+  // Starts to fetch the chunk data of `page` in [begin_offset, end_offset). Returns the offset up
+  // to which that succeeded.
+  std::uint64_t prefetch(const proto::ExtentPage& page, std::uint64_t begin_offset,
+                         std::uint64_t end_offset);
+
+ private:
+  // Copies the bytes of `page` from `offset` on into `output`, which must be zeroed.
+  Task<Result<void>> copy_page(const Call& call, const proto::ExtentPage& page,
+                               std::uint64_t offset, std::span<char> output);
+  // Reads the version that `read_first_page()` returns, and starts again if that one expires.
+  template <typename Function>
+  Task<Result<FileContent>> read_latest_version(const Call& call, std::uint64_t offset,
+                                                std::uint64_t length, Function read_first_page);
+
+  Session& session_;
+  ChunkCache cache_;
+};
+
+}  // namespace tetherfs::client

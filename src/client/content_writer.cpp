@@ -1,0 +1,113 @@
+#include "client/content_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/mutations.h"
+#include "client/run_concurrently.h"
+
+namespace tetherfs::client {
+namespace {
+
+proto::Mutation make_write(const WriteTarget& target) {
+  proto::Mutation mutation;
+  proto::WriteRequest& request = *mutation.mutable_write();
+  request.set_object(to_underlying(target.file));
+  request.set_via_descriptor(target.via == Via::kDescriptor);
+  request.set_appends(target.appends);
+  request.set_lease(target.lease);
+  return mutation;
+}
+
+// The extent is a hole until it is given a source.
+proto::Extent& add_extent(proto::Mutation& mutation, WriteBlock::Range range) {
+  proto::Extent& extent = *mutation.mutable_write()->add_extents();
+  extent.set_offset(range.offset);
+  extent.set_length(range.length);
+  return extent;
+}
+
+void add_block(proto::Mutation& mutation, const WriteBlock& block) {
+  std::uint32_t data_offset = 0;
+  for (const WriteBlock::Range& range : block.ranges) {
+    proto::Extent& extent = add_extent(mutation, range);
+    if (block.chunk) {
+      *extent.mutable_slice()->mutable_chunk() = *block.chunk;
+      extent.mutable_slice()->set_offset(data_offset);
+    } else {
+      extent.set_data(block.data.substr(data_offset, range.length));
+    }
+    data_offset += range.length;
+  }
+}
+
+}  // namespace
+
+Task<Result<void>> upload_block(Session& session, ObjectId file, WriteBlock& block,
+                                runtime::MonotonicTime deadline) {
+  if (block.is_inline() || block.chunk) co_return {};
+  if (const auto loaded = co_await session.load_cluster_map(deadline); !loaded) co_return loaded;
+  auto chunk = co_await session.get_chunk_client().write_chunk(file, block.data, deadline);
+  if (!chunk) co_return chunk.error();
+  block.chunk = std::move(*chunk);
+  co_return {};
+}
+
+Task<Result<Attributes>> commit_blocks(Session& session, const Call& call, WriteTarget target,
+                                       std::span<WriteBlock* const> blocks) {
+  while (true) {
+    std::vector<Task<Result<void>>> uploads;
+    for (WriteBlock* block : blocks) {
+      uploads.push_back(upload_block(session, target.file, *block, call.deadline));
+    }
+    const auto uploaded = co_await run_concurrently(session.get_loop(), std::move(uploads));
+    if (!uploaded) co_return uploaded.error();
+
+    proto::Mutation mutation = make_write(target);
+    for (const WriteBlock* block : blocks) add_block(mutation, *block);
+    auto attributes = co_await mutate_object(session, call, target.file, std::move(mutation));
+    if (!attributes.has_error(Error::kChunkExpired)) co_return attributes;
+    for (WriteBlock* block : blocks) block->chunk.reset();
+  }
+}
+
+Task<Result<Attributes>> write(Session& session, const Call& call, WriteTarget target,
+                               std::uint64_t offset, std::string data) {
+  if (data.size() > kMaxAtomicWriteBytes || !is_valid_range(offset, data.size())) {
+    co_return Error::kFileTooLarge;
+  }
+  std::vector<WriteBlock> blocks((data.size() + kMaxChunkBytes - 1) / kMaxChunkBytes);
+  std::vector<WriteBlock*> pointers;
+  for (WriteBlock& block : blocks) {
+    const std::size_t data_offset = pointers.size() * kMaxChunkBytes;
+    block.data = data.substr(data_offset, kMaxChunkBytes);
+    block.ranges = {{offset + data_offset, static_cast<std::uint32_t>(block.data.size())}};
+    pointers.push_back(&block);
+  }
+  co_return co_await commit_blocks(session, call, target, pointers);
+}
+
+Task<Result<Attributes>> punch_hole(Session& session, const Call& call, WriteTarget target,
+                                    std::uint64_t offset, std::uint64_t length) {
+  offset = std::min(offset, kMaxFileBytes);
+  const std::uint64_t end_offset = offset + std::min(length, kMaxFileBytes - offset);
+  while (true) {
+    const auto step_bytes =
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(end_offset - offset, kMaxWriteBytes));
+    proto::Mutation mutation = make_write(target);
+    mutation.mutable_write()->set_keeps_size(true);
+    add_extent(mutation, {offset, step_bytes});
+    auto attributes = co_await mutate_object(session, call, target.file, std::move(mutation));
+    offset += step_bytes;
+    if (!attributes || offset >= std::min(end_offset, attributes->size)) co_return attributes;
+  }
+}
+
+Task<Result<Attributes>> extend(Session& session, const Call& call, WriteTarget target,
+                                std::uint64_t size) {
+  proto::Mutation mutation = make_write(target);
+  add_extent(mutation, {size, 0});
+  return mutate_object(session, call, target.file, std::move(mutation));
+}
+
+}  // namespace tetherfs::client

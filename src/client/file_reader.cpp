@@ -1,0 +1,61 @@
+#include "client/file_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/limits.h"
+
+namespace tetherfs::client {
+namespace {
+
+constexpr std::uint64_t kWindowGrowthFactor = 4;
+constexpr std::uint64_t kMaxWindowBytes = 32 * kMebibyte;
+constexpr std::uint64_t kWindowsPerPage = 16;
+// A prefetch fetches whole cache blocks, which a few short adjacent reads do not justify.
+constexpr std::uint64_t kMinSequentialBytes = 64 * kKibibyte;
+// Concurrent reads of one stream may arrive out of order by this much.
+constexpr std::uint64_t kMaxReorderBytes = 4 * kMebibyte;
+
+}  // namespace
+
+Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offset,
+                                           std::uint32_t length, std::uint64_t cache_epoch) {
+  const std::uint64_t window_bytes = advance_window(offset, length);
+  std::shared_ptr<CachedPage> page = page_;
+  if (!page || page->cache_epoch != cache_epoch || offset < page->begin_offset ||
+      offset >= page->reply.content().end_offset()) {
+    auto reply =
+        co_await content_.read_page(call, file_, offset, length + kWindowsPerPage * window_bytes);
+    if (!reply) co_return reply.error();
+    page = page_ = std::make_shared<CachedPage>(
+        CachedPage{.reply = std::move(*reply), .begin_offset = offset, .cache_epoch = cache_epoch});
+  }
+  const proto::ExtentPage& extents = page->reply.content();
+  // An idle File holds no extents, and a read at the end of the file asks for the size again.
+  if (offset + length >= extents.end_offset()) page_.reset();
+  if (window_bytes > 0) {
+    page->prefetched_offset = content_.prefetch(extents, std::max(offset, page->prefetched_offset),
+                                                offset + length + window_bytes);
+  }
+
+  auto data = co_await content_.read_version(call, page->reply, offset, length);
+  if (!data.has_error(Error::kChunkExpired)) co_return data;
+  page_.reset();
+  auto content = co_await content_.read(call, file_, offset, length, Via::kDescriptor);
+  if (!content) co_return content.error();
+  co_return std::move(content->data);
+}
+
+std::uint64_t FileReader::advance_window(std::uint64_t offset, std::uint32_t length) {
+  const std::uint64_t distance = std::max(offset, next_offset_) - std::min(offset, next_offset_);
+  if (distance > std::min(sequential_bytes_ / 2, kMaxReorderBytes)) {
+    sequential_bytes_ = 0;
+    if (page_) page_->prefetched_offset = 0;
+  }
+  next_offset_ = offset + length;
+  const std::uint64_t earlier_bytes = std::exchange(sequential_bytes_, sequential_bytes_ + length);
+  if (earlier_bytes < kMinSequentialBytes) return 0;
+  return std::min(kWindowGrowthFactor * earlier_bytes, kMaxWindowBytes);
+}
+
+}  // namespace tetherfs::client

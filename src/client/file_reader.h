@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "client/content_reader.h"
+
+namespace tetherfs::client {
+
+// Reads committed bytes for one File. While reads are sequential it keeps the extents ahead of them
+// and prefetches their data, in a window that grows with the bytes read. A random read fetches only
+// its own range.
+class FileReader {
+ public:
+  FileReader(ContentReader& content, ObjectId file) : content_(content), file_(file) {}
+
+  // Extents that were read under another `cache_epoch` are not used.
+  Task<Result<std::string>> read(const Call& call, std::uint64_t offset, std::uint32_t length,
+                                 std::uint64_t cache_epoch);
+
+ private:
+  struct CachedPage {
+    proto::ReadReply reply;
+    std::uint64_t begin_offset = 0;
+    std::uint64_t cache_epoch = 0;
+    std::uint64_t prefetched_offset = 0;
+  };
+
+  // Records a read, and returns how many bytes to prefetch after it.
+  std::uint64_t advance_window(std::uint64_t offset, std::uint32_t length);
+
+  ContentReader& content_;
+  const ObjectId file_;
+  std::shared_ptr<CachedPage> page_;
+  std::uint64_t next_offset_ = 0;
+  std::uint64_t sequential_bytes_ = 0;
+};
+
+}  // namespace tetherfs::client

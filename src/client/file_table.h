@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "client/open_reporter.h"
+#include "client/write_buffer.h"
+#include "tetherfs/file.h"
+
+namespace tetherfs::client {
+
+// What the Files of one client share for one object. It exists while the object is open, has
+// buffered writes, or has lost some and still has a name.
+struct FileState {
+  struct WriteFailure {
+    Error error{};
+    std::uint64_t sequence = 0;  // Increases with each failure.
+    bool is_reported = false;    // A File has returned it.
+  };
+
+  Attributes attributes;  // The newest committed ones that the client has seen.
+  WriteBuffer buffer;
+  bool is_writing_back = false;
+  std::optional<WriteFailure> failure;  // Cleared when this client truncates the file to zero.
+  bool is_watching_failure = false;
+  std::uint64_t cache_epoch = 0;  // Increases whenever cached extents may be out of date.
+  std::list<ExternalCache> external_caches;
+};
+
+// The files that one client has open or is writing, and their write-back.
+class FileTable {
+ public:
+  using CacheRegistration = std::list<ExternalCache>::iterator;
+
+  FileTable(Session& session, OpenReporter& open_reporter)
+      : session_(session), open_reporter_(open_reporter) {}
+
+  // File locks
+
+  // Call after a lock on `file` is granted and before one is released. Stores the bytes that are
+  // modified in external caches or buffered, and drops what is cached. Fails only at the deadline:
+  // a write error is kept for flush and rename.
+  Task<Result<void>> synchronize(const Call& call, ObjectId file);
+  // Later writes and truncations of `file` fail with Error::kLockLost unless `lease` is still the
+  // client's lock lease. Buffered writes keep the lease that they had. 0 removes the condition.
+  void set_lease(ObjectId file, std::uint64_t lease);
+  [[nodiscard]] std::uint64_t get_lease(ObjectId file) const;
+
+  // Attributes
+
+  // Call for all attributes that a query returns. Adds the effect of this client's writes that are
+  // buffered or that overtook the query, and drops cached extents if the object has changed.
+  void merge_attributes(Attributes& attributes);
+
+  // Content
+
+  [[nodiscard]] std::shared_ptr<FileState> open(const Attributes& file);
+  // Returns null if `file` has no state.
+  [[nodiscard]] std::shared_ptr<FileState> find(ObjectId file) const;
+  [[nodiscard]] CacheRegistration add_external_cache(FileState& state, ExternalCache cache);
+  void remove_external_cache(FileState& state, CacheRegistration registration);
+  // Returns the files with buffered or lost writes, or with a writable external cache.
+  [[nodiscard]] const absl::btree_set<ObjectId>& get_unflushed_files() const { return unflushed_; }
+
+  // Buffers `data`. Fails only at the deadline.
+  Task<Result<void>> write(const Call& call, std::shared_ptr<FileState> state, std::uint64_t offset,
+                           std::string_view data);
+  // Each waits until earlier writes are committed or lost, and fails only at the deadline.
+  Task<Result<void>> drain(const Call& call, ObjectId file);
+  Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
+  // Stores the writes in external caches and buffers. Fails if any write to `file` was lost.
+  Task<Result<void>> flush_for_publication(const Call& call, ObjectId file);
+  // Runs `mutation`, which changes `file` without buffering, after the writes that are buffered.
+  Task<Result<Attributes>> mutate(const Call& call, ObjectId file,
+                                  Task<Result<Attributes>> mutation);
+  // Forgets that writes to `file` were lost.
+  void clear_failure(ObjectId file);
+
+ private:
+  Task<Result<void>> drain_with_external_caches(const Call& call, ObjectId file);
+  Task<void> evict_external_caches(ObjectId file, bool only_writable);
+  void record_commit(FileState& state, const Attributes& attributes);
+  void record_failure(const std::shared_ptr<FileState>& state, Error error);
+  void update_unflushed(const FileState& state);
+  Task<void> write_back(std::shared_ptr<FileState> state);
+  Task<void> watch_failure(std::shared_ptr<FileState> state);
+
+  Session& session_;
+  OpenReporter& open_reporter_;
+  BufferBudget budget_{Notifier(session_.get_loop())};
+  absl::flat_hash_map<ObjectId, std::weak_ptr<FileState>> states_;
+  absl::btree_set<ObjectId> unflushed_;
+  absl::flat_hash_map<ObjectId, std::uint64_t> leases_;
+  // The replies to the latest commits, in two generations. They outlive their FileStates.
+  absl::flat_hash_map<ObjectId, Attributes> new_commits_;
+  absl::flat_hash_map<ObjectId, Attributes> old_commits_;
+  std::uint64_t failure_count_ = 0;
+  runtime::TaskScope scope_;
+};
+
+}  // namespace tetherfs::client

@@ -1,0 +1,119 @@
+#include "client/write_barrier.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "client/queries.h"
+
+namespace tetherfs::client {
+namespace {
+
+// Flushes that end within this time make the search unnecessary.
+constexpr std::chrono::milliseconds kSearchDelay{100};
+
+// Flushes the files below a directory.
+//
+// Flushing is cheaper than finding out where a file is, so every unflushed file is flushed. Only if
+// some fail or are slow is the directory's subtree searched for them, to ignore those elsewhere.
+// The search goes down and not up from each file, because it then finds every hard link and needs
+// no partition outside the subtree.
+class DirectoryBarrier {
+ public:
+  DirectoryBarrier(Session& session, FileTable& files, const Call& call)
+      : session_(session), files_(files), call_(call) {}
+
+  Task<Result<void>> run(ObjectId directory) {
+    for (const ObjectId file : files_.get_unflushed_files()) unflushed_[file] = std::nullopt;
+    for (const auto& [file, error] : absl::btree_map(unflushed_)) scope_.spawn(flush_file(file));
+    if (unflushed_.empty()) co_return {};
+    scope_.spawn(search_subtree(directory));
+    while (!unflushed_.empty()) {
+      if (search_result_) {
+        if (const auto outcome = get_outcome(*search_result_)) co_return *outcome;
+      }
+      if (!co_await progress_.wait(call_.deadline)) co_return Error::kUnavailable;
+    }
+    co_return {};
+  }
+
+ private:
+  using FileList = std::vector<ObjectId>;
+
+  // Returns nothing while a flush of one of `contained_files` is in progress.
+  [[nodiscard]] std::optional<Result<void>> get_outcome(
+      const Result<FileList>& contained_files) const {
+    if (!contained_files) return contained_files.error();
+    for (const ObjectId file : *contained_files) {
+      if (const auto entry = unflushed_.find(file); entry != unflushed_.end()) return entry->second;
+    }
+    return Result<void>();
+  }
+
+  Task<void> flush_file(ObjectId file) {
+    if (const auto status = co_await files_.flush_for_publication(call_, file)) {
+      unflushed_.erase(file);
+    } else {
+      unflushed_[file] = status.error();
+    }
+    progress_.notify_all();
+  }
+
+  Task<void> search_subtree(ObjectId directory) {
+    co_await runtime::sleep_for(session_.get_loop(), kSearchDelay);
+    search_result_ = co_await find_unflushed_files(directory);
+    progress_.notify_all();
+  }
+
+  Task<Result<FileList>> find_unflushed_files(ObjectId root) {
+    // The caller may rename a directory that it may not list.
+    const Call root_call{.deadline = call_.deadline};
+    FileList found_files;
+    std::vector<ObjectId> directories{root};
+    while (!directories.empty()) {
+      const ObjectId directory = directories.back();
+      directories.pop_back();
+      for (std::uint64_t cookie = 0;;) {
+        const auto page =
+            co_await read_directory(session_, root_call, directory, cookie, kMaxPageEntries);
+        if (page.has_error(Error::kStale)) break;
+        if (!page) co_return page.error();
+        for (const DirectoryEntry& entry : page->entries) {
+          if (entry.type == ObjectType::kDirectory) directories.push_back(entry.id);
+          if (unflushed_.contains(entry.id)) found_files.push_back(entry.id);
+          cookie = entry.cookie;
+        }
+        if (page->is_last) break;
+      }
+    }
+    co_return found_files;
+  }
+
+  Session& session_;
+  FileTable& files_;
+  const Call& call_;
+  // Files whose flush is in progress, or has failed with this error.
+  absl::btree_map<ObjectId, std::optional<Error>> unflushed_;
+  std::optional<Result<FileList>> search_result_;
+  Notifier progress_{session_.get_loop()};
+  runtime::TaskScope scope_;
+};
+
+}  // namespace
+
+Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& call,
+                               ObjectId directory, const std::string& name) {
+  if (files.get_unflushed_files().empty()) co_return {};
+  const auto entry = co_await lookup_entry(session, call, directory, name);
+  if (entry.has_error(Error::kUnavailable)) co_return entry.error();
+  if (!entry) co_return {};
+  if (entry->type != ObjectType::kDirectory) {
+    co_return co_await files.flush_for_publication(call, entry->id);
+  }
+  DirectoryBarrier barrier(session, files, call);
+  co_return co_await barrier.run(entry->id);
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,154 @@
+#include "client/write_buffer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tetherfs::client {
+namespace {
+
+constexpr std::size_t kMaxBytesPerClient = 256 * kMebibyte;
+// Also bounds the parallel uploads of a file, and the share that an unavailable file can occupy.
+constexpr std::size_t kMaxBytesPerFile = 64 * kMebibyte;
+// Scattered short writes fill blocks with few bytes but many ranges.
+constexpr std::size_t kMaxBlocksPerFile = 64;
+constexpr std::chrono::seconds kSealDelay{1};
+
+}  // namespace
+
+std::vector<WriteBuffer::Piece> WriteBuffer::read(std::uint64_t offset,
+                                                  std::uint64_t length) const {
+  std::vector<Piece> pieces;
+  const auto add_overlap = [&](std::uint64_t range_offset, std::string_view data) {
+    const std::uint64_t begin = std::max(offset, range_offset);
+    const std::uint64_t end = std::min(offset + length, range_offset + data.size());
+    if (begin >= end) return;
+    pieces.push_back({begin, std::string(data.substr(begin - range_offset, end - begin))});
+  };
+  for (const SealedBlock& sealed : sealed_blocks_) {
+    std::string_view data = sealed.block.data;
+    for (const WriteBlock::Range& range : sealed.block.ranges) {
+      add_overlap(range.offset, data.substr(0, range.length));
+      data.remove_prefix(range.length);
+    }
+  }
+  for (const auto& [range_offset, data] : open_block_.get_ranges()) add_overlap(range_offset, data);
+  return pieces;
+}
+
+void WriteBuffer::apply_to(Attributes& attributes) const {
+  if (is_empty()) return;
+  attributes.size = std::max(attributes.size, end_offset_);
+  // An upper bound: the client does not know which writes fill holes.
+  attributes.allocated_bytes = std::min(attributes.size, attributes.allocated_bytes + byte_count_);
+  attributes.change_time = std::max(attributes.change_time, last_write_time_);
+  attributes.modification_time = attributes.change_time;
+}
+
+Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
+  while (byte_count_ >= kMaxBytesPerFile || sealed_blocks_.size() >= kMaxBlocksPerFile ||
+         budget_.used_bytes >= kMaxBytesPerClient) {
+    if (sealed_blocks_.empty()) seal();
+    if (!co_await budget_.released.wait(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+std::size_t WriteBuffer::write(const Credentials& credentials, std::uint64_t lease,
+                               std::uint64_t offset, std::string_view data) {
+  if (credentials.uid != credentials_.uid || lease != lease_) seal();
+  if (open_block_.is_empty()) {
+    credentials_ = credentials;
+    lease_ = lease;
+    seal_timer_.start_after(kSealDelay, [this] { seal(); });
+  }
+  data = data.substr(0, open_block_.get_free_bytes());
+  const std::size_t old_byte_count = open_block_.get_byte_count();
+  open_block_.write(offset, data);
+  const std::size_t added_bytes = open_block_.get_byte_count() - old_byte_count;
+  byte_count_ += added_bytes;
+  budget_.used_bytes += added_bytes;
+  end_offset_ = std::max(end_offset_, offset + data.size());
+  last_write_time_ = session_.estimate_server_time();
+  if (open_block_.get_free_bytes() == 0) seal();
+  return data.size();
+}
+
+Task<Result<void>> WriteBuffer::drain(runtime::MonotonicTime deadline) {
+  seal();
+  const std::uint64_t block_count = removed_block_count_ + sealed_blocks_.size();
+  while (removed_block_count_ < block_count) {
+    if (!co_await progress_.wait(deadline)) co_return Error::kUnavailable;
+  }
+  co_return {};
+}
+
+Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
+  while (sealed_blocks_.empty() || !sealed_blocks_.front().upload_status) co_await progress_.wait();
+  const SealedBlock& first = sealed_blocks_.front();
+  const std::vector<WriteBlock*> batch = select_batch();
+  const Result<void> upload_status = first.upload_status.value();
+  Result<Attributes> attributes;
+  if (upload_status) {
+    const Call call{.credentials = first.credentials};
+    attributes =
+        co_await commit_blocks(session_, call, {.file = file_, .lease = first.lease}, batch);
+  } else {
+    attributes = upload_status.error();
+  }
+  if (!attributes) {
+    seal();
+    uploads_.cancel_all();
+  }
+  remove_blocks(attributes ? batch.size() : sealed_blocks_.size());
+  co_return attributes;
+}
+
+void WriteBuffer::seal() {
+  if (open_block_.is_empty()) return;
+  seal_timer_.cancel();
+  sealed_blocks_.push_back(
+      {.block = open_block_.take_block(), .credentials = credentials_, .lease = lease_});
+  uploads_.spawn(upload(sealed_blocks_.back()));
+}
+
+Task<void> WriteBuffer::upload(SealedBlock& sealed) {
+  sealed.upload_status = co_await upload_block(session_, file_, sealed.block, runtime::kNoDeadline);
+  progress_.notify_all();
+}
+
+// Returns the longest prefix of uploaded blocks that fits one mutation.
+std::vector<WriteBlock*> WriteBuffer::select_batch() {
+  std::vector<WriteBlock*> batch;
+  const SealedBlock& first = sealed_blocks_.front();
+  std::size_t extent_count = 0;
+  std::size_t inline_bytes = 0;
+  for (SealedBlock& sealed : sealed_blocks_) {
+    extent_count += sealed.block.ranges.size();
+    if (sealed.block.is_inline()) inline_bytes += sealed.block.data.size();
+    if (!sealed.upload_status || !*sealed.upload_status || sealed.lease != first.lease ||
+        sealed.credentials.uid != first.credentials.uid || extent_count > kMaxExtentsPerWrite ||
+        inline_bytes > kMaxInlineBytes) {
+      break;
+    }
+    batch.push_back(&sealed.block);
+  }
+  return batch;
+}
+
+void WriteBuffer::remove_blocks(std::size_t block_count) {
+  for (std::size_t index = 0; index < block_count; ++index) {
+    byte_count_ -= sealed_blocks_.front().block.data.size();
+    budget_.used_bytes -= sealed_blocks_.front().block.data.size();
+    sealed_blocks_.pop_front();
+  }
+  removed_block_count_ += block_count;
+  end_offset_ = open_block_.get_end_offset();
+  for (const SealedBlock& sealed : sealed_blocks_) {
+    const WriteBlock::Range& last = sealed.block.ranges.back();
+    end_offset_ = std::max(end_offset_, last.offset + last.length);
+  }
+  progress_.notify_all();
+  budget_.released.notify_all();
+}
+
+}  // namespace tetherfs::client

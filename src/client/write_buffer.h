@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/dirty_ranges.h"
+#include "client/notifier.h"
+#include "runtime/task_scope.h"
+
+namespace tetherfs::client {
+
+// The memory that the write buffers of one client share.
+struct BufferBudget {
+  Notifier released;
+  std::size_t used_bytes = 0;
+};
+
+// The uncommitted writes of one client to one file.
+//
+// Writes collect in an open block. It is sealed when it is full, a second after its first write, or
+// by a drain. Sealed blocks are uploaded in parallel and committed in order, so the file always
+// holds a prefix of the blocks. A failure discards every block.
+class WriteBuffer {
+ public:
+  struct Piece {
+    std::uint64_t offset = 0;
+    std::string data;
+  };
+
+  WriteBuffer(Session& session, BufferBudget& budget, ObjectId file)
+      : session_(session), budget_(budget), file_(file) {}
+
+  [[nodiscard]] bool is_empty() const { return byte_count_ == 0; }
+  // Returns the end of the last buffered byte, or 0.
+  [[nodiscard]] std::uint64_t get_end_offset() const { return end_offset_; }
+  // Returns the buffered bytes within a range, oldest first.
+  [[nodiscard]] std::vector<Piece> read(std::uint64_t offset, std::uint64_t length) const;
+  // Changes committed attributes to what they will be after the buffered writes.
+  void apply_to(Attributes& attributes) const;
+
+  // Returns false if `deadline` passes while the file or the client has too much buffered.
+  Task<bool> wait_for_space(runtime::MonotonicTime deadline);
+  // Buffers a prefix of `data` and returns its length. `lease` is that of WriteRequest.
+  std::size_t write(const Credentials& credentials, std::uint64_t lease, std::uint64_t offset,
+                    std::string_view data);
+
+  // Waits until the writes so far are committed or discarded. Fails only at `deadline`.
+  Task<Result<void>> drain(runtime::MonotonicTime deadline);
+
+  // Commits the oldest blocks once they are uploaded, and waits without limit for servers. The
+  // owner calls it, one call at a time, while the buffer is not empty.
+  Task<Result<Attributes>> commit_next_batch();
+
+ private:
+  struct SealedBlock {
+    WriteBlock block;
+    Credentials credentials;
+    std::uint64_t lease = 0;
+    std::optional<Result<void>> upload_status;
+  };
+
+  void seal();
+  Task<void> upload(SealedBlock& sealed);
+  [[nodiscard]] std::vector<WriteBlock*> select_batch();
+  void remove_blocks(std::size_t block_count);
+
+  Session& session_;
+  BufferBudget& budget_;
+  const ObjectId file_;
+
+  DirtyRanges open_block_;
+  Credentials credentials_;  // Of the writes in `open_block_`, as is `lease_`.
+  std::uint64_t lease_ = 0;
+  runtime::Timer seal_timer_{session_.get_loop()};
+
+  std::deque<SealedBlock> sealed_blocks_;
+  std::uint64_t removed_block_count_ = 0;
+  std::size_t byte_count_ = 0;
+  std::uint64_t end_offset_ = 0;
+  Timestamp last_write_time_;
+  Notifier progress_{session_.get_loop()};
+  runtime::TaskScope uploads_;
+};
+
+}  // namespace tetherfs::client
