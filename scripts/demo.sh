@@ -61,7 +61,7 @@ start_clients() {
   else
     stop_mounts
     print_detail "FUSE is unavailable, so clients A and B use the library"
-    head --lines 1 "$work_directory/mount.log" | indent_output | indent_output
+    print_detail "($(head --lines 1 "$work_directory/mount.log"))"
   fi
 }
 
@@ -100,6 +100,10 @@ kill_server_under_load() {
   "$tetherfs" bench publish "${config[@]}" "${mount_points[@]/#/--mount=}" \
     --clients "$client_count" --seconds "$load_seconds" >"$report" 2>"$log" &
   bench_pid=$!
+  until grep --quiet --no-messages Measuring "$log"; do
+    kill -0 "$bench_pid" 2>/dev/null || fail "the load did not start: $(<"$log")"
+    sleep 0.05
+  done
   sleep $((load_seconds / 2))
   kill -KILL "$(<"$cluster/server-$killed_server/pid")"
   print_detail "sent SIGKILL to server $killed_server"

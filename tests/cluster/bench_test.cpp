@@ -6,6 +6,10 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "base/limits.h"
+#include "bench/checks.h"
+#include "bench/client_pool.h"
+#include "bench/library_backend.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/test_cluster.h"
 
@@ -74,6 +78,33 @@ TEST(BenchLibraryTest, FailsWithADescriptionWhenTheClusterStops) {
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_GT(nlohmann::json::parse(result.output).at("violations"), 0);
   EXPECT_THAT(result.error_output, HasSubstr("violation: client "));
+}
+
+Task<void> create_numbered_file(bench::Backend& backend, std::size_t index) {
+  const bench::Directory root;
+  const bench::Location location{&root, std::to_string(index)};
+  bench::expect_success(location, co_await backend.write_file(location, "", {}));
+}
+
+Task<void> list_root(bench::Backend& backend, bench::Listing& listing) {
+  const bench::Directory root;
+  listing = bench::expect_listing(root, co_await backend.list_directory(root));
+}
+
+TEST(BenchLibraryTest, ListingOfSeveralPagesIsCompleteButNoSnapshot) {
+  const TestCluster cluster;
+  const client::ClientConfig config = client::load_client_config(cluster.get_client_config());
+  bench::ClientPool pool(bench::make_library_factory(config, {}), 2, 1);
+  pool.run_pipelined(kMaxPageEntries + 10, create_numbered_file);
+
+  bench::Listing listing;
+  pool.run_pipelined(1, [&](bench::Backend& backend, std::size_t /*index*/) {
+    return list_root(backend, listing);
+  });
+
+  EXPECT_THAT(listing.pages,
+              testing::ElementsAre(testing::SizeIs(kMaxPageEntries), testing::SizeIs(10)));
+  EXPECT_FALSE(listing.is_snapshot);
 }
 
 TEST(BenchCommandTest, RejectsBadArguments) {
