@@ -74,7 +74,9 @@ way. A late notification then releases a message of an old term, which Raft alre
 - A member counted as in sync once it had the log, so a restarted server could be handed its groups
   while it was still replaying them. The hint was one failed transfer and six peer timeouts when a
   server returned under load; that cause was inferred from counters, not profiled. Members now report
-  their applied index, and groups that replay together share one budget per loop iteration.
+  their applied index, and groups that replay together share one budget per loop iteration. One
+  repeat of the run had no failed transfer and no extra timeout, but its slowest operation took
+  804 ms against 451 ms before. The machine was overloaded twofold, and that stall is unexplained.
 - Random schedules are weaker than expected. Of ten deliberate breaks of Raft's rules, 60 seeds
   caught five. They missed a commit by counting an old term's replicas, a double vote, a vote before
   its sync, a leader that counts itself before its sync, and a membership change before the first

@@ -11,9 +11,10 @@
 
 namespace tetherfs::replication {
 
-ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint, std::uint32_t shard_count,
-                         storage::WriteAheadLog& log, storage::ShardStore& store,
-                         PeerTransport& transport, const ReplicationOptions& options,
+ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
+                         std::uint32_t shard_count, storage::WriteAheadLog& log,
+                         storage::ShardStore& store, PeerTransport& transport,
+                         const ReplicationOptions& options,
                          StateMachineFactory create_state_machine)
     : endpoint_(endpoint),
       shard_count_(shard_count),
@@ -72,8 +73,9 @@ bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) 
 
 void ReplicaHost::on_connection_closed(rpc::Endpoint endpoint) {
   // Every failed reconnect to a dead server is reported too, and must not wake the groups.
-  const bool leads_any_group = std::ranges::any_of(
-      slots_, [&](const auto& slot) { return slot.second.replica->get_leader() == endpoint.server; });
+  const bool leads_any_group = std::ranges::any_of(slots_, [&](const auto& slot) {
+    return slot.second.replica->get_leader() == endpoint.server;
+  });
   if (leads_any_group) handle_link_event(endpoint, LinkEvent::kSuspected);
 }
 
@@ -140,7 +142,8 @@ void ReplicaHost::flush() {
   shard_.links.flush();
 
   const std::size_t sharing_count = std::max<std::size_t>(std::exchange(replaying_count_, 0), 1);
-  const std::uint64_t apply_count = (shard_.options.max_apply_batch + sharing_count - 1) / sharing_count;
+  const std::uint64_t apply_count =
+      (shard_.options.max_apply_batch + sharing_count - 1) / sharing_count;
   for (Slot* slot : slots) {
     // A slot that exhausted its share waits for resume_applying.
     if (!slot->replica->apply_committed_entries(slot->is_unapplied ? 0 : apply_count) &&

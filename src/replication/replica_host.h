@@ -24,8 +24,9 @@
 
 namespace tetherfs::replication {
 
-// The replicas of one shard. Per loop iteration it writes one batch to the write-ahead log and sends
-// one batch to each remote shard, for all groups together. A group without work is not visited.
+// The replicas of one shard. Per loop iteration it writes one batch to the write-ahead log and
+// sends one batch to each remote shard, for all groups together. A group without work is not
+// visited.
 //
 // Belongs to `loop`, and is destroyed only after `loop` has stopped.
 class ReplicaHost {
@@ -40,7 +41,8 @@ class ReplicaHost {
   // Opens the replica of `group`, which belongs to this shard, with whatever state the disk holds,
   // and loads its state machine. Call it for each group after every start; a repeated call does
   // nothing. `initial_voters` is the same on all members. Throws SetupError for unusable state.
-  void add_group(GroupId group, std::span<const ServerId> initial_voters, ServerId preferred_leader);
+  void add_group(GroupId group, std::span<const ServerId> initial_voters,
+                 ServerId preferred_leader);
 
   // Returns null if `group` was not added. The replica lives as long as the host.
   [[nodiscard]] GroupReplica* find_replica(GroupId group);
