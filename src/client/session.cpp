@@ -13,8 +13,6 @@ namespace tetherfs::client {
 namespace {
 
 constexpr std::chrono::milliseconds kMapPollInterval{5};
-// Well below the time horizon behind which a partition refuses a request's first_send_time.
-constexpr std::chrono::seconds kRestampInterval{30};
 
 rpc::RouterOptions make_router_options(const ClientConfig& config, const ClientOptions& options) {
   if (!options.pinned_server) return {};
@@ -94,42 +92,17 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   proto::RequestId& id = *mutation.mutable_id();
   id.set_client(client_id_);
   id.set_sequence(reservation.get_sequence());
+  id.set_first_send_time(
+      protocol::encode_time(router_.estimate_server_time().value_or(Timestamp{})));
   id.set_watermark(reservation.get_watermark());
   protocol::encode(call.credentials, *mutation.mutable_credentials());
   proto::Request request;
   *request.mutable_mutation() = std::move(mutation);
-  stamp_mutation(request);
-
-  auto response = co_await send_through_outage(partition, std::move(request), call.deadline);
+  auto response = co_await send_request(partition, std::move(request), call.deadline);
   if (!response) co_return response.error();
   co_return std::move(*response->mutable_mutation());
 }
 
 bool Session::has_cluster_map() const { return router_.get_cluster_map()->partitions_size() > 0; }
-
-void Session::stamp_mutation(proto::Request& request) const {
-  const Timestamp time = router_.estimate_server_time().value_or(Timestamp{});
-  request.mutable_mutation()->mutable_id()->set_first_send_time(protocol::encode_time(time));
-}
-
-// A mutation that no server has executed gets a new stamp at intervals. Otherwise an outage that is
-// longer than the time horizon would end every waiting call with Error::kOutcomeUnknown.
-Task<Result<proto::Response>> Session::send_through_outage(GroupId partition,
-                                                           proto::Request request,
-                                                           runtime::MonotonicTime deadline) {
-  while (deadline - loop_.get_monotonic_time() > kRestampInterval) {
-    const runtime::MonotonicTime restamp_time = loop_.get_monotonic_time() + kRestampInterval;
-    auto response = co_await send_request(partition, request, restamp_time);
-    if (response.has_error(Error::kUnavailable)) {
-      stamp_mutation(request);
-      continue;
-    }
-    if (!response.has_error(Error::kOutcomeUnknown)) co_return response;
-    response = co_await send_request(partition, std::move(request), deadline);
-    if (response.has_error(Error::kUnavailable)) co_return Error::kOutcomeUnknown;
-    co_return response;
-  }
-  co_return co_await send_request(partition, std::move(request), deadline);
-}
 
 }  // namespace tetherfs::client

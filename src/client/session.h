@@ -48,9 +48,6 @@ class Session {
 
  private:
   [[nodiscard]] bool has_cluster_map() const;
-  void stamp_mutation(proto::Request& request) const;
-  Task<Result<proto::Response>> send_through_outage(GroupId partition, proto::Request request,
-                                                    runtime::MonotonicTime deadline);
 
   runtime::EventLoop& loop_;
   const FileSystemId file_system_;

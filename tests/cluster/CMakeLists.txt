@@ -10,3 +10,7 @@ gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
 add_library(failing_sync MODULE preload/failing_sync.cpp)
 target_compile_definitions(cluster_test PRIVATE FAILING_SYNC_LIBRARY="$<TARGET_FILE:failing_sync>")
 add_dependencies(cluster_test failing_sync)
+
+add_library(slow_clock MODULE preload/slow_clock.cpp)
+target_compile_definitions(cluster_test PRIVATE SLOW_CLOCK_LIBRARY="$<TARGET_FILE:slow_clock>")
+add_dependencies(cluster_test slow_clock)

@@ -51,25 +51,33 @@ bool is_mounted(const fs::path& path) {
          std::string::npos;
 }
 
+Process start_watchdog(pid_t daemon, const fs::path& mountpoint) {
+  return Process({"sh", "-c", kWatchdogScript, "watchdog", std::to_string(getpid()),
+                  std::to_string(daemon), mountpoint});
+}
+
 TestMount::TestMount(const TestCluster& cluster, const std::string& name)
     : path_(create_mountpoint(cluster.get_scratch_directory() / name)),
       daemon_(make_tetherfs_command({"mount", "--foreground", "--timeout-seconds", "60", "--config",
                                      cluster.get_client_config(), path_})),
-      watchdog_({"sh", "-c", kWatchdogScript, "watchdog", std::to_string(getpid()),
-                 std::to_string(get_pid()), path_}) {
+      watchdog_(start_watchdog(get_pid(), path_)) {
   const auto has_finished = [this] { return is_mounted(path_) || !is_process_running(get_pid()); };
   if (!wait_until(has_finished) || !is_mounted(path_)) {
     throw std::runtime_error("mount failed: " + testing::PrintToString(daemon_.wait_for_exit()));
   }
+  // The first upcall shows that the daemon has installed its signal handlers.
+  EXPECT_TRUE(fs::is_directory(path_));
 }
 
 TestMount::~TestMount() {
   kill(get_pid(), SIGCONT);
-  run_command({"fusermount3", "-uz", path_});
+  // Unmounting would not end the daemon if another mount namespace had copied the mount.
+  kill(get_pid(), SIGTERM);
   EXPECT_NO_THROW({
     const CommandResult result = daemon_.wait_for_exit();
     EXPECT_EQ(result.exit_status, 0) << result;
   });
+  if (is_mounted(path_)) run_command({"fusermount3", "-uz", path_});
 }
 
 void MountTest::SetUp() {

@@ -19,9 +19,12 @@ namespace tetherfs::cluster_test {
 
 [[nodiscard]] bool is_mounted(const std::filesystem::path& path);
 
-// A `tetherfs mount --foreground` process on a new directory of the cluster's scratch directory.
-// A thread that waits for a FUSE reply cannot be killed, so a watchdog process kills the daemon if
-// the test exits or exceeds a timeout.
+// A thread that waits for a FUSE reply cannot be killed. While the returned process runs, it kills
+// `daemon` and unmounts `mountpoint` if the test exits or exceeds a timeout.
+[[nodiscard]] Process start_watchdog(pid_t daemon, const std::filesystem::path& mountpoint);
+
+// A `tetherfs mount --foreground` process with a watchdog, on a new directory of the cluster's
+// scratch directory.
 class TestMount {
  public:
   // Returns when mounted. Throws std::runtime_error on failure.

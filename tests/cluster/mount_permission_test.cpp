@@ -1,0 +1,112 @@
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "cluster/mount_calls.h"
+#include "cluster/mount_fixture.h"
+#include "tetherfs/types.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr gid_t kSharedGroup = 3000;
+const Credentials owner{.uid = 1001, .gid = 2001};
+const Credentials member{.uid = 1002, .gid = 2002, .supplementary_groups = {kSharedGroup}};
+const Credentials other{.uid = 1003, .gid = 2003};
+
+// Calls `function` on a thread with `user`'s credentials. The C library's wrappers of these system
+// calls would change every thread.
+void run_as(const Credentials& user, const std::function<void()>& function) {
+  std::thread([&] {
+    const auto& groups = user.supplementary_groups;
+    ASSERT_EQ(syscall(SYS_setgroups, groups.size(), groups.data()), 0);
+    ASSERT_EQ(syscall(SYS_setresgid, user.gid, user.gid, user.gid), 0);
+    ASSERT_EQ(syscall(SYS_setresuid, user.uid, user.uid, user.uid), 0);
+    EXPECT_NO_THROW(function());
+  }).join();
+}
+
+void set_owner_and_mode(const fs::path& path, mode_t mode) {
+  ASSERT_EQ(get_errno(chown(path.c_str(), owner.uid, kSharedGroup)), 0);
+  ASSERT_EQ(get_errno(chmod(path.c_str(), mode)), 0);
+}
+
+class MountPermissionTest : public MountTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "changing credentials requires root";
+    MountTest::SetUp();
+    if (!IsSkipped()) set_owner_and_mode(a, 0777);
+  }
+};
+
+TEST_F(MountPermissionTest, ChecksOwnerGroupAndOtherBits) {
+  write_text_file(a / "f", "data");
+  set_owner_and_mode(a / "f", 0640);
+  run_as(owner, [&] { EXPECT_EQ(try_open(b / "f", O_RDWR), 0); });
+  run_as(member, [&] {
+    EXPECT_EQ(try_open(b / "f", O_RDONLY | O_TRUNC), EACCES);
+    EXPECT_EQ(try_open(b / "f", O_WRONLY | O_CREAT), EACCES);
+    EXPECT_EQ(get_errno(truncate((b / "f").c_str(), 0)), EACCES);
+    EXPECT_EQ(get_errno(chmod((b / "f").c_str(), 0666)), EPERM);
+    EXPECT_EQ(read_content(b / "f"), "data");
+  });
+  run_as(other, [&] { EXPECT_EQ(try_open(b / "f", O_RDONLY), EACCES); });
+}
+
+TEST_F(MountPermissionTest, RevokedSearchPermissionAppliesToCachedEntries) {
+  fs::create_directory(a / "d");
+  write_text_file(a / "d/f", "");
+  run_as(other, [&] { EXPECT_EQ(try_stat(b / "d/f"), 0); });
+  set_owner_and_mode(a / "d", 0700);
+  run_as(other, [&] {
+    EXPECT_EQ(try_stat(b / "d/f"), EACCES);
+    EXPECT_EQ(try_stat(b / "d/.."), EACCES);
+    EXPECT_EQ(try_open(b / "d", O_RDONLY), EACCES);
+  });
+}
+
+TEST_F(MountPermissionTest, CreatorOwnsAndMayWriteAReadOnlyFile) {
+  set_owner_and_mode(a, 01777);
+  run_as(member, [&] {
+    const FileDescriptor file = open_file(a / "f", O_WRONLY | O_CREAT, 0444);
+    EXPECT_EQ(try_write(file, "data"), 0);
+    EXPECT_EQ(get_errno(ftruncate(file.get(), 2)), 0);
+    EXPECT_EQ(get_errno(fchown(file.get(), -1, kSharedGroup)), 0);
+  });
+  EXPECT_EQ(get_stat(b / "f").st_uid, member.uid);
+  run_as(other, [&] { EXPECT_EQ(get_errno(unlink((b / "f").c_str())), EPERM); });
+  EXPECT_EQ(read_content(b / "f"), "da");
+}
+
+TEST_F(MountPermissionTest, WriteAndTruncateByAnotherUserClearSetuid) {
+  write_text_file(a / "f", "data");
+  set_owner_and_mode(a / "f", 04777);
+  run_as(other, [&] { fs::resize_file(b / "f", 1); });
+  EXPECT_EQ(get_stat(a / "f").st_mode, S_IFREG | 0777);
+  set_owner_and_mode(a / "f", 04777);
+  run_as(other, [&] { EXPECT_EQ(try_write(open_file(b / "f", O_WRONLY), "x"), 0); });
+  EXPECT_EQ(get_stat(a / "f").st_mode, S_IFREG | 0777);
+}
+
+TEST_F(MountPermissionTest, LoserOfACreateRaceIsCheckedAgainstTheExistingFile) {
+  for (int round = 0; round < 100; ++round) {
+    std::array<int, 2> results{};
+    run_concurrently(2, [&](int index) {
+      run_as(index == 0 ? owner : other, [&] {
+        const fs::path path = (index == 0 ? a : b) / std::to_string(round);
+        results.at(index) = try_open(path, O_WRONLY | O_CREAT | O_TRUNC);
+      });
+    });
+    ASSERT_THAT(results, testing::UnorderedElementsAre(0, EACCES));
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

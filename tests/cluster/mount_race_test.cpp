@@ -1,0 +1,178 @@
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdio>
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "cluster/mount_calls.h"
+#include "cluster/mount_fixture.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AnyOf;
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+constexpr int kRoundCount = 200;
+
+class MountRaceTest : public MountTest {
+ protected:
+  // Calls `function` with the path of each mount at once, and returns both results.
+  std::array<int, 2> run_on_both(const std::function<int(const fs::path&)>& function) const {
+    std::array<int, 2> results{};
+    run_concurrently(2, [&](int index) { results.at(index) = function(index == 0 ? a : b); });
+    return results;
+  }
+
+  // Both mounts rename one object to the same name. Each round shifts the start of one of them, so
+  // that the other's rename commits at every point between its lookups.
+  void expect_one_claim_per_round(const std::function<void(const fs::path&)>& create_job) const {
+    for (int round = 0; round < kRoundCount; ++round) {
+      create_job(a / "job");
+      const auto results = run_on_both([&](const fs::path& root) {
+        if (root == b) usleep(round * 10);
+        return try_rename(root / "job", root / "claimed");
+      });
+      ASSERT_THAT(results, UnorderedElementsAre(0, ENOENT)) << "round " << round;
+      // In every other round, b has a cached entry for the target name.
+      ASSERT_TRUE(round % 2 == 0 || try_stat(b / "claimed") == 0);
+      ASSERT_TRUE(fs::remove(a / "claimed"));
+    }
+  }
+};
+
+TEST_F(MountRaceTest, ExactlyOneMountClaimsAFileByRename) {
+  expect_one_claim_per_round([](const fs::path& path) { write_text_file(path, ""); });
+}
+
+TEST_F(MountRaceTest, ExactlyOneMountClaimsADirectoryByRename) {
+  expect_one_claim_per_round([](const fs::path& path) { fs::create_directory(path); });
+}
+
+TEST_F(MountRaceTest, EveryConcurrentExchangeTakesEffect) {
+  write_text_file(a / "x", "x");
+  write_text_file(a / "y", "y");
+  for (int round = 0; round < kRoundCount; ++round) {
+    const auto results = run_on_both([&](const fs::path& root) {
+      if (root == b) usleep(round * 10);
+      return try_rename(root / "x", root / "y", RENAME_EXCHANGE);
+    });
+    ASSERT_THAT(results, ElementsAre(0, 0));
+    ASSERT_EQ(read_content(b / "x") + read_content(b / "y"), "xy") << "round " << round;
+  }
+}
+
+TEST_F(MountRaceTest, ReaderOfAReplacedNameGetsOneWholeVersion) {
+  const auto make_version = [](int version) {
+    return std::string(9000 + version % 26 * 100, static_cast<char>('a' + version % 26));
+  };
+  fs::create_directory(a / "staging");
+  write_text_file(a / "f", make_version(0));
+  std::atomic<int> writer_count = 2;
+  run_concurrently(6, [&](int index) {
+    if (index < 2) {
+      const fs::path temporary = index == 0 ? a / "temporary" : a / "staging/temporary";
+      for (int version = 1; version <= kRoundCount; ++version) {
+        write_text_file(temporary, make_version(version));
+        EXPECT_EQ(try_rename(temporary, a / "f"), 0);
+      }
+      --writer_count;
+    }
+    while (writer_count > 0) {
+      const fs::path path = (index % 2 == 0 ? a : b) / "f";
+      ASSERT_EQ(try_stat(path), 0);
+      const std::string content = read_content(path);
+      ASSERT_TRUE(!content.empty() && content == make_version(content.front() - 'a'))
+          << content.substr(0, 40);
+    }
+  });
+}
+
+TEST_F(MountRaceTest, ExactlyOneOfTwoCrossingMovesSucceeds) {
+  for (int round = 0; round < kRoundCount / 4; ++round) {
+    const std::string top = std::to_string(round);
+    fs::create_directories(a / top / "a/c");
+    fs::create_directories(a / top / "b/d/e");
+    const auto results = run_on_both([&](const fs::path& root) {
+      return root == a ? try_rename(a / top / "a", a / top / "b/d/e/a")
+                       : try_rename(b / top / "b/d", b / top / "a/c/d");
+    });
+    ASSERT_THAT(results, UnorderedElementsAre(0, AnyOf(EINVAL, ENOENT)));
+    ASSERT_EQ(std::distance(fs::recursive_directory_iterator(b / top), {}), 5);
+  }
+}
+
+TEST_F(MountRaceTest, EitherRemovalOrCreationInsideSucceeds) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::string name = std::to_string(round);
+    fs::create_directory(a / name);
+    const auto results = run_on_both([&](const fs::path& root) {
+      if (root == b) return try_open(b / name / "f", O_WRONLY | O_CREAT);
+      usleep(round * 5);
+      return get_errno(rmdir((a / name).c_str()));
+    });
+    ASSERT_THAT(results, AnyOf(ElementsAre(0, ENOENT), ElementsAre(ENOTEMPTY, 0)));
+  }
+}
+
+TEST_F(MountRaceTest, ConcurrentCreatesOpenOneFileUnlessExclusive) {
+  for (int round = 0; round < kRoundCount / 2; ++round) {
+    const std::string shared = fmt::format("shared-{}", round);
+    const auto append_results = run_on_both([&](const fs::path& root) {
+      return try_write(open_file(root / shared, O_WRONLY | O_CREAT | O_APPEND), "x");
+    });
+    ASSERT_THAT(append_results, ElementsAre(0, 0));
+    ASSERT_EQ(read_content(b / shared), "xx");
+    const auto exclusive_results = run_on_both([&](const fs::path& root) {
+      return try_open(root / fmt::format("exclusive-{}", round), O_CREAT | O_EXCL);
+    });
+    ASSERT_THAT(exclusive_results, UnorderedElementsAre(0, EEXIST));
+  }
+}
+
+TEST_F(MountRaceTest, AppendedLinesStayWhole) {
+  constexpr int kThreadCount = 4;
+  constexpr int kLineCount = 60;
+  const auto make_line = [](int thread, int index) {
+    return fmt::format("{} {:98}", thread, index);
+  };
+  run_concurrently(kThreadCount, [&](int thread) {
+    const FileDescriptor file =
+        open_file((thread % 2 == 0 ? a : b) / "log", O_WRONLY | O_CREAT | O_APPEND);
+    for (int index = 0; index < kLineCount; ++index) {
+      ASSERT_EQ(try_write(file, make_line(thread, index) + '\n'), 0);
+    }
+  });
+  std::vector<std::string> lines = absl::StrSplit(read_content(b / "log"), '\n', absl::SkipEmpty());
+  std::ranges::sort(lines);
+  ASSERT_EQ(lines.size(), kThreadCount * kLineCount);
+  for (int index = 0; index < kThreadCount * kLineCount; ++index) {
+    ASSERT_EQ(lines[index], make_line(index / kLineCount, index % kLineCount));
+  }
+}
+
+TEST_F(MountRaceTest, ListingShowsExactlyOneNameOfARename) {
+  constexpr std::size_t kEntryCount = 300;
+  for (std::size_t index = 0; index < kEntryCount; ++index) {
+    write_text_file(a / fmt::format("{:0200}", index), "");
+  }
+  std::atomic<bool> is_finished = false;
+  run_concurrently(2, [&](int thread) {
+    while (thread == 1 && !is_finished) ASSERT_EQ(list_names(b).size(), kEntryCount);
+    for (std::size_t index = 0; thread == 0 && index < kEntryCount; ++index) {
+      EXPECT_EQ(try_rename(a / fmt::format("{:0200}", index), a / fmt::format("{:x>200}", index)),
+                0);
+    }
+    is_finished = true;
+  });
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
