@@ -21,9 +21,13 @@ event loop, and that an object stays in its first partition after it is renamed 
 ## Where a new directory goes
 
 Partitions never split, so `mkdir` is the only moment to balance. The first two levels below the
-root are spread round-robin, since they separate projects and runs, which rarely rename between
+root are spread, since they separate projects and runs, which rarely rename between
 each other. Deeper directories stay with their parent until that partition has twice the objects or
 the request rate of a sampled one, plus a margin.
+
+The first version spread round-robin. A server leads consecutive partitions, so the five projects of a
+`mix` run all landed on one server, which made 99.9% of the proposals. The choice now steps by the
+golden ratio.
 
 A rule that spills every Nth directory of a long run was considered and dropped without being built.
 Most directories are leaves, so it would mostly move leaves, which adds transactions and moves no

@@ -24,7 +24,7 @@ bool is_much_higher(const proto::GetLoadReply& load, const proto::GetLoadReply& 
 
 DirectoryPlacement::DirectoryPlacement(LeaderTerm& term)
     : term_(term),
-      round_robin_counter_(term.shard.loop.generate_random()),
+      spread_fraction_(static_cast<std::uint32_t>(term.shard.loop.generate_random())),
       window_start_(term.shard.loop.get_monotonic_time()) {}
 
 std::optional<GroupId> DirectoryPlacement::choose_partition(const proto::CreateRequest& request) {
@@ -53,10 +53,13 @@ GroupId DirectoryPlacement::apply_policy(const proto::CreateRequest& request) {
                                                         : term_.state.partition;
 }
 
+// Consecutive partitions share a leader. Steps of the golden ratio spread any few successive
+// choices evenly over the whole range, and therefore over the servers.
 GroupId DirectoryPlacement::get_next_partition() {
-  const auto partition_count =
-      static_cast<std::uint64_t>(term_.shard.cluster_map.partitions_size());
-  return GroupId{static_cast<std::uint32_t>(++round_robin_counter_ % partition_count)};
+  constexpr std::uint32_t kGoldenRatioFraction = 0x9e3779b9;
+  spread_fraction_ += kGoldenRatioFraction;
+  const std::uint64_t partition_count = term_.shard.cluster_map.partitions().size();
+  return GroupId{static_cast<std::uint32_t>(spread_fraction_ * partition_count >> 32)};
 }
 
 proto::GetLoadReply DirectoryPlacement::measure_load() {

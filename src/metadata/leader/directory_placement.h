@@ -31,7 +31,7 @@ class DirectoryPlacement {
   Task<void> sample_load();
 
   LeaderTerm& term_;
-  std::uint64_t round_robin_counter_;
+  std::uint32_t spread_fraction_;  // In units of 2^-32.
 
   std::optional<Sample> sample_;
   runtime::MonotonicTime next_sample_time_;

@@ -134,6 +134,16 @@ TEST_F(OperationsTest, ScanContinuesWithinALargeDirectory) {
   EXPECT_EQ(file_count, kFileCount);
 }
 
+TEST_F(OperationsTest, SuccessiveTopLevelDirectoriesAreSpreadOverBothHalvesOfThePartitions) {
+  std::set<bool> halves;
+  for (int index = 0; index < 30; ++index) {
+    proto::Request request = make_mkdir(kRootId, std::to_string(index), 0);
+    request.mutable_mutation()->mutable_create()->clear_partition();
+    halves.insert(get_partition(create(request)) < GroupId{kPartitionCount / 2});
+    if (index % 3 == 2) EXPECT_EQ(std::exchange(halves, {}).size(), 2);
+  }
+}
+
 TEST_F(OperationsTest, ClockFollowsOnlyPlausibleTimestamps) {
   HybridClock clock(process_.get_loop(), std::chrono::minutes(1));
   const Timestamp start_time = clock.get_time();
