@@ -1,7 +1,8 @@
 # Tests on real processes. Each test has its own directory and ports, so they can run in parallel.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(cluster_test ${sources})
-target_link_libraries(cluster_test PRIVATE tetherfs_bench GTest::gmock GTest::gtest_main)
+target_link_libraries(cluster_test PRIVATE tetherfs_bench tetherfs_conflict_workload GTest::gmock
+                      GTest::gtest_main)
 target_compile_definitions(cluster_test PRIVATE TETHERFS_BINARY="$<TARGET_FILE:tetherfs>")
 add_dependencies(cluster_test tetherfs)
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES

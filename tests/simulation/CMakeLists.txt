@@ -8,10 +8,15 @@ target_link_libraries(simulated_runtime_test PRIVATE tetherfs_simulated_runtime 
                       GTest::gtest_main)
 gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit)
 
+# The cluster tests run the same workload on real processes.
+add_library(tetherfs_conflict_workload STATIC tree_hints.cpp workload.cpp)
+target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
+
 file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload)[.]cpp$")
 add_executable(tetherfs_simulator ${simulator_sources})
-target_link_libraries(tetherfs_simulator PRIVATE tetherfs_server tetherfs_simulated_runtime
-                      tetherfs_verify)
+target_link_libraries(tetherfs_simulator PRIVATE tetherfs_conflict_workload
+                      tetherfs_simulated_runtime tetherfs_verify)
 if(NOT TETHERFS_SANITIZERS)
   target_link_libraries(tetherfs_simulator PRIVATE PkgConfig::jemalloc)
 endif()

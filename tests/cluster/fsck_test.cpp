@@ -1,0 +1,124 @@
+#include <string>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/options.h"
+#include "cluster/cluster_access.h"
+#include "cluster/concurrent_load.h"
+#include "cluster/linearizability_load.h"
+#include "cluster/test_cluster.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using testing::HasSubstr;
+
+CommandResult run_fsck(const TestCluster& cluster, Arguments options = {}) {
+  options.insert(options.begin(), {"fsck", "--config", cluster.get_admin_config()});
+  return run_tetherfs(options);
+}
+
+// More entries than one page of a scan holds.
+constexpr int kLinkCount = 2500;
+
+Task<void> create_link(Client& client, ObjectId file, ObjectId directory, int index) {
+  get_value(co_await client.create_link({}, file, directory, std::to_string(index)));
+}
+
+void create_links(const TestCluster& cluster, ObjectId file, ObjectId directory) {
+  constexpr int kBatchSize = 50;
+  ClientThread thread(cluster.get_client_config());
+  for (int index = 0; index < kLinkCount;) {
+    std::vector<std::future<void>> batch;
+    for (; batch.size() < kBatchSize; ++index) {
+      batch.push_back(thread.submit(
+          [=](Client& client) { return create_link(client, file, directory, index); }));
+    }
+    for (std::future<void>& link : batch) link.get();
+  }
+}
+
+TEST(FsckCommandTest, CountsTheRecordsOfAnIdleTree) {
+  const TestCluster cluster;
+  const auto client = create_client(cluster);
+  const ObjectId first = create_top_directory(*client, "first", 1);
+  const ObjectId second = create_top_directory(*client, "second", 2);
+  const ObjectId file =
+      get_value(client->create_file(first, "file", {.content = "abc"})).attributes.id;
+  get_value(client->create_symlink(first, "symlink", "file"));
+  get_value(client->create_file(first, "orphan"));
+  get_value(client->unlink(first, "orphan"));
+  get_value(client->rename(first, "file", second, "moved"));
+  create_links(cluster, file, first);
+
+  const CommandResult text = run_fsck(cluster);
+  EXPECT_EQ(text.exit_status, cli::kExitSuccess) << text;
+  EXPECT_THAT(text.output, HasSubstr("The tree is consistent."));
+
+  const auto report = nlohmann::json::parse(run_fsck(cluster, {"--json"}).output);
+  EXPECT_EQ(report["state"], "consistent");
+  EXPECT_EQ(report["object_count"], 6);
+  EXPECT_EQ(report["directory_count"], 3);
+  EXPECT_EQ(report["entry_count"], 4 + kLinkCount);
+  EXPECT_EQ(report["orphan_count"], 1);
+  EXPECT_EQ(report["changed_count"], 0);
+}
+
+void expect_consistent_under_load(const TestCluster& cluster, const ConcurrentLoad& load) {
+  for (int round = 0; round < 3; ++round) {
+    load.wait_for_progress();
+    for (int run = 0; run < 10; ++run) {
+      const CommandResult result = run_fsck(cluster);
+      ASSERT_EQ(result.exit_status, cli::kExitSuccess) << result;
+    }
+  }
+}
+
+TEST(FsckCommandTest, ReportsNoFalseDefectDuringConflictingOperations) {
+  const TestCluster cluster(3, {"--partitions", "8", "--orphan-grace-seconds", "1"});
+  RecordedLoad recorded_load(cluster,
+                             {.name_count = 8, .max_directory_count = 30, .max_entry_count = 120});
+  ConcurrentLoad load(cluster);
+  recorded_load.add_workers(load);
+  expect_consistent_under_load(cluster, load);
+}
+
+TEST(FsckCommandTest, ReportsNoFalseDefectWhileEntriesMoveBetweenPages) {
+  const TestCluster cluster;
+  const auto setup = create_client(cluster);
+  const ObjectId first = create_top_directory(*setup, "first", 1);
+  const ObjectId second = create_top_directory(*setup, "second", 2);
+  create_links(cluster, get_value(setup->create_file(first, "file")).attributes.id, first);
+
+  ConcurrentLoad load(cluster);
+  for (int worker = 0; worker < 8; ++worker) {
+    load.add_worker([=](BlockingClient& client, std::uint64_t step_index) {
+      const std::string name = fmt::format("{}-{}", worker, step_index);
+      get_value(client.create_file(second, name));
+      get_value(client.rename(second, name, first, name));
+      if (step_index % 8 != 0) get_value(client.unlink(first, name));
+    });
+  }
+  expect_consistent_under_load(cluster, load);
+}
+
+TEST(FsckCommandTest, DistinguishesUnavailablePartitionsFromDefects) {
+  const TestCluster cluster;
+  cluster.kill_server(1);
+  EXPECT_EQ(run_fsck(cluster).exit_status, cli::kExitSuccess);
+
+  cluster.kill_server(2);
+  const CommandResult minority = run_fsck(cluster, {"--timeout-seconds", "2"});
+  EXPECT_EQ(minority.exit_status, cli::kExitUnavailable) << minority;
+  EXPECT_THAT(minority.output, HasSubstr("partition 0 is unavailable"));
+
+  cluster.kill_server(3);
+  const CommandResult stopped = run_fsck(cluster, {"--timeout-seconds", "0.2"});
+  EXPECT_EQ(stopped.exit_status, cli::kExitUnavailable) << stopped;
+  EXPECT_THAT(stopped.error_output, HasSubstr("cannot get the placement map"));
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
