@@ -37,7 +37,7 @@ add_simulation_test(replay ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:tetherfs_s
 if(TETHERFS_PLANTED_BUGS)
   foreach(bug no-ancestor-validation read-ignores-intent no-stored-reply no-generation-check
               acknowledge-before-sync)
-    add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 100
+    add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 400
                         --expect-violations 3)
   endforeach()
 endif()

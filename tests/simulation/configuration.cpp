@@ -104,7 +104,7 @@ WorkloadOptions generate_workload_options(Random& random) {
   options.max_entry_count = options.max_directory_count + random.generate_between(2, 12);
   options.unprivileged_probability = vary_option(random, 0.0, {0.1, 0.5});
   options.short_timeout_probability = vary_option(random, 0.0, {0.02, 0.1});
-  options.large_content_probability = vary_option(random, 0.02, {0.3});
+  options.large_content_probability = vary_option(random, 0.05, {0.5});
   return options;
 }
 

@@ -24,6 +24,8 @@ FaultInjector::FaultInjector(Simulation& simulation, const Configuration& config
           {"power_loss", &FaultInjector::cut_power},
           {"power_loss_during_sync", &FaultInjector::cut_power_during_sync},
           {"power_loss_of_all_servers", &FaultInjector::cut_power_of_all_servers},
+          {"power_loss_after_stalled_syncs", &FaultInjector::cut_power_after_stalling_all_syncs},
+          {"stalled_sync", &FaultInjector::stall_sync},
           {"pause", &FaultInjector::pause_server},
           {"slow_disk", &FaultInjector::slow_down_disk},
           {"clock_jump", &FaultInjector::jump_server_clock},
@@ -54,7 +56,7 @@ void FaultInjector::heal_all_faults() {
   for (ServerNode& node : cluster_.get_nodes()) {
     node.get_disk().schedule_power_loss(0, nullptr);
     node.ensure_running();
-    node.set_paused(false);
+    node.resume();
     node.set_wall_offset(0s);
     node.set_executor_latency(configuration_.process.executor_latency);
   }
@@ -83,9 +85,21 @@ void FaultInjector::cut_power_of_all_servers(ServerNode& /*target*/) {
   for (ServerNode& node : cluster_.get_nodes()) cut_power(node);
 }
 
+// The stall leaves time for an acknowledgement that did not wait for its sync to reach the client.
+void FaultInjector::cut_power_after_stalling_all_syncs(ServerNode& target) {
+  for (ServerNode& node : cluster_.get_nodes()) node.stall_log_after_next_write();
+  simulation_.run_for(random_.generate_duration({10ms, 60ms}));
+  cut_power_of_all_servers(target);
+}
+
+void FaultInjector::stall_sync(ServerNode& target) {
+  target.stall_log_after_next_write();
+  schedule_recovery("stalled sync of " + target.get_address(), [&target] { target.resume(); });
+}
+
 void FaultInjector::pause_server(ServerNode& target) {
-  target.set_paused(true);
-  schedule_recovery("pause of " + target.get_address(), [&target] { target.set_paused(false); });
+  target.pause();
+  schedule_recovery("pause of " + target.get_address(), [&target] { target.resume(); });
 }
 
 void FaultInjector::slow_down_disk(ServerNode& target) {

@@ -18,6 +18,7 @@ class FaultInjector {
   FaultInjector(Simulation& simulation, const Configuration& configuration, Cluster& cluster,
                 std::deque<ClientNode>& clients, Counters& counters);
 
+  // May advance virtual time.
   void inject_fault();
   // Ends every fault for good: all processes run, with correct clocks on a reliable network.
   void heal_all_faults();
@@ -32,6 +33,8 @@ class FaultInjector {
   void cut_power(ServerNode& target);
   void cut_power_during_sync(ServerNode& target);
   void cut_power_of_all_servers(ServerNode& target);
+  void cut_power_after_stalling_all_syncs(ServerNode& target);
+  void stall_sync(ServerNode& target);
   void pause_server(ServerNode& target);
   void slow_down_disk(ServerNode& target);
   void jump_server_clock(ServerNode& target);

@@ -1,7 +1,8 @@
 #include "simulation/liveness_phase.h"
 
-#include <algorithm>
 #include <set>
+#include <span>
+#include <tuple>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -17,7 +18,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStepTimeout = 30s;
 constexpr Duration kPollInterval = 200ms;
-// Covers the longest delay of a reordered frame and the timeout of a silent connection.
+// Below the servers' request timeout, so that a deadlock that the timeout breaks is detected.
+constexpr Duration kMaxStall = 1400ms;
+// Covers the longest delay of a reordered frame.
 constexpr Duration kSettleTime = 3s;
 
 class LivenessPhase {
@@ -27,7 +30,8 @@ class LivenessPhase {
   void run_steps() {
     testbed_.faults.heal_all_faults();
     testbed_.workload.disable_timeouts();
-    wait_for_idle_clients("the pending operations finish");
+    wait_until("the pending operations finish", [&] { return testbed_.are_clients_idle(); });
+    simulation_.get_network().reset_silenced_connections();
     simulation_.run_for(kSettleTime);
     run_new_operations();
 
@@ -61,10 +65,6 @@ class LivenessPhase {
       simulation_.run_for(kPollInterval);
     }
     return true;
-  }
-
-  void wait_for_idle_clients(std::string_view step) {
-    wait_until(step, [&] { return std::ranges::all_of(testbed_.clients, &ClientNode::is_idle); });
   }
 
   void wait_for_report(std::string_view step,
@@ -107,8 +107,13 @@ class LivenessPhase {
 
   void run_new_operations() {
     const std::size_t first_index = testbed_.recorder.get_operation_count();
+    const Duration start_time = simulation_.get_time();
     testbed_.queue_scenarios(10);
-    wait_for_idle_clients("the new operations finish");
+    wait_for_idle_clients_without_stall();
+    // A partition may refuse a mutation that has been in progress for a whole session timeout.
+    if (simulation_.get_time() - start_time >=
+        testbed_.configuration.server.metadata.session_timeout)
+      return;
     const verify::History history = testbed_.recorder.get_history();
     for (const verify::Operation& operation : std::span(history).subspan(first_index)) {
       const Result<verify::Reply>& result = operation.result;
@@ -117,6 +122,23 @@ class LivenessPhase {
                                                     verify::format_operation(operation));
       }
     }
+  }
+
+  void wait_for_idle_clients_without_stall() {
+    verify::EventIndex last_return = 0;
+    Duration progress_time = simulation_.get_time();
+    const bool is_idle = poll_until([&] {
+      for (const verify::Operation& operation : testbed_.recorder.get_history()) {
+        if (operation.returned_at == verify::kNeverReturned || operation.returned_at <= last_return)
+          continue;
+        last_return = operation.returned_at;
+        progress_time = simulation_.get_time();
+      }
+      if (simulation_.get_time() - progress_time >= kMaxStall)
+        fail_step("any new operation returns");
+      return testbed_.are_clients_idle();
+    });
+    if (!is_idle) fail_step("the new operations finish");
   }
 
   // Returns every entry, each directory's after its own.

@@ -5,7 +5,7 @@
 namespace tetherfs::simulation {
 
 // Ends all faults, then requires, each within a bound of virtual time, that
-//  1. the pending operations finish, and new ones get definite results;
+//  1. the pending operations finish, and new ones never stall and get definite results;
 //  2. the whole tree and every handle can be read, which puts the final state into the history;
 //  3. fsck finds no defect and no intent, and the replicas converge to equal digests;
 //  4. removing the tree frees every object;

@@ -1,6 +1,7 @@
 #include "simulation/run_seed.h"
 
 #include <optional>
+#include <tuple>
 
 #include <spdlog/spdlog.h>
 
@@ -16,12 +17,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kRoundCount = 14;
+constexpr int kRoundCount = 20;
 
 // A fault strikes during a burst of operations. Smaller bursts follow while it lasts.
 void run_round(Testbed& testbed) {
   Random& random = testbed.random;
-  testbed.queue_scenarios(random.generate_between(5, 20));
+  // A fault that strikes a stalled cluster interrupts nothing, so most rounds let it recover first.
+  if (random.generate_bool(0.7)) {
+    std::ignore = testbed.simulation.run_until([&] { return testbed.are_clients_idle(); }, 3s);
+  }
+  testbed.queue_scenarios(random.generate_between(5, 40));
   if (random.generate_bool(0.3)) testbed.fsck.start_check();
   for (int fault_count = random.choose_value({0, 1, 1, 1, 2}); fault_count > 0; --fault_count) {
     testbed.simulation.run_for(random.generate_duration({0ms, random.choose_value({5ms, 40ms})}));

@@ -45,12 +45,13 @@ void ServerNode::crash(CrashKind kind) {
   process_->crash(kind);
 }
 
-void ServerNode::set_paused(bool is_paused) {
-  if (is_paused) {
-    process_->pause();
-  } else {
-    process_->resume();
-  }
+void ServerNode::stall_log_after_next_write() {
+  disk_.call_after_next_write([this] { executors_[0]->set_paused(true); });
+}
+
+void ServerNode::resume() {
+  disk_.call_after_next_write(nullptr);
+  process_->resume();
 }
 
 void ServerNode::set_wall_offset(Duration offset) {
@@ -74,6 +75,7 @@ void ServerNode::destroy_server() {
   add_current_counters(previous_counters_);
   server_.reset();
   process_.reset();
+  disk_.call_after_next_write(nullptr);
   // The store has no log of its own, so even a kill loses its unsynced batches.
   store_.crash(simulation_.get_random().generate_bits());
   if (std::exchange(has_lost_power_, false)) disk_.crash();

@@ -35,7 +35,11 @@ class ServerNode {
   // May be called from a callback of the server. A kill keeps the unsynced writes to the disk,
   // which a later power loss may still discard.
   void crash(CrashKind kind);
-  void set_paused(bool is_paused);
+  void pause() { process_->pause(); }
+  // Pauses only the log's executor, which is then usually between a write and its sync.
+  void stall_log_after_next_write();
+  // Ends a pause and a stall.
+  void resume();
   void set_wall_offset(Duration offset);
   void set_executor_latency(DurationRange latency);
 

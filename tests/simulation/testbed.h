@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 
@@ -22,6 +23,10 @@ struct Testbed {
 
   void queue_scenarios(std::uint32_t count_per_client) {
     for (ClientNode& client : clients) client.queue_scenarios(count_per_client);
+  }
+
+  [[nodiscard]] bool are_clients_idle() const {
+    return std::ranges::all_of(clients, &ClientNode::is_idle);
   }
 
   Simulation& simulation;

@@ -4,8 +4,8 @@
 #include <cstdio>
 
 #include <absl/strings/str_join.h>
-#include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
 #include "verify/history_format.h"
@@ -19,28 +19,6 @@ constexpr int kFatalSignals[] = {SIGABRT, SIGXCPU};
 
 const Trace* current_trace = nullptr;
 
-// Formats the virtual time and the length of the history, which relates a line to the operations.
-class PositionFormatter final : public spdlog::custom_flag_formatter {
- public:
-  PositionFormatter(const Scheduler& scheduler, const verify::HistoryRecorder& recorder)
-      : scheduler_(scheduler), recorder_(recorder) {}
-
-  void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*time*/,
-              spdlog::memory_buf_t& output) override {
-    fmt::format_to(std::back_inserter(output), "{:.6f}s, {} operations:",
-                   std::chrono::duration<double>(scheduler_.get_time()).count(),
-                   recorder_.get_operation_count());
-  }
-
-  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
-    return std::make_unique<PositionFormatter>(scheduler_, recorder_);
-  }
-
- private:
-  const Scheduler& scheduler_;
-  const verify::HistoryRecorder& recorder_;
-};
-
 // Not async-signal-safe, which is acceptable in a process that is about to end.
 void print_tail_and_exit(int signal_number) {
   std::signal(signal_number, SIG_DFL);
@@ -50,16 +28,23 @@ void print_tail_and_exit(int signal_number) {
 
 }  // namespace
 
-Trace::Trace(const Scheduler& scheduler, bool is_verbose)
-    : last_lines_(std::make_shared<spdlog::sinks::ringbuffer_sink_st>(kTailLineCount)) {
-  const auto logger = std::make_shared<spdlog::logger>("simulator", last_lines_);
-  if (is_verbose) logger->sinks().push_back(std::make_shared<spdlog::sinks::stdout_sink_st>());
-  logger->set_level(is_verbose ? spdlog::level::trace : spdlog::level::info);
-  auto formatter = std::make_unique<spdlog::pattern_formatter>();
-  formatter->add_flag<PositionFormatter>('*', scheduler, recorder_).set_pattern("%* %v");
-  logger->set_formatter(std::move(formatter));
-  spdlog::set_default_logger(logger);
+class Trace::Sink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit Sink(Trace& trace) : trace_(trace) {}
 
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    trace_.add_line({message.payload.data(), message.payload.size()});
+  }
+  void flush_() override {}
+
+  Trace& trace_;
+};
+
+Trace::Trace(const Scheduler& scheduler, bool is_verbose)
+    : scheduler_(scheduler), is_verbose_(is_verbose) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<Sink>(*this)));
+  spdlog::set_level(is_verbose ? spdlog::level::trace : spdlog::level::info);
   current_trace = this;
   for (const int signal_number : kFatalSignals) std::signal(signal_number, print_tail_and_exit);
 }
@@ -70,7 +55,7 @@ Trace::~Trace() {
 }
 
 std::string Trace::format_tail() const {
-  std::string text = "last log lines:\n" + absl::StrJoin(last_lines_->last_formatted(), "");
+  std::string text = "last log lines:\n" + absl::StrJoin(last_lines_, "");
   text += "unfinished and last operations:\n";
   const verify::History history = recorder_.get_history();
   for (std::size_t index = 0; index < history.size(); ++index) {
@@ -80,6 +65,15 @@ std::string Trace::format_tail() const {
     }
   }
   return text;
+}
+
+// The operation count relates a line to the history.
+void Trace::add_line(std::string_view message) {
+  if (last_lines_.size() == kTailLineCount) last_lines_.pop_front();
+  const std::chrono::duration<double> time = scheduler_.get_time();
+  last_lines_.push_back(fmt::format("{:.6f}s, {} operations: {}\n", time.count(),
+                                    recorder_.get_operation_count(), message));
+  if (is_verbose_) fmt::print("{}", last_lines_.back());
 }
 
 }  // namespace tetherfs::simulation

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <memory>
+#include <deque>
 #include <string>
-
-#include <spdlog/sinks/ringbuffer_sink.h>
+#include <string_view>
 
 #include "simulation/runtime/scheduler.h"
 #include "verify/history_recorder.h"
@@ -28,7 +27,13 @@ class Trace {
   [[nodiscard]] std::string format_tail() const;
 
  private:
-  std::shared_ptr<spdlog::sinks::ringbuffer_sink_st> last_lines_;
+  class Sink;
+
+  void add_line(std::string_view message);
+
+  const Scheduler& scheduler_;
+  bool is_verbose_;
+  std::deque<std::string> last_lines_;
   verify::HistoryRecorder recorder_;
 };
 

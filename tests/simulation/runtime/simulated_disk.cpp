@@ -48,6 +48,7 @@ class SimulatedDisk::SimulatedFile final : public runtime::File {
     if (offset + data.size() > get_size()) inode_->content.resize(offset + data.size());
     data.copy(&inode_->content[offset], data.size());
     inode_->mark_unsynced(offset, offset + data.size());
+    if (disk_.after_next_write_) std::exchange(disk_.after_next_write_, nullptr)();
   }
 
   void sync() override {
@@ -158,7 +159,7 @@ std::string SimulatedDisk::generate_surviving_content(const Inode& inode) {
   std::string content = inode.synced_content;
   const bool is_size_kept = random_.generate_bool(0.5);
   if (is_size_kept) content.resize(inode.content.size());
-  const double survival_probability = random_.choose_value({0.0, 0.5, 0.5, 0.9, 1.0});
+  const double survival_probability = random_.choose_value({0.0, 0.0, 0.0, 0.5, 0.5, 1.0});
   std::size_t surviving_count = 0;
   for (const std::size_t index : inode.unsynced_sectors) {
     // A truncation that is lost leaves the sectors beyond the new end unchanged.

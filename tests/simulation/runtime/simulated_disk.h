@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "runtime/disk.h"
@@ -34,6 +35,9 @@ class SimulatedDisk final : public runtime::Disk {
   // of that sync continues, but `crash` discards everything that it does from then on.
   void schedule_power_loss(std::uint32_t skipped_sync_count, Callback on_power_loss);
 
+  // Replaces any earlier `callback`, which may be null.
+  void call_after_next_write(Callback callback) { after_next_write_ = std::move(callback); }
+
   // While set, each sync throws std::system_error with EIO.
   void set_sync_failure(bool is_failing) { is_sync_failing_ = is_failing; }
 
@@ -60,6 +64,7 @@ class SimulatedDisk final : public runtime::Disk {
   Directory synced_directory_;
   std::vector<DirectoryOperation> unsynced_operations_;
   std::optional<Directory> crash_image_;
+  Callback after_next_write_;
   Callback on_power_loss_;
   std::uint32_t syncs_until_power_loss_ = 0;
   bool is_sync_failing_ = false;

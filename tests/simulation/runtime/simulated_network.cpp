@@ -98,17 +98,18 @@ void SimulatedNetwork::heal_partitions() {
 }
 
 void SimulatedNetwork::reset_connections(const std::string& address, double probability) {
-  for (const SocketPointer& socket : choose_sockets(address, probability)) {
-    for (const SocketPointer& end : {socket, get_peer(socket)}) {
-      end->discard_frames();
-      send_close(end);
-    }
-  }
+  for (const SocketPointer& socket : choose_sockets(address, probability)) reset_connection(socket);
 }
 
 void SimulatedNetwork::silence_connections(const std::string& address, double probability) {
   for (const SocketPointer& socket : choose_sockets(address, probability)) {
     socket->is_silenced = socket->peer->is_silenced = true;
+  }
+}
+
+void SimulatedNetwork::reset_silenced_connections() {
+  for (const auto& [id, socket] : open_sockets_) {
+    if (socket->is_silenced) reset_connection(socket);
   }
 }
 
@@ -166,6 +167,15 @@ void SimulatedNetwork::close_socket(const SocketPointer& socket) {
   socket->discard_frames();
   open_sockets_.erase(socket->id);
   if (!powered_off_hosts_.contains(socket->address)) send_close(get_peer(socket));
+}
+
+void SimulatedNetwork::reset_connection(const SocketPointer& socket) {
+  for (const SocketPointer& end : {socket, get_peer(socket)}) {
+    end->discard_frames();
+    end->is_silenced = false;
+    end->close_time.reset();
+    send_close(end);
+  }
 }
 
 std::vector<SimulatedNetwork::SocketPointer> SimulatedNetwork::choose_sockets(

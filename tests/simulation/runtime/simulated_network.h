@@ -74,6 +74,7 @@ class SimulatedNetwork {
   // Makes each connection of `address`, with `probability`, discard everything from now on without
   // reporting a close.
   void silence_connections(const std::string& address, double probability = 1);
+  void reset_silenced_connections();
 
   // For Process. Inbound connections go to `endpoints`, in shard order, until remove_host.
   void add_host(const std::string& address, std::vector<NetworkEndpoint*> endpoints);
@@ -92,6 +93,7 @@ class SimulatedNetwork {
   void open_socket(const SocketPointer& socket, NetworkEndpoint& endpoint);
   void accept_socket(const SocketPointer& socket);
   void close_socket(const SocketPointer& socket);
+  void reset_connection(const SocketPointer& socket);
   [[nodiscard]] std::vector<SocketPointer> choose_sockets(const std::string& address,
                                                           double probability);
 

@@ -99,13 +99,16 @@ TEST_F(SimulatedNetworkTest, ResetDiscardsFramesAndClosesBothEnds) {
   EXPECT_TRUE(client.is_closed && server.is_closed);
 }
 
-TEST_F(SimulatedNetworkTest, SilencedConnectionReportsNothing) {
+TEST_F(SimulatedNetworkTest, SilencedConnectionReportsNothingUntilItIsReset) {
   network.silence_connections("server");
   send_to_server("request");
   server.connection.reset();
   simulation.run_for(1h);
   EXPECT_THAT(server.frames, IsEmpty());
   EXPECT_FALSE(client.is_closed);
+  network.reset_silenced_connections();
+  simulation.run_for(1s);
+  EXPECT_TRUE(client.is_closed);
 }
 
 TEST_F(SimulatedNetworkTest, KillClosesConnections) {
