@@ -7,7 +7,6 @@
 #include <fmt/format.h>
 
 #include "bench/checks.h"
-#include "tetherfs/result.h"
 
 namespace tetherfs::bench {
 namespace {
@@ -58,15 +57,9 @@ Statistics measure_clients(ClientPool& pool, const WorkloadClients& clients,
 BenchmarkResult run_benchmark(const BenchmarkOptions& options) {
   const std::unique_ptr<Workload> workload = options.workload_type.create(options.workload);
   ClientPool pool(options.create_backend, options.workload.client_count, options.thread_count);
-  Directory directory;
-  WorkloadClients clients;
-  try {
-    directory = create_run_directory(pool, options.workload_type.name);
-    workload->preload(pool, directory);
-    clients = prepare_clients(pool, *workload);
-  } catch (const Violation& violation) {
-    throw SetupError(fmt::format("preload failed: {}", violation.what()));
-  }
+  const Directory directory = create_run_directory(pool, options.workload_type.name);
+  workload->preload(pool, directory);
+  const WorkloadClients clients = prepare_clients(pool, *workload);
   if (options.on_preloaded) options.on_preloaded(directory.path);
 
   const auto& sample_cpu = options.sample_server_cpu;

@@ -4,6 +4,15 @@
 #include <atomic>
 #include <chrono>
 #include <future>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "bench/checks.h"
+#include "runtime/asio_event_loop.h"
+#include "runtime/task_scope.h"
+#include "runtime/tcp_network.h"
+#include "tetherfs/result.h"
 
 namespace tetherfs::bench {
 namespace {
@@ -13,13 +22,29 @@ constexpr std::chrono::milliseconds kPollInterval{500};
 // Tasks in flight in run_pipelined, over all clients.
 constexpr std::size_t kPipelineDepth = 2048;
 
-void wait_for_all(std::vector<std::future<void>>& futures, const std::function<void()>& poll) {
-  for (const std::future<void>& future : futures) {
+// The description of a task's Violation. The exception itself stays on its thread, because
+// ThreadSanitizer cannot see the reference count of an exception_ptr.
+using Outcome = std::optional<std::string>;
+
+Task<void> report_outcome(Task<void> task, std::promise<Outcome> promise) {
+  try {
+    co_await task;
+    promise.set_value(std::nullopt);
+  } catch (const Violation& violation) {
+    promise.set_value(violation.what());
+  }
+}
+
+void wait_for_all(std::vector<std::future<Outcome>>& futures, const std::function<void()>& poll) {
+  for (const std::future<Outcome>& future : futures) {
     while (future.wait_for(kPollInterval) != std::future_status::ready) {
       if (poll) poll();
     }
   }
-  for (std::future<void>& future : futures) future.get();
+  for (std::future<Outcome>& future : futures) {
+    if (const Outcome description = future.get())
+      throw SetupError("preload failed: " + *description);
+  }
 }
 
 Task<void> process_items(Backend& backend, std::atomic<std::size_t>& next_index,
@@ -32,29 +57,49 @@ Task<void> process_items(Backend& backend, std::atomic<std::size_t>& next_index,
 
 }  // namespace
 
+struct ClientPool::LoopThread {
+  // Thread-safe.
+  std::future<Outcome> submit(Task<void> task) {
+    std::promise<Outcome> promise;
+    std::future<Outcome> future = promise.get_future();
+    loop.post([this, root = report_outcome(std::move(task), std::move(promise))]() mutable {
+      scope.spawn(std::move(root));
+    });
+    return future;
+  }
+
+  runtime::AsioEventLoop loop;
+  runtime::TcpNetwork network{loop};
+  runtime::TaskScope scope;
+};
+
 ClientPool::ClientPool(const BackendFactory& create_backend, std::size_t client_count,
                        std::size_t thread_count)
     : threads_(std::min(thread_count, client_count)) {
   for (std::size_t index = 0; index < client_count; ++index) {
     const std::size_t thread_index = index % threads_.size();
     LoopThread& thread = threads_[thread_index];
-    clients_.push_back(
-        {.index = index,
-         .thread_index = thread_index,
-         .backend = create_backend(thread.get_loop(), thread.get_network(), index),
-         .observer = create_backend(thread.get_loop(), thread.get_network(), index + 1),
-         .loop = thread.get_loop()});
+    clients_.push_back({.index = index,
+                        .thread_index = thread_index,
+                        .backend = create_backend(thread.loop, thread.network, index),
+                        .observer = create_backend(thread.loop, thread.network, index + 1),
+                        .loop = thread.loop});
   }
-  for (LoopThread& thread : threads_) thread.start();
+  for (LoopThread& thread : threads_) thread.loop.start("bench");
 }
 
 ClientPool::~ClientPool() {
-  for (LoopThread& thread : threads_) thread.stop();
+  for (LoopThread& thread : threads_) {
+    thread.loop.stop();
+    thread.loop.join();
+  }
 }
+
+std::size_t ClientPool::get_thread_count() const { return threads_.size(); }
 
 void ClientPool::run_on_each_client(const std::function<Task<void>(ClientContext&)>& create_task,
                                     const std::function<void()>& poll) {
-  std::vector<std::future<void>> futures;
+  std::vector<std::future<Outcome>> futures;
   futures.reserve(clients_.size());
   for (ClientContext& client : clients_) {
     futures.push_back(threads_[client.thread_index].submit(create_task(client)));
@@ -66,7 +111,7 @@ void ClientPool::run_pipelined(
     std::size_t item_count, const std::function<Task<void>(Backend&, std::size_t)>& create_task) {
   const std::size_t worker_count = std::min(item_count, std::max(kPipelineDepth, clients_.size()));
   std::atomic<std::size_t> next_index = 0;
-  std::vector<std::future<void>> futures;
+  std::vector<std::future<Outcome>> futures;
   futures.reserve(worker_count);
   for (std::size_t worker = 0; worker < worker_count; ++worker) {
     const ClientContext& client = clients_[worker % clients_.size()];

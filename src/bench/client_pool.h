@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "bench/backend.h"
-#include "bench/loop_thread.h"
 
 namespace tetherfs::bench {
 
@@ -21,7 +20,7 @@ struct ClientContext {
 };
 
 // Clients that are distributed over event loop threads. Its methods block the calling thread until
-// all their tasks have finished, and then rethrow one exception that escaped a task.
+// all their tasks have finished. If a Violation escaped a task, they then throw a SetupError.
 class ClientPool {
  public:
   ClientPool(const BackendFactory& create_backend, std::size_t client_count,
@@ -30,9 +29,7 @@ class ClientPool {
   ClientPool& operator=(const ClientPool&) = delete;
   ~ClientPool();
 
-  [[nodiscard]] std::size_t get_client_count() const { return clients_.size(); }
-  [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
-  [[nodiscard]] ClientContext& get_client(std::size_t index) { return clients_[index]; }
+  [[nodiscard]] std::size_t get_thread_count() const;
 
   // Runs one task on each client's thread. Meanwhile the calling thread runs `poll`, if it is set,
   // twice per second.
@@ -44,6 +41,8 @@ class ClientPool {
                      const std::function<Task<void>(Backend&, std::size_t index)>& create_task);
 
  private:
+  struct LoopThread;
+
   std::vector<LoopThread> threads_;
   std::vector<ClientContext> clients_;
 };

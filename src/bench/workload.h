@@ -48,7 +48,7 @@ class Workload {
  public:
   virtual ~Workload() = default;
 
-  // Builds the tree in the empty directory `root`. Throws Violation.
+  // Builds the tree in the empty directory `root`. Throws SetupError.
   virtual void preload(ClientPool& pool, const Directory& root) = 0;
   // Called after preload. The workload and `context` outlive the result.
   [[nodiscard]] virtual std::unique_ptr<WorkloadClient> create_client(ClientContext& context) = 0;

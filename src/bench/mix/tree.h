@@ -50,7 +50,7 @@ struct Tree {
 // with fewer than two working directories.
 [[nodiscard]] Tree generate_tree(const WorkloadOptions& options);
 
-// Creates `tree` in `root` and stores its ids and paths. Throws Violation.
+// Creates `tree` in `root` and stores its ids and paths. Throws SetupError.
 void preload_tree(ClientPool& pool, const Directory& root, Tree& tree);
 
 // Returns the number of the preloaded entry that has `name`, or nothing for any other name.
