@@ -38,7 +38,10 @@ struct AsioEventLoop::Reactor {
 };
 
 AsioEventLoop::AsioEventLoop()
-    : reactor_(std::make_unique<Reactor>()), random_(create_seeded_generator()) {}
+    : reactor_(std::make_unique<Reactor>()), random_(create_seeded_generator()) {
+  // Constructs spdlog's static registry now, so that it also outlives a loop with static lifetime.
+  spdlog::default_logger_raw();
+}
 
 AsioEventLoop::~AsioEventLoop() {
   stop();
