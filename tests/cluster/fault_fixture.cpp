@@ -27,12 +27,23 @@ void FaultTest::inject_faults(ConcurrentLoad& load) {
   load.wait_for_progress();
   for (int server = 1; server <= kServerCount; ++server) {
     inject_fault(server);
-    if (GetParam() != Fault::kKillAllServers) load.wait_for_progress(server);
+    if (GetParam() != Fault::kKillAllServers) {
+      load.wait_for_progress(server);
+      expect_others_running(server);
+    }
     repair_fault(server);
     load.wait_for_progress();
   }
   load.stop();
   cluster_->wait_until_replicated();
+}
+
+// A repair would silently restart a server that had crashed.
+void FaultTest::expect_others_running(int server) const {
+  for (int other = 1; other <= kServerCount; ++other) {
+    EXPECT_TRUE(other == server || is_process_running(cluster_->get_pid(other)))
+        << "server " << other << " has crashed";
+  }
 }
 
 void FaultTest::inject_fault(int server) {

@@ -37,6 +37,7 @@ class FaultTest : public testing::TestWithParam<Fault> {
   void inject_faults(ConcurrentLoad& load);
 
  private:
+  void expect_others_running(int server) const;
   void inject_fault(int server);
   void repair_fault(int server);
 

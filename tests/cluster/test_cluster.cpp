@@ -87,10 +87,16 @@ TestCluster::TestCluster(int server_count, const Arguments& options) : server_co
 }
 
 TestCluster::~TestCluster() {
-  if (!testing::Test::HasFailure() && std::uncaught_exceptions() == 0) return;
+  run_tetherfs({"cluster", "stop", get_directory()});
   constexpr std::size_t kTailBytes = 4096;
   for (int server = 1; server <= server_count_; ++server) {
     const std::string log = read_text_file(get_server_directory(server) / "server.log");
+    for (const char* marker : {"fatal: ", "terminate called", "Sanitizer"}) {
+      const std::size_t index = log.find(marker);
+      EXPECT_EQ(index, std::string::npos)
+          << "server " << server << ": " << log.substr(index, kTailBytes);
+    }
+    if (!testing::Test::HasFailure() && std::uncaught_exceptions() == 0) continue;
     std::cerr << "--- log of server " << server << '\n'
               << log.substr(log.size() - std::min(log.size(), kTailBytes));
   }

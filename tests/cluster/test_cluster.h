@@ -31,8 +31,9 @@ class TemporaryDirectory {
 };
 
 // A running cluster of real server processes, managed with `tetherfs cluster`. Servers are numbered
-// from 1. Every method throws std::runtime_error on failure. If the test has failed, the destructor
-// prints the end of each server's log.
+// from 1. Every method throws std::runtime_error on failure. The destructor fails the test if a
+// server logged a failed check or a sanitizer report, and prints the end of each log if the test
+// has failed.
 class TestCluster {
  public:
   // Passes `options` to `tetherfs cluster start`. --cores defaults to 2.
