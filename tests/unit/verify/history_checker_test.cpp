@@ -16,7 +16,7 @@ using testing::HasSubstr;
 
 constexpr ObjectId kFirst{2};
 constexpr ObjectId kSecond{3};
-const Reply kSuccess;
+constexpr std::monostate kSuccess;
 
 Attributes make_file(ObjectId id, std::uint64_t size = 0, std::uint32_t link_count = 1) {
   return {.id = id, .mode = 0644, .link_count = link_count, .size = size};

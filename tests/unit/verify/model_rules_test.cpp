@@ -15,10 +15,6 @@ using testing::IsEmpty;
 using testing::IsSupersetOf;
 using testing::UnorderedElementsAre;
 
-const Credentials kOwner{.uid = 10, .gid = 10};
-const Credentials kGroupMember{.uid = 11, .gid = 11, .supplementary_groups = {10}};
-const Credentials kOtherUser{.uid = 12, .gid = 12};
-
 class ModelRulesTest : public testing::Test {
  protected:
   ModelRulesTest() { set_mode(kRootId, 0777); }
@@ -39,13 +35,13 @@ class ModelRulesTest : public testing::Test {
   }
 
   ObjectId create_file(ObjectId directory, const std::string& name, std::uint32_t mode = 0644) {
-    return get_reply<CreateResult>(calls::CreateFile{directory, name, {.mode = mode}}, kOwner)
+    return get_reply<CreateResult>(calls::CreateFile{directory, name, {.mode = mode}}, owner_)
         .attributes.id;
   }
 
   ObjectId create_directory(ObjectId directory, const std::string& name,
                             std::uint32_t mode = 0755) {
-    return get_reply(calls::CreateDirectory{directory, name, {.mode = mode}}, kOwner).id;
+    return get_reply(calls::CreateDirectory{directory, name, {.mode = mode}}, owner_).id;
   }
 
   void set_mode(ObjectId object, std::uint32_t mode) {
@@ -56,6 +52,9 @@ class ModelRulesTest : public testing::Test {
     return get_reply(calls::GetAttributes{object, Via::kDescriptor});
   }
 
+  const Credentials owner_{.uid = 10, .gid = 10};
+  const Credentials group_member_{.uid = 11, .gid = 11, .supplementary_groups = {10}};
+  const Credentials other_user_{.uid = 12, .gid = 12};
   Tree tree_{0, 0};
 
  private:
@@ -123,19 +122,19 @@ TEST_F(ModelRulesTest, RefusesCycleInEitherDirectionOfAnExchange) {
 TEST_F(ModelRulesTest, MovingADirectoryToAnotherParentNeedsWriteAccessToIt) {
   create_directory(kRootId, "moved");
   const ObjectId target = create_directory(kRootId, "target", 0777);
-  EXPECT_THAT(run_call(calls::Rename{kRootId, "moved", target, "x"}, kOtherUser),
+  EXPECT_THAT(run_call(calls::Rename{kRootId, "moved", target, "x"}, other_user_),
               ElementsAre(Error::kAccessDenied));
-  EXPECT_THAT(run_call(calls::Rename{kRootId, "moved", kRootId, "x"}, kOtherUser), IsEmpty());
+  EXPECT_THAT(run_call(calls::Rename{kRootId, "moved", kRootId, "x"}, other_user_), IsEmpty());
 }
 
 TEST_F(ModelRulesTest, AppliesExactlyOneClassOfPermissionBits) {
   const ObjectId file = create_file(kRootId, "f", 0042);
-  EXPECT_THAT(run_call(calls::CheckAccess{file, kAccessRead}, kOwner),
+  EXPECT_THAT(run_call(calls::CheckAccess{file, kAccessRead}, owner_),
               ElementsAre(Error::kAccessDenied));
-  EXPECT_THAT(run_call(calls::CheckAccess{file, kAccessRead}, kGroupMember), IsEmpty());
-  EXPECT_THAT(run_call(calls::Write{file, 0, "x"}, kGroupMember),
+  EXPECT_THAT(run_call(calls::CheckAccess{file, kAccessRead}, group_member_), IsEmpty());
+  EXPECT_THAT(run_call(calls::Write{file, 0, "x"}, group_member_),
               ElementsAre(Error::kAccessDenied));
-  EXPECT_THAT(run_call(calls::Write{file, 0, "x", Via::kDescriptor}, kGroupMember), IsEmpty());
+  EXPECT_THAT(run_call(calls::Write{file, 0, "x", Via::kDescriptor}, group_member_), IsEmpty());
   EXPECT_THAT(run_call(calls::CheckAccess{file, kAccessRead | kAccessWrite}), IsEmpty());
   EXPECT_THAT(run_call(calls::CheckAccess{file, kAccessExecute}),
               ElementsAre(Error::kAccessDenied));
@@ -144,8 +143,9 @@ TEST_F(ModelRulesTest, AppliesExactlyOneClassOfPermissionBits) {
 TEST_F(ModelRulesTest, StickyDirectoryProtectsEntriesOfOtherUsers) {
   set_mode(kRootId, 01777);
   create_file(kRootId, "f");
-  EXPECT_THAT(run_call(calls::Unlink{kRootId, "f"}, kOtherUser), ElementsAre(Error::kNotPermitted));
-  EXPECT_THAT(run_call(calls::Unlink{kRootId, "f"}, kOwner), IsEmpty());
+  EXPECT_THAT(run_call(calls::Unlink{kRootId, "f"}, other_user_),
+              ElementsAre(Error::kNotPermitted));
+  EXPECT_THAT(run_call(calls::Unlink{kRootId, "f"}, owner_), IsEmpty());
 }
 
 TEST_F(ModelRulesTest, SetgidDirectoryPassesOnItsGroup) {
@@ -159,9 +159,9 @@ TEST_F(ModelRulesTest, SetgidDirectoryPassesOnItsGroup) {
 TEST_F(ModelRulesTest, WriteTruncateAndChownClearPrivilegeBits) {
   const ObjectId file = create_file(kRootId, "f", 06755);
   EXPECT_EQ(get_reply(calls::Write{file, {}, "x"}).mode, 06755);
-  EXPECT_EQ(get_reply(calls::Write{file, {}, "x"}, kOwner).mode, 0755);
+  EXPECT_EQ(get_reply(calls::Write{file, {}, "x"}, owner_).mode, 0755);
   set_mode(file, 06644);
-  EXPECT_EQ(get_reply(calls::SetAttributes{file, {.size = 0}}, kOwner).mode, 02644);
+  EXPECT_EQ(get_reply(calls::SetAttributes{file, {.size = 0}}, owner_).mode, 02644);
   set_mode(file, 06755);
   EXPECT_EQ(get_reply(calls::SetAttributes{file, {.uid = 5}}).mode, 0755);
 }
@@ -169,18 +169,18 @@ TEST_F(ModelRulesTest, WriteTruncateAndChownClearPrivilegeBits) {
 TEST_F(ModelRulesTest, OnlyTheOwnerChangesModeAndOnlyTheSuperuserTheOwner) {
   const ObjectId file = create_file(kRootId, "f", 0666);
   const auto is_refused = ElementsAre(Error::kNotPermitted);
-  EXPECT_THAT(run_call(calls::SetAttributes{file, {.mode = 0}}, kOtherUser), is_refused);
-  EXPECT_THAT(run_call(calls::SetAttributes{file, {.uid = 12}}, kOwner), is_refused);
-  EXPECT_THAT(run_call(calls::SetAttributes{file, {.gid = 12}}, kOwner), is_refused);
+  EXPECT_THAT(run_call(calls::SetAttributes{file, {.mode = 0}}, other_user_), is_refused);
+  EXPECT_THAT(run_call(calls::SetAttributes{file, {.uid = 12}}, owner_), is_refused);
+  EXPECT_THAT(run_call(calls::SetAttributes{file, {.gid = 12}}, owner_), is_refused);
   const AttributeChanges touch{.access_time = TimeChange{}, .modification_time = TimeChange{}};
-  EXPECT_THAT(run_call(calls::SetAttributes{file, touch}, kOtherUser), IsEmpty());
+  EXPECT_THAT(run_call(calls::SetAttributes{file, touch}, other_user_), IsEmpty());
 }
 
 TEST_F(ModelRulesTest, ReportsEveryApplicableError) {
   const ObjectId directory = create_directory(kRootId, "d");
   create_file(directory, "f");
   const CreateOptions too_large{.content = std::string(kMaxInlineFileBytes + 1, 'x')};
-  EXPECT_THAT(run_call(calls::CreateFile{directory, "f", too_large}, kOtherUser),
+  EXPECT_THAT(run_call(calls::CreateFile{directory, "f", too_large}, other_user_),
               UnorderedElementsAre(Error::kFileTooLarge, Error::kAccessDenied, Error::kExists));
   EXPECT_THAT(run_call(calls::Lookup{directory, std::string(kMaxNameBytes + 1, 'x')}),
               IsSupersetOf({Error::kNameTooLong}));
