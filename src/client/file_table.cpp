@@ -21,13 +21,18 @@ void keep_newer(Attributes& attributes, const Attributes& candidate) {
   if (candidate.change_time > attributes.change_time) attributes = candidate;
 }
 
+// Takes a copy of `cache`, whose File may be destroyed meanwhile.
+Task<void> evict(ExternalCache cache, Notifier& evicted) {
+  co_await cache.evict();
+  evicted.notify_all();
+}
+
 }  // namespace
 
 Task<Result<void>> FileTable::synchronize(const Call& call, ObjectId file) {
   // The external cache refills from this client's, so that must be current first.
   if (const auto state = find(file)) ++state->cache_epoch;
-  co_await evict_external_caches(file, /*only_writable=*/false);
-  co_return co_await drain(call, file);
+  co_return co_await evict_and_drain(call, file, EvictedCaches::kAll);
 }
 
 void FileTable::set_lease(ObjectId file, std::uint64_t lease) {
@@ -108,7 +113,9 @@ Task<Result<void>> FileTable::drain(const Call& call, ObjectId file) {
 
 Task<Result<void>> FileTable::drain_all(const Call& call) {
   std::vector<Task<Result<void>>> tasks;
-  for (const ObjectId file : unflushed_) tasks.push_back(drain_with_external_caches(call, file));
+  for (const ObjectId file : unflushed_) {
+    tasks.push_back(evict_and_drain(call, file, EvictedCaches::kWritable));
+  }
   for (const Result<void>& status :
        co_await runtime::when_all(session_.get_loop(), std::move(tasks))) {
     if (!status) co_return status;
@@ -117,7 +124,7 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
 }
 
 Task<Result<void>> FileTable::flush_for_publication(const Call& call, ObjectId file) {
-  const auto drained = co_await drain_with_external_caches(call, file);
+  const auto drained = co_await evict_and_drain(call, file, EvictedCaches::kWritable);
   const auto state = find(file);
   if (state && state->failure) co_return state->failure->error;
   co_return drained;
@@ -144,21 +151,19 @@ void FileTable::clear_failure(ObjectId file) {
   }
 }
 
-Task<Result<void>> FileTable::drain_with_external_caches(const Call& call, ObjectId file) {
-  co_await evict_external_caches(file, /*only_writable=*/true);
-  co_return co_await drain(call, file);
-}
-
-Task<void> FileTable::evict_external_caches(ObjectId file, bool only_writable) {
+Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file,
+                                              EvictedCaches caches) {
   const auto state = find(file);
-  if (!state) co_return;
-  // A File may be destroyed during the eviction, so its function is copied.
-  const std::list<ExternalCache> caches = state->external_caches;
-  std::vector<Task<void>> evictions;
-  for (const ExternalCache& cache : caches) {
-    if (cache.is_writable || !only_writable) evictions.push_back(cache.evict());
+  if (!state) co_return {};
+  Notifier evicted(session_.get_loop());
+  runtime::TaskScope evictions;
+  for (const ExternalCache& cache : state->external_caches) {
+    if (cache.is_writable || caches == EvictedCaches::kAll) evictions.spawn(evict(cache, evicted));
   }
-  co_await runtime::when_all(session_.get_loop(), std::move(evictions));
+  while (evictions.get_task_count() > 0) {
+    if (!co_await evicted.wait(call.deadline)) co_return Error::kUnavailable;
+  }
+  co_return co_await state->buffer.drain(call.deadline);
 }
 
 void FileTable::record_commit(FileState& state, const Attributes& attributes) {

@@ -83,8 +83,9 @@ class FileTable {
   void clear_failure(ObjectId file);
 
  private:
-  Task<Result<void>> drain_with_external_caches(const Call& call, ObjectId file);
-  Task<void> evict_external_caches(ObjectId file, bool only_writable);
+  enum class EvictedCaches : std::uint8_t { kAll, kWritable };
+
+  Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches);
   void record_commit(FileState& state, const Attributes& attributes);
   void record_failure(const std::shared_ptr<FileState>& state, Error error);
   void update_unflushed(const FileState& state);

@@ -8,10 +8,17 @@
 namespace tetherfs::mount {
 namespace {
 
-Task<Reply> get_attributes(Upcall upcall, ObjectId object) {
+// The kernel passes a descriptor when it needs only the size, for a read or a seek. Any other
+// GETATTR may be a stat, whose times must not change again when buffered writes commit.
+Task<Reply> get_attributes(Upcall upcall, ObjectId object, bool has_descriptor) {
   upcall.get_state().threads.record_get_attributes(upcall.get_thread());
-  const auto attributes = co_await upcall.get_client().get_attributes(
-      upcall.get_context_without_groups(), object, Via::kDescriptor);
+  Client& client = upcall.get_client();
+  const Context context = upcall.get_context_without_groups();
+  if (!has_descriptor) {
+    const auto drained = co_await client.drain_writes(context, object);
+    if (!drained) co_return drained.error();
+  }
+  const auto attributes = co_await client.get_attributes(context, object, Via::kDescriptor);
   if (!attributes) co_return attributes.error();
   co_return *attributes;
 }
@@ -41,8 +48,8 @@ Task<Reply> get_file_system_statistics(Upcall /*upcall*/) {
 }  // namespace
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-    Upcall::serve(request, get_attributes, to_object_id(node));
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    Upcall::serve(request, get_attributes, to_object_id(node), file != nullptr);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields,
                           fuse_file_info* file) {

@@ -1,31 +1,74 @@
 #include <fcntl.h>
+#include <unistd.h>
 
-#include <optional>
 #include <string>
 
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
 #include "mount/upcall.h"
 
-// A write is durable and visible to every client when it returns. FLUSH and FSYNC therefore have no
-// callback, which the kernel treats as success.
 namespace tetherfs::mount {
 namespace {
 
-Task<Reply> read_file(Upcall upcall, ObjectId file, std::uint64_t offset, std::uint32_t length) {
-  auto content = co_await upcall.get_client().read(upcall.get_context_without_groups(), file,
-                                                   offset, length, Via::kDescriptor);
-  if (!content) co_return content.error();
-  co_return DataReply{std::move(content->data)};
+OpenFile& get_open_file(const Upcall& upcall, std::uint64_t descriptor) {
+  return upcall.get_state().descriptors.get_open_file(descriptor);
 }
 
-Task<Reply> write_file(Upcall upcall, ObjectId file, std::optional<std::uint64_t> offset,
-                       std::string data) {
+Reply make_empty_reply(const Result<void>& status) {
+  if (!status) return status.error();
+  return EmptyReply{};
+}
+
+Task<Reply> read_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
+                      std::uint32_t length) {
+  auto data = co_await get_open_file(upcall, file.fh)
+                  .read(upcall.get_context_without_groups(), offset, length, file);
+  if (!data) co_return data.error();
+  co_return DataReply{std::move(*data)};
+}
+
+Task<Reply> write_file(Upcall upcall, fuse_file_info file, std::uint64_t offset, std::string data) {
   const std::size_t byte_count = data.size();
-  const auto attributes = co_await upcall.get_client().write(
-      upcall.get_context_without_groups(), file, offset, std::move(data), Via::kDescriptor);
-  if (!attributes) co_return attributes.error();
+  const auto status =
+      co_await get_open_file(upcall, file.fh)
+          .write(upcall.get_context_without_groups(), offset, std::move(data), file);
+  if (!status) co_return status.error();
   co_return WriteReply{byte_count};
+}
+
+Task<Reply> close_file(Upcall upcall, std::uint64_t descriptor) {
+  co_return make_empty_reply(
+      co_await get_open_file(upcall, descriptor).close(upcall.get_context_without_groups()));
+}
+
+Task<Reply> sync_file(Upcall upcall, std::uint64_t descriptor) {
+  File& file = get_open_file(upcall, descriptor).get_file();
+  co_return make_empty_reply(co_await file.flush(upcall.get_context_without_groups()));
+}
+
+// Reserves no space: every write goes to a new chunk, so a reservation could not cover it.
+Task<Reply> allocate_range(Upcall upcall, std::uint64_t descriptor, int mode, std::uint64_t offset,
+                           std::uint64_t length) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return Error::kUnsupported;
+  File& file = get_open_file(upcall, descriptor).get_file();
+  const Context context = upcall.get_context_without_groups();
+  Result<void> status;
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) status = co_await file.extend(context, offset + length);
+  if (status && (mode & kZeroingModes) != 0) {
+    status = co_await file.punch_hole(context, offset, length);
+  }
+  co_return make_empty_reply(status);
+}
+
+// The kernel handles every `whence` but SEEK_DATA and SEEK_HOLE.
+Task<Reply> seek_file(Upcall upcall, std::uint64_t descriptor, std::uint64_t offset, int whence) {
+  File& file = get_open_file(upcall, descriptor).get_file();
+  const auto position =
+      co_await file.seek(upcall.get_context_without_groups(), offset,
+                         whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole);
+  if (!position) co_return position.error();
+  co_return SeekReply{*position};
 }
 
 Task<Reply> read_symlink(Upcall upcall, ObjectId symlink) {
@@ -38,16 +81,26 @@ Task<Reply> read_symlink(Upcall upcall, ObjectId symlink) {
 }  // namespace
 
 void add_data_operations(fuse_lowlevel_ops& operations) {
-  operations.read = [](fuse_req_t request, fuse_ino_t node, std::size_t size, off_t offset,
-                       fuse_file_info*) {
-    Upcall::serve(request, read_file, to_object_id(node), offset, size);
+  operations.read = [](fuse_req_t request, fuse_ino_t, std::size_t size, off_t offset,
+                       fuse_file_info* file) {
+    Upcall::serve(request, read_file, *file, offset, size);
   };
-  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, std::size_t size,
+  operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, std::size_t size,
                         off_t offset, fuse_file_info* file) {
-    // For an append, `offset` is the kernel's copy of the size, which may be out of date.
-    const bool is_append = (file->flags & O_APPEND) != 0;
-    Upcall::serve(request, write_file, to_object_id(node),
-                  is_append ? std::nullopt : std::optional(offset), std::string(data, size));
+    Upcall::serve(request, write_file, *file, offset, std::string(data, size));
+  };
+  operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+    Upcall::serve(request, close_file, file->fh);
+  };
+  operations.fsync = [](fuse_req_t request, fuse_ino_t, int /*is_data_only*/,
+                        fuse_file_info* file) { Upcall::serve(request, sync_file, file->fh); };
+  operations.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
+                            fuse_file_info* file) {
+    Upcall::serve(request, allocate_range, file->fh, mode, offset, length);
+  };
+  operations.lseek = [](fuse_req_t request, fuse_ino_t, off_t offset, int whence,
+                        fuse_file_info* file) {
+    Upcall::serve(request, seek_file, file->fh, offset, whence);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
     Upcall::serve(request, read_symlink, to_object_id(node));

@@ -1,10 +1,13 @@
 #include "mount/descriptor_table.h"
 
+#include <utility>
+
 namespace tetherfs::mount {
 
-std::uint64_t DescriptorTable::add(ObjectId object) {
+std::uint64_t DescriptorTable::add(ObjectId object, std::unique_ptr<OpenFile> file) {
   if (open_counts_[object]++ == 0) client_.retain(object);
   descriptors_[++last_descriptor_].object = object;
+  descriptors_[last_descriptor_].file = std::move(file);
   return last_descriptor_;
 }
 

@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
+#include <utility>
 
 namespace tetherfs::mount {
 namespace {
@@ -12,8 +13,11 @@ constexpr int kMaxUpcallsPerWakeUp = 64;
 
 }  // namespace
 
-DeviceReader::DeviceReader(runtime::AsioEventLoop& loop, fuse_session& session)
-    : loop_(loop), session_(session), device_(loop.get_io_context(), fuse_session_fd(&session)) {
+DeviceReader::DeviceReader(runtime::AsioEventLoop& loop, fuse_session& session,
+                           runtime::Callback on_unmount)
+    : session_(session),
+      on_unmount_(std::move(on_unmount)),
+      device_(loop.get_io_context(), fuse_session_fd(&session)) {
   device_.non_blocking(true);
   wait_for_upcalls();
 }
@@ -33,7 +37,7 @@ void DeviceReader::read_upcalls() {
     const int result = fuse_session_receive_buf(&session_, &buffer_);
     if (result == -EAGAIN || result == -EINTR) break;
     if (result < 0) throw std::system_error(-result, std::generic_category(), "reading /dev/fuse");
-    if (result == 0) return loop_.stop();
+    if (result == 0) return on_unmount_();
     fuse_session_process_buf(&session_, &buffer_);
   }
   wait_for_upcalls();

@@ -8,11 +8,11 @@
 namespace tetherfs::mount {
 
 // Reads upcalls from the FUSE device on the event loop that also runs the client, so an upcall
-// needs no hand-over between threads. Stops the loop when the file system is unmounted.
+// needs no hand-over between threads. Calls `on_unmount` once, after the last upcall.
 class DeviceReader {
  public:
   // Destroy the reader after `loop` has finished.
-  DeviceReader(runtime::AsioEventLoop& loop, fuse_session& session);
+  DeviceReader(runtime::AsioEventLoop& loop, fuse_session& session, runtime::Callback on_unmount);
   DeviceReader(const DeviceReader&) = delete;
   DeviceReader& operator=(const DeviceReader&) = delete;
   ~DeviceReader();
@@ -21,8 +21,8 @@ class DeviceReader {
   void wait_for_upcalls();
   void read_upcalls();
 
-  runtime::AsioEventLoop& loop_;
   fuse_session& session_;
+  runtime::Callback on_unmount_;
   asio::posix::stream_descriptor device_;
   fuse_buf buffer_{};  // libfuse allocates its memory with malloc.
 };

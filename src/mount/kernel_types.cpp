@@ -15,6 +15,8 @@ using std::chrono::seconds;
 
 // The kernel's __FMODE_EXEC, which marks an open by execve(2).
 constexpr int kOpenForExecution = 0x20;
+// Programs size their buffers by it, also for random reads.
+constexpr blksize_t kPreferredIoBytes = 128 * kKibibyte;
 
 timespec to_timespec(Timestamp time) {
   timespec result{.tv_sec = time.time_since_epoch() / seconds(1),
@@ -43,8 +45,9 @@ struct stat to_stat(const Attributes& attributes) {
   result.st_uid = attributes.uid;
   result.st_gid = attributes.gid;
   result.st_size = static_cast<off_t>(attributes.size);
-  result.st_blksize = kMaxInlineBytes;
-  result.st_blocks = (result.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
+  result.st_blksize = kPreferredIoBytes;
+  result.st_blocks =
+      static_cast<blkcnt_t>((attributes.allocated_bytes + S_BLKSIZE - 1) / S_BLKSIZE);
   result.st_atim = to_timespec(attributes.access_time);
   result.st_mtim = to_timespec(attributes.modification_time);
   result.st_ctim = to_timespec(attributes.change_time);

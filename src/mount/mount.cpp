@@ -10,6 +10,7 @@
 
 #include <asio/signal_set.hpp>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "client/factory.h"
 #include "mount/device_reader.h"
@@ -24,6 +25,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kDevicePath = "/dev/fuse";
+// Bounds the kernel's read-ahead, page write-back and asynchronous I/O upcalls in progress.
+constexpr unsigned kMaxBackgroundUpcalls = 128;
+constexpr std::chrono::seconds kShutdownTimeout{30};
 
 fuse_lowlevel_ops make_operations() {
   fuse_lowlevel_ops operations{};
@@ -31,6 +35,9 @@ fuse_lowlevel_ops make_operations() {
   operations.init = [](void* /*user_data*/, fuse_conn_info* connection) {
     connection->want |=
         FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS;
+    // It would add a GETATTR to every read(2). Opens and locks revalidate the pages instead.
+    connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+    connection->max_background = kMaxBackgroundUpcalls;
   };
   add_name_operations(operations);
   add_attribute_operations(operations);
@@ -53,6 +60,18 @@ fuse_session* create_session(MountState** state) {
   fuse_opt_free_args(&arguments);
   if (session == nullptr) throw SetupError("cannot create a FUSE session");
   return session;
+}
+
+// Upcalls are answered until the end, because the kernel's modified pages arrive as upcalls.
+Task<void> shut_down(MountState& state, runtime::AsioEventLoop& loop) {
+  if (!co_await state.client.drain_writes({.timeout = kShutdownTimeout}, std::nullopt)) {
+    spdlog::error("discarding buffered writes: the cluster did not store them within {} s",
+                  kShutdownTimeout.count());
+  }
+  state.is_stopping = true;
+  state.upcalls.cancel_all();
+  co_await state.page_cache.wait_for_evictions();
+  loop.stop();
 }
 
 }  // namespace
@@ -83,11 +102,15 @@ void Mount::serve(const client::ClientConfig& config) {
   runtime::AsioEventLoop loop;
   runtime::TcpNetwork network(loop);
   const std::unique_ptr<Client> client = client::create_client(loop, network, config);
-  MountState state{loop, *client};
+  MountState state{loop, *client, {loop, *session_}};
   state_ = &state;
-  const DeviceReader reader(loop, *session_);
+  runtime::TaskScope shutdown;
+  const auto start_shutdown = [&] {
+    if (shutdown.get_task_count() == 0) shutdown.spawn(shut_down(state, loop));
+  };
+  const DeviceReader reader(loop, *session_, start_shutdown);
   asio::signal_set signals(loop.get_io_context(), SIGINT, SIGTERM, SIGHUP);
-  signals.async_wait([&loop](std::error_code /*error*/, int /*signal*/) { loop.stop(); });
+  signals.async_wait([&](std::error_code /*error*/, int /*signal*/) { start_shutdown(); });
   loop.run();
   state_ = nullptr;
 }

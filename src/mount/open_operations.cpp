@@ -9,12 +9,16 @@
 namespace tetherfs::mount {
 namespace {
 
-fuse_file_info add_descriptor(const Upcall& upcall, const Attributes& object) {
-  fuse_file_info file{};
-  file.fh = upcall.get_state().descriptors.add(object.id);
-  // The page cache limits reads to the kernel's copy of the size, and splits appends at pages.
-  file.direct_io = object.type == ObjectType::kFile;
-  return file;
+fuse_file_info add_descriptor(const Upcall& upcall, const Attributes& object, int flags) {
+  MountState& state = upcall.get_state();
+  fuse_file_info reply{};
+  std::unique_ptr<OpenFile> file;
+  if (object.type == ObjectType::kFile) {
+    file = std::make_unique<OpenFile>(state.client, state.page_cache, object, flags);
+    file->set_cache_flags(reply);
+  }
+  reply.fh = state.descriptors.add(object.id, std::move(file));
+  return reply;
 }
 
 // Returns the attributes of `object` after any truncation.
@@ -33,7 +37,7 @@ Task<Reply> open_object(Upcall upcall, ObjectId id, int flags) {
   if (state.threads.record_open(upcall.get_thread(), id, is_orphan)) co_return Error::kStale;
   object = co_await apply_truncate_flag(upcall, *object, flags);
   if (!object) co_return object.error();
-  co_return add_descriptor(upcall, *object);
+  co_return add_descriptor(upcall, *object, flags);
 }
 
 // Another client created the name after the kernel's lookup. The kernel takes the object for a new
@@ -57,7 +61,7 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, *file, flags);
   if (!file) co_return file.error();
-  co_return CreateReply{upcall.make_entry(*file), add_descriptor(upcall, *file)};
+  co_return CreateReply{upcall.make_entry(*file), add_descriptor(upcall, *file, flags)};
 }
 
 Task<Reply> release_descriptor(Upcall upcall, std::uint64_t descriptor) {

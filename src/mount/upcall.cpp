@@ -33,6 +33,13 @@ struct ReplySender {
   void operator()(const DataReply& reply) const {
     fuse_reply_buf(request, reply.data.data(), reply.data.size());
   }
+  void operator()(SeekReply reply) const {
+    if (reply.offset) {
+      fuse_reply_lseek(request, static_cast<off_t>(*reply.offset));
+    } else {
+      fuse_reply_err(request, ENXIO);
+    }
+  }
   void operator()(const SymlinkReply& reply) const {
     fuse_reply_readlink(request, reply.target.c_str());
   }
@@ -64,6 +71,7 @@ Task<std::optional<Reply>> run_until_killed(Upcall upcall, Task<Reply> handler) 
 Task<void> answer_upcall(Upcall upcall, Task<Reply> handler) {
   fuse_req_t request = upcall.get_request();
   absl::Cleanup answer_at_shutdown = [request] { fuse_reply_err(request, ENOTCONN); };
+  if (upcall.get_state().is_stopping) co_return;
   const std::optional<Reply> reply = co_await run_until_killed(upcall, std::move(handler));
   std::move(answer_at_shutdown).Cancel();
   if (reply) {

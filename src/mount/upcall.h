@@ -3,6 +3,7 @@
 #include <sys/statvfs.h>
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <utility>
 #include <variant>
@@ -20,8 +21,10 @@ namespace tetherfs::mount {
 struct MountState {
   runtime::EventLoop& loop;
   Client& client;
+  PageCache page_cache;
   DescriptorTable descriptors{client};
   ThreadTracker threads{};
+  bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
 };
 
@@ -33,6 +36,9 @@ struct CreateReply {
 struct DataReply {
   std::string data;
 };
+struct SeekReply {
+  std::optional<std::uint64_t> offset;  // Empty means ENXIO.
+};
 struct SymlinkReply {
   std::string target;
 };
@@ -41,8 +47,9 @@ struct WriteReply {
 };
 
 // The answer to an upcall.
-using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
-                           CreateReply, DataReply, SymlinkReply, WriteReply, struct statvfs>;
+using Reply =
+    std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info, CreateReply,
+                 DataReply, SeekReply, SymlinkReply, WriteReply, struct statvfs>;
 
 // One request from the kernel. Valid until it is answered.
 class Upcall {

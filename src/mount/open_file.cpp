@@ -1,0 +1,100 @@
+#include "mount/open_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <utility>
+
+namespace tetherfs::mount {
+namespace {
+
+// Reading needs the page cache for shared mappings. Writing is better off without it: the kernel
+// would split writes at page boundaries, which tears appends, and would clear setuid bits with a
+// chmod that only the owner may make.
+bool should_use_page_cache(const Attributes& file, int flags) {
+  if ((flags & O_ACCMODE) == O_RDONLY) return true;
+  return (flags & O_ACCMODE) == O_RDWR && (flags & O_APPEND) == 0 &&
+         (file.mode & (S_ISUID | S_ISGID)) == 0;
+}
+
+}  // namespace
+
+OpenFile::OpenFile(Client& client, PageCache& page_cache, const Attributes& file, int flags)
+    : client_(client),
+      page_cache_(page_cache),
+      id_(file.id),
+      is_writable_((flags & O_ACCMODE) != O_RDONLY),
+      uses_page_cache_(should_use_page_cache(file, flags)) {
+  std::optional<ExternalCache> cache;
+  if (uses_page_cache_) {
+    page_cache_.add_reader(id_);
+    cache = {.evict = [&page_cache, id = id_] { return page_cache.evict(id); },
+             .is_writable = is_writable_};
+  }
+  file_ = client_.open_file(file, std::move(cache));
+  keeps_pages_ = page_cache_.has_version(id_, file.change_time);
+  if (is_writable_) {
+    // A write that is lost leaves its bytes in the pages and does not move the change time.
+    page_cache_.clear_version(id_);
+  } else {
+    unconfirmed_version_ = file.change_time;
+  }
+}
+
+OpenFile::~OpenFile() {
+  if (uses_page_cache_) page_cache_.remove_reader(id_);
+}
+
+void OpenFile::set_cache_flags(fuse_file_info& reply) const {
+  reply.direct_io = !uses_page_cache_;
+  reply.keep_cache = keeps_pages_;
+}
+
+Task<Result<std::string>> OpenFile::read(Context context, std::uint64_t offset,
+                                         std::uint32_t length, fuse_file_info request) {
+  confirm_version();
+  if ((request.flags & O_DIRECT) == 0) {
+    co_return co_await file_->read(std::move(context), offset, length);
+  }
+  auto content = co_await client_.read(std::move(context), id_, offset, length, Via::kDescriptor);
+  if (!content) co_return content.error();
+  co_return std::move(content->data);
+}
+
+Task<Result<void>> OpenFile::write(Context context, std::uint64_t offset, std::string data,
+                                   fuse_file_info request) {
+  const std::size_t length = data.size();
+  // For an append, `offset` is the kernel's copy of the size, which may be out of date.
+  const bool is_append = (request.flags & O_APPEND) != 0 && !request.writepage;
+  auto status = co_await (is_append ? file_->append(context, std::move(data))
+                                    : file_->write(context, offset, std::move(data)));
+  if (status && must_flush(request)) status = co_await file_->flush(context);
+  // Other descriptors must not keep reading the old bytes from the page cache.
+  if (!uses_page_cache_ && !request.writepage && page_cache_.has_readers(id_)) {
+    co_await page_cache_.evict(id_, offset, is_append ? 0 : length);
+  }
+  co_return status;
+}
+
+Task<Result<void>> OpenFile::close(Context context) {
+  confirm_version();
+  has_been_closed_ = true;
+  if (!is_writable_) co_return {};
+  co_return co_await file_->flush(std::move(context));
+}
+
+bool OpenFile::must_flush(const fuse_file_info& write_request) const {
+  // O_SYNC includes the bit of O_DSYNC.
+  if (!write_request.writepage) return (write_request.flags & (O_DSYNC | O_DIRECT)) != 0;
+  // No FLUSH follows the munmap of a closed file. An eviction writes one page at a time, and its
+  // caller flushes afterwards.
+  return has_been_closed_ && !page_cache_.is_evicting(id_);
+}
+
+void OpenFile::confirm_version() {
+  if (const auto version = std::exchange(unconfirmed_version_, std::nullopt)) {
+    page_cache_.set_version(id_, *version);
+  }
+}
+
+}  // namespace tetherfs::mount

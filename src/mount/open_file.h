@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "mount/fuse.h"
+#include "mount/page_cache.h"
+#include "tetherfs/client.h"
+
+namespace tetherfs::mount {
+
+// One open file description of a regular file: a File, kept coherent with the page cache.
+class OpenFile {
+ public:
+  // `file` must have been read during the open, and `flags` are those of open(2).
+  OpenFile(Client& client, PageCache& page_cache, const Attributes& file, int flags);
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  ~OpenFile();
+
+  // Sets the caching flags of the reply to OPEN or CREATE.
+  void set_cache_flags(fuse_file_info& reply) const;
+
+  [[nodiscard]] File& get_file() const { return *file_; }
+
+  // Each serves an upcall. `request` has the flags that the description has now.
+  Task<Result<std::string>> read(Context context, std::uint64_t offset, std::uint32_t length,
+                                 fuse_file_info request);
+  Task<Result<void>> write(Context context, std::uint64_t offset, std::string data,
+                           fuse_file_info request);
+  // Runs for the close(2) of every duplicate of the descriptor.
+  Task<Result<void>> close(Context context);
+
+ private:
+  [[nodiscard]] bool must_flush(const fuse_file_info& write_request) const;
+  void confirm_version();
+
+  Client& client_;
+  PageCache& page_cache_;
+  const ObjectId id_;
+  const bool is_writable_;
+  const bool uses_page_cache_;
+  bool keeps_pages_ = false;
+  bool has_been_closed_ = false;
+  // The change time at the open, until an upcall proves that the kernel has dropped older pages.
+  std::optional<Timestamp> unconfirmed_version_;
+  std::unique_ptr<File> file_;
+};
+
+}  // namespace tetherfs::mount
