@@ -21,9 +21,11 @@ if(NOT TETHERFS_SANITIZERS)
   target_link_libraries(tetherfs_simulator PRIVATE PkgConfig::jemalloc)
 endif()
 
+# The simulator uses every core by itself.
 function(add_simulation_test name)
   add_test(NAME simulation.${name} COMMAND ${ARGN})
-  set_tests_properties(simulation.${name} PROPERTIES LABELS simulation TIMEOUT 1800)
+  set_tests_properties(simulation.${name} PROPERTIES LABELS simulation TIMEOUT 1800
+                       RUN_SERIAL ON)
 endfunction()
 
 if(TETHERFS_SANITIZERS)

@@ -1,5 +1,6 @@
 #include "simulation/liveness_phase.h"
 
+#include <ranges>
 #include <set>
 #include <span>
 #include <tuple>
@@ -179,11 +180,11 @@ class LivenessPhase {
   }
 
   void remove_entries(const std::vector<EntryHint>& entries) {
-    for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+    for (const EntryHint& entry : std::views::reverse(entries)) {
       const auto remove =
-          entry->type == ObjectType::kDirectory ? &Client::remove_directory : &Client::unlink;
+          entry.type == ObjectType::kDirectory ? &Client::remove_directory : &Client::unlink;
       std::ignore = require_success(
-          "a removal", (choose_client().*remove)(context_, entry->key.directory, entry->key.name));
+          "a removal", (choose_client().*remove)(context_, entry.key.directory, entry.key.name));
     }
   }
 

@@ -128,7 +128,14 @@ Task<void> Workload::write_random_file(Session session) {
   if (random_.generate_bool(0.01)) offset = kMaxInlineFileBytes - random_.generate_below(12);
   const std::string data = generate_content();
   const Via via = choose_via();
-  return discard_result(session.client.write(generate_context(), file, offset, data, via));
+  Client& client = session.client;
+  const Result<Attributes> result =
+      co_await client.write(generate_context(), file, offset, data, via);
+  // An overwrite changes no attribute, so only a read tells the checker whether it was applied.
+  if (result.has_error(Error::kOutcomeUnknown) || result.has_error(Error::kUnavailable)) {
+    co_await discard_result(
+        client.read({.timeout = std::nullopt}, file, 0, kMaxInlineFileBytes, Via::kDescriptor));
+  }
 }
 
 Task<void> Workload::change_random_attributes(Session session) {
