@@ -131,6 +131,8 @@ void Node::set_reachable(ServerId peer, bool is_reachable) {
 
 void Node::on_peer_restarted(ServerId peer) {
   suspect_peer(peer);
+  // Recovery may have discarded acknowledged entries, and a rejection never lowers match_index.
+  if (Progress* progress = find_mutable_progress(peer)) progress->match_index = 0;
   restart_replication(peer);
 }
 

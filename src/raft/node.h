@@ -99,7 +99,7 @@ class Node {
   void set_reachable(ServerId peer, bool is_reachable);
   // If `peer` is the leader, stops waiting for it and starts or permits an election.
   void suspect_peer(ServerId peer);
-  // `peer` lost its volatile state.
+  // `peer` lost its volatile state, and counts toward a majority only once it acknowledges again.
   void on_peer_restarted(ServerId peer);
 
   // Starts a pre-vote, if this node is a voter without a leader.

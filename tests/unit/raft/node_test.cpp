@@ -143,6 +143,15 @@ TEST_F(NodeTest, RepeatsALostProbeToAMemberThatHasEveryEntry) {
   EXPECT_TRUE(get_node(kA).is_in_sync(kB));
 }
 
+TEST_F(NodeTest, RepairsAMemberThatRestartedWithoutAnAcknowledgedEntry) {
+  propose_commands(kA, 3);
+  group->restart_without_last_entry(kB);
+  propose_commands(kA, 1);
+  group->run_ticks(10);
+  EXPECT_EQ(get_node(kB).get_commit_index(), 1 + 4);
+  EXPECT_TRUE(get_node(kA).is_in_sync(kB));
+}
+
 TEST_F(NodeTest, MemberIsNotInSyncUntilItHasApplied) {
   start_group({.max_apply_lag_entries = 3});
   propose_commands(kA, 10);

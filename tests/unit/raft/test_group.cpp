@@ -76,6 +76,12 @@ void TestGroup::restart_server(ServerId server) {
   }
 }
 
+void TestGroup::restart_without_last_entry(ServerId server) {
+  auto& entries = machines_.at(server).durable.entries;
+  entries.erase(std::prev(entries.end()));
+  restart_server(server);
+}
+
 void TestGroup::compact_log(ServerId server) {
   collect_output(server);
   while (sync_write(server)) collect_output(server);
