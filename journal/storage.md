@@ -32,6 +32,12 @@ Two hazards were found by reasoning:
   the frame and its own sync would write nothing. Recovery writes the last frame again. The
   simulated disk does not model this, so no test covers it.
 
+The first version read damage to the last frame as a torn write, and an idle server's last frame
+stays last indefinitely. A synced marker would double the syncs, so the marker is only written: the
+kernel's writeback makes it durable. It lies where the next frame starts, because an unsynced marker
+before that frame could be lost alone and look like damage. Its cost, one `pwrite` per commit that
+has no successor waiting, was not measured.
+
 ## Preallocation
 
 Write plus `fdatasync` of one frame, in µs, about 2,000 samples each:

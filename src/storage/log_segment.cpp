@@ -150,6 +150,11 @@ void LogSegment::replay_tail(FrameVisitor visitor) {
   tail.append(kSectorBytes, '\0');
   file_->write_at(last_frame_offset, tail);
   file_->sync();
+  write_sync_marker();
+}
+
+void LogSegment::write_sync_marker() {
+  file_->write_at(frames_.end, encode_frame({}, salt_, frames_.end));
 }
 
 void LogSegment::read_frames(ByteRange range, FrameVisitor visitor) const {
@@ -185,6 +190,7 @@ std::uint64_t LogSegment::visit_valid_frames(std::string_view bytes, std::uint64
                                              FrameVisitor visitor) const {
   proto::WalRecords records;
   while (const std::optional<std::string_view> body = decode_frame(bytes, salt_, offset)) {
+    if (body->empty()) break;  // A sync marker.
     if (!parse_body(*body, records)) throw_damage(offset, "a frame holds malformed records");
     const std::uint64_t frame_bytes = get_frame_bytes(body->size());
     visitor({offset, offset + frame_bytes}, records);

@@ -52,11 +52,16 @@ class LogSegment {
   // Returns the range that append_frame would give to `body`.
   [[nodiscard]] ByteRange get_next_frame(std::string_view body) const;
 
-  // If the file must grow, also writes zeros after the frame, but not beyond `max_file_bytes`: a
-  // sync of blocks that already exist commits no file system metadata.
+  // `body` is not empty. If the file must grow, also writes zeros after the frame, but not beyond
+  // `max_file_bytes`: a sync of blocks that already exist commits no file system metadata.
   void append_frame(std::string_view body, std::uint64_t max_file_bytes);
 
   void sync() { file_->sync(); }
+
+  // Writes a frame with an empty body, which the next frame overwrites. Once it reaches the disk,
+  // recovery can tell damage to the last frame from a torn write. Every frame must have been
+  // synced.
+  void write_sync_marker();
 
  private:
   [[nodiscard]] std::string read_bytes(ByteRange range) const;

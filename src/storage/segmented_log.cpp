@@ -166,6 +166,8 @@ void SegmentedLog::append_records(std::string_view encoded_records) {
 
 void SegmentedLog::sync() { get_newest_segment().sync(); }
 
+void SegmentedLog::write_sync_marker() { get_newest_segment().write_sync_marker(); }
+
 // A file gets a segment's name only once its checkpoint is durable, so a crash cannot tear that.
 void SegmentedLog::add_segment() {
   const SegmentNumber number = segments_.empty() ? 1 : get_newest_number() + 1;

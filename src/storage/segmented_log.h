@@ -34,6 +34,9 @@ class SegmentedLog {
   void append_records(std::string_view encoded_records);
   void sync();
 
+  // As in LogSegment.
+  void write_sync_marker();
+
   // Turns segments without live entries into spare files. Every frame must have been synced.
   void release_segments();
 

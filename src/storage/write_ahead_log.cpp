@@ -85,10 +85,14 @@ void WriteAheadLog::sync_commit() {
   log_->release_segments();
   std::vector<CompactionRequest> requests = log_->get_compaction_requests();
 
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   compaction_requests_.swap(requests);
-  is_committing_ = !next_commit_.waiters.empty();
-  if (is_committing_) executor_.post([this] { write_commit(); });
+  const bool has_next_commit = is_committing_ = !next_commit_.waiters.empty();
+  const bool has_next_frame = !next_commit_.records.empty();
+  lock.unlock();
+  // The next frame proves this sync as well as a marker does.
+  if (!has_next_frame) log_->write_sync_marker();
+  if (has_next_commit) executor_.post([this] { write_commit(); });
 }
 
 void WriteAheadLog::notify_waiters() {

@@ -59,6 +59,11 @@ class WriteAheadLogTest : public testing::Test, public LogServer {
     disk.open_file(get_segment_name(segment_number))->write_at(offset, bytes);
   }
 
+  // A frame whose sync never returned has no marker after it.
+  void erase_sync_marker(std::uint64_t offset) {
+    overwrite_bytes(1, offset, std::string(kSectorBytes, '\0'));
+  }
+
   void expect_start_error(int segment_number, const std::string& cause) {
     EXPECT_THAT([&] { start(); },
                 ThrowsMessage<SetupError>(
@@ -166,6 +171,7 @@ TEST_F(WriteAheadLogTest, IdleGroupKeepsItsStateWithoutPinningSegments) {
 TEST_F(WriteAheadLogTest, TornLastFrameIsDiscarded) {
   append_entries(1, 2);
   overwrite_bytes(1, kFirstFrameOffset + kSectorBytes + 30, "torn");
+  erase_sync_marker(kFirstFrameOffset + 2 * kSectorBytes);
   start();
   EXPECT_THAT(log->take_recovered_log(kGroup).entries, ElementsAre(make_entry(1)));
 }
@@ -177,6 +183,7 @@ TEST_F(WriteAheadLogTest, LaterWriteCannotCompleteADiscardedFrame) {
   std::string second_sector(kSectorBytes, '\0');
   disk.open_file(get_segment_name(1))->read_at(kFirstFrameOffset + kSectorBytes, second_sector);
   overwrite_bytes(1, kFirstFrameOffset + kSectorBytes, std::string(kSectorBytes, '\0'));
+  erase_sync_marker(kFirstFrameOffset + 2 * kSectorBytes);
   start();
 
   // The only sector to survive of a new frame with the same payload.
@@ -188,6 +195,19 @@ TEST_F(WriteAheadLogTest, LaterWriteCannotCompleteADiscardedFrame) {
 TEST_F(WriteAheadLogTest, DamageBeforeALaterFrameIsRefused) {
   append_entries(1, 3);
   overwrite_bytes(1, kFirstFrameOffset + kSectorBytes, std::string(kSectorBytes, '\0'));
+  expect_start_error(1, "offset 1536");
+}
+
+TEST_F(WriteAheadLogTest, DamageToTheSyncedLastFrameIsRefused) {
+  append_entries(1, 2);
+  overwrite_bytes(1, kFirstFrameOffset + kSectorBytes + 30, "damage");
+  expect_start_error(1, "offset 1536");
+}
+
+TEST_F(WriteAheadLogTest, DamageToTheLastFrameIsRefusedAfterARestart) {
+  append_entries(1, 2);
+  restart_after_power_loss();
+  overwrite_bytes(1, kFirstFrameOffset + kSectorBytes + 30, "damage");
   expect_start_error(1, "offset 1536");
 }
 
