@@ -20,7 +20,13 @@ OrphanCollector::OrphanCollector(LeaderTerm& term)
       grace_period_(std::chrono::milliseconds(term.state.parameters.orphan_grace_milliseconds())) {}
 
 void OrphanCollector::handle_report(const proto::ReportOpenRequest& request) {
-  reported_in_this_period_.insert(request.objects().begin(), request.objects().end());
+  for (const std::uint64_t object : request.objects()) {
+    // A client may report any id. Only ids that exist may grow the set beyond the object count.
+    if (reported_in_this_period_.size() < term_.state.header->object_count() ||
+        reported_in_this_period_.contains(object) || term_.state.objects.find(ObjectId{object})) {
+      reported_in_this_period_.insert(object);
+    }
+  }
 }
 
 Task<void> OrphanCollector::collect_periodically() {

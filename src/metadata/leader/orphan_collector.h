@@ -33,7 +33,7 @@ class OrphanCollector {
   std::deque<Checkpoint> checkpoints_;
   OrphanQueue::Item last_collected_;
 
-  // A report protects its objects for one to two periods. Recording it reads nothing from disk.
+  // A report protects its objects for one to two periods.
   absl::flat_hash_set<std::uint64_t> reported_in_this_period_;
   absl::flat_hash_set<std::uint64_t> reported_in_previous_period_;
 };

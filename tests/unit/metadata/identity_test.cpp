@@ -56,6 +56,19 @@ TEST_F(IdentityTest, OrphanIsStaleByHandleAndLivesWhileItIsReported) {
   EXPECT_TRUE(get_attributes(file, Via::kDescriptor).has_error(Error::kStale));
 }
 
+TEST_F(IdentityTest, ReportsOfNonexistentObjectsDoNotDisplaceAnOpenOrphan) {
+  const ObjectId file = create(make_create(kRootId, "file"));
+  ASSERT_TRUE(send(make_remove(kRootId, "file")));
+  for (int round = 0; round < 10; ++round) {
+    run_for(kOrphanGrace / 2);
+    for (std::uint64_t offset = 1; offset <= 8; ++offset) {
+      report_open(ObjectId{to_underlying(file) + offset});
+    }
+    report_open(file);
+  }
+  EXPECT_TRUE(get_attributes(file, Via::kDescriptor));
+}
+
 TEST_F(IdentityTest, NewLeaderWaitsAWholeGracePeriod) {
   const ObjectId file = create(make_create(kRootId, "file"));
   ASSERT_TRUE(send(make_remove(kRootId, "file")));
