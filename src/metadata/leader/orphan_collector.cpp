@@ -15,7 +15,13 @@ OrphanCollector::OrphanCollector(LeaderTerm& term)
     : term_(term), grace_period_(term.shard.get_orphan_grace_period()) {}
 
 void OrphanCollector::handle_report(const proto::ReportOpenRequest& request) {
-  reported_in_this_period_.insert(request.objects().begin(), request.objects().end());
+  for (const std::uint64_t object : request.objects()) {
+    // A client may report any id. Only ids that exist may grow the set beyond the object count.
+    if (reported_in_this_period_.size() < term_.state.header->object_count() ||
+        reported_in_this_period_.contains(object) || term_.state.objects.find(ObjectId{object})) {
+      reported_in_this_period_.insert(object);
+    }
+  }
 }
 
 Task<void> OrphanCollector::collect_periodically() {
