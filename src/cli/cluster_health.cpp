@@ -112,13 +112,18 @@ class HealthCollector {
   std::vector<ServerHealth> servers_;
 };
 
+bool has_every_chunk(const proto::ReplicaStatus& replica) {
+  return replica.missing_chunk_count() == 0 && !replica.is_reconciling_chunks();
+}
+
 std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
                                          std::span<const ServerHealth> servers) {
   std::map<std::uint32_t, const proto::ReplicaStatus*> leaders;
-  std::set<std::uint32_t> responsive_servers;
+  // By group and server.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, const proto::ReplicaStatus*> replicas;
   for (const ServerHealth& server : servers) {
-    if (!server.error) responsive_servers.insert(server.info.id());
     for (const proto::ReplicaStatus& replica : server.status.replicas()) {
+      replicas[{replica.group(), server.info.id()}] = &replica;
       if (!replica.is_serving()) continue;
       const proto::ReplicaStatus*& leader = leaders[replica.group()];
       if (leader == nullptr || replica.term() > leader->term()) leader = &replica;
@@ -131,10 +136,13 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
     if (!leaders.contains(placement->group())) continue;
     group.leader = *leaders[placement->group()];
     for (const std::uint32_t server : placement->servers()) {
-      if (responsive_servers.contains(server) &&
-          std::ranges::count(group.leader->in_sync_servers(), server) != 0) {
-        group.in_sync_servers.push_back(server);
+      const auto replica = replicas.find({placement->group(), server});
+      if (replica == replicas.end() ||
+          std::ranges::count(group.leader->in_sync_servers(), server) == 0) {
+        continue;
       }
+      ++group.caught_up_count;
+      if (has_every_chunk(*replica->second)) group.in_sync_servers.push_back(server);
     }
   }
   return groups;
@@ -171,6 +179,9 @@ ClusterHealth collect_cluster_health(const client::ClientConfig& config) {
   for (ServerHealth& server : health.servers) {
     server.leader_count =
         std::ranges::count_if(server.status.replicas(), &proto::ReplicaStatus::is_serving);
+    for (const proto::ReplicaStatus& replica : server.status.replicas()) {
+      server.missing_chunk_count += replica.missing_chunk_count();
+    }
   }
   if (map.version() != 0) health.groups = evaluate_groups(map, health.servers);
   return health;
@@ -179,6 +190,10 @@ ClusterHealth collect_cluster_health(const client::ClientConfig& config) {
 std::vector<std::string> describe_problems(const ClusterHealth& health) {
   std::vector<std::string> problems;
   for (const ServerHealth& server : health.servers) {
+    if (server.missing_chunk_count > 0) {
+      problems.push_back(fmt::format("server {} is fetching {} missing or damaged chunks",
+                                     server.info.id(), server.missing_chunk_count));
+    }
     if (!server.error) continue;
     problems.push_back(fmt::format(
         "server {} at {} {}", server.info.id(), server.info.address(),

@@ -18,18 +18,19 @@ struct ServerHealth {
   // The replicas of all shards, and the sums of their counters.
   proto::ShardStatus status;
   std::uint32_t leader_count = 0;
+  std::uint64_t missing_chunk_count = 0;
 };
 
 struct GroupHealth {
   proto::GroupPlacement placement;
   // The status of the serving leader with the highest term.
   std::optional<proto::ReplicaStatus> leader;
-  // The replicas that the leader reports as caught up, and whose servers answered.
+  // How many replicas the leader reports as caught up, of those whose servers answered.
+  int caught_up_count = 0;
+  // Those of them that also hold every chunk.
   std::vector<std::uint32_t> in_sync_servers;
 
-  [[nodiscard]] bool is_available() const {
-    return 2 * std::ssize(in_sync_servers) > placement.servers_size();
-  }
+  [[nodiscard]] bool is_available() const { return 2 * caught_up_count > placement.servers_size(); }
   [[nodiscard]] bool is_fully_replicated() const {
     return std::ssize(in_sync_servers) == placement.servers_size();
   }
@@ -38,7 +39,7 @@ struct GroupHealth {
 struct ClusterHealth {
   std::uint64_t map_version = 0;
   std::vector<ServerHealth> servers;
-  // The partitions, then the control group. Empty if no server answered.
+  // In ascending order. Empty if no server answered.
   std::vector<GroupHealth> groups;
 
   [[nodiscard]] bool is_available() const;

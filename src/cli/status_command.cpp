@@ -39,13 +39,20 @@ Json encode_server(const ServerHealth& server) {
           {"cores", server.status.shard_count()},
           {"replica_count", server.status.replicas_size()},
           {"leader_count", server.leader_count},
+          {"missing_chunk_count", server.missing_chunk_count},
           {"cpu_microseconds", server.status.process_cpu_microseconds()},
           {"counters", std::map<std::string, std::uint64_t>(counters.begin(), counters.end())}};
 }
 
+const char* get_kind_name(GroupId group) {
+  if (is_partition(group)) return "partition";
+  return is_chunk_group(group) ? "chunk" : "control";
+}
+
 Json encode_group(const GroupHealth& group) {
+  const GroupId id{group.placement.group()};
   Json json = {{"id", group.placement.group()},
-               {"kind", is_partition(GroupId{group.placement.group()}) ? "partition" : "control"},
+               {"kind", get_kind_name(id)},
                {"state", get_state_name(group)},
                {"servers", group.placement.servers()},
                {"in_sync_servers", group.in_sync_servers},
@@ -54,7 +61,12 @@ Json encode_group(const GroupHealth& group) {
     json["leader"] = group.leader->leader();
     json["term"] = group.leader->term();
     json["commit_index"] = group.leader->commit_index();
-    json["object_count"] = group.leader->object_count();
+    if (is_chunk_group(id)) {
+      json["chunk_count"] = group.leader->chunk_count();
+      json["chunk_bytes"] = group.leader->chunk_bytes();
+    } else {
+      json["object_count"] = group.leader->object_count();
+    }
   }
   return json;
 }

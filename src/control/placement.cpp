@@ -95,6 +95,22 @@ proto::GroupPlacement place_group(GroupId group, const std::vector<Member>& ring
   return placement;
 }
 
+// A server leads consecutive groups, which are balanced over its shards at any shard count.
+void place_groups(GroupId first_group, std::uint32_t group_count, const std::vector<Member>& ring,
+                  std::size_t replica_count,
+                  google::protobuf::RepeatedPtrField<proto::GroupPlacement>& placements) {
+  std::uint32_t begin = 0;
+  for (std::size_t leader_index = 0; leader_index < ring.size(); ++leader_index) {
+    const auto end = static_cast<std::uint32_t>(
+        ((leader_index + 1) * group_count + ring.size() - 1) / ring.size());
+    for (std::uint32_t index = begin; index < end; ++index) {
+      placements.Add(place_group(GroupId{to_underlying(first_group) + index}, ring, leader_index,
+                                 replica_count, index - begin, end - begin));
+    }
+    begin = end;
+  }
+}
+
 void validate_arguments(std::span<const proto::ServerInfo> servers, std::uint32_t replica_count,
                         std::uint32_t partition_count) {
   if (servers.empty() || servers.size() > kMaxServerCount) {
@@ -137,17 +153,9 @@ proto::ClusterMap make_initial_map(std::span<const proto::ServerInfo> servers,
   map.set_version(1);
   *map.mutable_parameters() = parameters;
   map.mutable_servers()->Add(servers.begin(), servers.end());
-  // A server leads consecutive groups, which are balanced over its shards at any shard count.
-  std::uint32_t first_group = 0;
-  for (std::size_t leader_index = 0; leader_index < ring.size(); ++leader_index) {
-    const auto end_group = static_cast<std::uint32_t>(
-        ((leader_index + 1) * partition_count + ring.size() - 1) / ring.size());
-    for (std::uint32_t group = first_group; group < end_group; ++group) {
-      *map.add_partitions() = place_group(GroupId{group}, ring, leader_index, group_size,
-                                          group - first_group, end_group - first_group);
-    }
-    first_group = end_group;
-  }
+  place_groups(kRootPartition, partition_count, ring, group_size, *map.mutable_partitions());
+  place_groups(kFirstChunkGroup, std::max<std::uint32_t>(partition_count, servers.size()), ring,
+               group_size, *map.mutable_chunk_groups());
   *map.mutable_control_group() =
       place_group(kControlGroup, ring, ring.size() - 1, group_size, 0, 1);
   return map;

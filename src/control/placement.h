@@ -16,6 +16,7 @@ inline constexpr std::uint32_t kMaxServerCount = 1000;
                                                         std::uint32_t shard_count);
 
 // Returns version 1 of the map of a new file system. The result depends only on the arguments.
+// There are as many chunk groups as partitions, and at least one per server.
 //
 // Each group gets `replica_count` replicas, or one per server if there are fewer servers, in
 // distinct failure domains. An empty failure domain is a domain of its own. Leaders and replicas

@@ -56,6 +56,7 @@ Result<LogIndex> Node::propose_membership(proto::Membership membership) {
   }
   proto::RaftEntry entry;
   entry.set_term(get_term());
+  membership.set_version(log_.get_membership().version() + 1);
   *entry.mutable_membership() = std::move(membership);
   append_entry(std::move(entry));
   auto& leader = std::get<Leader>(role_);

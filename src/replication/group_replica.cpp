@@ -24,6 +24,7 @@ GroupReplica::GroupReplica(ShardContext& shard, GroupId group,
     : shard_(shard),
       group_(group),
       preferred_leader_(preferred_leader),
+      initial_membership_(initial_membership),
       store_(shard.store, group),
       node_(recover_node(shard, group, store_, initial_membership)),
       compactor_(get_parts()),
@@ -35,6 +36,10 @@ GroupReplica::GroupReplica(ShardContext& shard, GroupId group,
   state_machine_->load();
   track_members();
   if (preferred_leader == shard.server) node_.campaign();
+}
+
+proto::Membership GroupReplica::get_applied_membership() const {
+  return read_applied_membership(group_, store_, initial_membership_);
 }
 
 Task<Result<std::any>> GroupReplica::propose(Term term, std::string command) {

@@ -39,13 +39,14 @@ class GroupReplica final : public Replica {
   [[nodiscard]] LogIndex get_applied_index() const override {
     return store_.get_applied_position().index;
   }
+  [[nodiscard]] proto::Membership get_applied_membership() const override;
   [[nodiscard]] std::optional<ServerId> get_leader() const override { return node_.get_leader(); }
   [[nodiscard]] std::optional<Term> get_leader_term() const override { return leader_term_; }
   Task<Result<std::any>> propose(Term term, std::string command) override;
   Task<Result<void>> wait_for_read_barrier() override;
 
   [[nodiscard]] StateMachine& get_state_machine() { return *state_machine_; }
-  // Sets every field except object_count.
+  // Sets the fields that do not depend on the state machine.
   [[nodiscard]] proto::ReplicaStatus get_status() const;
 
   // Events.
@@ -87,6 +88,7 @@ class GroupReplica final : public Replica {
   ShardContext& shard_;
   GroupId group_;
   ServerId preferred_leader_;
+  proto::Membership initial_membership_;
   storage::GroupStore store_;
   raft::Node node_;
   proto::Membership tracked_membership_;

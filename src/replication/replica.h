@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "protocol/raft.pb.h"
 #include "storage/row_store.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
@@ -40,6 +41,8 @@ class Replica {
   [[nodiscard]] virtual GroupId get_group() const = 0;
   [[nodiscard]] virtual storage::RowStore& get_store() = 0;
   [[nodiscard]] virtual LogIndex get_applied_index() const = 0;
+  // As of the applied index, so a state machine may depend on it.
+  [[nodiscard]] virtual proto::Membership get_applied_membership() const = 0;
   [[nodiscard]] virtual std::optional<ServerId> get_leader() const = 0;
   // Has a value between on_leadership_gained and on_leadership_lost.
   [[nodiscard]] virtual std::optional<Term> get_leader_term() const = 0;

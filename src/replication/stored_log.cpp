@@ -49,6 +49,12 @@ raft::Log make_empty_log(storage::LogPosition base, const proto::Membership& mem
 
 }  // namespace
 
+proto::Membership read_applied_membership(GroupId group, const storage::GroupStore& store,
+                                          const proto::Membership& initial_membership) {
+  const std::string& metadata = store.get_replica_metadata();
+  return metadata.empty() ? initial_membership : decode_membership(group, metadata);
+}
+
 raft::Node recover_node(ShardContext& shard, GroupId group, const storage::GroupStore& store,
                         const proto::Membership& initial_membership) {
   storage::RecoveredLog recovered = shard.log.take_recovered_log(group);
@@ -59,9 +65,7 @@ raft::Node recover_node(ShardContext& shard, GroupId group, const storage::Group
         to_underlying(group), applied.index, recovered.base.index));
   }
   // This is the membership at the applied index, and none before that index is ever asked for.
-  const proto::Membership membership = store.get_replica_metadata().empty()
-                                           ? initial_membership
-                                           : decode_membership(group, store.get_replica_metadata());
+  const proto::Membership membership = read_applied_membership(group, store, initial_membership);
   raft::Log log = make_empty_log(recovered.base, membership);
   for (storage::LogEntry& entry : recovered.entries) log.append(decode_entry(group, entry));
 

@@ -27,4 +27,7 @@ void encode_write(GroupId group, const raft::Output::Write& write, const raft::L
 [[nodiscard]] std::vector<proto::RaftEntry> decode_entries(GroupId group,
                                                            std::vector<storage::LogEntry> entries);
 
+[[nodiscard]] proto::Membership read_applied_membership(
+    GroupId group, const storage::GroupStore& store, const proto::Membership& initial_membership);
+
 }  // namespace tetherfs::replication

@@ -39,6 +39,7 @@ class Channel final : private runtime::ConnectionHandler {
   void fail_all_calls();
 
   void on_frame(std::string_view frame) override;
+  void on_partial_frame() override { monitor_.record_input(); }
   void on_close() override;
   void complete_handshake(const proto::HelloReply& reply);
   void close_connection();

@@ -19,6 +19,9 @@ using runtime::MonotonicTime;
 
 constexpr runtime::Duration kMinBackoff = std::chrono::milliseconds(1);
 constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(100);
+// Each refused write has used the link for a whole chunk.
+constexpr runtime::Duration kMinOverloadBackoff = std::chrono::milliseconds(20);
+constexpr runtime::Duration kMaxOverloadBackoff = std::chrono::seconds(2);
 // Ends an attempt at a server that answers pings while its disk is stalled.
 constexpr runtime::Duration kAttemptTimeout = std::chrono::seconds(30);
 
@@ -75,6 +78,7 @@ Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId own
 
   absl::flat_hash_set<std::uint32_t> full_groups;
   Backoff backoff(kMinBackoff, kMaxBackoff);
+  Backoff overload_backoff(kMinOverloadBackoff, kMaxOverloadBackoff);
   while (std::cmp_less(full_groups.size(), map->chunk_groups_size())) {
     const proto::GroupPlacement& group = choose_group(*map);
     if (full_groups.contains(group.group())) continue;
@@ -83,9 +87,10 @@ Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId own
     if (response.error() == Error::kStale) co_return Error::kStale;
     if (response.error() == Error::kNoSpace) {
       full_groups.insert(group.group());
-    } else if (!co_await wait_to_retry(loop_, backoff, deadline)) {
-      co_return Error::kUnavailable;
+      continue;
     }
+    Backoff& delay = response.error() == Error::kOverloaded ? overload_backoff : backoff;
+    if (!co_await wait_to_retry(loop_, delay, deadline)) co_return Error::kUnavailable;
   }
   co_return Error::kNoSpace;
 }

@@ -25,8 +25,8 @@ class InboundHandler {
   virtual ~InboundHandler() = default;
 
   // `request` outlives the Task, which runs to completion even if its connection closes. The
-  // RpcServer sets Response.call_id.
-  virtual Task<proto::Response> handle_request(const proto::Request& request) = 0;
+  // handler may take data out of its body. The RpcServer sets Response.call_id.
+  virtual Task<proto::Response> handle_request(proto::Request& request) = 0;
 
   // `payload` is valid until the return. Returns false if it is malformed, which closes the
   // connection.
@@ -47,7 +47,8 @@ struct RpcServerOptions {
   std::size_t max_queued_bytes = 8 * kMebibyte;
   // Requests that are already active may add to that. Above this, they answer Error::kInterrupted.
   std::size_t max_queued_bytes_while_paused = 64 * kMebibyte;
-  // A paused connection cannot read pings, so it sends a pong at this interval.
+  // A connection that is paused or receives a large frame cannot read pings, so it sends a pong at
+  // this interval.
   runtime::Duration paused_pong_interval = std::chrono::milliseconds(25);
 };
 

@@ -54,6 +54,14 @@ void Session::on_frame(std::string_view frame) {
   update_backpressure();
 }
 
+// The sender's pings wait behind the rest of the frame.
+void Session::on_partial_frame() {
+  const runtime::MonotonicTime now = server_.loop_.get_monotonic_time();
+  if (state_ != State::kEstablished || now < next_progress_pong_time_) return;
+  next_progress_pong_time_ = now + server_.options_.paused_pong_interval;
+  send_pong();
+}
+
 void Session::on_close() {
   connection_.reset();
   handshake_timer_.cancel();
@@ -159,7 +167,8 @@ bool Session::has_capacity_for(const proto::Request& request) const {
   const std::size_t active_count = server_.get_active_request_count();
   const std::size_t shard_limit = server_.options_.max_active_requests_per_shard;
   if (is_part_of_transaction(request)) return active_count / 2 < shard_limit;
-  return active_count < shard_limit && !has_too_many_requests();
+  // A chunk that is refused has already crossed the link, and the shard bounds their bytes.
+  return active_count < shard_limit && (request.has_store_chunk() || !has_too_many_requests());
 }
 
 bool Session::has_too_many_requests() const {

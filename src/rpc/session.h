@@ -24,6 +24,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   enum class State : std::uint8_t { kAwaitingHello, kRefused, kEstablished };
 
   void on_frame(std::string_view frame) override;
+  void on_partial_frame() override;
   void on_close() override;
 
   // Returns false if the connection must close.
@@ -50,6 +51,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   runtime::Timer pause_timer_;  // Pending while receipt is paused.
 
   std::size_t bytes_since_pong_ = 0;
+  runtime::MonotonicTime next_progress_pong_time_ = runtime::MonotonicTime::min();
   std::uint64_t highest_call_id_ = 0;
   absl::flat_hash_set<std::uint64_t> active_call_ids_;
   std::size_t active_request_bytes_ = 0;

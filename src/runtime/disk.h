@@ -27,13 +27,18 @@ class File {
   [[nodiscard]] virtual std::uint64_t get_size() = 0;
 };
 
-// One flat directory. Creations, renames and removals are durable after sync_directory.
+// One directory. Creations, renames and removals are durable after sync_directory.
 class Disk {
  public:
   virtual ~Disk() = default;
 
   // Creates the file if it is absent.
   [[nodiscard]] virtual std::unique_ptr<File> open_file(const std::string& name) = 0;
+  // Throws with ENOENT if the file is absent.
+  [[nodiscard]] virtual std::unique_ptr<File> open_for_reading(const std::string& name) = 0;
+  // Durably creates the directory if it is absent. This Disk must outlive the result.
+  [[nodiscard]] virtual std::unique_ptr<Disk> open_subdirectory(const std::string& name) = 0;
+  [[nodiscard]] virtual bool has_file(const std::string& name) = 0;
   // Returns the names of the regular files in ascending order.
   [[nodiscard]] virtual std::vector<std::string> list_files() = 0;
   virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;

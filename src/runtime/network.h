@@ -19,6 +19,8 @@ class ConnectionHandler {
 
   // `frame` is valid until the callback returns.
   virtual void on_frame(std::string_view frame) = 0;
+  // Part of a frame has arrived. On a slow link this is the only sign of life for a long time.
+  virtual void on_partial_frame() {}
   // The last callback: the connection failed, the peer closed it, or a frame was oversized.
   virtual void on_close() = 0;
 };

@@ -29,8 +29,8 @@ auto call_or_throw(std::string_view action, const fs::path& path, SystemCall sys
 
 class PosixFile final : public File {
  public:
-  explicit PosixFile(fs::path path)
-      : path_(std::move(path)), descriptor_(open_path(path_, O_RDWR | O_CREAT)) {}
+  PosixFile(fs::path path, int flags)
+      : path_(std::move(path)), descriptor_(open_path(path_, flags)) {}
 
   std::size_t read_at(std::uint64_t offset, std::span<char> buffer) override {
     std::size_t total_bytes = 0;
@@ -83,8 +83,18 @@ class PosixDisk final : public Disk {
         descriptor_(open_path(directory_, O_RDONLY | O_DIRECTORY)) {}
 
   std::unique_ptr<File> open_file(const std::string& name) override {
-    return std::make_unique<PosixFile>(directory_ / name);
+    return std::make_unique<PosixFile>(directory_ / name, O_RDWR | O_CREAT);
   }
+
+  std::unique_ptr<File> open_for_reading(const std::string& name) override {
+    return std::make_unique<PosixFile>(directory_ / name, O_RDONLY);
+  }
+
+  std::unique_ptr<Disk> open_subdirectory(const std::string& name) override {
+    return open_posix_disk(directory_ / name);
+  }
+
+  bool has_file(const std::string& name) override { return fs::exists(directory_ / name); }
 
   std::vector<std::string> list_files() override {
     std::vector<std::string> names;

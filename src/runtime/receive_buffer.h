@@ -24,6 +24,8 @@ class ReceiveBuffer {
 
   // Returns the next frame, if it is complete.
   [[nodiscard]] std::optional<std::string_view> take_frame();
+  // Bytes remain after take_frame has returned nothing.
+  [[nodiscard]] bool has_partial_frame() const { return begin_ != end_; }
   // The next frame announces more than kMaxFrameBytes.
   [[nodiscard]] bool has_oversized_frame() const;
 

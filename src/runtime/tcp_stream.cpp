@@ -123,6 +123,7 @@ void TcpStream::receive() {
     if (!frame) break;
     handler_->on_frame(*frame);
   }
+  if (can_receive() && input_.has_partial_frame()) handler_->on_partial_frame();
   if (!can_receive()) return;
   if (input_.has_oversized_frame()) {
     spdlog::warn("closing a connection: a frame exceeds {} bytes", kMaxFrameBytes);

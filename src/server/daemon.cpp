@@ -24,6 +24,9 @@
 namespace tetherfs::server {
 namespace {
 
+// For reads, and again for writes. The threads mostly wait, so this is the disk's queue depth.
+constexpr std::size_t kChunkThreadCount = 8;
+
 void configure_logging(spdlog::level::level_enum level) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %v");
   spdlog::set_level(level);
@@ -53,6 +56,26 @@ runtime::Duration get_process_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+// Threads for blocking work.
+class ExecutorPool {
+ public:
+  ExecutorPool(std::string_view name, std::size_t thread_count) {
+    for (std::size_t index = 0; index < thread_count; ++index) {
+      executors_.push_back(&threads_.emplace_back(fmt::format("{}-{}", name, index)));
+    }
+  }
+
+  [[nodiscard]] const std::vector<runtime::Executor*>& get_executors() const { return executors_; }
+
+  void stop_all() {
+    for (runtime::ThreadExecutor& thread : threads_) thread.stop();
+  }
+
+ private:
+  std::deque<runtime::ThreadExecutor> threads_;
+  std::vector<runtime::Executor*> executors_;
+};
+
 // The event loops and executors of a server, and its listening socket.
 class Threads {
  public:
@@ -78,6 +101,7 @@ class Threads {
             .log_executor = log_executor_,
             .store_write_executor = store_write_executor_,
             .store_sync_executor = store_sync_executor_,
+            .chunk_executors = {chunk_writers_.get_executors(), chunk_readers_.get_executors()},
             .get_cpu_time = get_process_cpu_time};
   }
 
@@ -95,6 +119,8 @@ class Threads {
     log_executor_.stop();
     store_write_executor_.stop();
     store_sync_executor_.stop();
+    chunk_writers_.stop_all();
+    chunk_readers_.stop_all();
   }
 
  private:
@@ -108,6 +134,8 @@ class Threads {
   runtime::ThreadExecutor log_executor_{"wal"};
   runtime::ThreadExecutor store_write_executor_{"store-write"};
   runtime::ThreadExecutor store_sync_executor_{"store-sync"};
+  ExecutorPool chunk_writers_{"chunk-write", kChunkThreadCount};
+  ExecutorPool chunk_readers_{"chunk-read", kChunkThreadCount};
 };
 
 }  // namespace

@@ -17,7 +17,9 @@ proto::Response make_error_response(Error error, std::optional<ServerId> leader 
 
 // An ObjectId that was never issued can name the control group as its partition.
 bool is_group_of_right_kind(const proto::Request& request) {
-  return request.has_get_cluster_map() == (GroupId{request.group()} == kControlGroup);
+  const GroupId group{request.group()};
+  return request.has_get_cluster_map() == (group == kControlGroup) &&
+         request.has_delete_chunks() == is_chunk_group(group);
 }
 
 }  // namespace

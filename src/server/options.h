@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "chunk/options.h"
 #include "metadata/service.h"
 #include "replication/options.h"
 #include "rpc/cluster_chunk_client.h"
@@ -21,6 +22,7 @@ struct ServerOptions {
   storage::StoreOptions store;
   replication::ReplicationOptions replication;
   metadata::ServiceOptions metadata;
+  chunk::ServiceOptions chunk;
 
   // A forwarded request that is unanswered for this long gets Error::kInterrupted.
   runtime::Duration forward_timeout = std::chrono::seconds(10);

@@ -13,6 +13,7 @@ namespace tetherfs::server {
 Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& cluster_map,
                const ServerOptions& options)
     : runtime_(std::move(runtime)),
+      chunk_disk_(runtime_.disk.open_subdirectory(kChunkDirectoryName)),
       log_(runtime_.disk, runtime_.log_executor, options.log,
            runtime_.shards.front().loop.generate_random()),
       store_writer_(runtime_.store, runtime_.store_write_executor, runtime_.store_sync_executor) {
@@ -22,8 +23,8 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
     const rpc::ServerIdentity identity{.file_system_id = cluster_map.parameters().file_system_id(),
                                        .endpoint = {id, shard},
                                        .shard_count = shard_count};
-    shards_.push_back(
-        std::make_unique<Shard>(runtime_, identity, log_, store_writer_, shared_map, options));
+    shards_.push_back(std::make_unique<Shard>(runtime_, identity, log_, store_writer_, *chunk_disk_,
+                                              shared_map, options));
   }
   tasks_.spawn(refresh_cluster_map_periodically(options.map_refresh_interval));
 }
@@ -56,7 +57,7 @@ Task<void> Server::refresh_cluster_map_periodically(runtime::Duration interval) 
     if (!map) continue;
 
     spdlog::info("adopting version {} of the cluster map", map->version());
-    // The log's executor is the only other user of the disk.
+    // The log's executor is the only other user of this directory.
     runtime_.log_executor.post(
         [&disk = runtime_.disk, map] { write_message_file(disk, kClusterMapFileName, *map); });
     for (ShardIndex index = 0; index < shards_.size(); ++index) {

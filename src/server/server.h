@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "chunk/options.h"
 #include "protocol/cluster.pb.h"
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
@@ -20,6 +21,8 @@ namespace tetherfs::server {
 
 class Shard;
 
+inline constexpr const char* kChunkDirectoryName = "chunks";
+
 struct ShardRuntime {
   runtime::EventLoop& loop;
   runtime::Network& network;
@@ -28,12 +31,13 @@ struct ShardRuntime {
 // Everything that a server uses of its machine. The referenced objects must outlive the server.
 struct ServerRuntime {
   std::vector<ShardRuntime> shards;
-  runtime::Disk& disk;  // Holds the write-ahead log and the newest cluster map.
+  runtime::Disk& disk;  // Holds the write-ahead log, the newest cluster map and the chunks.
   storage::KeyValueStore& store;
   // In production each executor is a thread of its own. They may be the same executor.
   runtime::Executor& log_executor;
   runtime::Executor& store_write_executor;
   runtime::Executor& store_sync_executor;
+  chunk::Executors chunk_executors;
   // Returns the CPU time of the process, for ShardStatus. Must be thread-safe.
   std::function<runtime::Duration()> get_cpu_time = [] { return runtime::Duration::zero(); };
 };
@@ -65,6 +69,7 @@ class Server {
   Task<void> refresh_cluster_map_periodically(runtime::Duration interval);
 
   ServerRuntime runtime_;
+  std::unique_ptr<runtime::Disk> chunk_disk_;
   storage::WriteAheadLog log_;
   storage::StoreWriter store_writer_;
   std::vector<std::unique_ptr<Shard>> shards_;

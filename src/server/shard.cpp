@@ -21,11 +21,18 @@ Dispatcher::Handler make_handler(Service& service) {
   return std::bind_front(&Service::handle_request, &service);
 }
 
+Task<proto::Response> answer_with_error(Error error) {
+  proto::Response response;
+  response.set_error(to_underlying(error));
+  co_return response;
+}
+
 }  // namespace
 
 Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
              storage::WriteAheadLog& log, storage::StoreWriter& store_writer,
-             rpc::SharedClusterMap cluster_map, const ServerOptions& options)
+             runtime::Disk& chunk_disk, rpc::SharedClusterMap cluster_map,
+             const ServerOptions& options)
     : runtime_(runtime),
       loop_(runtime.shards[identity.endpoint.shard].loop),
       identity_(identity),
@@ -40,6 +47,15 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       dispatcher_(loop_, pool_, router_, identity, options.forward_timeout),
       metadata_(
           metadata::create_service(loop_, router_, chunk_client_, cluster_map_, options.metadata)),
+      chunk_context_{.loop = loop_,
+                     .server = identity.endpoint.server,
+                     .shard_count = identity.shard_count,
+                     .disk = chunk_disk,
+                     .executors = runtime.chunk_executors,
+                     .caller = router_,
+                     .chunk_client = chunk_client_,
+                     .cluster_map = cluster_map_,
+                     .options = options.chunk},
       store_(loop_, store_writer, options.store),
       replicas_(loop_, identity.endpoint, identity.shard_count, log, store_, transport_,
                 options.replication, std::bind_front(&Shard::create_state_machine, this)),
@@ -72,17 +88,31 @@ std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
     dispatcher_.add_group(replica, make_handler(*control_group));
     return control_group;
   }
+  if (is_chunk_group(replica.get_group())) {
+    auto chunk_group = std::make_unique<chunk::ChunkGroup>(chunk_context_, replica);
+    dispatcher_.add_group(replica, make_handler(*chunk_group));
+    chunk_groups_.emplace(replica.get_group(), chunk_group.get());
+    return chunk_group;
+  }
   std::unique_ptr<metadata::Partition> partition = metadata_->create_partition(replica);
   dispatcher_.add_group(replica, make_handler(*partition));
   partitions_.emplace(replica.get_group(), partition.get());
   return partition;
 }
 
-Task<proto::Response> Shard::handle_request(const proto::Request& request) {
+Task<proto::Response> Shard::handle_request(proto::Request& request) {
   ++request_count_;
   switch (request.body_case()) {
     case proto::Request::kResolvePaths:
       return metadata_->resolve_paths(request);
+    case proto::Request::kWriteChunk:
+    case proto::Request::kStoreChunk:
+    case proto::Request::kReadChunk: {
+      // Never forwarded, which would put chunks on the connections that carry heartbeats.
+      const auto group = chunk_groups_.find(GroupId{request.group()});
+      if (group == chunk_groups_.end()) return answer_with_error(Error::kNotLeader);
+      return group->second->handle_bulk_request(request);
+    }
     case proto::Request::kGetClusterMap:
       if (request.get_cluster_map().from_control_group()) break;
       [[fallthrough]];
@@ -137,6 +167,10 @@ proto::ShardStatus Shard::get_status() const {
         partition != partitions_.end()) {
       replica.set_object_count(partition->second->get_object_count());
     }
+    if (const auto group = chunk_groups_.find(GroupId{replica.group()});
+        group != chunk_groups_.end()) {
+      group->second->fill_status(replica);
+    }
     *status.add_replicas() = std::move(replica);
   }
 
@@ -144,6 +178,7 @@ proto::ShardStatus Shard::get_status() const {
       {"requests", request_count_}, {"requests_forwarded", dispatcher_.get_forwarded_count()}};
   counters.merge(replicas_.get_counters().to_map());
   counters.merge(metadata_->get_counters());
+  counters.merge(chunk_context_.counters.to_map());
   status.mutable_counters()->insert(counters.begin(), counters.end());
   return status;
 }

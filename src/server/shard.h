@@ -5,6 +5,7 @@
 #include <memory>
 #include <string_view>
 
+#include "chunk/chunk_group.h"
 #include "metadata/service.h"
 #include "protocol/rpc.pb.h"
 #include "replication/pool_transport.h"
@@ -25,13 +26,13 @@ namespace tetherfs::server {
 // services.
 class Shard final : public rpc::InboundHandler {
  public:
-  // Opens the replicas that `cluster_map` places on this shard. `runtime`, `log` and `store_writer`
-  // must outlive the shard.
+  // Opens the replicas that `cluster_map` places on this shard. The references, except `identity`
+  // and `options`, must outlive the shard.
   Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
-        storage::WriteAheadLog& log, storage::StoreWriter& store_writer,
+        storage::WriteAheadLog& log, storage::StoreWriter& store_writer, runtime::Disk& chunk_disk,
         rpc::SharedClusterMap cluster_map, const ServerOptions& options);
 
-  Task<proto::Response> handle_request(const proto::Request& request) override;
+  Task<proto::Response> handle_request(proto::Request& request) override;
   [[nodiscard]] bool handle_peer_batch(rpc::Endpoint sender, std::string_view payload) override;
 
   // Asks the control group. Returns null if it has no newer map or does not answer.
@@ -60,6 +61,8 @@ class Shard final : public rpc::InboundHandler {
   Dispatcher dispatcher_;
   std::unique_ptr<metadata::Service> metadata_;
   std::map<GroupId, const metadata::Partition*> partitions_;  // Owned by their replicas.
+  chunk::ShardContext chunk_context_;
+  std::map<GroupId, chunk::ChunkGroup*> chunk_groups_;  // Owned by their replicas.
   storage::ShardStore store_;
   replication::PoolTransport transport_{pool_};
   replication::ReplicaHost replicas_;

@@ -57,7 +57,7 @@ TEST(ClusterCommandTest, SecondStartKeepsRunningServersAndStoredOptions) {
   EXPECT_EQ(cluster.get_pid(1), running_pid);
   EXPECT_TRUE(is_process_running(cluster.get_pid(2)));
   const nlohmann::json status = get_status(cluster);
-  EXPECT_EQ(status["groups"].size(), 6);
+  EXPECT_EQ(status["groups"].size(), 11);
   EXPECT_EQ(status["servers"].size(), 4);
   EXPECT_EQ(status["servers"][1]["cores"], 3);
   EXPECT_EQ(status["servers"][1]["address"], address);

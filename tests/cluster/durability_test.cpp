@@ -115,9 +115,7 @@ TEST(DurabilityTest, ServerCatchesUpBySnapshotAndServesItsData) {
   const auto client = create_client(cluster);
   const ObjectId directory =
       create_top_directory(*client, "data", 2);  // Server 3 prefers to lead it.
-  const auto make_content = [](int index) {
-    return fmt::format("{:<{}}", index, kMaxInlineBytes);
-  };
+  const auto make_content = [](int index) { return fmt::format("{:<{}}", index, kMaxInlineBytes); };
 
   cluster.kill_server(3);
   int file_count = 0;
@@ -128,8 +126,8 @@ TEST(DurabilityTest, ServerCatchesUpBySnapshotAndServesItsData) {
     }
     const nlohmann::json servers = get_status(cluster)["servers"];
     // More compactions than there are other groups include one of this partition.
-    return servers[0]["counters"]["log_compactions"] > 4 &&
-           servers[1]["counters"]["log_compactions"] > 4;
+    return servers[0]["counters"]["log_compactions"] > 7 &&
+           servers[1]["counters"]["log_compactions"] > 7;
   }));
   cluster.start();
   ASSERT_TRUE(wait_until([&] { return find_leader(cluster, 2) == 3; }));

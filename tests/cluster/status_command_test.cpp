@@ -28,7 +28,7 @@ TEST(StatusCommandTest, SucceedsOnlyWhileEveryGroupIsFullyReplicated) {
               HasSubstr("server 1 at " + get_address(cluster, 1) + " does not answer"));
 
   cluster.pause_server(2);
-  EXPECT_THAT(run_status(cluster).output, HasSubstr("7 of 7 groups unavailable"));
+  EXPECT_THAT(run_status(cluster).output, HasSubstr("13 of 13 groups unavailable"));
 
   cluster.stop();
   const CommandResult stopped = run_status(cluster);
@@ -55,11 +55,12 @@ TEST(StatusCommandTest, JsonListsServersGroupsAndCounters) {
   const nlohmann::json status = get_status(cluster);
   EXPECT_EQ(status["state"], "healthy");
   EXPECT_TRUE(status["problems"].empty());
-  EXPECT_EQ(status["servers"][0]["leader_count"], 3);
+  EXPECT_EQ(status["servers"][0]["leader_count"], 5);
   EXPECT_GT(status["servers"][0]["cpu_microseconds"], 0);
   EXPECT_GE(status["servers"][0]["counters"]["mutations"], 1);
   EXPECT_EQ(status["groups"][0]["object_count"], 2);
   EXPECT_EQ(status["groups"][2]["kind"], "control");
+  EXPECT_EQ(status["groups"][3]["kind"], "chunk");
 }
 
 TEST(StatusCommandTest, NamesAServerOfAnotherFileSystem) {

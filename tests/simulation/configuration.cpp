@@ -71,6 +71,7 @@ replication::ReplicationOptions generate_replication_options(Random& random) {
 server::ServerOptions generate_server_options(Random& random) {
   server::ServerOptions options;
   options.pool.retransmit_interval = random.choose_value<Duration>({20ms, 100ms, 500ms});
+  options.bulk_pool.retransmit_interval = options.pool.retransmit_interval;
   options.rpc_server.max_active_requests =
       vary_option(random, options.rpc_server.max_active_requests, {4, 16});
 

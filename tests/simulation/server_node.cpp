@@ -6,6 +6,12 @@
 
 namespace tetherfs::simulation {
 
+namespace {
+
+constexpr std::size_t kExecutorCount = 6;
+
+}  // namespace
+
 ServerNode::ServerNode(Simulation& simulation, const Configuration& configuration,
                        const proto::ServerInfo& info)
     : simulation_(simulation),
@@ -27,12 +33,15 @@ void ServerNode::ensure_running() {
   Process& process = process_.emplace(simulation_, get_address(), options);
   process.get_clock().set_wall_offset(wall_offset_);
 
-  executors_ = {&process.create_executor(), &process.create_executor(), &process.create_executor()};
-  server::ServerRuntime runtime{.disk = disk_,
-                                .store = store_,
-                                .log_executor = *executors_[0],
-                                .store_write_executor = *executors_[1],
-                                .store_sync_executor = *executors_[2]};
+  executors_.resize(kExecutorCount);
+  for (SimulatedExecutor*& executor : executors_) executor = &process.create_executor();
+  server::ServerRuntime runtime{
+      .disk = disk_,
+      .store = store_,
+      .log_executor = *executors_[0],
+      .store_write_executor = *executors_[1],
+      .store_sync_executor = *executors_[2],
+      .chunk_executors = {.writers = {executors_[3], executors_[4]}, .readers = {executors_[5]}}};
   for (ShardIndex shard = 0; shard < options.loop_count; ++shard) {
     runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
   }

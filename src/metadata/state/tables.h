@@ -8,6 +8,7 @@
 
 #include "base/big_endian.h"
 #include "base/check.h"
+#include "storage/record.h"
 #include "storage/row_store.h"
 
 // The layout of a partition in its RowStore. docs/formats.md describes it.
@@ -72,20 +73,7 @@ struct NamedColumn {
   return NamedColumn{read_big_endian(column), column.substr(sizeof(std::uint64_t))};
 }
 
-// The store and the log are checksummed, so bytes that do not parse are a broken invariant.
-template <typename Record>
-[[nodiscard]] Record parse_record(std::string_view bytes) {
-  Record record;
-  check(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a record parses");
-  return record;
-}
-
-template <typename Record>
-[[nodiscard]] std::optional<Record> find_record(storage::RowStore& store, storage::RowKey row,
-                                                std::string_view column) {
-  const auto bytes = store.get(row, column);
-  if (!bytes) return std::nullopt;
-  return parse_record<Record>(*bytes);
-}
+using storage::find_record;
+using storage::parse_record;
 
 }  // namespace tetherfs::metadata

@@ -21,6 +21,10 @@ void copy_sector(const std::string& source, std::size_t index, std::string& targ
   std::fill_n(&target[offset + copied], length - copied, '\0');
 }
 
+bool is_in_directory(const std::string& name, const std::string& prefix) {
+  return name.starts_with(prefix) && name.find('/', prefix.size()) == std::string::npos;
+}
+
 }  // namespace
 
 struct SimulatedDisk::Inode {
@@ -45,6 +49,9 @@ class SimulatedDisk::SimulatedFile final : public runtime::File {
   }
 
   void write_at(std::uint64_t offset, std::string_view data) override {
+    if (disk_.are_subdirectories_full_ && !is_in_directory(name_, "")) {
+      throw std::system_error(ENOSPC, std::generic_category(), disk_.get_path(name_));
+    }
     if (offset + data.size() > get_size()) inode_->content.resize(offset + data.size());
     data.copy(&inode_->content[offset], data.size());
     inode_->mark_unsynced(offset, offset + data.size());
@@ -72,15 +79,53 @@ class SimulatedDisk::SimulatedFile final : public runtime::File {
   std::shared_ptr<Inode> inode_;
 };
 
+class SimulatedDisk::Subdirectory final : public runtime::Disk {
+ public:
+  Subdirectory(SimulatedDisk& disk, std::string prefix) : disk_(disk), prefix_(std::move(prefix)) {}
+
+  std::unique_ptr<runtime::File> open_file(const std::string& name) override {
+    return disk_.open_file(prefix_ + name);
+  }
+  std::unique_ptr<runtime::File> open_for_reading(const std::string& name) override {
+    return disk_.open_for_reading(prefix_ + name);
+  }
+  std::unique_ptr<runtime::Disk> open_subdirectory(const std::string& name) override {
+    return disk_.open_subdirectory(prefix_ + name);
+  }
+  bool has_file(const std::string& name) override { return disk_.has_file(prefix_ + name); }
+  std::vector<std::string> list_files() override { return disk_.list_directory(prefix_); }
+  void rename_file(const std::string& old_name, const std::string& new_name) override {
+    disk_.rename_file(prefix_ + old_name, prefix_ + new_name);
+  }
+  void remove_file(const std::string& name) override { disk_.remove_file(prefix_ + name); }
+  void sync_directory() override { disk_.sync_entries(prefix_); }
+  [[nodiscard]] std::string get_path(const std::string& name) const override {
+    return disk_.get_path(prefix_ + name);
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  std::string prefix_;
+};
+
 std::unique_ptr<runtime::File> SimulatedDisk::open_file(const std::string& name) {
   if (!directory_.contains(name)) add_operation({{name, std::make_shared<Inode>()}});
   return std::make_unique<SimulatedFile>(*this, name);
 }
 
-std::vector<std::string> SimulatedDisk::list_files() {
+std::unique_ptr<runtime::File> SimulatedDisk::open_for_reading(const std::string& name) {
+  return std::make_unique<SimulatedFile>(*this, name);
+}
+
+std::unique_ptr<runtime::Disk> SimulatedDisk::open_subdirectory(const std::string& name) {
+  return std::make_unique<Subdirectory>(*this, name + "/");
+}
+
+std::vector<std::string> SimulatedDisk::list_directory(const std::string& prefix) const {
   std::vector<std::string> names;
-  names.reserve(directory_.size());
-  for (const auto& [name, inode] : directory_) names.push_back(name);
+  for (const auto& [name, inode] : directory_) {
+    if (is_in_directory(name, prefix)) names.push_back(name.substr(prefix.size()));
+  }
   return names;
 }
 
@@ -93,10 +138,15 @@ void SimulatedDisk::remove_file(const std::string& name) {
   add_operation({{name, nullptr}});
 }
 
-void SimulatedDisk::sync_directory() {
-  begin_sync("");
-  synced_directory_ = directory_;
-  unsynced_operations_.clear();
+void SimulatedDisk::sync_entries(const std::string& prefix) {
+  begin_sync(prefix);
+  const auto is_synced = [&](const DirectoryOperation& operation) {
+    return is_in_directory(operation.begin()->first, prefix);
+  };
+  for (const DirectoryOperation& operation : unsynced_operations_) {
+    if (is_synced(operation)) apply_operation(operation, synced_directory_);
+  }
+  std::erase_if(unsynced_operations_, is_synced);
 }
 
 std::string SimulatedDisk::get_path(const std::string& name) const { return "/simulated/" + name; }

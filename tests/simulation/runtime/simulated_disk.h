@@ -13,17 +13,23 @@
 
 namespace tetherfs::simulation {
 
-// An in-memory directory that outlives the processes that use it.
+// An in-memory directory that outlives the processes that use it. A subdirectory always exists,
+// and its files have names with slashes.
 class SimulatedDisk final : public runtime::Disk {
  public:
   // `random` must outlive the disk.
   explicit SimulatedDisk(Random& random) : random_(random) {}
 
   [[nodiscard]] std::unique_ptr<runtime::File> open_file(const std::string& name) override;
-  [[nodiscard]] std::vector<std::string> list_files() override;
+  [[nodiscard]] std::unique_ptr<runtime::File> open_for_reading(const std::string& name) override;
+  [[nodiscard]] std::unique_ptr<runtime::Disk> open_subdirectory(const std::string& name) override;
+  [[nodiscard]] bool has_file(const std::string& name) override {
+    return directory_.contains(name);
+  }
+  [[nodiscard]] std::vector<std::string> list_files() override { return list_directory(""); }
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
-  void sync_directory() override;
+  void sync_directory() override { sync_entries(""); }
   [[nodiscard]] std::string get_path(const std::string& name) const override;
 
   // Simulates a power loss: a random subset of the unsynced sectors, size changes and directory
@@ -41,11 +47,15 @@ class SimulatedDisk final : public runtime::Disk {
   // While set, each sync throws std::system_error with EIO.
   void set_sync_failure(bool is_failing) { is_sync_failing_ = is_failing; }
 
+  // While set, each write to a file of a subdirectory throws std::system_error with ENOSPC.
+  void set_subdirectories_full(bool is_full) { are_subdirectories_full_ = is_full; }
+
   // Returns how often a crash kept some but not all of a file's unsynced sectors.
   [[nodiscard]] std::uint64_t get_torn_write_count() const { return torn_write_count_; }
 
  private:
   class SimulatedFile;
+  class Subdirectory;
   struct Inode;
   using Directory = std::map<std::string, std::shared_ptr<Inode>>;
   // The entries that one directory operation changes atomically. A null inode removes the name.
@@ -53,6 +63,9 @@ class SimulatedDisk final : public runtime::Disk {
 
   static void apply_operation(const DirectoryOperation& operation, Directory& directory);
 
+  // `prefix` is empty or ends with a slash.
+  [[nodiscard]] std::vector<std::string> list_directory(const std::string& prefix) const;
+  void sync_entries(const std::string& prefix);
   void add_operation(DirectoryOperation operation);
   [[nodiscard]] std::shared_ptr<Inode> get_inode(const std::string& name) const;
   void begin_sync(const std::string& name);
@@ -68,6 +81,7 @@ class SimulatedDisk final : public runtime::Disk {
   Callback on_power_loss_;
   std::uint32_t syncs_until_power_loss_ = 0;
   bool is_sync_failing_ = false;
+  bool are_subdirectories_full_ = false;
   std::uint64_t torn_write_count_ = 0;
 };
 

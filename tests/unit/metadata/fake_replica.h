@@ -73,6 +73,7 @@ class FakeReplica final : public replication::Replica {
   GroupId get_group() const override { return group_; }
   MapRowStore& get_store() override { return store_; }
   LogIndex get_applied_index() const override { return applied_index_; }
+  proto::Membership get_applied_membership() const override { return {}; }
   std::optional<ServerId> get_leader() const override { return ServerId{1}; }
   std::optional<Term> get_leader_term() const override { return term_; }
 

@@ -82,7 +82,7 @@ class TestCluster::Shard final : public rpc::InboundHandler {
     pool_.set_close_handler(std::bind_front(&ReplicaHost::on_connection_closed, &host_));
   }
 
-  Task<proto::Response> handle_request(const proto::Request& /*request*/) override { co_return {}; }
+  Task<proto::Response> handle_request(proto::Request& /*request*/) override { co_return {}; }
 
   bool handle_peer_batch(rpc::Endpoint sender, std::string_view payload) override {
     const bool is_well_formed = host_.deliver_batch(sender, payload);

@@ -21,7 +21,7 @@ struct ThreadedShard final : InboundHandler {
       : index(shard_index),
         server(loop, network, {kFileSystemId, {ServerId{1}, index}, kShardCount}, *this) {}
 
-  Task<proto::Response> handle_request(const proto::Request& request) override {
+  Task<proto::Response> handle_request(proto::Request& request) override {
     proto::Response response;
     response.set_time(request.group() * kShardCount + index);
     co_return response;

@@ -25,7 +25,7 @@ inline std::string get_address(std::uint32_t server) { return fmt::format("serve
 struct ScriptedHandler final : InboundHandler {
   explicit ScriptedHandler(runtime::EventLoop& event_loop) : loop(event_loop) {}
 
-  Task<proto::Response> handle_request(const proto::Request& request) override {
+  Task<proto::Response> handle_request(proto::Request& request) override {
     requests.push_back(request);
     co_await runtime::sleep_for(loop, delay);
     ++completed_count;

@@ -1,0 +1,110 @@
+#include "chunk/chunk_fetcher.h"
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "rpc/backoff.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::chunk {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr runtime::Duration kDownloadTimeout = 10s;
+// After a failure, such as a full disk.
+constexpr runtime::Duration kMinBackoff = 10ms;
+constexpr runtime::Duration kMaxBackoff = 5s;
+
+// Returns how long a fetch of `byte_count` bytes must wait for its turn on the shard.
+runtime::Duration reserve_bandwidth(ShardContext& shard, std::size_t byte_count) {
+  const runtime::MonotonicTime now = shard.loop.get_monotonic_time();
+  const runtime::MonotonicTime start_time = std::max(now, shard.next_fetch_time);
+  const double seconds = static_cast<double>(byte_count * shard.shard_count) /
+                         static_cast<double>(shard.options.fetch_bytes_per_second);
+  shard.next_fetch_time = start_time + std::chrono::duration_cast<runtime::Duration>(seconds * 1s);
+  return start_time - now;
+}
+
+}  // namespace
+
+bool ChunkFetcher::add_chunk(ChunkKey key, Defect defect) {
+  const auto [chunk, is_new] = missing_chunks_.try_emplace(key, defect);
+  if (!is_new) return defect == Defect::kDamaged && std::exchange(chunk->second, defect) != defect;
+  queue_chunk(key);
+  if (task_.get_task_count() == 0) task_.spawn(fetch_queued_chunks());
+  return true;
+}
+
+void ChunkFetcher::remove_if_absent(ChunkKey key) {
+  const auto chunk = missing_chunks_.find(key);
+  if (chunk != missing_chunks_.end() && chunk->second == Defect::kAbsent) {
+    missing_chunks_.erase(chunk);
+  }
+}
+
+void ChunkFetcher::queue_chunk(ChunkKey key) {
+  queue_.push_back({key, shard_.loop.get_monotonic_time() + shard_.options.fetch_delay});
+}
+
+Task<void> ChunkFetcher::fetch_queued_chunks() {
+  rpc::Backoff backoff(kMinBackoff, kMaxBackoff);
+  for (; !queue_.empty(); queue_.pop_front()) {
+    const auto [key, due_time] = queue_.front();
+    if (!missing_chunks_.contains(key)) continue;
+    co_await runtime::sleep_for(shard_.loop, due_time - shard_.loop.get_monotonic_time());
+    const Result<void> status = co_await restore_chunk(key);
+    if (status) {
+      backoff.reset();
+      continue;
+    }
+    if (status.error() == Error::kCorrupt) {
+      spdlog::error("cannot repair {}: no replica is intact", directory_.get_path(key));
+    }
+    queue_chunk(key);
+    co_await runtime::sleep_for(shard_.loop, backoff.draw_delay(shard_.loop));
+  }
+}
+
+// On success the chunk no longer counts as missing.
+Task<Result<void>> ChunkFetcher::restore_chunk(ChunkKey key) {
+  if (co_await directory_.has_file(key)) remove_if_absent(key);
+  const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
+  if (record && missing_chunks_.contains(key)) {
+    Result<SharedChunk> chunk = co_await download_chunk(key, *record);
+    if (!chunk) co_return chunk.error();
+    // Otherwise the file would be written after its removal.
+    if (catalog_.is_listed(key)) {
+      const Result<void> status = co_await directory_.write_file(std::move(*chunk));
+      if (!status) co_return status;
+      ++shard_.counters.chunks_fetched;
+    }
+  }
+  remove_chunk(key);
+  co_return {};
+}
+
+// This replica is among the sources, since its damaged file may have the only intact copy of a
+// block.
+Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
+                                                       const proto::ChunkRecord& record) {
+  co_await runtime::sleep_for(shard_.loop, reserve_bandwidth(shard_, record.length()));
+  proto::ChunkReference reference;
+  *reference.mutable_id() = make_chunk_id(group_, key);
+  reference.set_length(record.length());
+  Result<std::string> data = co_await shard_.chunk_client.read_chunk(
+      reference, 0, record.length(), shard_.loop.get_monotonic_time() + kDownloadTimeout);
+  if (!data) co_return data.error();
+
+  auto chunk = std::make_shared<proto::StoreChunkRequest>();
+  *chunk->mutable_chunk() = reference.id();
+  chunk->set_checksum(record.checksum());
+  chunk->set_data(std::move(*data));
+  co_return SharedChunk(std::move(chunk));
+}
+
+}  // namespace tetherfs::chunk

@@ -1,0 +1,209 @@
+#include "chunk/chunk_file.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <system_error>
+#include <utility>
+
+#include <absl/functional/function_ref.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/big_endian.h"
+#include "base/planted_bug.h"
+#include "protocol/chunk_checksum.h"
+
+namespace tetherfs::chunk {
+namespace {
+
+constexpr std::uint64_t kMagic = 0x544653'4348554e4b;  // "TFSCHUNK"
+constexpr std::uint64_t kFormatVersion = 1;
+
+// The header is a sequence of big-endian 64-bit words.
+constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+constexpr std::size_t kVersionWord = 1;
+constexpr std::size_t kLengthWord = 5;
+constexpr std::size_t kIdentityChecksumWord = 6;
+constexpr std::size_t kFirstBlockWord = 7;
+static_assert((kFirstBlockWord + kMaxChunkBytes / kChunkBlockBytes) * kWordBytes <=
+              kChunkHeaderBytes);
+
+std::string get_temporary_name(ChunkKey key) { return get_chunk_file_name(key) + ".tmp"; }
+
+std::uint64_t get_word(std::string_view header, std::size_t index) {
+  return read_big_endian(header.substr(index * kWordBytes));
+}
+
+// Returns the words before kFirstBlockWord.
+std::string encode_identity(const proto::ChunkId& id, std::uint64_t length) {
+  std::string identity;
+  for (const std::uint64_t word :
+       {kMagic, kFormatVersion, std::uint64_t{id.group()}, id.term(), id.counter(), length}) {
+    append_big_endian(identity, word);
+  }
+  append_big_endian(identity, XXH3_64bits(identity.data(), identity.size()));
+  return identity;
+}
+
+// The seed makes a block of another chunk or offset fail.
+std::uint64_t compute_block_checksum(std::string_view header, std::size_t block_index,
+                                     std::string_view block) {
+  return XXH3_64bits_withSeed(block.data(), block.size(),
+                              get_word(header, kIdentityChecksumWord) + block_index);
+}
+
+std::string encode_header(const proto::ChunkId& id, std::string_view data) {
+  std::string header = encode_identity(id, data.size());
+  for (std::size_t index = 0; index * kChunkBlockBytes < data.size(); ++index) {
+    const std::string_view block = data.substr(index * kChunkBlockBytes, kChunkBlockBytes);
+    append_big_endian(header, compute_block_checksum(header, index, block));
+  }
+  header.resize(kChunkHeaderBytes);
+  return header;
+}
+
+// Removes the temporary file if `step` fails.
+Result<void> try_write_step(runtime::Disk& disk, ChunkKey key, absl::FunctionRef<void()> step) {
+  try {
+    step();
+    return {};
+  } catch (const std::system_error& error) {
+    remove_temporary_file(disk, key);
+    if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) return Error::kNoSpace;
+    spdlog::error("{}", error.what());
+    return Error::kUnavailable;
+  }
+}
+
+// Returns nothing unless `file` has the header of chunk `id`.
+std::optional<std::string> read_header(runtime::File& file, const proto::ChunkId& id) {
+  std::string header(kChunkHeaderBytes, '\0');
+  if (file.read_at(0, header) != header.size()) return std::nullopt;
+  const std::uint64_t version = get_word(header, kVersionWord);
+  if (get_word(header, 0) == kMagic && version > kFormatVersion) {
+    throw std::system_error(std::make_error_code(std::errc::not_supported),
+                            fmt::format("the chunk has format version {}, but this release "
+                                        "supports only version {}",
+                                        version, kFormatVersion));
+  }
+  const std::uint64_t length = get_word(header, kLengthWord);
+  if (length > kMaxChunkBytes || !header.starts_with(encode_identity(id, length))) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+// Returns the bytes from `begin` up to `end` or to the first damaged block.
+std::string read_intact_bytes(runtime::File& file, std::string_view header, std::size_t begin,
+                              std::size_t end) {
+  const std::size_t first_block = begin / kChunkBlockBytes;
+  const std::size_t base = first_block * kChunkBlockBytes;
+  const std::size_t block_count = (end - base + kChunkBlockBytes - 1) / kChunkBlockBytes;
+  std::string data(std::min(block_count * kChunkBlockBytes, get_word(header, kLengthWord) - base),
+                   '\0');
+  data.resize(file.read_at(kChunkHeaderBytes + base, data));
+
+  std::size_t intact_bytes = 0;
+  for (std::size_t index = first_block; intact_bytes < data.size(); ++index) {
+    const std::string_view block = std::string_view(data).substr(intact_bytes, kChunkBlockBytes);
+    if (compute_block_checksum(header, index, block) != get_word(header, kFirstBlockWord + index)) {
+      break;
+    }
+    intact_bytes += block.size();
+  }
+  data.resize(std::min(intact_bytes, end - base));
+  data.erase(0, begin - base);
+  return data;
+}
+
+Result<ChunkFileRead> read_range(runtime::File& file, const proto::ReadChunkRequest& range) {
+  const std::optional<std::string> header = read_header(file, range.chunk());
+  if (!header) return ChunkFileRead{.defect = Defect::kDamaged};
+  const std::size_t end = std::size_t{range.offset()} + range.length();
+  if (end > get_word(*header, kLengthWord)) return Error::kInvalidArgument;
+
+  ChunkFileRead read;
+  read.reply.set_data(read_intact_bytes(file, *header, range.offset(), end));
+  read.reply.set_checksum(protocol::compute_data_checksum(read.reply.data()));
+  if (read.reply.data().size() < range.length()) read.defect = Defect::kDamaged;
+  return read;
+}
+
+void remove_if_present(runtime::Disk& disk, const std::string& name) {
+  if (disk.has_file(name)) disk.remove_file(name);
+}
+
+}  // namespace
+
+std::string get_chunk_file_name(ChunkKey key) {
+  return fmt::format("{}-{}", key.term, key.counter);
+}
+
+Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkRequest& chunk) {
+  // Verifying afterwards shows that the block checksums are those of the writer's bytes.
+  const std::string header = encode_header(chunk.chunk(), chunk.data());
+  if (protocol::compute_data_checksum(chunk.data()) != chunk.checksum()) return Error::kCorrupt;
+
+  const ChunkKey key = get_key(chunk.chunk());
+  const std::string temporary_name = get_temporary_name(key);
+  std::unique_ptr<runtime::File> file;
+  Result<void> status = try_write_step(disk, key, [&] {
+    file = disk.open_file(temporary_name);
+    file->write_at(0, header);
+    file->write_at(kChunkHeaderBytes, chunk.data());
+  });
+  if (!status) return status;
+  if (!is_planted(PlantedBug::kChunkAcknowledgedBeforeSync)) file->sync();
+  status = try_write_step(disk, key,
+                          [&] { disk.rename_file(temporary_name, get_chunk_file_name(key)); });
+  if (status) disk.sync_directory();
+  return status;
+}
+
+Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChunkRequest& range) {
+  const std::string name = get_chunk_file_name(get_key(range.chunk()));
+  try {
+    return read_range(*disk.open_for_reading(name), range);
+  } catch (const std::system_error& error) {
+    if (error.code().value() == ENOENT) return ChunkFileRead{.defect = Defect::kAbsent};
+    spdlog::error("{}: {}", disk.get_path(name), error.what());
+    return ChunkFileRead{.defect = Defect::kDamaged};
+  }
+}
+
+bool has_chunk_file(runtime::Disk& disk, ChunkKey key) {
+  return disk.has_file(get_chunk_file_name(key));
+}
+
+ChunkFileList list_chunk_files(runtime::Disk& disk) {
+  ChunkFileList list;
+  for (const std::string& name : disk.list_files()) {
+    const std::pair<std::string, std::string> numbers = absl::StrSplit(name, absl::ByAnyChar("-."));
+    ChunkKey key;
+    if (!absl::SimpleAtoi(numbers.first, &key.term) ||
+        !absl::SimpleAtoi(numbers.second, &key.counter)) {
+      continue;
+    }
+    if (name == get_chunk_file_name(key)) list.chunks.push_back(key);
+    if (name == get_temporary_name(key)) list.temporary_files.push_back(key);
+  }
+  std::ranges::sort(list.chunks);
+  return list;
+}
+
+void remove_chunk_file(runtime::Disk& disk, ChunkKey key) {
+  remove_if_present(disk, get_chunk_file_name(key));
+}
+
+void remove_temporary_file(runtime::Disk& disk, ChunkKey key) {
+  remove_if_present(disk, get_temporary_name(key));
+}
+
+}  // namespace tetherfs::chunk

@@ -1,0 +1,74 @@
+#include "chunk/chunk_group.h"
+
+#include <memory>
+#include <utility>
+
+#include "base/error_table.h"
+#include "storage/record.h"
+
+namespace tetherfs::chunk {
+
+Task<proto::Response> ChunkGroup::handle_bulk_request(proto::Request& request) {
+  proto::Response response;
+  if (request.has_write_chunk()) {
+    auto reference = co_await leader_.write_chunk(*request.mutable_write_chunk());
+    if (reference) *response.mutable_write_chunk() = std::move(*reference);
+    response.set_error(encode_status(reference));
+  } else if (request.has_store_chunk()) {
+    response.set_error(encode_status(co_await store_chunk(*request.mutable_store_chunk())));
+  } else {
+    auto reply = co_await read_chunk(request.read_chunk());
+    if (reply) *response.mutable_read_chunk() = std::move(*reply);
+    response.set_error(encode_status(reply));
+  }
+  response.set_leader_hint(to_underlying(replica_.get_leader().value_or(ServerId{})));
+  co_return response;
+}
+
+Task<proto::Response> ChunkGroup::handle_request(const proto::Request& request) {
+  proto::Response response;
+  response.set_error(encode_status(co_await leader_.delete_chunks(request.delete_chunks())));
+  co_return response;
+}
+
+Task<Result<void>> ChunkGroup::store_chunk(proto::StoreChunkRequest& chunk) {
+  if (!is_valid(chunk.chunk(), chunk.data().size())) co_return Error::kInvalidArgument;
+  co_return co_await files_.store_chunk(
+      std::make_shared<const proto::StoreChunkRequest>(std::move(chunk)));
+}
+
+// A chunk is immutable, so verified bytes need no barrier. Only their absence needs one.
+Task<Result<proto::ReadChunkReply>> ChunkGroup::read_chunk(const proto::ReadChunkRequest& range) {
+  if (!is_valid(range.chunk(), range.length())) co_return Error::kInvalidArgument;
+  Result<proto::ReadChunkReply> reply = co_await files_.read_chunk(range);
+  if (!reply.has_error(Error::kNotFound) || !co_await replica_.wait_for_read_barrier()) {
+    co_return reply;
+  }
+  co_return catalog_.is_listed(get_key(range.chunk())) ? Error::kCorrupt : Error::kChunkExpired;
+}
+
+bool ChunkGroup::is_valid(const proto::ChunkId& chunk, std::size_t length) const {
+  return GroupId{chunk.group()} == replica_.get_group() && length > 0 && length <= kMaxChunkBytes;
+}
+
+void ChunkGroup::fill_status(proto::ReplicaStatus& status) const {
+  status.set_chunk_count(catalog_.get_chunk_count());
+  status.set_chunk_bytes(catalog_.get_byte_count());
+  status.set_missing_chunk_count(files_.get_missing_count());
+  status.set_is_reconciling_chunks(files_.is_reconciling());
+}
+
+void ChunkGroup::load() {
+  catalog_.load();
+  files_.start_reconciliation();
+}
+
+std::any ChunkGroup::apply(LogIndex /*index*/, std::string_view command) {
+  const Catalog::Changes changes =
+      catalog_.apply(storage::parse_record<proto::ChunkCommand>(command),
+                     replica_.get_applied_membership().version());
+  files_.follow_changes(changes);
+  return changes.added_chunk.has_value();
+}
+
+}  // namespace tetherfs::chunk

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <any>
+#include <string_view>
+
+#include "chunk/catalog.h"
+#include "chunk/leader.h"
+#include "chunk/local_files.h"
+#include "chunk/shard_context.h"
+#include "protocol/rpc.pb.h"
+#include "replication/replica.h"
+
+namespace tetherfs::chunk {
+
+// One replica of a chunk group: its state machine, its files, and its request handling.
+class ChunkGroup final : public replication::StateMachine {
+ public:
+  // The references must outlive the group.
+  ChunkGroup(ShardContext& shard, replication::Replica& replica)
+      : replica_(replica),
+        catalog_(replica.get_store()),
+        files_(shard, replica.get_group(), catalog_),
+        leader_(shard, replica, catalog_, files_) {}
+
+  // Requests are untrusted, and must outlive the Tasks.
+
+  // Answers a write_chunk, store_chunk or read_chunk request, and takes its data.
+  Task<proto::Response> handle_bulk_request(proto::Request& request);
+  // Answers a delete_chunks request.
+  Task<proto::Response> handle_request(const proto::Request& request);
+
+  // Sets the fields that describe chunks.
+  void fill_status(proto::ReplicaStatus& status) const;
+
+  void load() override;
+  std::any apply(LogIndex index, std::string_view command) override;
+  void on_leadership_gained(Term term) override { leader_.begin_term(term); }
+  void on_leadership_lost() override { leader_.end_term(); }
+
+ private:
+  Task<Result<void>> store_chunk(proto::StoreChunkRequest& chunk);
+  Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range);
+  [[nodiscard]] bool is_valid(const proto::ChunkId& chunk, std::size_t length) const;
+
+  replication::Replica& replica_;
+  Catalog catalog_;
+  LocalFiles files_;
+  Leader leader_;
+};
+
+}  // namespace tetherfs::chunk

@@ -1,0 +1,154 @@
+#include "chunk/leader.h"
+
+#include <algorithm>
+#include <any>
+#include <chrono>
+#include <utility>
+
+#include "chunk/distribution.h"
+#include "chunk/fencing.h"
+#include "protocol/cluster_map.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::chunk {
+namespace {
+
+// Every command carries the watermark, so a busy group needs no entry just for that.
+constexpr runtime::Duration kWatermarkDelay = std::chrono::milliseconds(200);
+constexpr runtime::Duration kMinCollectionInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void Leader::begin_term(Term term) {
+  next_key_ = {.term = term};
+  pending_keys_.clear();
+  schedule_watermark();
+  collection_task_.spawn(collect_periodically());
+}
+
+Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest& write) {
+  if (write.data().empty() || write.data().size() > kMaxChunkBytes) {
+    co_return Error::kInvalidArgument;
+  }
+  // No partition would answer the collector for such a chunk.
+  const GroupId partition = get_partition(ObjectId{write.owner()});
+  if (!is_partition(partition) || !protocol::find_group(shard_.cluster_map, partition)) {
+    co_return Error::kStale;
+  }
+  if (!replica_.get_leader_term()) co_return Error::kNotLeader;
+  auto reservation = shard_.write_budget.try_reserve(write.data().size());
+  if (!reservation) co_return Error::kOverloaded;
+
+  const ChunkKey key = std::exchange(next_key_, next_key_.get_successor());
+  proto::ChunkReference reference;
+  *reference.mutable_id() = make_chunk_id(replica_.get_group(), key);
+  reference.set_length(write.data().size());
+  const Result<void> status = co_await store_and_log(key, write, std::move(*reservation));
+  if (!status) {
+    schedule_watermark();
+    co_return status.error();
+  }
+  ++shard_.counters.chunks_written;
+  co_return reference;
+}
+
+Task<Result<void>> Leader::store_and_log(ChunkKey key, proto::WriteChunkRequest& write,
+                                         MemoryBudget::Reservation reservation) {
+  const proto::Membership membership = replica_.get_applied_membership();
+  proto::ChunkCommand command;
+  proto::ChunkCommand::Add& add = *command.mutable_add();
+  *add.mutable_chunk() = make_chunk_id(replica_.get_group(), key);
+  add.set_membership_version(membership.version());
+  add.mutable_record()->set_owner(write.owner());
+  add.mutable_record()->set_length(write.data().size());
+  add.mutable_record()->set_checksum(write.checksum());
+
+  proto::StoreChunkRequest chunk;
+  *chunk.mutable_chunk() = add.chunk();
+  chunk.set_checksum(write.checksum());
+  chunk.set_data(std::move(*write.mutable_data()));
+  const HoldersPromise promise(shard_.loop);
+  pending_keys_.insert(key);
+  distributions_.spawn(distribute_chunk(shard_, files_, membership, std::move(chunk),
+                                        std::move(reservation), promise));
+  const Result<std::vector<ServerId>> holders = co_await promise.get_future();
+  // Nothing suspends between this and the proposal, so no earlier entry's watermark passes `key`.
+  pending_keys_.erase(key);
+  if (!holders) co_return holders.error();
+
+  for (const ServerId holder : *holders) add.mutable_record()->add_holders(to_underlying(holder));
+  const Result<bool> is_added = co_await propose(key.term, std::move(command));
+  if (!is_added) co_return is_added.error();
+  if (!*is_added) co_return Error::kUnavailable;
+  co_return {};
+}
+
+Task<Result<void>> Leader::delete_chunks(const proto::DeleteChunksRequest& request) {
+  const auto is_foreign = [&](const proto::ChunkId& chunk) {
+    return GroupId{chunk.group()} != replica_.get_group();
+  };
+  if (std::cmp_greater(request.chunks_size(), kMaxChunkBatch) ||
+      std::ranges::any_of(request.chunks(), is_foreign)) {
+    co_return Error::kInvalidArgument;
+  }
+  proto::ChunkCommand command;
+  *command.mutable_deleted_chunks() = request.chunks();
+  const Result<bool> applied = co_await propose(next_key_.term, std::move(command));
+  if (!applied) co_return applied.error();
+  co_return {};
+}
+
+Task<Result<bool>> Leader::propose(Term term, proto::ChunkCommand command) {
+  *command.mutable_watermark() = make_chunk_id(replica_.get_group(), get_watermark());
+  const Result<std::any> result = co_await replica_.propose(term, command.SerializeAsString());
+  if (!result) co_return result.error();
+  co_return std::any_cast<bool>(*result);
+}
+
+ChunkKey Leader::get_watermark() const {
+  return pending_keys_.empty() ? next_key_ : *pending_keys_.begin();
+}
+
+void Leader::schedule_watermark() {
+  if (watermark_task_.get_task_count() == 0) watermark_task_.spawn(publish_watermark());
+}
+
+// Lets the replicas remove the files of abandoned ids even if the group stays idle.
+Task<void> Leader::publish_watermark() {
+  while (true) {
+    co_await runtime::sleep_for(shard_.loop, kWatermarkDelay);
+    if (!replica_.get_leader_term() || catalog_.get_watermark() >= get_watermark()) co_return;
+    std::ignore = co_await propose(next_key_.term, {});
+  }
+}
+
+// A chunk is fenced between one and two grace periods after it was logged.
+Task<void> Leader::collect_periodically() {
+  while (true) {
+    const ChunkKey end = get_watermark();
+    const std::chrono::milliseconds grace_period(
+        shard_.cluster_map.parameters().orphan_grace_milliseconds());
+    co_await runtime::sleep_for(shard_.loop,
+                                std::max<runtime::Duration>(grace_period, kMinCollectionInterval));
+    co_await collect_chunks(end);
+  }
+}
+
+// Confirms or deletes the unconfirmed chunks below `end`. Failures wait for the next pass.
+Task<void> Leader::collect_chunks(ChunkKey end) {
+  for (ChunkKey first;;) {
+    std::vector<ChunkKey> keys = catalog_.list_unconfirmed(first, kMaxChunkBatch);
+    keys.erase(std::ranges::lower_bound(keys, end), keys.end());
+    if (keys.empty()) co_return;
+    first = keys.back().get_successor();
+
+    const proto::ChunkCommand command =
+        co_await fence_chunks(shard_, replica_.get_group(), catalog_, keys);
+    if (command.confirmed_chunks().empty() && command.deleted_chunks().empty()) continue;
+    if (!co_await propose(next_key_.term, command)) co_return;
+    shard_.counters.chunks_confirmed += command.confirmed_chunks_size();
+    shard_.counters.chunks_collected += command.deleted_chunks_size();
+  }
+}
+
+}  // namespace tetherfs::chunk

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include <absl/container/btree_set.h>
+
+#include "chunk/catalog.h"
+#include "chunk/local_files.h"
+#include "chunk/shard_context.h"
+#include "replication/replica.h"
+#include "runtime/task_scope.h"
+
+namespace tetherfs::chunk {
+
+// What a replica of a chunk group does while it leads.
+//
+// A write issues an id, makes the bytes durable on a majority outside the log, and then logs the
+// chunk in the id's term. That entry is the commit point. After a failure before it, the watermark
+// passes the id and each replica removes its file. After a failure behind it, the writer retries
+// with a new chunk and collection deletes this one.
+class Leader {
+ public:
+  // The references must outlive the Leader.
+  Leader(ShardContext& shard, replication::Replica& replica, const Catalog& catalog,
+         LocalFiles& files)
+      : shard_(shard), replica_(replica), catalog_(catalog), files_(files) {}
+
+  void begin_term(Term term);
+  void end_term() { collection_task_.cancel_all(); }
+
+  // Both give Error::kNotLeader unless the replica leads. write_chunk takes the data of `write`.
+  Task<Result<proto::ChunkReference>> write_chunk(proto::WriteChunkRequest& write);
+  Task<Result<void>> delete_chunks(const proto::DeleteChunksRequest& request);
+
+ private:
+  Task<Result<void>> store_and_log(ChunkKey key, proto::WriteChunkRequest& write,
+                                   MemoryBudget::Reservation reservation);
+  // Returns whether the command added a chunk.
+  Task<Result<bool>> propose(Term term, proto::ChunkCommand command);
+  [[nodiscard]] ChunkKey get_watermark() const;
+  void schedule_watermark();
+  Task<void> publish_watermark();
+  Task<void> collect_periodically();
+  Task<void> collect_chunks(ChunkKey end);
+
+  ShardContext& shard_;
+  replication::Replica& replica_;
+  const Catalog& catalog_;
+  LocalFiles& files_;
+  ChunkKey next_key_;
+  // The ids of the current term that are issued but neither proposed nor abandoned.
+  absl::btree_set<ChunkKey> pending_keys_;
+  runtime::TaskScope distributions_;
+  runtime::TaskScope watermark_task_;
+  runtime::TaskScope collection_task_;
+};
+
+}  // namespace tetherfs::chunk

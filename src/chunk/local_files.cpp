@@ -1,0 +1,149 @@
+#include "chunk/local_files.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/timer.h"
+
+namespace tetherfs::chunk {
+namespace {
+
+// A replica whose log is this far behind refuses further chunks, and fetches them later.
+constexpr std::size_t kMaxUndecidedFiles = 65536;
+constexpr std::size_t kReconciliationBatch = 64;
+constexpr runtime::Duration kReconciliationPause = std::chrono::milliseconds(2);
+
+Task<void> fulfill(runtime::Promise<Result<void>> promise, Task<Result<void>> task) {
+  promise.set_value(co_await task);
+}
+
+}  // namespace
+
+LocalFiles::LocalFiles(ShardContext& shard, GroupId group, const Catalog& catalog)
+    : shard_(shard),
+      catalog_(catalog),
+      directory_(shard, group),
+      fetcher_(shard, group, catalog, directory_) {}
+
+void LocalFiles::follow_changes(const Catalog::Changes& changes) {
+  if (const std::optional<ChunkKey> key = changes.added_chunk) {
+    const auto file = undecided_files_.extract(*key);
+    if (!file || !file.mapped()) fetcher_.add_chunk(*key, Defect::kAbsent);
+  }
+  for (const ChunkKey key : changes.deleted_chunks) {
+    fetcher_.remove_chunk(key);
+    queue_removal(key);
+  }
+  remove_abandoned_files();
+}
+
+runtime::Future<Result<void>> LocalFiles::store_chunk(SharedChunk chunk) {
+  const runtime::Promise<Result<void>> result(shard_.loop);
+  writes_.spawn(fulfill(result, write_file(std::move(chunk))));
+  return result.get_future();
+}
+
+// If the chunk is deleted or abandoned meanwhile, the removal runs after the write.
+Task<Result<void>> LocalFiles::write_file(SharedChunk chunk) {
+  const ChunkKey key = get_key(chunk->chunk());
+  const auto reservation = shard_.store_budget.try_reserve(chunk->data().size());
+  if (!reservation) co_return Error::kOverloaded;
+  if (!catalog_.is_listed(key)) {
+    if (key < catalog_.get_watermark()) co_return Error::kChunkExpired;
+    if (undecided_files_.size() >= kMaxUndecidedFiles) co_return Error::kOverloaded;
+    undecided_files_[key] = true;
+  }
+
+  const Result<void> status = co_await directory_.write_file(std::move(chunk));
+  if (status) {
+    fetcher_.remove_chunk(key);
+  } else if (catalog_.is_listed(key)) {
+    fetcher_.add_chunk(key, Defect::kAbsent);
+  } else if (const auto file = undecided_files_.find(key); file != undecided_files_.end()) {
+    file->second = false;
+  }
+  co_return status;
+}
+
+Task<Result<proto::ReadChunkReply>> LocalFiles::read_chunk(const proto::ReadChunkRequest& range) {
+  const auto reservation = shard_.read_budget.try_reserve(range.length());
+  if (!reservation) co_return Error::kOverloaded;
+  ++shard_.counters.chunk_reads;
+  Result<ChunkFileRead> read = co_await directory_.read_file(range);
+  if (!read) co_return read.error();
+
+  const ChunkKey key = get_key(range.chunk());
+  if (read->defect != Defect::kNone && catalog_.is_listed(key) &&
+      fetcher_.add_chunk(key, read->defect) && read->defect == Defect::kDamaged) {
+    ++shard_.counters.chunks_damaged;
+    spdlog::warn("{} is damaged; repairing it from the other replicas", directory_.get_path(key));
+  }
+  if (read->reply.data().empty()) co_return Error::kNotFound;
+  co_return std::move(read->reply);
+}
+
+void LocalFiles::start_reconciliation() {
+  reconciliation_.cancel_all();
+  remove_abandoned_files();
+  reconciliation_.spawn(reconcile_files());
+}
+
+// Chunks that arrive after the listing may be taken for absent. The fetcher checks again.
+Task<void> LocalFiles::reconcile_files() {
+  const ChunkFileList files = co_await directory_.list_files();
+  for (const ChunkKey key : files.temporary_files) co_await directory_.remove_temporary(key);
+
+  std::size_t file_count = 0;
+  for (const ChunkKey key : files.chunks) {
+    reconcile_file(key);
+    if (++file_count % kReconciliationBatch == 0) {
+      co_await runtime::sleep_for(shard_.loop, kReconciliationPause);
+    }
+  }
+  for (ChunkKey first;;) {
+    const std::vector<ChunkKey> keys = catalog_.list_chunks(first, kReconciliationBatch);
+    for (const ChunkKey key : keys) {
+      if (!std::ranges::binary_search(files.chunks, key)) fetcher_.add_chunk(key, Defect::kAbsent);
+    }
+    if (keys.size() < kReconciliationBatch) break;
+    first = keys.back().get_successor();
+    co_await runtime::sleep_for(shard_.loop, kReconciliationPause);
+  }
+}
+
+void LocalFiles::reconcile_file(ChunkKey key) {
+  if (catalog_.is_listed(key)) {
+    fetcher_.remove_if_absent(key);
+  } else if (key < catalog_.get_watermark()) {
+    queue_removal(key);
+  } else {
+    undecided_files_[key] = true;
+  }
+}
+
+// After a snapshot, an undecided file may have become listed.
+void LocalFiles::remove_abandoned_files() {
+  const auto end = undecided_files_.lower_bound(catalog_.get_watermark());
+  for (auto file = undecided_files_.begin(); file != end; ++file) {
+    if (!catalog_.is_listed(file->first)) queue_removal(file->first);
+  }
+  undecided_files_.erase(undecided_files_.begin(), end);
+}
+
+void LocalFiles::queue_removal(ChunkKey key) {
+  removal_queue_.push_back(key);
+  if (removal_.get_task_count() == 0) removal_.spawn(remove_queued_files());
+}
+
+Task<void> LocalFiles::remove_queued_files() {
+  for (; !removal_queue_.empty(); removal_queue_.pop_front()) {
+    co_await directory_.remove_file(removal_queue_.front());
+    ++shard_.counters.chunk_files_removed;
+  }
+}
+
+}  // namespace tetherfs::chunk

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+
+#include <absl/container/btree_map.h>
+
+#include "chunk/catalog.h"
+#include "chunk/chunk_directory.h"
+#include "chunk/chunk_fetcher.h"
+#include "chunk/shard_context.h"
+#include "runtime/task_scope.h"
+
+namespace tetherfs::chunk {
+
+// The chunk files of one replica, which it keeps equal to its catalog.
+//
+// A file usually arrives before the entry that lists it, and is undecided until then. It is removed
+// once the watermark passes it unlisted. A listed chunk without an intact file is fetched.
+class LocalFiles {
+ public:
+  // `shard` and `catalog` must outlive this object.
+  LocalFiles(ShardContext& shard, GroupId group, const Catalog& catalog);
+
+  // Starts a paced comparison of all files with the catalog. Call after each Catalog::load.
+  void start_reconciliation();
+  // Call after each Catalog::apply.
+  void follow_changes(const Catalog::Changes& changes);
+
+  // Succeeds once the chunk's file is durable. Error::kChunkExpired means that the chunk will never
+  // be listed. The write proceeds even if the Future is dropped.
+  runtime::Future<Result<void>> store_chunk(SharedChunk chunk);
+  // Gives Error::kNotFound if the first byte is damaged or missing. Any defect starts a repair.
+  Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range);
+
+  // The listed chunks that are known to have no intact file.
+  [[nodiscard]] std::size_t get_missing_count() const { return fetcher_.get_missing_count(); }
+  [[nodiscard]] bool is_reconciling() const { return reconciliation_.get_task_count() > 0; }
+
+ private:
+  Task<Result<void>> write_file(SharedChunk chunk);
+  Task<void> reconcile_files();
+  void reconcile_file(ChunkKey key);
+  void remove_abandoned_files();
+  void queue_removal(ChunkKey key);
+  Task<void> remove_queued_files();
+
+  ShardContext& shard_;
+  const Catalog& catalog_;
+  ChunkDirectory directory_;
+  // The value is false if writing the file failed.
+  absl::btree_map<ChunkKey, bool> undecided_files_;
+  // Removed one at a time, so that deleting a large file does not delay writes.
+  std::deque<ChunkKey> removal_queue_;
+  ChunkFetcher fetcher_;
+  runtime::TaskScope writes_;
+  runtime::TaskScope removal_;
+  runtime::TaskScope reconciliation_;
+};
+
+}  // namespace tetherfs::chunk

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <vector>
+
+#include "base/limits.h"
+#include "runtime/event_loop.h"
+
+namespace tetherfs::chunk {
+
+// The threads that a server's chunk groups share. Neither list is empty. Reads have their own, so
+// that they do not wait for syncs.
+struct Executors {
+  std::vector<runtime::Executor*> writers;
+  std::vector<runtime::Executor*> readers;
+};
+
+struct ServiceOptions {
+  // Limits on the bytes in flight on one shard, above which a request gets Error::kOverloaded: for
+  // the chunks that it distributes as a leader, that wait for its disk, and that it reads.
+  std::size_t max_write_bytes = 128 * kMebibyte;
+  std::size_t max_store_bytes = 384 * kMebibyte;
+  std::size_t max_read_bytes = 128 * kMebibyte;
+  // Once a chunk is on a majority, the leader waits this long for the other replicas. After that it
+  // frees the bytes, and those replicas fetch the chunk.
+  runtime::Duration remaining_copy_timeout = std::chrono::seconds(2);
+  // A replica waits this long before it fetches a chunk, in case the leader's copy is on its way.
+  runtime::Duration fetch_delay = std::chrono::milliseconds(500);
+  // For the whole server.
+  std::size_t fetch_bytes_per_second = 256 * kMebibyte;
+};
+
+}  // namespace tetherfs::chunk

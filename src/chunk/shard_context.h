@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "chunk/memory_budget.h"
+#include "chunk/options.h"
+#include "protocol/cluster.pb.h"
+#include "rpc/caller.h"
+#include "rpc/cluster_chunk_client.h"
+#include "runtime/disk.h"
+#include "runtime/event_loop.h"
+
+namespace tetherfs::chunk {
+
+// Totals of one shard since it started.
+struct Counters {
+  std::uint64_t chunks_written = 0;    // Logged as the leader.
+  std::uint64_t chunks_confirmed = 0;  // Found referenced as the leader.
+  std::uint64_t chunks_collected = 0;  // Found unreferenced as the leader.
+  std::uint64_t chunk_reads = 0;
+  std::uint64_t chunks_damaged = 0;
+  std::uint64_t chunks_fetched = 0;
+  std::uint64_t chunk_files_removed = 0;
+
+  [[nodiscard]] std::map<std::string, std::uint64_t> to_map() const {
+    return {{"chunks_written", chunks_written},          {"chunks_confirmed", chunks_confirmed},
+            {"chunks_collected", chunks_collected},      {"chunk_reads", chunk_reads},
+            {"chunks_damaged", chunks_damaged},          {"chunks_fetched", chunks_fetched},
+            {"chunk_files_removed", chunk_files_removed}};
+  }
+};
+
+// What the chunk groups of one shard share. The referenced objects must outlive it.
+struct ShardContext {
+  runtime::EventLoop& loop;
+  ServerId server;
+  std::uint32_t shard_count;
+  runtime::Disk& disk;  // Has one subdirectory per group.
+  const Executors& executors;
+  rpc::Caller& caller;
+  rpc::ClusterChunkClient& chunk_client;
+  const proto::ClusterMap& cluster_map;  // The owner may update it in place.
+  ServiceOptions options;
+
+  MemoryBudget write_budget{options.max_write_bytes};
+  MemoryBudget store_budget{options.max_store_bytes};
+  MemoryBudget read_budget{options.max_read_bytes};
+  // Paces the fetches of all groups.
+  runtime::MonotonicTime next_fetch_time = runtime::MonotonicTime::min();
+  Counters counters;
+};
+
+}  // namespace tetherfs::chunk

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/check.h"
+#include "storage/row_store.h"
+
+namespace tetherfs::storage {
+
+// The store and the log are checksummed, so bytes that do not parse are a broken invariant.
+template <typename Record>
+[[nodiscard]] Record parse_record(std::string_view bytes) {
+  Record record;
+  check(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a record parses");
+  return record;
+}
+
+template <typename Record>
+[[nodiscard]] std::optional<Record> find_record(RowStore& store, RowKey row,
+                                                std::string_view column) {
+  const auto bytes = store.get(row, column);
+  if (!bytes) return std::nullopt;
+  return parse_record<Record>(*bytes);
+}
+
+}  // namespace tetherfs::storage
