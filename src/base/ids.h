@@ -16,6 +16,8 @@ enum class GroupId : std::uint32_t {};
 
 using Term = std::uint64_t;
 using LogIndex = std::uint64_t;
+// Distinguishes the successive replicas of one group on one server.
+using ReplicaId = std::uint64_t;
 
 // The index of an event loop within a server.
 using ShardIndex = std::uint32_t;

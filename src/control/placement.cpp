@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "protocol/group_placement.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::control {
@@ -84,15 +85,14 @@ proto::GroupPlacement place_group(GroupId group, const std::vector<Member>& ring
       members, members.begin() + static_cast<std::ptrdiff_t>(index * members.size() / count));
   members.insert(members.begin(), ring[leader_index]);
 
-  proto::GroupPlacement placement;
-  placement.set_group(to_underlying(group));
+  std::vector<std::uint32_t> servers;
   std::set<std::size_t> domains;
   for (const Member& member : members) {
     if (domains.size() < replica_count && domains.insert(member.domain).second) {
-      placement.add_servers(member.server);
+      servers.push_back(member.server);
     }
   }
-  return placement;
+  return protocol::make_placement(group, servers);
 }
 
 // A server leads consecutive groups, which are balanced over its shards at any shard count.

@@ -1,0 +1,90 @@
+#include "protocol/group_placement.h"
+
+#include <algorithm>
+
+#include <absl/algorithm/container.h>
+
+namespace tetherfs::protocol {
+namespace {
+
+using ReplicaList = google::protobuf::RepeatedPtrField<proto::ReplicaIdentity>;
+
+std::optional<ReplicaId> find_in_list(const ReplicaList& replicas, ServerId server) {
+  for (const proto::ReplicaIdentity& replica : replicas) {
+    if (ServerId{replica.server()} == server) return replica.replica_id();
+  }
+  return std::nullopt;
+}
+
+template <typename Predicate>
+void erase_replicas(proto::GroupPlacement& placement, Predicate matches_server) {
+  ReplicaList& replicas = *placement.mutable_replicas();
+  replicas.erase(std::remove_if(replicas.begin(), replicas.end(),
+                                [&](const proto::ReplicaIdentity& replica) {
+                                  return matches_server(replica.server());
+                                }),
+                 replicas.end());
+}
+
+}  // namespace
+
+proto::GroupPlacement make_placement(GroupId group, std::span<const std::uint32_t> servers) {
+  proto::GroupPlacement placement;
+  placement.set_group(to_underlying(group));
+  for (const std::uint32_t server : servers) {
+    placement.add_servers(server);
+    placement.add_initial_servers(server);
+    placement.add_replicas()->set_server(server);
+  }
+  return placement;
+}
+
+void start_move(proto::GroupPlacement& placement, const proto::GroupMove& move) {
+  *placement.mutable_move() = move;
+  if (move.add_server() == move.remove_server()) {
+    erase_replicas(placement, [&](std::uint32_t server) { return server == move.add_server(); });
+  }
+  // A replica of a replaced move may be a voter by now, so it keeps its id and its data.
+  if (move.add_server() == 0 || find_replica_id(placement, ServerId{move.add_server()})) return;
+  proto::ReplicaIdentity& replica = *placement.add_replicas();
+  replica.set_server(move.add_server());
+  replica.set_replica_id(move.version());
+}
+
+bool is_move_complete(const proto::GroupPlacement& placement, const proto::ReplicaStatus& status) {
+  const proto::Membership& membership = status.membership();
+  const auto has_placed_id = [&](std::uint32_t server) {
+    return find_replica_id(placement, ServerId{server}) ==
+           get_replica_id(membership, ServerId{server});
+  };
+  return placement.has_move() && membership.move_version() == placement.move().version() &&
+         membership.learners().empty() &&
+         absl::c_is_permutation(membership.voters(), get_target_servers(placement)) &&
+         absl::c_all_of(membership.voters(), has_placed_id);
+}
+
+void finish_move(proto::GroupPlacement& placement) {
+  const std::vector<std::uint32_t> servers = get_target_servers(placement);
+  placement.mutable_servers()->Assign(servers.begin(), servers.end());
+  placement.clear_move();
+  erase_replicas(placement,
+                 [&](std::uint32_t server) { return !absl::c_linear_search(servers, server); });
+}
+
+std::vector<std::uint32_t> get_target_servers(const proto::GroupPlacement& placement) {
+  std::vector<std::uint32_t> servers(placement.servers().begin(), placement.servers().end());
+  servers.push_back(0);
+  *std::ranges::find(servers, placement.move().remove_server()) = placement.move().add_server();
+  std::erase(servers, 0);
+  return servers;
+}
+
+std::optional<ReplicaId> find_replica_id(const proto::GroupPlacement& placement, ServerId server) {
+  return find_in_list(placement.replicas(), server);
+}
+
+ReplicaId get_replica_id(const proto::Membership& membership, ServerId server) {
+  return find_in_list(membership.replicas(), server).value_or(0);
+}
+
+}  // namespace tetherfs::protocol
