@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "tetherfs/blocking_directory_reader.h"
 #include "tetherfs/blocking_file.h"
 #include "tetherfs/client.h"
 #include "tetherfs/client_options.h"
@@ -32,6 +33,16 @@ class BlockingClient {
                                        std::uint32_t max_entries) {
     return call(&Client::read_directory, directory, after_cookie, max_entries);
   }
+  Result<std::vector<EntryWithAttributes>> lookup_entries(ObjectId directory,
+                                                          std::uint64_t after_cookie,
+                                                          std::uint32_t max_entries) {
+    return call(&Client::lookup_entries, directory, after_cookie, max_entries);
+  }
+  // The result must be destroyed before this client.
+  [[nodiscard]] BlockingDirectoryReader open_directory(ObjectId directory,
+                                                       const ListingOptions& options = {}) {
+    return {thread_, context_, directory, options};
+  }
   Result<CreateResult> create_file(ObjectId directory, std::string name,
                                    CreateOptions options = {}) {
     return call(&Client::create_file, directory, std::move(name), std::move(options));
@@ -42,6 +53,10 @@ class BlockingClient {
   }
   Result<Attributes> create_symlink(ObjectId directory, std::string name, std::string target) {
     return call(&Client::create_symlink, directory, std::move(name), std::move(target));
+  }
+  Result<Attributes> create_special_file(ObjectId directory, std::string name,
+                                         SpecialFileOptions options) {
+    return call(&Client::create_special_file, directory, std::move(name), options);
   }
   Result<Attributes> create_link(ObjectId object, ObjectId directory, std::string name) {
     return call(&Client::create_link, object, directory, std::move(name));
@@ -83,6 +98,29 @@ class BlockingClient {
     return call(&Client::read_symlink, symlink);
   }
   Result<ObjectId> get_parent(ObjectId directory) { return call(&Client::get_parent, directory); }
+
+  Result<std::string> get_xattr(ObjectId object, std::string name, Via via = Via::kHandle) {
+    return call(&Client::get_xattr, object, std::move(name), via);
+  }
+  Result<std::vector<std::string>> list_xattrs(ObjectId object, Via via = Via::kHandle) {
+    return call(&Client::list_xattrs, object, via);
+  }
+  Result<void> set_xattr(ObjectId object, std::string name, std::string value,
+                         XattrCondition condition = XattrCondition::kNone, Via via = Via::kHandle) {
+    return call(&Client::set_xattr, object, std::move(name), std::move(value), condition, via);
+  }
+  Result<void> remove_xattr(ObjectId object, std::string name, Via via = Via::kHandle) {
+    return call(&Client::remove_xattr, object, std::move(name), via);
+  }
+
+  Result<void> set_lock(ObjectId file, LockOwner owner, LockRange range,
+                        OnLockConflict on_conflict = OnLockConflict::kFail) {
+    return call(&Client::set_lock, file, owner, range, on_conflict);
+  }
+  Result<std::optional<LockRange>> test_lock(ObjectId file, LockOwner owner, LockRange range) {
+    return call(&Client::test_lock, file, owner, range);
+  }
+  Result<void> release_all_locks() { return call(&Client::release_all_locks); }
 
   // The result must be destroyed before this client.
   [[nodiscard]] BlockingFile open_file(const Attributes& file) { return {thread_, context_, file}; }

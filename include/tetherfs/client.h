@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "tetherfs/directory_reader.h"
 #include "tetherfs/file.h"
+#include "tetherfs/file_lock.h"
 #include "tetherfs/handle.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
@@ -30,6 +32,24 @@ struct DirectoryOptions {
   std::uint32_t mode = 0755;
   // Stores the directory in this partition, modulo the partition count. Empty lets servers choose.
   std::optional<std::uint32_t> partition;
+};
+
+struct SpecialFileOptions {
+  ObjectType type = ObjectType::kFifo;  // A FIFO, a socket or a device.
+  std::uint32_t mode = 0644;
+  std::uint64_t device = 0;  // The dev_t of a device.
+};
+
+// The values are wire numbers.
+enum class XattrCondition : std::uint8_t {
+  kNone = 0,
+  kMustBeAbsent = 1,
+  kMustExist = 2,
+};
+
+struct EntryWithAttributes {
+  DirectoryEntry entry;
+  Attributes attributes;
 };
 
 // The asynchronous client. Each operation is linearizable unless its comment says otherwise, is
@@ -58,12 +78,25 @@ class Client {
   virtual Task<Result<DirectoryPage>> read_directory(Context context, ObjectId directory,
                                                      std::uint64_t after_cookie,
                                                      std::uint32_t max_entries) = 0;
+  // Like read_directory, and needs search permission too. Each entry is read as by lookup, in
+  // batched requests per partition, and is left out if its object is deleted in between.
+  virtual Task<Result<std::vector<EntryWithAttributes>>> lookup_entries(
+      Context context, ObjectId directory, std::uint64_t after_cookie,
+      std::uint32_t max_entries) = 0;
+  // Sends no request. `context` applies to each page.
+  [[nodiscard]] virtual std::unique_ptr<DirectoryReader> open_directory(Context context,
+                                                                        ObjectId directory,
+                                                                        ListingOptions options) = 0;
   virtual Task<Result<CreateResult>> create_file(Context context, ObjectId directory,
                                                  std::string name, CreateOptions options) = 0;
   virtual Task<Result<Attributes>> create_directory(Context context, ObjectId directory,
                                                     std::string name, DirectoryOptions options) = 0;
   virtual Task<Result<Attributes>> create_symlink(Context context, ObjectId directory,
                                                   std::string name, std::string target) = 0;
+  // Only root may create a device.
+  virtual Task<Result<Attributes>> create_special_file(Context context, ObjectId directory,
+                                                       std::string name,
+                                                       SpecialFileOptions options) = 0;
   // A write barrier for `object`, as rename is.
   virtual Task<Result<Attributes>> create_link(Context context, ObjectId object, ObjectId directory,
                                                std::string name) = 0;
@@ -105,6 +138,37 @@ class Client {
   // usable through Via::kDescriptor after its last name is removed. Neither call sends a request.
   virtual void retain(ObjectId object) = 0;
   virtual void release(ObjectId object) = 0;
+
+  // Extended attributes. A name outside "user." gives Error::kUnsupported without a request.
+  // Permissions are checked with either Via.
+
+  virtual Task<Result<std::string>> get_xattr(Context context, ObjectId object, std::string name,
+                                              Via via) = 0;
+  virtual Task<Result<std::vector<std::string>>> list_xattrs(Context context, ObjectId object,
+                                                             Via via) = 0;
+  virtual Task<Result<void>> set_xattr(Context context, ObjectId object, std::string name,
+                                       std::string value, XattrCondition condition, Via via) = 0;
+  virtual Task<Result<void>> remove_xattr(Context context, ObjectId object, std::string name,
+                                          Via via) = 0;
+
+  // Advisory locks. They survive any server failure, and expire if the client cannot renew its
+  // lease. Writes to the file and requests for its locks then fail with Error::kLockLost
+  // until every owner in this client has unlocked what it held.
+
+  // Gives `range` its mode as F_SETLK does, or fails with Error::kWouldBlock. Stores the file's
+  // buffered writes before it weakens a lock, and drops its cached bytes once it has taken one.
+  // Unlocking bytes that `owner` does not hold sends no request.
+  //
+  // A request for a lock that fails or whose Task is destroyed leaves `owner` with no more than it
+  // held, though others may see the lock briefly. An unlock that times out completes in the
+  // background. Waiting is not fair and detects no deadlock; at the timeout it returns kWouldBlock.
+  virtual Task<Result<void>> set_lock(Context context, ObjectId file, LockOwner owner,
+                                      LockRange range, OnLockConflict on_conflict) = 0;
+  // Returns a lock that would make the same set_lock fail, if there is one.
+  virtual Task<Result<std::optional<LockRange>>> test_lock(Context context, ObjectId file,
+                                                           LockOwner owner, LockRange range) = 0;
+  // Unlocks everything. Call it before destroying the Client, whose locks otherwise have to expire.
+  virtual Task<Result<void>> release_all_locks(Context context) = 0;
 
   // Buffered I/O
 

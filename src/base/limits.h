@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 namespace tetherfs {
 
@@ -28,6 +29,7 @@ inline constexpr std::size_t kMaxAtomicWriteBytes = 64 * kMebibyte;
 inline constexpr std::size_t kMaxReadFileBytes = 1024 * kMebibyte;
 inline constexpr std::size_t kMaxChunkBatch = 1024;
 
+inline constexpr std::string_view kXattrNamespace = "user.";
 inline constexpr std::size_t kMaxXattrValueBytes = 64 * kKibibyte;
 // The names and values of one object.
 inline constexpr std::size_t kMaxXattrBytesPerObject = 128 * kKibibyte;

@@ -6,11 +6,14 @@
 #include "client/content_reader.h"
 #include "client/file_table.h"
 #include "client/handle_batches.h"
+#include "client/listings.h"
+#include "client/lock_manager.h"
 #include "client/mutations.h"
 #include "client/open_reporter.h"
 #include "client/queries.h"
 #include "client/session.h"
 #include "client/write_barrier.h"
+#include "client/xattrs.h"
 
 namespace tetherfs::client {
 namespace {
@@ -38,6 +41,19 @@ class ClusterClient final : public Client {
     return client::read_directory(session_, start_call(context), directory, after_cookie,
                                   max_entries);
   }
+  Task<Result<std::vector<EntryWithAttributes>>> lookup_entries(
+      Context context, ObjectId directory, std::uint64_t after_cookie,
+      std::uint32_t max_entries) override {
+    auto entries = co_await client::lookup_entries(session_, start_call(context), directory,
+                                                   after_cookie, max_entries);
+    if (!entries) co_return entries;
+    for (EntryWithAttributes& entry : *entries) files_.merge_attributes(entry.attributes);
+    co_return entries;
+  }
+  [[nodiscard]] std::unique_ptr<DirectoryReader> open_directory(Context context, ObjectId directory,
+                                                                ListingOptions options) override {
+    return client::open_directory(session_, std::move(context), directory, options);
+  }
   Task<Result<CreateResult>> create_file(Context context, ObjectId directory, std::string name,
                                          CreateOptions options) override {
     auto result = co_await client::create_file(session_, start_call(context), directory,
@@ -54,6 +70,12 @@ class ClusterClient final : public Client {
                                           std::string target) override {
     return client::create_symlink(session_, start_call(context), directory, std::move(name),
                                   std::move(target));
+  }
+  Task<Result<Attributes>> create_special_file(Context context, ObjectId directory,
+                                               std::string name,
+                                               SpecialFileOptions options) override {
+    return client::create_special_file(session_, start_call(context), directory, std::move(name),
+                                       options);
   }
   Task<Result<Attributes>> create_link(Context context, ObjectId object, ObjectId directory,
                                        std::string name) override {
@@ -146,6 +168,37 @@ class ClusterClient final : public Client {
     return client::resolve_paths(session_, start_call(context), std::move(handles));
   }
 
+  Task<Result<std::string>> get_xattr(Context context, ObjectId object, std::string name,
+                                      Via via) override {
+    return client::get_xattr(session_, start_call(context), object, std::move(name), via);
+  }
+  Task<Result<std::vector<std::string>>> list_xattrs(Context context, ObjectId object,
+                                                     Via via) override {
+    return client::list_xattrs(session_, start_call(context), object, via);
+  }
+  Task<Result<void>> set_xattr(Context context, ObjectId object, std::string name,
+                               std::string value, XattrCondition condition, Via via) override {
+    return client::set_xattr(session_, start_call(context), object, std::move(name),
+                             std::move(value), condition, via);
+  }
+  Task<Result<void>> remove_xattr(Context context, ObjectId object, std::string name,
+                                  Via via) override {
+    return client::set_xattr(session_, start_call(context), object, std::move(name), std::nullopt,
+                             XattrCondition::kNone, via);
+  }
+
+  Task<Result<void>> set_lock(Context context, ObjectId file, LockOwner owner, LockRange range,
+                              OnLockConflict on_conflict) override {
+    return locks_.set_lock(start_call(context), file, owner, range, on_conflict);
+  }
+  Task<Result<std::optional<LockRange>>> test_lock(Context context, ObjectId file, LockOwner owner,
+                                                   LockRange range) override {
+    return locks_.test_lock(start_call(context), file, owner, range);
+  }
+  Task<Result<void>> release_all_locks(Context context) override {
+    return locks_.release_all_locks(start_call(context));
+  }
+
   [[nodiscard]] std::unique_ptr<File> open_file(const Attributes& file,
                                                 std::optional<ExternalCache> cache) override {
     return open_buffered_file(session_, files_, content_, file, std::move(cache));
@@ -176,6 +229,7 @@ class ClusterClient final : public Client {
   OpenReporter open_reporter_{session_};
   ContentReader content_{session_};
   FileTable files_{session_, open_reporter_};
+  LockManager locks_{session_, files_};
 };
 
 }  // namespace

@@ -95,6 +95,7 @@ void FileTable::remove_external_cache(FileState& state, CacheRegistration regist
 Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState> state,
                                     std::uint64_t offset, std::string_view data) {
   const std::uint64_t lease = get_lease(state->attributes.id);
+  if (lease == kExpiredLease) co_return Error::kLockLost;
   while (!data.empty()) {
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     const std::size_t byte_count = state->buffer.write(call.credentials, lease, offset, data);

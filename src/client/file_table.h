@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <list>
 #include <memory>
 #include <optional>
@@ -14,6 +15,9 @@
 #include "tetherfs/file.h"
 
 namespace tetherfs::client {
+
+// Takes the place of a lock lease that is known to have expired. No partition issues this number.
+inline constexpr std::uint64_t kExpiredLease = std::numeric_limits<std::uint64_t>::max();
 
 // What the Files of one client share for one object. It exists while the object is open, has
 // buffered writes, or has lost some and still has a name.
@@ -68,7 +72,7 @@ class FileTable {
   // Returns the files with buffered or lost writes, or with a writable external cache.
   [[nodiscard]] const absl::btree_set<ObjectId>& get_unflushed_files() const { return unflushed_; }
 
-  // Buffers `data`. Fails only at the deadline.
+  // Buffers `data`. Fails only at the deadline, or with Error::kLockLost for kExpiredLease.
   Task<Result<void>> write(const Call& call, std::shared_ptr<FileState> state, std::uint64_t offset,
                            std::string_view data);
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.

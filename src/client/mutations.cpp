@@ -86,6 +86,19 @@ Task<Result<Attributes>> create_symlink(Session& session, Call call, ObjectId di
                                                kSymlinkMode, std::move(target)));
 }
 
+Task<Result<Attributes>> create_special_file(Session& session, Call call, ObjectId directory,
+                                             std::string name, SpecialFileOptions options) {
+  if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
+  if (options.type == ObjectType::kFile || options.type == ObjectType::kDirectory ||
+      options.type == ObjectType::kSymlink) {
+    co_return Error::kInvalidArgument;
+  }
+  proto::Mutation mutation =
+      make_create(directory, std::move(name), options.type, options.mode, {});
+  mutation.mutable_create()->set_device(options.device);
+  co_return co_await mutate_object(session, call, directory, std::move(mutation));
+}
+
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
                                      ObjectId directory, std::string name) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;

@@ -15,6 +15,8 @@ Task<Result<Attributes>> create_directory(Session& session, Call call, ObjectId 
                                           std::string name, DirectoryOptions options);
 Task<Result<Attributes>> create_symlink(Session& session, Call call, ObjectId directory,
                                         std::string name, std::string target);
+Task<Result<Attributes>> create_special_file(Session& session, Call call, ObjectId directory,
+                                             std::string name, SpecialFileOptions options);
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
                                      ObjectId directory, std::string name);
 // Implements unlink and remove_directory.

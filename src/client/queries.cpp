@@ -114,23 +114,6 @@ Task<Result<Attributes>> lookup_path(Session& session, Call call, std::string pa
   co_return attributes;
 }
 
-Task<Result<DirectoryPage>> read_directory(Session& session, Call call, ObjectId directory,
-                                           std::uint64_t after_cookie, std::uint32_t max_entries) {
-  proto::Query query;
-  proto::ReadDirectoryRequest& request = *query.mutable_read_directory();
-  request.set_directory(to_underlying(directory));
-  request.set_after_cookie(after_cookie);
-  request.set_max_entries(max_entries);
-  const auto reply = co_await session.send_query(call, get_partition(directory), std::move(query));
-  if (!reply) co_return reply.error();
-  DirectoryPage page{.is_last = reply->read_directory().is_last()};
-  page.entries.reserve(reply->read_directory().entries_size());
-  for (const proto::Entry& entry : reply->read_directory().entries()) {
-    page.entries.push_back(protocol::decode(entry));
-  }
-  co_return page;
-}
-
 Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId object, Via via,
                                         std::uint32_t access_mask) {
   proto::Query query;

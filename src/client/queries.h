@@ -12,8 +12,6 @@ Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId 
                                           std::string name);
 Task<Result<Attributes>> lookup(Session& session, Call call, ObjectId directory, std::string name);
 Task<Result<Attributes>> lookup_path(Session& session, Call call, std::string path);
-Task<Result<DirectoryPage>> read_directory(Session& session, Call call, ObjectId directory,
-                                           std::uint64_t after_cookie, std::uint32_t max_entries);
 // The caller must have the permissions in `access_mask`.
 Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId object, Via via,
                                         std::uint32_t access_mask = 0);

@@ -6,6 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "runtime/timer.h"
 
@@ -55,6 +56,10 @@ Task<Result<void>> Session::load_cluster_map(runtime::MonotonicTime deadline) {
   is_fetching_map_ = true;
   const absl::Cleanup end_fetch = [this] { is_fetching_map_ = false; };
   co_return co_await router_.refresh_cluster_map(deadline);
+}
+
+runtime::Duration Session::get_lock_lease_period() const {
+  return protocol::get_lock_lease_period(router_.get_cluster_map()->parameters());
 }
 
 runtime::Duration Session::get_orphan_grace_period() const {

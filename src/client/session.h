@@ -31,12 +31,14 @@ class Session {
 
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] FileSystemId get_file_system() const { return file_system_; }
+  [[nodiscard]] std::uint64_t get_client_id() const { return client_id_; }
 
   [[nodiscard]] Call start_call(Context context) const;
 
   // Fetches the placement map unless the session has one. Concurrent callers share one fetch.
   Task<Result<void>> load_cluster_map(runtime::MonotonicTime deadline);
-  // Requires a successful load_cluster_map.
+  // Each requires a successful load_cluster_map.
+  [[nodiscard]] runtime::Duration get_lock_lease_period() const;
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const;
   // Its calls require a successful load_cluster_map.
   [[nodiscard]] rpc::ChunkClient& get_chunk_client() { return chunks_; }

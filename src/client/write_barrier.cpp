@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "client/listings.h"
 #include "client/queries.h"
 
 namespace tetherfs::client {

@@ -58,6 +58,49 @@ class RecordingClient final : public Client {
   void retain(ObjectId object) override { client_.retain(object); }
   void release(ObjectId object) override { client_.release(object); }
 
+  Task<Result<std::vector<EntryWithAttributes>>> lookup_entries(
+      Context context, ObjectId directory, std::uint64_t after_cookie,
+      std::uint32_t max_entries) override {
+    return client_.lookup_entries(std::move(context), directory, after_cookie, max_entries);
+  }
+  [[nodiscard]] std::unique_ptr<DirectoryReader> open_directory(Context context, ObjectId directory,
+                                                                ListingOptions options) override {
+    return client_.open_directory(std::move(context), directory, options);
+  }
+  Task<Result<Attributes>> create_special_file(Context context, ObjectId directory,
+                                               std::string name,
+                                               SpecialFileOptions options) override {
+    return client_.create_special_file(std::move(context), directory, std::move(name), options);
+  }
+  Task<Result<std::string>> get_xattr(Context context, ObjectId object, std::string name,
+                                      Via via) override {
+    return client_.get_xattr(std::move(context), object, std::move(name), via);
+  }
+  Task<Result<std::vector<std::string>>> list_xattrs(Context context, ObjectId object,
+                                                     Via via) override {
+    return client_.list_xattrs(std::move(context), object, via);
+  }
+  Task<Result<void>> set_xattr(Context context, ObjectId object, std::string name,
+                               std::string value, XattrCondition condition, Via via) override {
+    return client_.set_xattr(std::move(context), object, std::move(name), std::move(value),
+                             condition, via);
+  }
+  Task<Result<void>> remove_xattr(Context context, ObjectId object, std::string name,
+                                  Via via) override {
+    return client_.remove_xattr(std::move(context), object, std::move(name), via);
+  }
+  Task<Result<void>> set_lock(Context context, ObjectId file, LockOwner owner, LockRange range,
+                              OnLockConflict on_conflict) override {
+    return client_.set_lock(std::move(context), file, owner, range, on_conflict);
+  }
+  Task<Result<std::optional<LockRange>>> test_lock(Context context, ObjectId file, LockOwner owner,
+                                                   LockRange range) override {
+    return client_.test_lock(std::move(context), file, owner, range);
+  }
+  Task<Result<void>> release_all_locks(Context context) override {
+    return client_.release_all_locks(std::move(context));
+  }
+
   // Buffered I/O is not linearizable, and is not recorded.
   [[nodiscard]] std::unique_ptr<File> open_file(const Attributes& file,
                                                 std::optional<ExternalCache> cache) override {

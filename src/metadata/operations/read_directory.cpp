@@ -32,14 +32,13 @@ Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& vi
   }
   if (!directory) return directory.error();
   if (!directory->is_directory()) return Error::kNotDirectory;
-  if (!has_access(view.get_caller(), *directory, kAccessRead)) return Error::kAccessDenied;
+  const std::uint32_t access_mask = kAccessRead | (request.with_attributes() ? kAccessExecute : 0);
+  if (!has_access(view.get_caller(), *directory, access_mask)) return Error::kAccessDenied;
 
   reply = state.entries.list(
       *directory, request.has_version() ? request.version() : directory->entry_version,
       request.after_cookie(), std::min(request.max_entries(), kMaxPageEntries));
-  if (request.with_attributes() && has_access(view.get_caller(), *directory, kAccessExecute)) {
-    add_attributes(state, reply);
-  }
+  if (request.with_attributes()) add_attributes(state, reply);
   return {};
 }
 

@@ -106,10 +106,9 @@ class Validator {
   }
 
   void check_xattr_name(std::string_view name) {
-    constexpr std::string_view kNamespace = "user.";
     require(name.size() <= kMaxNameBytes, Error::kNameTooLong);
-    require(name.starts_with(kNamespace), Error::kUnsupported);
-    require(name != kNamespace && name.find('\0') == std::string_view::npos);
+    require(name.starts_with(kXattrNamespace), Error::kUnsupported);
+    require(name != kXattrNamespace && name.find('\0') == std::string_view::npos);
   }
 
   void check_set_xattr(const proto::SetXattrRequest& request) {

@@ -1,0 +1,272 @@
+#include "client/lock_manager.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/timer.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::client {
+namespace {
+
+constexpr int kRenewalsPerLease = 5;
+constexpr std::chrono::milliseconds kResendDelay{100};
+
+bool is_valid(const LockRange& range) {
+  return range.mode <= LockMode::kExclusive && range.first_byte <= range.last_byte &&
+         range.last_byte <= kLastLockByte;
+}
+
+proto::FileLockRange encode_range(const LockRange& range) {
+  proto::FileLockRange message;
+  message.set_mode(static_cast<proto::FileLockRange::Mode>(range.mode));
+  message.set_first_byte(range.first_byte);
+  message.set_last_byte(range.last_byte);
+  message.set_pid(range.pid);
+  return message;
+}
+
+LockRange decode_range(const proto::FileLockRange& message) {
+  return {.mode = static_cast<LockMode>(message.mode()),
+          .first_byte = message.first_byte(),
+          .last_byte = message.last_byte(),
+          .pid = message.pid()};
+}
+
+template <typename Request>
+void encode_request(const Session& session, ObjectId file, LockOwner owner, const LockRange& range,
+                    Request& request) {
+  request.set_object(to_underlying(file));
+  request.mutable_owner()->set_client(session.get_client_id());
+  request.mutable_owner()->set_token(owner.token);
+  request.mutable_owner()->set_is_flock(owner.kind == LockKind::kFlock);
+  *request.mutable_range() = encode_range(range);
+}
+
+// Splits the bytes of `range` by the mode that they have in `held_ranges`, which may be kUnlocked.
+std::vector<LockRange> split_by_held_mode(const protocol::LockRanges& held_ranges,
+                                          const LockRange& range) {
+  std::vector<LockRange> parts;
+  std::uint64_t next_byte = range.first_byte;
+  for (const proto::FileLockRange& held : held_ranges) {
+    if (held.last_byte() < range.first_byte || held.first_byte() > range.last_byte) continue;
+    if (held.first_byte() > next_byte) {
+      parts.push_back({.first_byte = next_byte, .last_byte = held.first_byte() - 1});
+    }
+    LockRange& part = parts.emplace_back(decode_range(held));
+    part.first_byte = std::max(part.first_byte, range.first_byte);
+    part.last_byte = std::min(part.last_byte, range.last_byte);
+    next_byte = part.last_byte + 1;
+  }
+  if (next_byte <= range.last_byte)
+    parts.push_back({.first_byte = next_byte, .last_byte = range.last_byte});
+  return parts;
+}
+
+}  // namespace
+
+Task<Result<void>> LockManager::set_lock(Call call, ObjectId file, LockOwner owner, LockRange range,
+                                         OnLockConflict on_conflict) {
+  if (!is_valid(range)) co_return Error::kInvalidArgument;
+  while (true) {
+    const auto status = co_await submit_change(call, file, owner, range);
+    if (!status.has_error(Error::kWouldBlock) || on_conflict == OnLockConflict::kFail)
+      co_return status;
+    Result<std::optional<LockRange>> conflict = range;
+    while (conflict && conflict->has_value()) {
+      conflict = co_await find_conflict(call, file, owner, range, /*waits=*/true);
+    }
+    if (conflict.has_error(Error::kUnavailable)) co_return Error::kWouldBlock;
+    if (!conflict) co_return conflict.error();
+  }
+}
+
+Task<Result<std::optional<LockRange>>> LockManager::test_lock(Call call, ObjectId file,
+                                                              LockOwner owner, LockRange range) {
+  if (!is_valid(range)) co_return Error::kInvalidArgument;
+  co_return co_await find_conflict(call, file, owner, range, /*waits=*/false);
+}
+
+Task<Result<void>> LockManager::release_all_locks(Call call) {
+  std::vector<Task<Result<void>>> unlocks;
+  for (const auto& [partition, files] : partitions_) {
+    for (const auto& [id, file] : files) {
+      for (const auto& [owner, ranges] : file.held_ranges)
+        unlocks.push_back(submit_change(call, id, owner, {}));
+    }
+  }
+  for (const Result<void>& status :
+       co_await runtime::when_all(session_.get_loop(), std::move(unlocks))) {
+    if (!status) co_return status;
+  }
+  co_return {};
+}
+
+Task<Result<void>> LockManager::submit_change(const Call& call, ObjectId file, LockOwner owner,
+                                              LockRange range) {
+  const GroupId partition = get_partition(file);
+  const bool has_partition = partitions_.contains(partition);
+  if (range.mode == LockMode::kUnlocked &&
+      !(has_partition && partitions_[partition].contains(file))) {
+    co_return {};
+  }
+  runtime::EventLoop& loop = session_.get_loop();
+  const auto change = std::make_shared<Change>(owner, range, runtime::Promise<Result<void>>(loop),
+                                               runtime::Promise<bool>(loop));
+  const absl::Cleanup detach_caller = [&change] {
+    change->has_caller = false;
+    change->is_grant_received.set_value(false);
+  };
+  LockedFile& locked = partitions_[partition][file];
+  locked.id = file;
+  std::erase_if(locked.queued_changes, [](const auto& queued) { return queued->is_cancelled(); });
+  locked.queued_changes.push_back(change);
+  if (!has_partition) scope_.spawn(renew_while_locked(partition));
+  if (!locked.is_changing) scope_.spawn(run_changes(locked));
+
+  runtime::Timer timeout(loop);
+  if (call.deadline != runtime::kNoDeadline) {
+    timeout.start_at(call.deadline, [&change] { change->result.set_value(Error::kUnavailable); });
+  }
+  const Result<void> status = co_await change->result.get_future();
+  change->is_grant_received.set_value(status.has_value());
+  co_return status;
+}
+
+Task<void> LockManager::run_changes(LockedFile& file) {
+  file.is_changing = true;
+  while (!file.queued_changes.empty()) {
+    const std::shared_ptr<Change> change = std::move(file.queued_changes.front());
+    file.queued_changes.pop_front();
+    if (!change->is_cancelled()) co_await run_change(file, *change);
+  }
+  file.is_changing = false;
+  const ObjectId id = file.id;
+  if (file.held_ranges.empty()) partitions_[get_partition(id)].erase(id);
+}
+
+Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
+  const auto held = file.held_ranges.find(change.owner);
+  const std::vector<LockRange> previous_parts = split_by_held_mode(
+      held != file.held_ranges.end() ? held->second : protocol::LockRanges(), change.range);
+  const auto [weakest, strongest] = std::ranges::minmax(previous_parts, {}, &LockRange::mode);
+  const LockMode mode = change.range.mode;
+  if (strongest.mode == LockMode::kUnlocked && mode == LockMode::kUnlocked) {
+    co_return change.result.set_value({});
+  }
+
+  const Call call;
+  if (mode < strongest.mode) std::ignore = co_await files_.synchronize(call, file.id);
+  const auto status = co_await store_range(file, change.owner, change.range);
+  if (!status || mode <= weakest.mode) co_return change.result.set_value(status);
+
+  std::ignore = co_await files_.synchronize(call, file.id);
+  change.result.set_value({});
+  if (co_await change.is_grant_received.get_future()) co_return;
+  // Another process may have written under the lease of this grant.
+  std::ignore = co_await files_.drain(call, file.id);
+  for (const LockRange& part : previous_parts) {
+    if (part.mode < mode) std::ignore = co_await store_range(file, change.owner, part);
+  }
+}
+
+// An unlock of a lock that has expired, or whose file was freed, succeeds.
+Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, LockRange range) {
+  const bool is_unlock = range.mode == LockMode::kUnlocked;
+  if (file.lease != kExpiredLease) {
+    const auto lease = co_await send_range(file.id, owner, range);
+    if (!lease && !(is_unlock && lease.error() == Error::kStale)) co_return lease.error();
+    const bool is_same_lease = lease && (file.lease == 0 || file.lease == *lease);
+    set_lease(file, is_same_lease ? *lease : kExpiredLease);
+    // A new lease would hide that the file's other locks are gone.
+    if (!is_same_lease && !is_unlock) std::ignore = co_await send_range(file.id, owner, {});
+  }
+  if (file.lease == kExpiredLease && !is_unlock) co_return Error::kLockLost;
+  record_range(file, owner, range);
+  co_return {};
+}
+
+// Returns the client's lease. The request is idempotent, so an unknown outcome is resolved by
+// sending it again.
+Task<Result<std::uint64_t>> LockManager::send_range(ObjectId file, LockOwner owner,
+                                                    LockRange range) {
+  proto::Mutation mutation;
+  encode_request(session_, file, owner, range, *mutation.mutable_set_file_lock());
+  const Call call;
+  while (true) {
+    const auto reply = co_await session_.send_mutation(call, get_partition(file), mutation);
+    if (reply) co_return reply->lease();
+    if (reply.error() != Error::kOutcomeUnknown) co_return reply.error();
+    co_await runtime::sleep_for(session_.get_loop(), kResendDelay);
+  }
+}
+
+Task<Result<std::optional<LockRange>>> LockManager::find_conflict(const Call& call, ObjectId file,
+                                                                  LockOwner owner, LockRange range,
+                                                                  bool waits) {
+  proto::Query query;
+  encode_request(session_, file, owner, range, *query.mutable_test_file_lock());
+  query.mutable_test_file_lock()->set_waits(waits);
+  const auto reply = co_await session_.send_query(call, get_partition(file), std::move(query));
+  if (!reply) co_return reply.error();
+  if (!reply->test_file_lock().has_conflict()) co_return std::optional<LockRange>();
+  LockRange conflict = decode_range(reply->test_file_lock().conflict());
+  if (reply->test_file_lock().conflict_client() != session_.get_client_id()) conflict.pid = 0;
+  co_return conflict;
+}
+
+void LockManager::record_range(LockedFile& file, LockOwner owner, const LockRange& range) {
+  protocol::LockRanges& ranges = file.held_ranges[owner];
+  ranges = protocol::set_lock_range(ranges, encode_range(range));
+  if (ranges.empty()) file.held_ranges.erase(owner);
+  if (file.held_ranges.empty()) set_lease(file, 0);
+}
+
+void LockManager::set_lease(LockedFile& file, std::uint64_t lease) {
+  if (lease == kExpiredLease && file.lease != kExpiredLease) {
+    spdlog::warn("the locks on object {} have expired", to_underlying(file.id));
+  }
+  file.lease = lease;
+  files_.set_lease(file.id, lease);
+}
+
+Task<void> LockManager::renew_while_locked(GroupId partition) {
+  runtime::EventLoop& loop = session_.get_loop();
+  const auto loaded = co_await session_.load_cluster_map(runtime::kNoDeadline);
+  const runtime::Duration interval =
+      loaded ? session_.get_lock_lease_period() / kRenewalsPerLease : kResendDelay;
+  runtime::MonotonicTime next_time = loop.get_monotonic_time() + interval;
+  while (true) {
+    co_await runtime::sleep_for(loop, next_time - std::min(next_time, loop.get_monotonic_time()));
+    if (partitions_[partition].empty()) break;
+    next_time = loop.get_monotonic_time() + interval;
+    co_await renew_lease(partition, next_time);
+  }
+  partitions_.erase(partition);
+}
+
+Task<void> LockManager::renew_lease(GroupId partition, runtime::MonotonicTime deadline) {
+  // Lease numbers increase. The reply says nothing about a lease that began after the request.
+  std::uint64_t newest_lease = 0;
+  for (const auto& [id, file] : partitions_[partition]) {
+    if (file.lease != kExpiredLease) newest_lease = std::max(newest_lease, file.lease);
+  }
+  if (newest_lease == 0) co_return;
+  proto::Request request;
+  request.mutable_renew_lease()->set_client(session_.get_client_id());
+  const auto response = co_await session_.send_request(partition, std::move(request), deadline);
+  if (!response) co_return;
+  for (auto& [id, file] : partitions_[partition]) {
+    if (file.lease != 0 && file.lease <= newest_lease &&
+        file.lease != response->renew_lease().lease()) {
+      set_lease(file, kExpiredLease);
+    }
+  }
+}
+
+}  // namespace tetherfs::client

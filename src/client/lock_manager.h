@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "client/file_table.h"
+#include "client/session.h"
+#include "protocol/lock_ranges.h"
+#include "runtime/future.h"
+#include "runtime/task_scope.h"
+
+namespace tetherfs::client {
+
+// The advisory locks of one client, and the renewal of its lease in each partition that has any.
+//
+// The changes to one file's locks run one at a time in a background task that has no deadline, so
+// the client always learns what the partition stored. A grant that its caller does not receive is
+// reverted before the next change.
+class LockManager {
+ public:
+  LockManager(Session& session, FileTable& files) : session_(session), files_(files) {}
+
+  // Implement the methods of Client that have the same names.
+  Task<Result<void>> set_lock(Call call, ObjectId file, LockOwner owner, LockRange range,
+                              OnLockConflict on_conflict);
+  Task<Result<std::optional<LockRange>>> test_lock(Call call, ObjectId file, LockOwner owner,
+                                                   LockRange range);
+  Task<Result<void>> release_all_locks(Call call);
+
+ private:
+  struct Change {
+    LockOwner owner;
+    LockRange range;
+    runtime::Promise<Result<void>> result;
+    runtime::Promise<bool> is_grant_received;
+    bool has_caller = true;
+
+    // An unlock does not depend on its caller.
+    [[nodiscard]] bool is_cancelled() const {
+      return !has_caller && range.mode != LockMode::kUnlocked;
+    }
+  };
+
+  // Exists while the file has locks or changes.
+  struct LockedFile {
+    ObjectId id{};
+    std::map<LockOwner, protocol::LockRanges> held_ranges;  // None is empty.
+    // The lease of `held_ranges`: 0 without any, and kExpiredLease once the partition has none.
+    std::uint64_t lease = 0;
+    std::deque<std::shared_ptr<Change>> queued_changes;
+    bool is_changing = false;
+  };
+  using LockedFiles = std::map<ObjectId, LockedFile>;
+
+  Task<Result<void>> submit_change(const Call& call, ObjectId file, LockOwner owner,
+                                   LockRange range);
+  Task<void> run_changes(LockedFile& file);
+  Task<void> run_change(LockedFile& file, const Change& change);
+  Task<Result<void>> store_range(LockedFile& file, LockOwner owner, LockRange range);
+  Task<Result<std::uint64_t>> send_range(ObjectId file, LockOwner owner, LockRange range);
+  Task<Result<std::optional<LockRange>>> find_conflict(const Call& call, ObjectId file,
+                                                       LockOwner owner, LockRange range,
+                                                       bool waits);
+  void record_range(LockedFile& file, LockOwner owner, const LockRange& range);
+  void set_lease(LockedFile& file, std::uint64_t lease);
+  Task<void> renew_while_locked(GroupId partition);
+  Task<void> renew_lease(GroupId partition, runtime::MonotonicTime deadline);
+
+  Session& session_;
+  FileTable& files_;
+  std::map<GroupId, LockedFiles> partitions_;  // Each has a task that renews, and later erases it.
+  runtime::TaskScope scope_;
+};
+
+}  // namespace tetherfs::client
