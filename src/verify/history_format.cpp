@@ -152,6 +152,14 @@ std::string_view format_type(ObjectType type) {
       return "file";
     case ObjectType::kSymlink:
       return "symlink";
+    case ObjectType::kFifo:
+      return "fifo";
+    case ObjectType::kCharacterDevice:
+      return "character device";
+    case ObjectType::kBlockDevice:
+      return "block device";
+    case ObjectType::kSocket:
+      return "socket";
   }
   return "invalid type";
 }
