@@ -75,11 +75,13 @@ TEST_F(MountFailoverTest, DescriptorSurvivesARestartOfAllServers) {
   const ino_t inode = get_stat(a / "f").st_ino;
   EXPECT_EQ(try_write(file, "before "), 0);
   cluster->stop();
-  auto result = std::async(std::launch::async, [&] { return try_write(file, "after"); });
+  auto result = std::async(std::launch::async, [&] {
+    EXPECT_EQ(try_write(file, "after"), 0);
+    return get_errno(fsync(file.get()));
+  });
   EXPECT_EQ(result.wait_for(300ms), std::future_status::timeout);
   cluster->start();
   EXPECT_EQ(result.get(), 0);
-  EXPECT_EQ(get_errno(fsync(file.get())), 0);
   EXPECT_EQ(read_content(b / "f"), "before after");
   EXPECT_EQ(get_stat(b / "f").st_ino, inode);
 }

@@ -42,11 +42,13 @@ TEST_F(MountPosixTest, TruncatesAndLimitsFileSize) {
   EXPECT_EQ(get_errno(ftruncate(file.get(), 4)), 0);
   EXPECT_EQ(read_content(b / "f"), std::string("ab\0\0", 4));
   EXPECT_EQ(try_open(b / "f", O_WRONLY | O_TRUNC), 0);
-  EXPECT_EQ(try_write(file, std::string(kMaxInlineBytes + 1, 'x')), EFBIG);
-  EXPECT_EQ(try_write(file, std::string(kMaxInlineBytes, 'x')), 0);
+  EXPECT_EQ(get_errno(ftruncate(file.get(), kMaxFileBytes - 1)), 0);
+  EXPECT_EQ(try_write(file, "xx"), EFBIG);
+  EXPECT_EQ(try_write(file, "x"), 0);
   EXPECT_EQ(try_write(file, "x"), EFBIG);
-  EXPECT_EQ(get_errno(ftruncate(file.get(), kMaxInlineBytes + 1)), EFBIG);
-  EXPECT_EQ(fs::file_size(b / "f"), kMaxInlineBytes);
+  EXPECT_EQ(get_errno(pwrite(open_file(a / "f", O_WRONLY).get(), "x", 1, kMaxFileBytes)), EFBIG);
+  EXPECT_EQ(get_errno(ftruncate(file.get(), kMaxFileBytes + 1)), EFBIG);
+  EXPECT_EQ(fs::file_size(b / "f"), kMaxFileBytes);
 }
 
 TEST_F(MountPosixTest, StoresSymlinksNodesAndTimes) {

@@ -5,7 +5,6 @@
 #include <atomic>
 #include <cstdio>
 
-#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -134,27 +133,6 @@ TEST_F(MountRaceTest, ConcurrentCreatesOpenOneFileUnlessExclusive) {
       return try_open(root / fmt::format("exclusive-{}", round), O_CREAT | O_EXCL);
     });
     ASSERT_THAT(exclusive_results, UnorderedElementsAre(0, EEXIST));
-  }
-}
-
-TEST_F(MountRaceTest, AppendedLinesStayWhole) {
-  constexpr int kThreadCount = 4;
-  constexpr int kLineCount = 60;
-  const auto make_line = [](int thread, int index) {
-    return fmt::format("{} {:98}", thread, index);
-  };
-  run_concurrently(kThreadCount, [&](int thread) {
-    const FileDescriptor file =
-        open_file((thread % 2 == 0 ? a : b) / "log", O_WRONLY | O_CREAT | O_APPEND);
-    for (int index = 0; index < kLineCount; ++index) {
-      ASSERT_EQ(try_write(file, make_line(thread, index) + '\n'), 0);
-    }
-  });
-  std::vector<std::string> lines = absl::StrSplit(read_content(b / "log"), '\n', absl::SkipEmpty());
-  std::ranges::sort(lines);
-  ASSERT_EQ(lines.size(), kThreadCount * kLineCount);
-  for (int index = 0; index < kThreadCount * kLineCount; ++index) {
-    ASSERT_EQ(lines[index], make_line(index / kLineCount, index % kLineCount));
   }
 }
 

@@ -36,25 +36,8 @@ TEST_F(MountVisibilityTest, ReadsAppendedAndOverwrittenBytes) {
   const auto modification_time = fs::last_write_time(a / "f");
   EXPECT_EQ(try_write(open_file(a / "f", O_WRONLY), "ONE"), 0);
   fs::last_write_time(a / "f", modification_time);
+  EXPECT_EQ(read_content(b / "f"), "ONEtwo");
   EXPECT_EQ(read_content(reader), "ONEtwo");
-}
-
-TEST_F(MountVisibilityTest, OutputIsCompleteWhenMarkerAppears) {
-  const std::string output(20000, 'x');
-  const std::jthread writer([&] {
-    write_text_file(a / "out", output);
-    write_text_file(a / "done", "");
-  });
-  ASSERT_TRUE(wait_until([&] { return try_stat(b / "done") == 0; }));
-  EXPECT_THAT(list_names(b), Contains("out"));
-  EXPECT_EQ(read_content(b / "out"), output);
-}
-
-TEST_F(MountVisibilityTest, RenameBeforeClosePublishesWrittenBytes) {
-  const FileDescriptor writer = open_file(a / "temporary", O_WRONLY | O_CREAT);
-  EXPECT_EQ(try_write(writer, "result"), 0);
-  EXPECT_EQ(try_rename(a / "temporary", a / "final"), 0);
-  EXPECT_EQ(read_content(b / "final"), "result");
 }
 
 TEST_F(MountVisibilityTest, ShowsOnlyTheNewNameAfterRename) {

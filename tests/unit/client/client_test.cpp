@@ -1,16 +1,11 @@
 #include <array>
-#include <deque>
-#include <functional>
 #include <tuple>
 #include <vector>
 
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
-#include "client/factory.h"
-#include "protocol/conversions.h"
-#include "rpc/rpc_server.h"
-#include "simulation/runtime/process.h"
+#include "unit/client/client_fixture.h"
 
 namespace tetherfs::client {
 namespace {
@@ -21,18 +16,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr FileSystemId kFileSystem{0xabcd};
-constexpr const char* kAddress = "server:1";
-constexpr std::chrono::seconds kOrphanGrace{30};
-constexpr Timestamp kServerEpoch{100'000h};
 constexpr ObjectId kRemoteObject = make_object_id(GroupId{1}, 5);
 constexpr ObjectId kOtherRemoteObject = make_object_id(GroupId{1}, 6);
-
-proto::Response make_error(Error error) {
-  proto::Response response;
-  response.set_error(to_underlying(error));
-  return response;
-}
 
 proto::Response make_entry(ObjectId object) {
   proto::Response response;
@@ -47,76 +32,6 @@ proto::Response make_attributes(const Result<ObjectId>& object) {
   if (!object) item.set_error(to_underlying(object.error()));
   return response;
 }
-
-// One server with two partitions. It records each request other than for the map, and answers with
-// the next element of `script`, or else with the result of `answer`.
-class ClientTest : public testing::Test, public rpc::InboundHandler {
- protected:
-  Task<proto::Response> handle_request(const proto::Request& request) override {
-    proto::Response response;
-    if (request.has_get_cluster_map()) {
-      ++map_request_count;
-      *response.mutable_cluster_map() = make_cluster_map();
-    } else {
-      requests.push_back(request);
-      response = script.empty() ? answer(request) : script.front();
-      if (!script.empty()) script.pop_front();
-    }
-    response.set_time(protocol::encode_time(get_server_time()));
-    co_return response;
-  }
-
-  bool handle_peer_batch(rpc::Endpoint /*sender*/, std::string_view /*payload*/) override {
-    return false;
-  }
-
-  static proto::ClusterMap make_cluster_map() {
-    proto::ClusterMap map;
-    map.set_version(1);
-    map.mutable_parameters()->set_orphan_grace_milliseconds(kOrphanGrace / 1ms);
-    map.add_servers()->set_id(1);
-    map.mutable_servers(0)->set_address(kAddress);
-    for (std::uint32_t group = 0; group < 2; ++group) {
-      map.add_partitions()->set_group(group);
-      map.mutable_partitions()->rbegin()->add_servers(1);
-    }
-    return map;
-  }
-
-  Timestamp get_server_time() { return kServerEpoch + simulation.get_time(); }
-
-  Task<Result<void>> unlink(ObjectId directory = kRootId, Context context = {}) {
-    return client->unlink(std::move(context), directory, "name");
-  }
-
-  static Task<void> store_result(Task<Result<void>> task, std::optional<Result<void>>& result) {
-    result = co_await task;
-  }
-
-  [[nodiscard]] const proto::RequestId& get_last_id() const {
-    return requests.back().mutation().id();
-  }
-
-  std::vector<proto::Request> requests;
-  std::size_t map_request_count = 0;
-  std::deque<proto::Response> script;
-  std::function<proto::Response(const proto::Request&)> answer = [](const proto::Request&) {
-    return proto::Response();
-  };
-
-  simulation::Simulation simulation;
-  simulation::Process server_process{simulation, kAddress};
-  rpc::RpcServer server{server_process.get_loop(),
-                        server_process.get_network(),
-                        {to_underlying(kFileSystem), {ServerId{1}, 0}, 1},
-                        *this};
-  simulation::Process client_process{simulation, "client:1"};
-  const ClientConfig config{kFileSystem, {{ServerId{1}, kAddress}}};
-  std::unique_ptr<Client> client =
-      create_client(client_process.get_loop(), client_process.get_network(), config);
-  std::optional<Result<void>> background_result;
-  runtime::TaskScope scope;
-};
 
 TEST_F(ClientTest, ConcurrentFirstCallsFetchTheMapOnce) {
   simulation.run_for(1s);
@@ -213,7 +128,9 @@ TEST_F(ClientTest, RefusesOversizedInputWithoutARequest) {
               Each(Error::kNameTooLong));
   EXPECT_EQ(get_error(client->create_file({}, kRootId, "f", {.content = data})),
             Error::kFileTooLarge);
-  EXPECT_EQ(get_error(client->write({}, kRootId, 0, data, Via::kHandle)), Error::kFileTooLarge);
+  EXPECT_EQ(get_error(client->write({}, kRootId, 0, std::string(kMaxAtomicWriteBytes + 1, 'x'),
+                                    Via::kHandle)),
+            Error::kFileTooLarge);
   EXPECT_EQ(map_request_count, 0);
 }
 

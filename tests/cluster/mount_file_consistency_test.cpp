@@ -1,0 +1,219 @@
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <span>
+#include <thread>
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "base/limits.h"
+#include "cluster/mount_calls.h"
+#include "cluster/mount_fixture.h"
+#include "cluster/random_bytes.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::Contains;
+using testing::IsEmpty;
+
+// A writable MAP_SHARED mapping of the start of a file.
+class SharedMapping {
+ public:
+  SharedMapping(const FileDescriptor& file, std::size_t length)
+      : bytes_(static_cast<char*>(
+                   mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)),
+               length) {
+    if (bytes_.data() == MAP_FAILED)
+      throw std::system_error(errno, std::generic_category(), "mmap");
+  }
+  SharedMapping(const SharedMapping&) = delete;
+  SharedMapping& operator=(const SharedMapping&) = delete;
+  ~SharedMapping() { munmap(bytes_.data(), bytes_.size()); }
+
+  void store(const std::string& data) const { data.copy(bytes_.data(), bytes_.size()); }
+  [[nodiscard]] int sync() const { return get_errno(msync(bytes_.data(), bytes_.size(), MS_SYNC)); }
+
+ private:
+  std::span<char> bytes_;
+};
+
+// The parameter is the size of the data: inline, or several chunks.
+class MountFileTest : public MountTest, public testing::WithParamInterface<std::size_t> {
+ protected:
+  MountFileTest() : MountTest({"--orphan-grace-seconds", "3"}) {}
+
+  // Returns an open file that holds `first`, which may still be buffered.
+  [[nodiscard]] FileDescriptor create_open_file(const fs::path& path, int mode = O_WRONLY) const {
+    FileDescriptor file = open_file(path, mode | O_CREAT | O_TRUNC | O_CLOEXEC);
+    EXPECT_EQ(try_write(file, first), 0);
+    return file;
+  }
+
+  const std::string first = make_random_bytes(GetParam(), 1);
+  const std::string second = make_random_bytes(GetParam(), 2);
+};
+
+INSTANTIATE_TEST_SUITE_P(Sizes, MountFileTest, testing::Values(5000, 2 * kMaxChunkBytes + 5000));
+
+TEST_P(MountFileTest, ReopenSeesAppendsOverwritesAndTruncation) {
+  write_text_file(a / "f", first);
+  const FileDescriptor old_reader = open_file(b / "f", O_RDONLY);
+  EXPECT_TRUE(compare_bytes(read_content(old_reader), first));
+  EXPECT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), second), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "f"), first + second));
+  EXPECT_EQ(try_write(open_file(a / "f", O_RDWR), second), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "f"), second + second));
+  write_text_file(a / "f", first);
+  EXPECT_TRUE(compare_bytes(read_content(b / "f"), first));
+}
+
+TEST_P(MountFileTest, OpenReaderSeesTheWritesOfItsOwnMountAndTheGrowthOfAnother) {
+  const FileDescriptor writer = create_open_file(a / "f");
+  const FileDescriptor reader = open_file(a / "f", O_RDONLY);
+  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+  EXPECT_TRUE(compare_bytes(read_content(reader), first));
+  ASSERT_EQ(lseek(writer.get(), 0, SEEK_SET), 0);
+  EXPECT_EQ(try_write(writer, second), 0);
+  EXPECT_TRUE(compare_bytes(read_content(reader), second));
+  EXPECT_EQ(try_write(appender, "local"), 0);
+  EXPECT_TRUE(compare_bytes(read_content(reader), second + "local"));
+  EXPECT_EQ(try_write(open_file(b / "f", O_WRONLY | O_APPEND), "remote"), 0);
+  EXPECT_TRUE(compare_bytes(read_content(reader), second + "localremote"));
+}
+
+TEST_P(MountFileTest, OutputIsCompleteWhenMarkerAppears) {
+  const std::jthread writer([&] {
+    write_text_file(a / "out", first);
+    write_text_file(a / "done", "");
+  });
+  ASSERT_TRUE(wait_until([&] { return try_stat(b / "done") == 0; }));
+  EXPECT_THAT(list_names(b), Contains("out"));
+  EXPECT_TRUE(compare_bytes(read_content(b / "out"), first));
+}
+
+TEST_P(MountFileTest, RenameBeforeClosePublishesWrittenBytes) {
+  fs::create_directories(a / "staging/nested");
+  const FileDescriptor file = create_open_file(a / "staging/nested/temporary");
+  EXPECT_EQ(try_rename(a / "staging/nested/temporary", a / "staging/nested/f"), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "staging/nested/f"), first));
+  EXPECT_EQ(try_write(file, second), 0);
+  EXPECT_EQ(try_rename(a / "staging", a / "final"), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "final/nested/f"), first + second));
+}
+
+TEST_P(MountFileTest, ReaderKeepsItsVersionWhileTheNameIsReplaced) {
+  write_text_file(a / "f", first);
+  std::atomic<bool> is_finished = false;
+  run_concurrently(3, [&](int index) {
+    for (int round = 0; index == 0 && round < 10; ++round) {
+      const FileDescriptor file = open_file(a / "temporary", O_WRONLY | O_CREAT);
+      EXPECT_EQ(try_write(file, round % 2 == 0 ? second : first), 0);
+      EXPECT_EQ(try_rename(a / "temporary", a / "f"), 0);
+    }
+    if (index == 0) is_finished = true;
+    while (!is_finished) {
+      const std::string content = read_content(b / "f");
+      ASSERT_TRUE(content == first || content == second) << content.size();
+    }
+  });
+}
+
+TEST_P(MountFileTest, WritesContinueAfterARestartOfAllServers) {
+  const FileDescriptor file = create_open_file(a / "f");
+  cluster->stop();
+  cluster->start();
+  EXPECT_EQ(try_write(file, second), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "f"), first + second));
+}
+
+TEST_P(MountFileTest, UnlinkedFileKeepsItsDataBeyondTheGracePeriod) {
+  fs::create_directory(a / "d");
+  const FileDescriptor writer = create_open_file(a / "d/f");
+  const FileDescriptor reader = open_file(b / "d/f", O_RDONLY);
+  fs::remove_all(b / "d");
+  // O_PATH causes no OPEN, so this later orphan shows when the collector has run.
+  write_text_file(a / "unopened", "");
+  const FileDescriptor unopened = open_file(b / "unopened", O_PATH);
+  fs::remove(a / "unopened");
+  ASSERT_TRUE(wait_until(
+      [&] { return try_stat(fmt::format("/proc/self/fd/{}", unopened.get())) == ESTALE; }));
+  EXPECT_EQ(try_write(writer, second), 0);
+  EXPECT_EQ(get_errno(fsync(writer.get())), 0);
+  EXPECT_TRUE(compare_bytes(read_content(reader), first + second));
+  EXPECT_THAT(list_names(b), IsEmpty());
+}
+
+TEST_P(MountFileTest, AppendedLinesStayWhole) {
+  constexpr int kThreadCount = 4;
+  constexpr int kLineCount = 30;
+  const auto make_line = [](int thread, int index) {
+    return fmt::format("{} {:{}}", thread, index, GetParam() / 50);
+  };
+  run_concurrently(kThreadCount, [&](int thread) {
+    const FileDescriptor file = open_file((thread % 2 == 0 ? a : b) / "log",
+                                          (thread < 2 ? O_WRONLY : O_RDWR) | O_CREAT | O_APPEND);
+    for (int index = 0; index < kLineCount; ++index) {
+      ASSERT_EQ(try_write(file, make_line(thread, index) + '\n'), 0);
+    }
+  });
+  std::vector<std::string> lines = absl::StrSplit(read_content(b / "log"), '\n', absl::SkipEmpty());
+  std::ranges::sort(lines);
+  ASSERT_EQ(lines.size(), kThreadCount * kLineCount);
+  for (int index = 0; index < kThreadCount * kLineCount; ++index) {
+    ASSERT_TRUE(compare_bytes(lines[index], make_line(index / kLineCount, index % kLineCount)));
+  }
+}
+
+TEST_P(MountFileTest, MappedStoresAreVisibleAfterMsyncRenameAndMunmap) {
+  std::optional<FileDescriptor> file = create_open_file(a / "temporary", O_RDWR);
+  std::optional<SharedMapping> mapping(std::in_place, *file, GetParam());
+  mapping->store(second);
+  EXPECT_EQ(mapping->sync(), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "temporary"), second));
+  file.reset();
+  mapping->store(first);
+  EXPECT_EQ(try_rename(a / "temporary", a / "f"), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "f"), first));
+  mapping->store(second);
+  mapping.reset();
+  EXPECT_TRUE(compare_bytes(read_content(b / "f"), second));
+}
+
+TEST_P(MountFileTest, SynchronousWritesAreVisibleBeforeClose) {
+  for (const int flag : {O_SYNC, O_DSYNC, O_DIRECT}) {
+    const FileDescriptor file = create_open_file(a / "f", O_RDWR | flag);
+    EXPECT_TRUE(compare_bytes(read_content(open_file(b / "f", O_RDONLY | flag)), first)) << flag;
+  }
+}
+
+TEST_P(MountFileTest, ModificationTimeDoesNotChangeAfterStatOrUtimes) {
+  std::optional<FileDescriptor> file = create_open_file(a / "f");
+  const auto time = fs::last_write_time(a / "f");
+  EXPECT_EQ(get_errno(fsync(file->get())), 0);
+  EXPECT_EQ(fs::last_write_time(b / "f"), time);
+  EXPECT_EQ(try_write(*file, second), 0);
+  const std::array<timespec, 2> times{{{5, 0}, {7, 0}}};
+  EXPECT_EQ(get_errno(futimens(file->get(), times.data())), 0);
+  file.reset();
+  EXPECT_EQ(get_stat(b / "f").st_mtime, 7);
+}
+
+TEST_P(MountFileTest, TerminatedDaemonStoresBufferedAndMappedWrites) {
+  const FileDescriptor written = create_open_file(b / "written");
+  const SharedMapping mapping(create_open_file(b / "mapped", O_RDWR), GetParam());
+  mapping.store(second);
+  kill(mount_b->get_pid(), SIGTERM);
+  ASSERT_TRUE(wait_until([&] { return !is_process_running(mount_b->get_pid()); }));
+  EXPECT_TRUE(compare_bytes(read_content(a / "written"), first));
+  EXPECT_TRUE(compare_bytes(read_content(a / "mapped"), second));
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,307 @@
+#include <algorithm>
+#include <array>
+#include <map>
+#include <utility>
+
+#include <gmock/gmock.h>
+
+#include "base/limits.h"
+#include "protocol/chunk_checksum.h"
+#include "protocol/extent.h"
+#include "unit/client/client_fixture.h"
+
+namespace tetherfs::client {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+
+// The tree is /inside/nested/file, /empty and /other. Only /other is in the second partition.
+constexpr ObjectId kInside{2};
+constexpr ObjectId kNested{3};
+constexpr ObjectId kEmpty{4};
+constexpr ObjectId kFile{5};
+constexpr ObjectId kOther = make_object_id(GroupId{1}, 1);
+
+struct MockEntry {
+  ObjectId directory;
+  const char* name;
+  ObjectId id;
+  ObjectType type;
+};
+
+constexpr std::array<MockEntry, 5> kEntries{{{kRootId, "inside", kInside, ObjectType::kDirectory},
+                                             {kRootId, "empty", kEmpty, ObjectType::kDirectory},
+                                             {kRootId, "other", kOther, ObjectType::kFile},
+                                             {kInside, "nested", kNested, ObjectType::kDirectory},
+                                             {kNested, "file", kFile, ObjectType::kFile}}};
+
+void encode_entry(const MockEntry& entry, proto::Entry& message) {
+  message.set_id(to_underlying(entry.id));
+  message.set_type(to_underlying(entry.type));
+}
+
+// Serves a fixed tree. All files share one list of extents, to which every write is appended.
+class BufferedFileTest : public ClientTest {
+ protected:
+  BufferedFileTest() {
+    answer = [this](const proto::Request& request) {
+      if (request.has_write_chunk()) return store_chunk(request.write_chunk());
+      if (request.has_read_chunk()) return read_chunk(request.read_chunk());
+      if (request.has_mutation()) return apply_mutation(request.mutation());
+      return run_query(request.query());
+    };
+  }
+
+  proto::Response store_chunk(const proto::WriteChunkRequest& request) {
+    proto::Response response;
+    proto::ChunkReference& chunk = *response.mutable_write_chunk();
+    chunk.mutable_id()->set_group(to_underlying(kFirstChunkGroup));
+    chunk.mutable_id()->set_counter(++chunk_count);
+    chunk.set_length(request.data().size());
+    chunks[chunk_count] = request.data();
+    return response;
+  }
+
+  proto::Response read_chunk(const proto::ReadChunkRequest& request) {
+    const auto chunk = chunks.find(request.chunk().counter());
+    if (chunk == chunks.end()) return make_error(Error::kChunkExpired);
+    proto::Response response;
+    proto::ReadChunkReply& reply = *response.mutable_read_chunk();
+    reply.set_data(chunk->second.substr(request.offset(), request.length()));
+    reply.set_checksum(protocol::compute_data_checksum(reply.data()));
+    fetched_bytes += request.length();
+    return response;
+  }
+
+  proto::Response apply_mutation(const proto::Mutation& mutation) {
+    const proto::WriteRequest& write = mutation.write();
+    if (const auto error = write_errors.find(ObjectId{write.object()});
+        error != write_errors.end()) {
+      return make_error(error->second);
+    }
+    mutations.push_back(mutation);
+    for (const proto::Extent& extent : write.extents()) {
+      extents.push_back(extent);
+      file_size = std::max(file_size, protocol::get_end_offset(extent));
+    }
+    proto::Response response;
+    *response.mutable_mutation()->mutable_attributes() = make_file_attributes(write.object());
+    return response;
+  }
+
+  proto::Response run_query(const proto::Query& query) {
+    proto::Response response;
+    proto::QueryReply& reply = *response.mutable_query();
+    for (const MockEntry& entry : kEntries) {
+      if (query.lookup().name() == entry.name) {
+        encode_entry(entry, *reply.mutable_lookup()->mutable_entry());
+      }
+      if (ObjectId{query.read_directory().directory()} == entry.directory) {
+        encode_entry(entry, *reply.mutable_read_directory()->add_entries());
+      }
+    }
+    if (query.has_read_directory()) reply.mutable_read_directory()->set_is_last(true);
+    for (const std::uint64_t object : query.get_attributes().objects()) {
+      if (is_removed) return make_error(Error::kStale);
+      *reply.mutable_get_attributes()->add_items()->mutable_attributes() =
+          make_file_attributes(object);
+    }
+    if (query.has_read()) {
+      *reply.mutable_read()->mutable_attributes() = make_file_attributes(query.read().object());
+      proto::ExtentPage& page = *reply.mutable_read()->mutable_content();
+      page.set_end_offset(file_size);
+      page.mutable_extents()->Add(extents.begin(), extents.end());
+    }
+    return response;
+  }
+
+  [[nodiscard]] proto::Attributes make_file_attributes(std::uint64_t id) const {
+    proto::Attributes attributes;
+    attributes.set_id(id);
+    attributes.set_type(to_underlying(ObjectType::kFile));
+    attributes.set_size(file_size);
+    attributes.set_change_time(std::ssize(mutations));
+    return attributes;
+  }
+
+  std::unique_ptr<File> open_file(ObjectId id) { return client->open_file({.id = id}, {}); }
+
+  Result<void> write(File& target, std::uint64_t offset = 0, std::size_t length = 4) {
+    return simulation.run_task(target.write({}, offset, std::string(length, 'x')));
+  }
+
+  Result<void> flush(File& target) { return simulation.run_task(target.flush({})); }
+
+  Result<void> rename(ObjectId directory, std::string name) {
+    return simulation.run_task(
+        client->rename({}, directory, std::move(name), kRootId, "new", RenameMode::kReplace));
+  }
+
+  // Returns whether each mutation is a write.
+  [[nodiscard]] std::vector<bool> list_write_flags() const {
+    std::vector<bool> flags;
+    flags.reserve(mutations.size());
+    for (const proto::Mutation& mutation : mutations) flags.push_back(mutation.has_write());
+    return flags;
+  }
+
+  std::map<ObjectId, Error> write_errors;
+  bool is_removed = false;
+  std::vector<proto::Mutation> mutations;  // Those that succeeded.
+  std::vector<proto::Extent> extents;
+  std::uint64_t file_size = 0;
+  std::map<std::uint64_t, std::string> chunks;
+  std::uint64_t chunk_count = 0;
+  std::size_t fetched_bytes = 0;
+  std::unique_ptr<File> file = open_file(kFile);
+};
+
+TEST_F(BufferedFileTest, SmallWritesCommitInlineAfterADelayWithoutAFlush) {
+  for (std::uint64_t offset = 0; offset < 40; offset += 4) ASSERT_TRUE(write(*file, offset));
+  file.reset();
+  EXPECT_THAT(requests, IsEmpty());
+  EXPECT_EQ(simulation.run_task(client->get_attributes({}, kFile, Via::kHandle))->size, 40);
+  simulation.run_for(2s);
+  ASSERT_THAT(extents, SizeIs(1));
+  EXPECT_EQ(extents[0].data(), std::string(40, 'x'));
+}
+
+TEST_F(BufferedFileTest, ScatteredWritesShareOneChunkAndOneCommit) {
+  for (std::uint64_t index = 100; index > 0; --index) {
+    ASSERT_TRUE(write(*file, index * kMebibyte, 4096));
+  }
+  EXPECT_TRUE(flush(*file));
+  EXPECT_THAT(chunks, ElementsAre(Pair(1, SizeIs(100 * 4096))));
+  EXPECT_THAT(mutations, SizeIs(1));
+  EXPECT_THAT(extents, SizeIs(100));
+}
+
+TEST_F(BufferedFileTest, WriterWaitsWhileItsBufferIsFullAndCommitsKeepTheOrder) {
+  write_errors[kFile] = Error::kOverloaded;
+  std::uint64_t offset = 0;
+  while (offset < 1024 * kMebibyte && write(*file, offset, kMebibyte)) offset += kMebibyte;
+  EXPECT_EQ(offset, 64 * kMebibyte);
+  write_errors.clear();
+  EXPECT_TRUE(flush(*file));
+  EXPECT_EQ(file_size, offset);
+  EXPECT_TRUE(std::ranges::is_sorted(extents, {}, &proto::Extent::offset));
+  EXPECT_LE(mutations.size(), 2);
+}
+
+TEST_F(BufferedFileTest, ExpiredChunkIsUploadedAgainUnderANewRequestId) {
+  write_errors[kFile] = Error::kChunkExpired;
+  ASSERT_TRUE(write(*file, 0, kMaxChunkBytes));
+  ASSERT_TRUE(simulation.run_until([&] { return chunk_count == 2; }, 10s));
+  write_errors.clear();
+  EXPECT_TRUE(flush(*file));
+  ASSERT_THAT(extents, SizeIs(1));
+  EXPECT_EQ(extents[0].slice().chunk().id().counter(), 2);
+  EXPECT_EQ(mutations[0].id().sequence(), 2);
+}
+
+TEST_F(BufferedFileTest, RandomReadsFetchOnlyTheirBytesAndSequentialReadsPrefetch) {
+  constexpr std::size_t kFileBytes = 16 * kMebibyte;
+  ASSERT_TRUE(write(*file, 0, kFileBytes) && flush(*file));
+  for (const std::uint64_t index : {9, 2, 14, 5}) {
+    ASSERT_TRUE(simulation.run_task(file->read({}, index * kMebibyte, 100)));
+  }
+  EXPECT_EQ(std::exchange(fetched_bytes, 0), 400);
+  for (std::uint64_t offset = 0; offset < kFileBytes; offset += kMebibyte) {
+    ASSERT_TRUE(simulation.run_task(file->read({}, offset, kMebibyte)));
+    simulation.run_for(100ms);
+    if (offset == kFileBytes / 2) EXPECT_EQ(fetched_bytes, kFileBytes);
+  }
+  EXPECT_EQ(fetched_bytes, kFileBytes);
+}
+
+TEST_F(BufferedFileTest, ReadFollowsAReplacedChunkAndReportsAMissingOne) {
+  ASSERT_TRUE(write(*file, 0, kMebibyte) && flush(*file));
+  ASSERT_EQ(simulation.run_task(file->read({}, 0, 2)), "xx");
+  chunks = {{2, std::string(kMebibyte, 'y')}};
+  extents[0].mutable_slice()->mutable_chunk()->mutable_id()->set_counter(2);
+  EXPECT_EQ(simulation.run_task(file->read({}, 2, 2)), "yy");
+  chunks.clear();
+  EXPECT_TRUE(simulation.run_task(file->read({}, 4, 2)).has_error(Error::kCorrupt));
+}
+
+TEST_F(BufferedFileTest, AttributesThatACommitOvertookKeepItsSize) {
+  ASSERT_TRUE(write(*file) && flush(*file));
+  file.reset();
+  mutations.clear();
+  file_size = 0;
+  EXPECT_EQ(simulation.run_task(client->get_attributes({}, kFile, Via::kHandle))->size, 4);
+}
+
+TEST_F(BufferedFileTest, RenameOfCleanFilesSendsOneRequest) {
+  ASSERT_TRUE(write(*file) && flush(*file));
+  requests.clear();
+  EXPECT_TRUE(rename(kRootId, "inside"));
+  EXPECT_THAT(requests, SizeIs(1));
+}
+
+TEST_F(BufferedFileTest, RenameLinkAndAttributeChangesFollowEarlierWrites) {
+  ASSERT_TRUE(write(*file) && rename(kNested, "file"));
+  ASSERT_TRUE(write(*file) && rename(kRootId, "inside"));
+  ASSERT_TRUE(write(*file) && simulation.run_task(client->rename({}, kRootId, "empty", kNested,
+                                                                 "file", RenameMode::kExchange)));
+  ASSERT_TRUE(write(*file) && simulation.run_task(client->create_link({}, kFile, kRootId, "new")));
+  ASSERT_TRUE(write(*file) &&
+              simulation.run_task(client->set_attributes({}, kFile, {.mode = 0}, Via::kHandle)));
+  EXPECT_THAT(list_write_flags(),
+              ElementsAre(true, false, true, false, true, false, true, false, true, false));
+}
+
+TEST_F(BufferedFileTest, LostWriteFailsEveryPublicationUntilTruncation) {
+  write_errors[kFile] = Error::kNoSpace;
+  ASSERT_TRUE(write(*file));
+  EXPECT_TRUE(flush(*file).has_error(Error::kNoSpace));
+  write_errors.clear();
+  EXPECT_TRUE(write(*file).has_error(Error::kNoSpace));
+  EXPECT_TRUE(flush(*file).has_error(Error::kNoSpace));
+  file.reset();
+  simulation.run_for(1h);
+
+  EXPECT_TRUE(flush(*open_file(kFile)));
+  EXPECT_TRUE(rename(kNested, "file").has_error(Error::kNoSpace));
+  EXPECT_TRUE(rename(kRootId, "inside").has_error(Error::kNoSpace));
+  EXPECT_TRUE(simulation.run_task(client->create_link({}, kFile, kRootId, "new"))
+                  .has_error(Error::kNoSpace));
+  EXPECT_THAT(mutations, IsEmpty());
+  EXPECT_TRUE(rename(kRootId, "other"));
+  EXPECT_TRUE(rename(kRootId, "empty"));
+
+  ASSERT_TRUE(simulation.run_task(client->set_attributes({}, kFile, {.size = 0}, Via::kHandle)));
+  EXPECT_TRUE(rename(kRootId, "inside"));
+}
+
+TEST_F(BufferedFileTest, UnreportedErrorReachesTheNextFileAndIsForgottenAfterRemoval) {
+  write_errors[kFile] = Error::kLockLost;
+  ASSERT_TRUE(write(*file));
+  file.reset();
+  simulation.run_for(1min);
+  EXPECT_TRUE(flush(*open_file(kFile)).has_error(Error::kLockLost));
+  is_removed = true;
+  simulation.run_for(1min);
+  requests.clear();
+  EXPECT_TRUE(rename(kRootId, "inside"));
+  EXPECT_THAT(requests, SizeIs(1));
+}
+
+TEST_F(BufferedFileTest, UnavailableFileDelaysOnlyTheRenamesThatMoveIt) {
+  write_errors[kOther] = Error::kOverloaded;
+  ASSERT_TRUE(write(*open_file(kOther)));
+  ASSERT_TRUE(write(*file) && rename(kRootId, "inside"));
+  ASSERT_TRUE(write(*file) && rename(kNested, "file"));
+  EXPECT_TRUE(rename(kRootId, "other").has_error(Error::kUnavailable));
+  EXPECT_THAT(list_write_flags(), ElementsAre(true, false, true, false));
+  write_errors.clear();
+  EXPECT_TRUE(simulation.run_task(client->drain_writes({}, std::nullopt)));
+  EXPECT_THAT(mutations, SizeIs(5));
+}
+
+}  // namespace
+}  // namespace tetherfs::client
