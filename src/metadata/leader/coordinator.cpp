@@ -19,24 +19,17 @@ constexpr int kMaxUndisturbedPrepareRounds = 2;
 constexpr runtime::Duration kMinBackoff = std::chrono::milliseconds(1);
 constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(32);
 
-// A retry keeps the age of the first transmission, unless the client's estimate is in the future.
-Priority make_priority(ShardContext& shard, const proto::Mutation& mutation) {
-  Priority priority = shard.make_priority();
-  priority.time = std::min(priority.time, mutation.id().first_send_time());
-  return priority;
-}
-
 }  // namespace
 
 Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry,
-                         const proto::Mutation& mutation,
+                         const proto::Mutation& mutation, Priority priority,
                          std::optional<GroupId> directory_partition)
     : term_(term),
       registry_(registry),
       mutation_(mutation),
       plan_(*command_.mutable_mutate()->mutable_plan()),
       deadline_(term.shard.make_deadline()),
-      priority_(make_priority(term.shard, mutation)),
+      priority_(priority),
       waiter_(term.wait_queue, priority_, deadline_) {
   *command_.mutable_mutate()->mutable_mutation() = mutation;
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));

@@ -25,7 +25,7 @@ class Coordinator {
  public:
   // `directory_partition` is set for a new directory that belongs in another partition.
   Coordinator(LeaderTerm& term, AttemptRegistry& registry, const proto::Mutation& mutation,
-              std::optional<GroupId> directory_partition);
+              Priority priority, std::optional<GroupId> directory_partition);
 
   // An Error is not the mutation's answer: the client must send it again.
   Task<Result<proto::ReplyRecord>> run();

@@ -91,10 +91,15 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
 Task<Result<void>> Leader::handle_mutation(const proto::Mutation& mutation,
                                            proto::Response& response) {
   ++term_.shard.counters.mutations;
-  Coordinator coordinator(term_, attempts_, mutation,
+  const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
+  Coordinator coordinator(term_, attempts_, mutation, priority,
                           placement_.choose_partition(mutation.create()));
   auto record = co_await coordinator.run();
-  if (!record) co_return record.error();
+  if (!record) {
+    priorities_.expect_retry(mutation.id(), priority);
+    co_return record.error();
+  }
+  priorities_.forget_mutation(mutation.id());
 
   const auto status = decode_status(record->error());
   // A client whose estimate of time is behind the horizon would be refused again.

@@ -6,6 +6,7 @@
 #include "metadata/leader/directory_placement.h"
 #include "metadata/leader/orphan_collector.h"
 #include "metadata/leader/participant.h"
+#include "metadata/leader/priority_table.h"
 #include "metadata/operations/view.h"
 
 namespace tetherfs::metadata {
@@ -44,6 +45,7 @@ class Leader {
 
   LeaderTerm term_;
   AttemptRegistry attempts_;
+  PriorityTable priorities_;
   Participant participant_;
   OrphanCollector orphan_collector_;
   DirectoryPlacement placement_;

@@ -1,3 +1,6 @@
+#include <cstdint>
+#include <set>
+
 #include "metadata/state/tables.h"
 #include "unit/metadata/partition_fixture.h"
 
@@ -32,6 +35,26 @@ TEST_F(RetryTest, WatermarkDiscardsRepliesAndBlocksOlderDuplicates) {
   EXPECT_EQ(replicas_[0].get_store().count_cells({kSessionTable, 1}), 2);
   EXPECT_TRUE(send(creation).has_error(Error::kOutcomeUnknown));
   EXPECT_TRUE(lookup(kRootId, "file").has_error(Error::kNotFound));
+}
+
+TEST_F(RetryTest, RetryKeepsItsPriorityIfItsStampIsInTheFuture) {
+  const ObjectId directory = create(make_mkdir(kRootId, "directory", 1));
+  create(make_create(kRootId, "source"));
+  proto::Request rename = make_rename(kRootId, "source", directory, "target");
+  rename.mutable_mutation()->mutable_id()->set_first_send_time(INT64_MAX - 1);
+  std::set<std::int64_t> priority_times;
+  bool is_prepare_held = true;
+  is_held_ = [&](const proto::Request& request) {
+    if (request.has_prepare()) priority_times.insert(request.prepare().priority().time());
+    return request.has_prepare() && is_prepare_held;
+  };
+  const Call& pending = start(rename);
+  run_for(std::chrono::seconds(5));
+  ASSERT_GT(get_counter("mutations"), 3);
+  is_prepare_held = false;
+  ASSERT_TRUE(wait_for(pending));
+  ASSERT_EQ(priority_times.size(), 1);
+  EXPECT_LT(*priority_times.begin(), service_->get_time().time_since_epoch().count());
 }
 
 TEST_F(RetryTest, RequestOfAForgottenClientIsRefused) {
