@@ -30,6 +30,7 @@ FaultInjector::FaultInjector(Simulation& simulation, const Configuration& config
           {"slow_disk", &FaultInjector::slow_down_disk},
           {"clock_jump", &FaultInjector::jump_server_clock},
           {"isolation", &FaultInjector::isolate_server},
+          {"pause_and_isolation", &FaultInjector::pause_and_isolate_server},
           {"network_split", &FaultInjector::split_network},
           {"one_way_partition", &FaultInjector::block_random_directions},
           {"connection_reset", &FaultInjector::reset_connections},
@@ -116,6 +117,21 @@ void FaultInjector::jump_server_clock(ServerNode& target) {
 // Clients still reach the server, so a deposed leader gets the chance to serve a stale read.
 void FaultInjector::isolate_server(ServerNode& target) {
   network_.partition_hosts({target.get_address()}, list_other_servers(target));
+  schedule_network_recovery();
+}
+
+// A leader that resumes behind a partition still believes that it leads. New clients try it first,
+// after its successor has acknowledged changes.
+void FaultInjector::pause_and_isolate_server(ServerNode& target) {
+  network_.partition_hosts({target.get_address()}, list_other_servers(target));
+  target.pause();
+  for (ClientNode& client : clients_) client.queue_scenarios(30);
+  simulation_.run_for(random_.generate_duration({500ms, 1s}));
+  target.resume();
+  for (ClientNode& client : clients_) {
+    if (client.is_idle()) client.restart();
+    client.queue_scenarios(5);
+  }
   schedule_network_recovery();
 }
 

@@ -52,6 +52,7 @@ Workload::Workload(Random& random, const Configuration& configuration)
       {&Workload::use_random_handles, 2},
       {&Workload::publish_file, 2},
       {&Workload::observe_rename, 2},
+      {&Workload::resolve_path_during_moves, 1},
       {&Workload::move_directories_in_ring, 2},
       {&Workload::race_renames_of_one_name, 1},
       {&Workload::race_removal_with_insertion, 1},
@@ -238,6 +239,18 @@ Task<void> Workload::observe_rename(Session session) {
       lookup_entries(session, {source, target, source, target, source, target}));
 }
 
+// An object leaves its directory, which then moves. A path from links of different instants would
+// show the object below the directory's new name.
+Task<void> Workload::resolve_path_during_moves(Session session) {
+  const std::vector<EntryHint> entries = hints_.list_entries(std::nullopt);
+  if (entries.empty()) return create_random_directory(session);
+  const EntryHint& child = random_.choose_element(entries);
+  const auto parent = std::ranges::find(entries, child.key.directory, &EntryHint::id);
+  if (parent == entries.end()) return rename_random_entry(session);
+  return run_concurrently(session.loop, move_entries(session, {child.key, parent->key}),
+                          resolve_path_repeatedly(session, child.id));
+}
+
 // Moves each of a few directories below the next one. If all succeeded, they would form a cycle.
 Task<void> Workload::move_directories_in_ring(Session session) {
   std::vector<EntryHint> ring = hints_.list_entries(ObjectType::kDirectory);
@@ -312,6 +325,20 @@ Task<void> Workload::rename_entry(Session session, EntryKey source, EntryKey tar
   const Result<void> result = co_await session.client.rename(
       generate_context(), source.directory, source.name, target.directory, target.name, mode);
   if (result) hints_.rename_entry(source, target, mode);
+}
+
+Task<void> Workload::move_entries(Session session, std::vector<EntryKey> keys) {
+  for (const EntryKey& key : keys) {
+    const EntryKey target{random_.choose_value({kRootId, key.directory}), hints_.choose_name()};
+    co_await rename_entry(session, key, target, RenameMode::kReplace);
+  }
+}
+
+Task<void> Workload::resolve_path_repeatedly(Session session, ObjectId object) {
+  const std::vector<Handle> handles{session.client.get_handle(object)};
+  for (int count = 0; count < 3; ++count) {
+    co_await discard_result(session.client.resolve_paths(generate_context(), handles));
+  }
 }
 
 Task<void> Workload::lookup_entries(Session session, std::vector<EntryKey> keys) {

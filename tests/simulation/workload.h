@@ -54,6 +54,7 @@ class Workload {
   // Races and sequences
   Task<void> publish_file(Session session);
   Task<void> observe_rename(Session session);
+  Task<void> resolve_path_during_moves(Session session);
   Task<void> move_directories_in_ring(Session session);
   Task<void> race_renames_of_one_name(Session session);
   Task<void> race_removal_with_insertion(Session session);
@@ -63,6 +64,8 @@ class Workload {
   Task<void> create_file(Session session, EntryKey key);
   Task<void> remove_entry(Session session, EntryKey key, ObjectType type);
   Task<void> rename_entry(Session session, EntryKey source, EntryKey target, RenameMode mode);
+  Task<void> move_entries(Session session, std::vector<EntryKey> keys);
+  Task<void> resolve_path_repeatedly(Session session, ObjectId object);
   Task<void> lookup_entries(Session session, std::vector<EntryKey> keys);
 
   void update_hint(const EntryKey& key, const Result<Attributes>& result);
