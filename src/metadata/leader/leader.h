@@ -6,6 +6,7 @@
 #include "metadata/leader/file_lock_monitor.h"
 #include "metadata/leader/orphan_collector.h"
 #include "metadata/leader/participant.h"
+#include "metadata/leader/priority_table.h"
 #include "metadata/operations/view.h"
 
 namespace tetherfs::metadata {
@@ -46,6 +47,7 @@ class Leader {
 
   LeaderTerm term_;
   AttemptRegistry attempts_;
+  PriorityTable priorities_;
   Participant participant_;
   OrphanCollector orphan_collector_;
   FileLockMonitor file_lock_monitor_;
