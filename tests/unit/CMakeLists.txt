@@ -11,3 +11,6 @@ foreach(layer ${layers})
   endif()
   gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit TIMEOUT 300)
 endforeach()
+
+# Chunk groups are tested in whole simulated servers, because collection involves partitions.
+target_link_libraries(chunk_test PRIVATE tetherfs_server)
