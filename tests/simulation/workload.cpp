@@ -134,7 +134,7 @@ Task<void> Workload::write_random_file(Session session) {
   // An overwrite changes no attribute, so only a read tells the checker whether it was applied.
   if (result.has_error(Error::kOutcomeUnknown) || result.has_error(Error::kUnavailable)) {
     co_await discard_result(
-        client.read({.timeout = std::nullopt}, file, 0, kMaxInlineFileBytes, Via::kDescriptor));
+        client.read({.timeout = std::nullopt}, file, 0, kMaxInlineBytes, Via::kDescriptor));
   }
 }
 
