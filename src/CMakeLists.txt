@@ -15,7 +15,7 @@ add_layer(base absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map
 target_include_directories(tetherfs_base PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
 
 add_subdirectory(protocol)
-add_layer(runtime tetherfs_base)
+add_layer(runtime tetherfs_base OpenSSL::SSL)
 add_layer(rpc tetherfs_protocol tetherfs_runtime)
 add_layer(raft tetherfs_protocol)
 add_layer(storage tetherfs_protocol tetherfs_runtime rocksdb)

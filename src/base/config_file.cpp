@@ -63,6 +63,12 @@ std::string ConfigTable::get_string(std::string_view key) const {
   return value;
 }
 
+std::filesystem::path ConfigTable::get_path(std::string_view key,
+                                            const std::filesystem::path& default_value) const {
+  return std::filesystem::absolute(*table_->source().path).parent_path() /
+         (has_key(key) ? get_string(key) : default_value.string());
+}
+
 std::string ConfigTable::get_address(std::string_view key) const {
   std::string address = get_string(key);
   const std::size_t colon_index = address.rfind(':');

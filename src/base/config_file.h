@@ -29,6 +29,9 @@ class ConfigTable {
 
   // Refuses an empty string.
   [[nodiscard]] std::string get_string(std::string_view key) const;
+  // Returns an absolute path. A relative one starts at the directory of the config file.
+  [[nodiscard]] std::filesystem::path get_path(std::string_view key,
+                                               const std::filesystem::path& default_value) const;
   // Returns a "host:port" string.
   [[nodiscard]] std::string get_address(std::string_view key) const;
   // Reads the output of format_config_id. TOML integers are signed, so a 64-bit id is a string.

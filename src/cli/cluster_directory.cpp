@@ -14,6 +14,7 @@
 #include "base/config_file.h"
 #include "client/config.h"
 #include "protocol/conversions.h"
+#include "runtime/key_authority.h"
 #include "runtime/posix_disk.h"
 #include "server/config.h"
 #include "server/data_directory.h"
@@ -26,6 +27,7 @@ namespace fs = std::filesystem;
 constexpr const char* kOptionsFileName = "cluster.toml";
 // Exists during a format, and is renamed to kOptionsFileName at its end.
 constexpr const char* kPendingOptionsFileName = "cluster.toml.pending";
+constexpr const char* kAuthorityDirectoryName = "authority";
 
 // Assumed for the partition count if the servers' core count is unknown.
 constexpr std::uint32_t kAssumedShardCount = 16;
@@ -71,8 +73,15 @@ void write_options(const fs::path& path, const FormatOptions& options) {
   sync_file(path);
 }
 
-void write_client_config(const fs::path& path, const proto::ClusterMap& map) {
-  client::ClientConfig config{.file_system = FileSystemId{map.parameters().file_system_id()}};
+fs::path get_key_path(fs::path config_path) { return config_path.replace_extension(".key"); }
+
+// Also issues the key that the config names.
+void write_client_config(const fs::path& path, const proto::ClusterMap& map,
+                         const runtime::KeyAuthority& authority, runtime::Role role) {
+  authority.issue_key(get_key_path(path), {.role = role});
+  client::ClientConfig config{.file_system = FileSystemId{map.parameters().file_system_id()},
+                              .key_file = get_key_path(path).filename()};
+  if (role == runtime::Role::kAdmin) config.authority_directory = kAuthorityDirectoryName;
   for (const proto::ServerInfo& server : map.servers()) {
     config.servers.push_back({.id = ServerId{server.id()}, .address = server.address()});
   }
@@ -120,9 +129,15 @@ void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, Format
                                  output.string(), kOptionsFileName));
   }
   write_options(path_ / kPendingOptionsFileName, options);
-  for (const ServerFiles& files : list_servers(options)) format_server(files, map, shard_count);
-  write_client_config(get_client_config_path(), map);
-  write_client_config(get_admin_config_path(), map);
+  const auto authority = runtime::KeyAuthority::create(
+      path_ / kAuthorityDirectoryName, FileSystemId{map.parameters().file_system_id()});
+  for (const ServerFiles& files : list_servers(options)) {
+    format_server(files, map, shard_count);
+    authority.issue_key(files.get_key_path(),
+                        {.role = runtime::Role::kServer, .server = files.server});
+  }
+  write_client_config(get_client_config_path(), map, authority, runtime::Role::kClient);
+  write_client_config(get_admin_config_path(), map, authority, runtime::Role::kAdmin);
   fs::rename(path_ / kPendingOptionsFileName, path_ / kOptionsFileName);
   sync_file(path_ / kOptionsFileName);
 }
@@ -165,7 +180,9 @@ std::vector<ServerFiles> ClusterDirectory::list_servers(const FormatOptions& opt
 }
 
 std::vector<fs::path> ClusterDirectory::list_outputs(const FormatOptions& options) const {
-  std::vector<fs::path> outputs = {get_client_config_path(), get_admin_config_path()};
+  std::vector<fs::path> outputs = {
+      get_client_config_path(), get_admin_config_path(), get_key_path(get_client_config_path()),
+      get_key_path(get_admin_config_path()), path_ / kAuthorityDirectoryName};
   for (const ServerFiles& files : list_servers(options)) outputs.push_back(files.directory);
   return outputs;
 }

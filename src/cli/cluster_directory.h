@@ -12,6 +12,7 @@
 #include "control/placement.h"
 #include "protocol/cluster.pb.h"
 #include "runtime/file_descriptor.h"
+#include "server/config.h"
 
 namespace tetherfs::cli {
 
@@ -57,6 +58,9 @@ struct ServerFiles {
 
   [[nodiscard]] std::filesystem::path get_config_path() const { return directory / "server.toml"; }
   [[nodiscard]] std::filesystem::path get_data_path() const { return directory / "data"; }
+  [[nodiscard]] std::filesystem::path get_key_path() const {
+    return directory / server::kServerKeyFileName;
+  }
   [[nodiscard]] std::filesystem::path get_log_path() const { return directory / "server.log"; }
   [[nodiscard]] std::filesystem::path get_pid_path() const { return directory / "pid"; }
 };

@@ -11,8 +11,11 @@
 namespace tetherfs::client {
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
-  const ConfigTable root = ConfigTable::load(path, {"file_system_id", "servers"});
-  ClientConfig config{.file_system = FileSystemId{root.get_id("file_system_id")}};
+  const ConfigTable root =
+      ConfigTable::load(path, {"file_system_id", "servers", "key_file", "authority_directory"});
+  ClientConfig config{.file_system = FileSystemId{root.get_id("file_system_id")},
+                      .key_file = root.get_path("key_file", path.stem() += ".key"),
+                      .authority_directory = root.get_path("authority_directory", "authority")};
   for (const ConfigTable& server : root.get_tables("servers", {"id", "address"})) {
     const ServerId id{
         server.get_integer<std::uint32_t>("id", 1, std::numeric_limits<std::uint32_t>::max())};
@@ -29,9 +32,13 @@ void write_client_config(const std::filesystem::path& path, const ClientConfig& 
   for (const SeedServer& server : config.servers) {
     servers.push_back(toml::table{{"id", to_underlying(server.id)}, {"address", server.address}});
   }
-  write_config_file(
-      path, toml::table{{"file_system_id", format_config_id(to_underlying(config.file_system))},
-                        {"servers", std::move(servers)}});
+  toml::table table{{"file_system_id", format_config_id(to_underlying(config.file_system))},
+                    {"servers", std::move(servers)}};
+  if (!config.key_file.empty()) table.insert("key_file", config.key_file.string());
+  if (!config.authority_directory.empty()) {
+    table.insert("authority_directory", config.authority_directory.string());
+  }
+  write_config_file(path, table);
 }
 
 }  // namespace tetherfs::client

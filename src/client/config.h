@@ -15,9 +15,13 @@ struct ClientConfig {
   FileSystemId file_system{};
   // Any one of these that is reachable supplies the placement map.
   std::vector<SeedServer> servers;
+  std::filesystem::path key_file;
+  // The runtime::KeyAuthority of the cluster. Only commands that issue keys open it.
+  std::filesystem::path authority_directory;
 };
 
-// Both throw a SetupError that names the file and the cause.
+// Both throw a SetupError that names the file and the cause. Loading resolves relative paths
+// against the directory of `path`, and writing omits empty ones.
 [[nodiscard]] ClientConfig load_client_config(const std::filesystem::path& path);
 void write_client_config(const std::filesystem::path& path, const ClientConfig& config);
 

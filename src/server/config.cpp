@@ -46,9 +46,9 @@ void load_budgets(const ConfigTable& table, ServerConfig& config) {
 }  // namespace
 
 ServerConfig load_server_config(const std::filesystem::path& path) {
-  const ConfigTable table =
-      ConfigTable::load(path, {"file_system_id", "server_id", "listen_address", "data_directory",
-                               "cores", "cache_mebibytes", "wal_mebibytes", "log_level"});
+  const ConfigTable table = ConfigTable::load(
+      path, {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
+             "cache_mebibytes", "wal_mebibytes", "log_level"});
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
@@ -58,6 +58,7 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
           "server_id", 1, std::numeric_limits<std::uint32_t>::max())},
       .listen_address = table.get_address("listen_address"),
       .data_directory = path.parent_path() / table.get_string("data_directory"),
+      .key_file = table.get_path("key_file", kServerKeyFileName),
       .shard_count = table.get_integer<std::uint32_t>("cores", 1, kMaxShardCount, cpu_count),
       .log_level = get_log_level(table),
   };

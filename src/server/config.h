@@ -12,6 +12,8 @@
 
 namespace tetherfs::server {
 
+// The default of the key `key_file`.
+inline constexpr const char* kServerKeyFileName = "server.key";
 inline constexpr std::uint32_t kMaxShardCount = 256;
 
 // The content of server.toml. See docs/configuration.md.
@@ -21,6 +23,7 @@ struct ServerConfig {
   ServerId server{};
   std::string listen_address;
   std::filesystem::path data_directory;
+  std::filesystem::path key_file;
   std::uint32_t shard_count = 1;
   spdlog::level::level_enum log_level = spdlog::level::info;
   ServerOptions options;
@@ -29,7 +32,7 @@ struct ServerConfig {
 
 // Each of these throws a SetupError that names the file and the cause.
 
-// A relative data_directory is resolved against the directory of `path`.
+// A relative data_directory or key_file is resolved against the directory of `path`.
 [[nodiscard]] ServerConfig load_server_config(const std::filesystem::path& path);
 
 // Writes only the required keys, so that the others keep their defaults.

@@ -90,7 +90,7 @@ class ClientTest : public testing::Test, public rpc::InboundHandler {
                         {to_underlying(kFileSystem), {ServerId{1}, 0}, 1},
                         *this};
   simulation::Process client_process{simulation, "client:1"};
-  const ClientConfig config{kFileSystem, {{ServerId{1}, kAddress}}};
+  const ClientConfig config{.file_system = kFileSystem, .servers = {{ServerId{1}, kAddress}}};
   std::unique_ptr<Client> client =
       create_client(client_process.get_loop(), client_process.get_network(), config);
   std::optional<Result<void>> background_result;

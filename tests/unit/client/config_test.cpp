@@ -47,14 +47,15 @@ class ClientConfigTest : public testing::Test {
 };
 
 TEST_F(ClientConfigTest, LoadsWhatItWrote) {
-  const ClientConfig config{FileSystemId{0xfedcba9876543210},
-                            {{ServerId{1}, "127.0.0.1:7001"}, {ServerId{9}, "[::1]:7009"}}};
+  const ClientConfig config{
+      .file_system = FileSystemId{0xfedcba9876543210},
+      .servers = {{ServerId{1}, "127.0.0.1:7001"}, {ServerId{9}, "[::1]:7009"}}};
   write_client_config(path, config);
   expect_equal(load_client_config(path), config);
 }
 
 TEST_F(ClientConfigTest, AcceptsByteOrderMarkAndCarriageReturns) {
-  const ClientConfig expected{FileSystemId{255}, {{ServerId{1}, "a:1"}}};
+  const ClientConfig expected{.file_system = FileSystemId{255}, .servers = {{ServerId{1}, "a:1"}}};
   expect_equal(load_text("\xEF\xBB\xBF"
                          "file_system_id = \"00000000000000ff\"\r\n"
                          "[[servers]]\r\nid = 1\r\naddress = \"a:1\"\r\n"),

@@ -1,0 +1,77 @@
+#include "runtime/key_authority.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include "tetherfs/result.h"
+
+namespace tetherfs::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kSigningKeyFileName = "authority.key";
+constexpr const char* kCertificateExtension = ".pem";
+
+}  // namespace
+
+KeyAuthority KeyAuthority::create(const fs::path& directory, FileSystemId file_system) {
+  KeyAuthority authority(directory, generate_authority_key(file_system));
+  authority.set_signing_key(authority.signing_key_);
+  fs::permissions(directory, fs::perms::owner_all);
+  return authority;
+}
+
+KeyAuthority::KeyAuthority(fs::path directory, Key signing_key)
+    : directory_(std::move(directory)), signing_key_(std::move(signing_key)) {}
+
+KeyAuthority::KeyAuthority(fs::path directory, FileSystemId file_system)
+    : directory_(std::move(directory)),
+      signing_key_(load_key_file(directory_ / kSigningKeyFileName, file_system)) {
+  const Principal& principal = signing_key_.certificate.get_subject().principal;
+  if (principal.role == Role::kAuthority) return;
+  throw SetupError(fmt::format("{}: expected an authority key, got {}",
+                               (directory_ / kSigningKeyFileName).string(),
+                               describe_principal(principal)));
+}
+
+Certificate KeyAuthority::issue_key(const fs::path& key_path, const Principal& principal,
+                                    const std::string& label) const {
+  if (label.size() > kMaxKeyLabelBytes || !std::ranges::all_of(label, absl::ascii_isprint)) {
+    throw SetupError(
+        fmt::format("label: expected at most {} printable ASCII characters", kMaxKeyLabelBytes));
+  }
+  const Key key = generate_key(signing_key_, principal, label);
+  // The record comes first, so that no crash leaves a key that is not listed.
+  record_certificate(key.certificate);
+  write_key_file(key_path, key);
+  return key.certificate;
+}
+
+std::vector<Certificate> KeyAuthority::list_certificates() const {
+  std::vector<Certificate> certificates;
+  for (const fs::path& path : fs::directory_iterator(directory_)) {
+    if (path.extension() != kCertificateExtension) continue;
+    std::ranges::move(Certificate::parse_pem(read_pem_file(path)),
+                      std::back_inserter(certificates));
+  }
+  std::ranges::sort(certificates, {}, &Certificate::get_id);
+  return certificates;
+}
+
+void KeyAuthority::set_signing_key(Key key) {
+  record_certificate(key.certificate);
+  write_key_file(directory_ / kSigningKeyFileName, key);
+  signing_key_ = std::move(key);
+}
+
+void KeyAuthority::record_certificate(const Certificate& certificate) const {
+  write_private_file(directory_ / (format_key_id(certificate.get_id()) + kCertificateExtension),
+                     certificate.encode_pem());
+}
+
+}  // namespace tetherfs::runtime

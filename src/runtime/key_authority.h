@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "runtime/key.h"
+
+namespace tetherfs::runtime {
+
+// The admin's directory with the key that signs a cluster's keys, and the certificate of each key
+// issued so far. No server or client needs it. Every method throws SetupError or std::system_error
+// with the path and the cause.
+class KeyAuthority {
+ public:
+  // Creates `directory` with a new signing key.
+  static KeyAuthority create(const std::filesystem::path& directory, FileSystemId file_system);
+  // Opens the authority of `file_system` in `directory`.
+  KeyAuthority(std::filesystem::path directory, FileSystemId file_system);
+
+  // Writes a new key for `principal` to `key_path`, and replaces any file there. Contacts no
+  // server: the cluster accepts the key at once. A joining server needs
+  // {.role = Role::kServer, .server = id}.
+  Certificate issue_key(const std::filesystem::path& key_path, const Principal& principal,
+                        const std::string& label = {}) const;
+
+  // Returns the certificates of all issued keys and of all signing keys, ordered by id.
+  [[nodiscard]] std::vector<Certificate> list_certificates() const;
+
+  [[nodiscard]] const Key& get_signing_key() const { return signing_key_; }
+  // Later keys are signed by `key` and trust key.authorities. The servers must trust `key` already.
+  void set_signing_key(Key key);
+
+ private:
+  KeyAuthority(std::filesystem::path directory, Key signing_key);
+
+  void record_certificate(const Certificate& certificate) const;
+
+  std::filesystem::path directory_;
+  Key signing_key_;
+};
+
+}  // namespace tetherfs::runtime
