@@ -1,25 +1,18 @@
 #include "rpc/envelope.h"
 
 #include <cstdint>
-
-#include <absl/container/fixed_array.h>
+#include <span>
 
 #include "base/limits.h"
 
 namespace tetherfs::rpc {
-namespace {
-
-// Frames up to this size are serialized on the stack.
-constexpr std::size_t kInlineFrameBytes = 8 * kKibibyte;
-
-}  // namespace
 
 bool send_envelope(runtime::Connection& connection, const proto::Envelope& envelope) {
   const std::size_t size = envelope.ByteSizeLong();
   if (size > kMaxFrameBytes) return false;
-  absl::FixedArray<char, kInlineFrameBytes> frame(size);
-  envelope.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(frame.data()));
-  connection.send({frame.data(), size});
+  connection.send_in_place(size, [&](std::span<char> frame) {
+    envelope.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(frame.data()));
+  });
   return true;
 }
 

@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include "base/ids.h"
 
@@ -25,6 +27,8 @@ class ConnectionHandler {
   virtual void on_close() = 0;
 };
 
+using FrameWriter = absl::FunctionRef<void(std::span<char>)>;
+
 // Carries frames of at most kMaxFrameBytes. Users must stay correct if frames are lost, duplicated
 // or reordered; the simulator does all three. Destruction closes the connection and ends callbacks.
 class Connection {
@@ -34,7 +38,12 @@ class Connection {
   // Begins delivery. Call once. `handler` must outlive the connection.
   virtual void start(ConnectionHandler& handler) = 0;
   // Copies and queues `frame`. Frames queued in one loop iteration share a system call.
-  virtual void send(std::string_view frame) = 0;
+  void send(std::string_view frame) {
+    send_in_place(frame.size(),
+                  [&](std::span<char> space) { frame.copy(space.data(), space.size()); });
+  }
+  // Like send, for a frame of `size` bytes that `write_frame` produces at once, without a copy.
+  virtual void send_in_place(std::size_t size, FrameWriter write_frame) = 0;
   // Returns the size of the frames that the kernel has not accepted yet.
   [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
   // While paused, no frame is delivered and the peer eventually blocks.

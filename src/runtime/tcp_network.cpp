@@ -15,7 +15,9 @@ class TcpConnection final : public Connection {
   ~TcpConnection() override { stream_->close(); }
 
   void start(ConnectionHandler& handler) override { stream_->start(handler); }
-  void send(std::string_view frame) override { stream_->send(frame); }
+  void send_in_place(std::size_t size, FrameWriter write_frame) override {
+    stream_->send_in_place(size, write_frame);
+  }
   std::size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   void set_receive_paused(bool is_paused) override { stream_->set_receive_paused(is_paused); }
 

@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <cstring>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -25,8 +26,8 @@ void set_socket_option(int descriptor, int level, int option, int value) {
 }
 
 template <typename T>
-void append_bytes(std::string& output, const T& value) {
-  output.append(reinterpret_cast<const char*>(&value), sizeof value);
+void append_bytes(SendBuffer& output, const T& value) {
+  std::memcpy(output.append(sizeof value).data(), &value, sizeof value);
 }
 
 }  // namespace
@@ -141,11 +142,11 @@ void TcpStream::receive() {
                           });
 }
 
-void TcpStream::send(std::string_view frame) {
-  check(frame.size() <= kMaxFrameBytes, "frame size is at most kMaxFrameBytes");
+void TcpStream::send_in_place(std::size_t size, FrameWriter write_frame) {
+  check(size <= kMaxFrameBytes, "frame size is at most kMaxFrameBytes");
   if (state_ == State::kClosed) return;
-  append_bytes(output_, WireInteger(static_cast<std::uint32_t>(frame.size())));
-  output_.append(frame);
+  append_bytes(output_, WireInteger(static_cast<std::uint32_t>(size)));
+  write_frame(output_.append(size));
   if (std::exchange(is_flush_pending_, true)) return;
   loop_.defer_until_idle([self = shared_from_this()] { self->flush(); });
 }
@@ -154,12 +155,10 @@ void TcpStream::flush() {
   if (state_ == State::kClosed) return;
   std::error_code error;
   // Asio passes MSG_NOSIGNAL, and makes no system call for an empty buffer.
-  written_bytes_ += socket_.write_some(asio::buffer(output_) + written_bytes_, error);
+  output_.consume(socket_.write_some(asio::buffer(output_.peek()), error));
   if (error && error != asio::error::would_block) return fail(error.message());
 
-  if (written_bytes_ >= get_queued_bytes()) output_.erase(0, std::exchange(written_bytes_, 0));
-  if (output_.empty()) {
-    if (output_.capacity() > kMaxIdleBufferBytes) output_.shrink_to_fit();
+  if (output_.get_size() == 0) {
     is_flush_pending_ = false;
     return;
   }

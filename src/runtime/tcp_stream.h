@@ -13,6 +13,7 @@
 #include "runtime/file_descriptor.h"
 #include "runtime/network.h"
 #include "runtime/receive_buffer.h"
+#include "runtime/send_buffer.h"
 
 namespace tetherfs::runtime {
 
@@ -43,8 +44,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
 
   // As in Connection.
   void start(ConnectionHandler& handler);
-  void send(std::string_view frame);
-  [[nodiscard]] std::size_t get_queued_bytes() const { return output_.size() - written_bytes_; }
+  void send_in_place(std::size_t size, FrameWriter write_frame);
+  [[nodiscard]] std::size_t get_queued_bytes() const { return output_.get_size(); }
   void set_receive_paused(bool is_paused);
 
   // Closes the socket without a further callback.
@@ -69,9 +70,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   bool is_read_pending_ = false;
   bool is_receive_paused_ = false;
 
-  std::string output_;
-  std::size_t written_bytes_ = 0;  // The prefix of output_ that the kernel has accepted.
-  bool is_flush_pending_ = true;   // Also while connecting, since begin_transfer flushes.
+  SendBuffer output_;
+  bool is_flush_pending_ = true;  // Also while connecting, since begin_transfer flushes.
 };
 
 }  // namespace tetherfs::runtime

@@ -56,7 +56,9 @@ class SimulatedNetwork::SimulatedConnection final : public runtime::Connection {
     network_.post_delivery(socket_);
   }
 
-  void send(std::string_view frame) override {
+  void send_in_place(std::size_t size, runtime::FrameWriter write_frame) override {
+    std::string frame(size, '\0');
+    write_frame(frame);
     if (socket_->state == Socket::State::kOpen) network_.send_frame(get_peer(socket_), frame);
   }
 

@@ -43,11 +43,13 @@ struct Peer final : ConnectionHandler {
     frames.emplace_back(frame);
     if (after_frame) after_frame();
   }
+  void on_partial_frame() override { ++partial_frame_count; }
   void on_close() override { ++close_count; }
 
   std::unique_ptr<Connection> connection;
   ShardIndex shard;
   std::vector<std::string> frames;
+  int partial_frame_count = 0;
   int close_count = 0;
   std::function<void()> after_frame;
 };
@@ -128,6 +130,18 @@ TEST_F(TcpNetworkTest, CarriesFramesOfEverySizeInBothDirections) {
   ASSERT_TRUE(wait_for_frames(server, frames.size()) && wait_for_frames(client, frames.size()));
   EXPECT_TRUE(server.frames == frames && client.frames == frames);
   EXPECT_EQ(client.connection->get_queued_bytes(), 0);
+}
+
+TEST_F(TcpNetworkTest, ReportsProgressWithinAFrame) {
+  tcp::socket socket = connect_raw_socket();
+  write_object(socket, Preamble{.shard = WireInteger(0)});
+  write_object(socket, WireInteger(100));
+  const Peer& server = wait_for_accept();
+  for (int count = 1; count <= 3; ++count) {
+    ASSERT_TRUE(run_until(loop, [&] { return server.partial_frame_count >= count; }));
+    write_object(socket, 'x');
+  }
+  EXPECT_TRUE(server.frames.empty());
 }
 
 TEST_F(TcpNetworkTest, ShardIsTakenModuloTheShardCount) {
