@@ -27,7 +27,13 @@ Task<proto::Response> ChunkGroup::handle_bulk_request(proto::Request& request) {
 
 Task<proto::Response> ChunkGroup::handle_request(const proto::Request& request) {
   proto::Response response;
-  response.set_error(encode_status(co_await leader_.delete_chunks(request.delete_chunks())));
+  if (request.has_lookup_chunks()) {
+    auto reply = co_await lookup_chunks(request.lookup_chunks());
+    if (reply) *response.mutable_lookup_chunks() = std::move(*reply);
+    response.set_error(encode_status(reply));
+  } else {
+    response.set_error(encode_status(co_await leader_.delete_chunks(request.delete_chunks())));
+  }
   co_return response;
 }
 
@@ -45,6 +51,21 @@ Task<Result<proto::ReadChunkReply>> ChunkGroup::read_chunk(const proto::ReadChun
     co_return reply;
   }
   co_return catalog_.is_listed(get_key(range.chunk())) ? Error::kCorrupt : Error::kChunkExpired;
+}
+
+Task<Result<proto::LookupChunksReply>> ChunkGroup::lookup_chunks(
+    const proto::LookupChunksRequest& request) {
+  if (std::cmp_greater(request.chunks_size(), kMaxChunkBatch)) co_return Error::kInvalidArgument;
+  if (const auto status = co_await replica_.wait_for_read_barrier(); !status)
+    co_return status.error();
+  proto::LookupChunksReply reply;
+  for (const proto::ChunkId& chunk : request.chunks()) {
+    if (GroupId{chunk.group()} != replica_.get_group()) co_return Error::kInvalidArgument;
+    *reply.add_records() = catalog_.find_chunk(get_key(chunk)).value_or(proto::ChunkRecord());
+  }
+  reply.set_chunk_count(catalog_.get_chunk_count());
+  reply.set_byte_count(catalog_.get_byte_count());
+  co_return reply;
 }
 
 bool ChunkGroup::is_valid(const proto::ChunkId& chunk, std::size_t length) const {

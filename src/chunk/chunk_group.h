@@ -26,7 +26,7 @@ class ChunkGroup final : public replication::StateMachine {
 
   // Answers a write_chunk, store_chunk or read_chunk request, and takes its data.
   Task<proto::Response> handle_bulk_request(proto::Request& request);
-  // Answers a delete_chunks request.
+  // Answers a delete_chunks or lookup_chunks request.
   Task<proto::Response> handle_request(const proto::Request& request);
 
   // Sets the fields that describe chunks.
@@ -40,6 +40,7 @@ class ChunkGroup final : public replication::StateMachine {
  private:
   Task<Result<void>> store_chunk(proto::StoreChunkRequest& chunk);
   Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range);
+  Task<Result<proto::LookupChunksReply>> lookup_chunks(const proto::LookupChunksRequest& request);
   [[nodiscard]] bool is_valid(const proto::ChunkId& chunk, std::size_t length) const;
 
   replication::Replica& replica_;

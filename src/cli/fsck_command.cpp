@@ -72,8 +72,12 @@ void print_json(const verify::FsckReport& report) {
                {"entry_count", report.entry_count},
                {"orphan_count", report.orphan_count},
                {"intent_count", report.intent_count},
+               {"allocated_bytes", report.allocated_bytes},
+               {"chunk_count", report.chunk_count},
+               {"chunk_bytes", report.chunk_bytes},
+               {"unreferenced_chunk_count", report.get_unreferenced_chunk_count()},
                {"changed_count", report.changed_count},
-               {"unavailable_partitions", report.unavailable_partitions},
+               {"unavailable_groups", report.unavailable_groups},
                {"defects", Json::array()}};
   for (const verify::Defect& defect : report.defects) {
     // A string, because many JSON readers round integers above 2^53.

@@ -19,7 +19,7 @@ proto::Response make_error_response(Error error, std::optional<ServerId> leader 
 bool is_group_of_right_kind(const proto::Request& request) {
   const GroupId group{request.group()};
   return request.has_get_cluster_map() == (group == kControlGroup) &&
-         request.has_delete_chunks() == is_chunk_group(group);
+         (request.has_delete_chunks() || request.has_lookup_chunks()) == is_chunk_group(group);
 }
 
 }  // namespace

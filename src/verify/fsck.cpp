@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "verify/fsck/chunk_references.h"
 #include "verify/fsck/cluster_reader.h"
 #include "verify/fsck/confirmation.h"
 #include "verify/fsck/object_records.h"
@@ -29,13 +30,16 @@ Task<std::vector<ObjectId>> find_suspect_objects(ClusterReader& reader, const Bu
 
 Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
                           FsckOptions options) {
-  ClusterReader reader(loop, caller, map.partitions_size(), options.request_timeout);
-  ScanSummary summary;
-  co_await reader.scan_partitions([&summary](GroupId partition, const proto::ScanReply& page) {
-    summary.add_page(partition, page);
-  });
+  ClusterReader reader(loop, caller, map, options.request_timeout);
+  FsckReport report;
+  ScanSummary summary(report);
+  co_await reader.scan_partitions(
+      [&summary](GroupId partition, const proto::ScanReply& page) {
+        summary.add_page(partition, page);
+      },
+      [&](const proto::ScanReply& page) { return check_chunk_references(reader, page, report); });
+  co_await count_listed_chunks(reader, report);
 
-  FsckReport report = summary.get_counts();
   for (const BucketSet& buckets : summary.group_suspect_buckets(options.max_suspect_record_count)) {
     if (reader.has_failed()) break;
     co_await confirm_object_defects(reader, co_await find_suspect_objects(reader, buckets), report);
@@ -45,7 +49,9 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
   std::ranges::sort(report.defects, {}, [](const Defect& defect) {
     return std::tie(defect.object, defect.kind, defect.description);
   });
-  report.unavailable_partitions = reader.get_unavailable_partitions();
+  // Several extents may reference the same defective chunk.
+  report.defects.erase(std::ranges::unique(report.defects).begin(), report.defects.end());
+  report.unavailable_groups = reader.get_unavailable_groups();
   co_return report;
 }
 
@@ -71,6 +77,14 @@ std::string_view get_name(DefectKind kind) {
       return "unreachable_directory";
     case DefectKind::kEntryInRemovedDirectory:
       return "entry_in_removed_directory";
+    case DefectKind::kInvalidExtent:
+      return "invalid_extent";
+    case DefectKind::kWrongChunkUse:
+      return "wrong_chunk_use";
+    case DefectKind::kMissingChunk:
+      return "missing_chunk";
+    case DefectKind::kChunkMismatch:
+      return "chunk_mismatch";
   }
   abort_process("invalid DefectKind");
 }
@@ -79,6 +93,9 @@ std::string format_report(const FsckReport& report) {
   std::string text = fmt::format(
       "objects: {}, directories: {}, entries: {}, orphans: {}, intents: {}\n", report.object_count,
       report.directory_count, report.entry_count, report.orphan_count, report.intent_count);
+  text += fmt::format("allocated bytes: {}, chunks: {}, chunk bytes: {}, unreferenced chunks: {}\n",
+                      report.allocated_bytes, report.chunk_count, report.chunk_bytes,
+                      report.get_unreferenced_chunk_count());
   if (report.changed_count > 0) {
     text += fmt::format("objects skipped because they changed during the check: {}\n",
                         report.changed_count);
@@ -87,8 +104,9 @@ std::string format_report(const FsckReport& report) {
     text += fmt::format("{}: object {}: {}\n", get_name(defect.kind), format_id(defect.object),
                         defect.description);
   }
-  for (const GroupId partition : report.unavailable_partitions) {
-    text += fmt::format("partition {} is unavailable\n", to_underlying(partition));
+  for (const GroupId group : report.unavailable_groups) {
+    text += fmt::format("{} {} is unavailable\n", is_partition(group) ? "partition" : "group",
+                        to_underlying(group));
   }
   return text;
 }

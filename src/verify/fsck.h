@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -23,9 +24,13 @@ enum class DefectKind : std::uint8_t {
   kWrongLinkCount,           // link_count disagrees with the links or the subdirectories.
   kWrongDirectorySize,       // A directory's size is not its entry count.
   kWrongCookieOrder,         // A directory's cookies do not ascend within [3, 2^63).
-  kContentSizeMismatch,      // An object's size is not that of its stored content.
+  kContentSizeMismatch,      // An object's extents do not sum to its allocated bytes.
   kUnreachableDirectory,     // A directory's parent links form a cycle or end outside the root.
   kEntryInRemovedDirectory,  // An entry belongs to no existing, named directory.
+  kInvalidExtent,            // Extents overlap, end beyond the size or are malformed.
+  kWrongChunkUse,            // A file's count of a chunk's bytes disagrees with its extents.
+  kMissingChunk,             // An extent references a chunk that its group does not list.
+  kChunkMismatch,            // A referenced chunk is listed with another owner or length.
 };
 
 // Returns the name used in reports, such as "dangling_entry".
@@ -35,10 +40,12 @@ struct Defect {
   DefectKind kind = DefectKind::kMissingRoot;
   ObjectId object{};
   std::string description;  // Printable ASCII: names are escaped.
+
+  bool operator==(const Defect&) const = default;
 };
 
 struct FsckOptions {
-  // How long to retry one request before its partition counts as unavailable.
+  // How long to retry one request before its group counts as unavailable.
   runtime::Duration request_timeout = std::chrono::seconds(30);
   // Bounds the records held in memory at once. More suspect records than this cost more scans.
   std::uint64_t max_suspect_record_count = 4'000'000;
@@ -51,29 +58,38 @@ struct FsckReport {
   std::uint64_t entry_count = 0;
   std::uint64_t orphan_count = 0;
   std::uint64_t intent_count = 0;
+  std::uint64_t allocated_bytes = 0;  // Of all files and symbolic links.
+  std::uint64_t chunk_count = 0;      // Listed by the chunk groups.
+  std::uint64_t chunk_bytes = 0;      // Of one replica of each.
+  std::uint64_t referenced_chunk_count = 0;
   // Objects whose records disagreed but which changed during the check, and so were not judged.
   std::uint64_t changed_count = 0;
 
   std::vector<Defect> defects;
-  // If any partition is listed, the check is incomplete.
-  std::vector<GroupId> unavailable_partitions;
+  // If any group is listed, the check is incomplete.
+  std::vector<GroupId> unavailable_groups;
 
-  [[nodiscard]] bool is_consistent() const {
-    return defects.empty() && unavailable_partitions.empty();
+  // Returns the number of chunks that await their write's commit or their collection.
+  [[nodiscard]] std::uint64_t get_unreferenced_chunk_count() const {
+    return chunk_count - std::min(chunk_count, referenced_chunk_count);
   }
+
+  [[nodiscard]] bool is_consistent() const { return defects.empty() && unavailable_groups.empty(); }
 };
 
 // Scans every partition of `map` in parallel and checks the tree. Changes nothing, and reports no
 // false defect while clients change the tree. Memory is proportional to the number of directories.
 //
-// 1. A scan sums up the records in hash buckets, in which those that agree cancel out.
+// 1. A scan sums up the records in hash buckets, in which those that agree cancel out. It
+//    looks up the chunks of each page in their groups. The bytes of chunks are not read.
 // 2. If a bucket has a remainder, a second scan collects its records and finds the suspect objects.
 // 3. A third scan and a lookup of each name judge the suspects again, between two linearizable
-//    reads of their change times. A defect is reported only if that time has not changed.
+//    reads of their change times. A defect is reported only if that time has not changed
+//    and no extent was written during that scan.
 Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
                           FsckOptions options = {});
 
-// Returns the counts and one line per defect and unavailable partition.
+// Returns the counts and one line per defect and unavailable group.
 [[nodiscard]] std::string format_report(const FsckReport& report);
 
 }  // namespace tetherfs::verify

@@ -39,7 +39,9 @@ class PageBuilder {
     } else if (const auto link = parse_column(kLinkPrefix, column)) {
       add_link({ObjectId{link->number}, std::string(link->name)});
     } else if (column.starts_with(kExtentPrefix)) {
-      add_extent(parse_record<proto::ExtentRecord>(value).extent());
+      add_extent(parse_record<proto::ExtentRecord>(value));
+    } else if (column.starts_with(kChunkUsePrefix)) {
+      add_chunk_use(column, parse_record<proto::ChunkUseRecord>(value));
     }
   }
 
@@ -51,11 +53,20 @@ class PageBuilder {
     if (!owner_.first_link.name.empty()) add_link(owner_.first_link);
   }
 
-  void add_extent(proto::Extent extent) {
+  void add_extent(proto::ExtentRecord record) {
+    proto::Extent& extent = *record.mutable_extent();
     if (extent.has_data()) extent.set_data("");
     auto& item = *page_.add_extents();
     item.set_object(to_underlying(owner_.id));
     *item.mutable_extent() = std::move(extent);
+    item.set_version(record.version());
+  }
+
+  void add_chunk_use(std::string_view column, const proto::ChunkUseRecord& record) {
+    auto& item = *page_.add_chunk_uses();
+    item.set_object(to_underlying(owner_.id));
+    *item.mutable_chunk() = parse_use_column(column);
+    item.set_referenced_bytes(record.referenced_bytes());
   }
 
   void add_link(const Link& link) {

@@ -16,6 +16,15 @@ std::string make_use_column(const proto::ChunkId& chunk) {
 
 }  // namespace
 
+proto::ChunkId parse_use_column(std::string_view column) {
+  column.remove_prefix(kChunkUsePrefix.size());
+  proto::ChunkId chunk;
+  chunk.set_group(get_column_number(column, 0));
+  chunk.set_term(get_column_number(column, 1));
+  chunk.set_counter(get_column_number(column, 2));
+  return chunk;
+}
+
 std::uint64_t ChunkTable::get_referenced_bytes(ObjectId owner, const proto::ChunkId& chunk) const {
   const auto use =
       find_record<proto::ChunkUseRecord>(store_, objects_.get_row(owner), make_use_column(chunk));

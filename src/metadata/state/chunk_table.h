@@ -38,4 +38,7 @@ class ChunkTable {
   ObjectTable& objects_;
 };
 
+// Returns the chunk of a column that starts with kChunkUsePrefix.
+[[nodiscard]] proto::ChunkId parse_use_column(std::string_view column);
+
 }  // namespace tetherfs::metadata

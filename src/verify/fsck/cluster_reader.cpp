@@ -20,14 +20,15 @@ Task<void> run_worker(std::size_t& next_index, std::size_t task_count,
 // The errors that describe the tree. A damaged record may hold an invalid id or name.
 bool is_absence(Error error) {
   return error == Error::kStale || error == Error::kNotFound || error == Error::kNotDirectory ||
-         error == Error::kInvalidArgument || error == Error::kNameTooLong;
+         error == Error::kInvalidArgument || error == Error::kNameTooLong ||
+         error == Error::kIsDirectory;
 }
 
 }  // namespace
 
-Task<void> ClusterReader::scan_partitions(PageVisitor visitor) {
-  co_await run_concurrently(partition_count_, [this, &visitor](std::size_t partition) {
-    return scan_partition(GroupId{static_cast<std::uint32_t>(partition)}, visitor);
+Task<void> ClusterReader::scan_partitions(PageVisitor visitor, PageCheck check) {
+  co_await run_concurrently(partition_count_, [&](std::size_t partition) {
+    return scan_partition(GroupId{static_cast<std::uint32_t>(partition)}, visitor, check);
   });
 }
 
@@ -40,7 +41,7 @@ Task<std::optional<Attributes>> ClusterReader::get_attributes(ObjectId object) {
   const auto& items = reply->get_attributes().items();
   if (items.size() == 1 && items[0].error() == 0) co_return protocol::decode(items[0].attributes());
   if (items.size() != 1 || !is_absence(decode_error(items[0].error()))) {
-    unavailable_partitions_.insert(get_partition(object));
+    unavailable_groups_.insert(get_partition(object));
   }
   co_return std::nullopt;
 }
@@ -63,6 +64,37 @@ Task<std::optional<ObjectId>> ClusterReader::get_parent(ObjectId directory) {
   co_return ObjectId{reply->get_parent().parent()};
 }
 
+Task<proto::ExtentPage> ClusterReader::read_extents(ObjectId file, std::uint64_t offset,
+                                                    std::uint64_t length) {
+  proto::Query query;
+  query.mutable_read()->set_object(to_underlying(file));
+  query.mutable_read()->set_via_descriptor(true);
+  query.mutable_read()->set_offset(offset);
+  query.mutable_read()->set_length(length);
+  const auto reply = co_await send_query(file, std::move(query));
+  co_return reply ? reply->read().content() : proto::ExtentPage();
+}
+
+Task<std::optional<proto::LookupChunksReply>> ClusterReader::lookup_chunks(
+    GroupId group, proto::LookupChunksRequest lookup) {
+  if (has_failed()) co_return std::nullopt;
+  const int chunk_count = lookup.chunks_size();
+  if (!is_chunk_group(group) ||
+      to_underlying(group) - to_underlying(kFirstChunkGroup) >= chunk_group_count_) {
+    proto::LookupChunksReply reply;
+    while (reply.records_size() < chunk_count) reply.add_records();
+    co_return reply;
+  }
+  proto::Request request;
+  *request.mutable_lookup_chunks() = std::move(lookup);
+  Result<proto::Response> response = co_await send_request(group, std::move(request));
+  if (response && response->lookup_chunks().records_size() == chunk_count) {
+    co_return std::move(*response->mutable_lookup_chunks());
+  }
+  unavailable_groups_.insert(group);
+  co_return std::nullopt;
+}
+
 Task<void> ClusterReader::run_concurrently(std::size_t task_count,
                                            std::function<Task<void>(std::size_t)> start_task) {
   std::size_t next_index = 0;
@@ -73,16 +105,18 @@ Task<void> ClusterReader::run_concurrently(std::size_t task_count,
   co_await runtime::when_all(loop_, std::move(workers));
 }
 
-Task<void> ClusterReader::scan_partition(GroupId partition, const PageVisitor& visitor) {
+Task<void> ClusterReader::scan_partition(GroupId partition, const PageVisitor& visitor,
+                                         const PageCheck& check) {
   proto::Request request;
   request.mutable_scan();
   do {
     const Result<proto::Response> response = co_await send_request(partition, request);
     if (!response) {
-      unavailable_partitions_.insert(partition);
+      unavailable_groups_.insert(partition);
       co_return;
     }
     visitor(partition, response->scan());
+    if (check) co_await check(response->scan());
     request.mutable_scan()->set_cursor(response->scan().next_cursor());
   } while (!request.scan().cursor().empty());
 }
@@ -95,13 +129,12 @@ Task<std::optional<proto::QueryReply>> ClusterReader::send_query(ObjectId object
   *request.mutable_query() = std::move(query);
   Result<proto::Response> response = co_await send_request(partition, std::move(request));
   if (response) co_return std::move(*response->mutable_query());
-  if (!is_absence(response.error())) unavailable_partitions_.insert(partition);
+  if (!is_absence(response.error())) unavailable_groups_.insert(partition);
   co_return std::nullopt;
 }
 
-Task<Result<proto::Response>> ClusterReader::send_request(GroupId partition,
-                                                          proto::Request request) {
-  request.set_group(to_underlying(partition));
+Task<Result<proto::Response>> ClusterReader::send_request(GroupId group, proto::Request request) {
+  request.set_group(to_underlying(group));
   return caller_.call(std::move(request), loop_.get_monotonic_time() + request_timeout_);
 }
 

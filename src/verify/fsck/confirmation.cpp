@@ -14,7 +14,8 @@
 namespace tetherfs::verify {
 namespace {
 
-// Includes the change time. Empty for an absent object, which stays absent: a read of an id waits
+// Includes the change time, and the allocated bytes, which only decrease while that is constant.
+// Empty for an absent object, which stays absent: a read of an id waits
 // for the transaction that creates it, and no id is issued twice.
 using Version = std::optional<Attributes>;
 
@@ -36,7 +37,7 @@ Task<void> refresh_naming_entries(ClusterReader& reader, ObjectId id, ObjectReco
 
 Task<void> judge_object(ClusterReader& reader, ObjectId id, const Version& before,
                         ObjectRecords& records, FsckReport& report) {
-  bool is_unchanged = records.attributes == before;
+  bool is_unchanged = records.attributes == before && !records.extent_findings.is_newer;
   if (is_unchanged) {
     co_await refresh_naming_entries(reader, id, records);
     is_unchanged = co_await reader.get_attributes(id) == before;

@@ -24,11 +24,7 @@ class RecordCollector {
         records->attributes = protocol::decode(object.attributes());
       }
     }
-    for (const proto::ScanReply::StoredExtent& item : page.extents()) {
-      if (ObjectRecords* records = find_records(item.object())) {
-        records->content_bytes += item.extent().length();
-      }
-    }
+    add_content(partition, page);
     for (const proto::ScanReply::Link& item : page.links()) {
       if (ObjectRecords* records = find_records(item.object())) {
         records->links.insert({ObjectId{item.link().directory()}, item.link().name()});
@@ -42,6 +38,22 @@ class RecordCollector {
  private:
   ObjectRecords* find_records(std::uint64_t id) {
     return is_selected_(ObjectId{id}) ? &records_[ObjectId{id}] : nullptr;
+  }
+
+  void add_content(GroupId partition, const proto::ScanReply& page) {
+    extent_inspector_.inspect_page(partition, page,
+                                   [this](const auto& item, ExtentFindings findings) {
+                                     if (ObjectRecords* records = find_records(item.object())) {
+                                       records->content_bytes += item.extent().length();
+                                       records->chunk_use_sum += hash_chunk_use(item);
+                                       records->extent_findings |= findings;
+                                     }
+                                   });
+    for (const proto::ScanReply::ChunkUse& item : page.chunk_uses()) {
+      if (ObjectRecords* records = find_records(item.object())) {
+        records->chunk_use_sum += hash_chunk_use(item);
+      }
+    }
   }
 
   void add_entry(GroupId partition, const proto::ScanReply::DirectoryEntry& item) {
@@ -59,6 +71,7 @@ class RecordCollector {
   std::function<bool(ObjectId)> is_selected_;
   std::map<ObjectId, ObjectRecords> records_;
   CookieOrder cookie_order_;
+  ExtentInspector extent_inspector_;
 };
 
 std::string format_name(const EntryName& name) {
@@ -90,9 +103,8 @@ class DefectFinder {
     } else if (attributes) {
       check_count(DefectKind::kWrongLinkCount, "link count", attributes->link_count,
                   records_.links.size());
-      check_count(DefectKind::kContentSizeMismatch, "content length", records_.content_bytes,
-                  attributes->allocated_bytes);
     }
+    check_content(attributes && !is_directory ? attributes->allocated_bytes : 0);
     return std::move(defects_);
   }
 
@@ -140,7 +152,21 @@ class DefectFinder {
                   2 + records_.subdirectory_count);
     }
     check_count(DefectKind::kWrongDirectorySize, "size", attributes.size, records_.entry_count);
-    check_count(DefectKind::kContentSizeMismatch, "content length", records_.content_bytes, 0);
+  }
+
+  void check_content(std::uint64_t allocated_bytes) {
+    check_count(DefectKind::kContentSizeMismatch, "content length", records_.content_bytes,
+                allocated_bytes);
+    const ExtentFindings& findings = records_.extent_findings;
+    if (findings.overlaps) add_defect(DefectKind::kInvalidExtent, "its extents overlap");
+    if (findings.exceeds_size)
+      add_defect(DefectKind::kInvalidExtent, "an extent ends beyond its size");
+    if (findings.is_malformed)
+      add_defect(DefectKind::kInvalidExtent,
+                 "an extent is empty, has no source or exceeds its chunk");
+    if (records_.chunk_use_sum != 0) {
+      add_defect(DefectKind::kWrongChunkUse, "its chunk use records disagree with its extents");
+    }
   }
 
   ObjectId id_;

@@ -10,6 +10,7 @@
 
 #include "verify/fsck.h"
 #include "verify/fsck/cluster_reader.h"
+#include "verify/fsck/extent_inspector.h"
 
 namespace tetherfs::verify {
 
@@ -23,9 +24,13 @@ struct EntryName {
 // Everything that the partitions store about one object.
 struct ObjectRecords {
   std::optional<Attributes> attributes;
-  std::uint64_t content_bytes = 0;
   std::set<EntryName> links;
   std::map<EntryName, ObjectType> naming_entries;
+
+  // About its extents.
+  std::uint64_t content_bytes = 0;
+  std::uint64_t chunk_use_sum = 0;  // See hash_chunk_use.
+  ExtentFindings extent_findings;
 
   // About the entries that it contains.
   std::uint64_t entry_count = 0;

@@ -15,6 +15,7 @@ enum class Fact : std::uint8_t {
   kSubdirectory,  // Added by an entry, subtracted by its directory's link count.
   kContentByte,   // Added by the stored content, subtracted by the allocated bytes.
   kBadCookie,     // Never subtracted.
+  kBadExtent,     // Never subtracted.
 };
 
 // Odd, so that no multiple of it is zero.
@@ -28,7 +29,7 @@ std::uint64_t hash_fact(Fact fact, ObjectId object, std::uint64_t detail = 0,
 std::size_t get_bucket_index(ObjectId object) { return hash_fields({}, object) % kBucketCount; }
 
 // The root has no entry, so its reference is added here.
-ScanSummary::ScanSummary() : buckets_(kBucketCount) {
+ScanSummary::ScanSummary(FsckReport& counts) : counts_(counts), buckets_(kBucketCount) {
   get_bucket(kRootId).sum +=
       hash_fact(Fact::kReference, kRootId, to_underlying(ObjectType::kDirectory));
 }
@@ -36,10 +37,7 @@ ScanSummary::ScanSummary() : buckets_(kBucketCount) {
 void ScanSummary::add_page(GroupId partition, const proto::ScanReply& page) {
   if (page.next_cursor().empty()) counts_.intent_count += page.intent_count();
   for (const proto::ScanReply::Object& object : page.objects()) add_object(object);
-  for (const proto::ScanReply::StoredExtent& item : page.extents()) {
-    const ObjectId object{item.object()};
-    get_bucket(object).sum += item.extent().length() * hash_fact(Fact::kContentByte, object);
-  }
+  add_content(partition, page);
   for (const proto::ScanReply::Link& item : page.links()) {
     const ObjectId object{item.object()};
     Bucket& bucket = get_bucket(object);
@@ -65,6 +63,7 @@ void ScanSummary::add_object(const proto::ScanReply::Object& object) {
   ++counts_.object_count;
   if (link_count == 0) ++counts_.orphan_count;
   if (attributes.type != ObjectType::kDirectory) {
+    counts_.allocated_bytes += attributes.allocated_bytes;
     bucket.sum -=
         link_count * reference + attributes.allocated_bytes * hash_fact(Fact::kContentByte, id);
     return;
@@ -78,6 +77,21 @@ void ScanSummary::add_object(const proto::ScanReply::Object& object) {
   parents_.try_emplace(id);
   bucket.sum -= reference + attributes.size * hash_fact(Fact::kEntry, id) +
                 (link_count - 2) * hash_fact(Fact::kSubdirectory, id);
+}
+
+void ScanSummary::add_content(GroupId partition, const proto::ScanReply& page) {
+  extent_inspector_.inspect_page(
+      partition, page, [this](const auto& item, ExtentFindings findings) {
+        const ObjectId object{item.object()};
+        Bucket& bucket = get_bucket(object);
+        bucket.sum +=
+            item.extent().length() * hash_fact(Fact::kContentByte, object) + hash_chunk_use(item);
+        if (findings.has_defect()) bucket.sum += hash_fact(Fact::kBadExtent, object);
+      });
+  for (const proto::ScanReply::ChunkUse& item : page.chunk_uses()) {
+    get_bucket(ObjectId{item.object()}).sum += hash_chunk_use(item);
+  }
+  counts_.referenced_chunk_count += page.chunk_uses_size();
 }
 
 void ScanSummary::add_entry(ObjectId directory, const proto::Entry& entry) {

@@ -10,6 +10,7 @@
 #include "protocol/namespace.pb.h"
 #include "verify/fsck.h"
 #include "verify/fsck/cookie_order.h"
+#include "verify/fsck/extent_inspector.h"
 
 namespace tetherfs::verify {
 
@@ -25,12 +26,11 @@ using BucketSet = std::vector<bool>;
 // is zero therefore holds only consistent objects, in whatever order the pages arrived.
 class ScanSummary {
  public:
-  ScanSummary();
+  // Counts the records in `counts`, which must outlive the summary.
+  explicit ScanSummary(FsckReport& counts);
 
   void add_page(GroupId partition, const proto::ScanReply& page);
 
-  // Returns a report that holds only the counts.
-  [[nodiscard]] const FsckReport& get_counts() const { return counts_; }
   // Returns the buckets with a nonzero sum, in sets of about `max_record_count` records at most.
   [[nodiscard]] std::vector<BucketSet> group_suspect_buckets(std::uint64_t max_record_count) const;
   // Returns the top directory of each subtree that no entry connects to the root, and one directory
@@ -44,12 +44,14 @@ class ScanSummary {
   };
 
   void add_object(const proto::ScanReply::Object& object);
+  void add_content(GroupId partition, const proto::ScanReply& page);
   void add_entry(ObjectId directory, const proto::Entry& entry);
   Bucket& get_bucket(ObjectId object) { return buckets_[get_bucket_index(object)]; }
 
-  FsckReport counts_;
+  FsckReport& counts_;
   std::vector<Bucket> buckets_;
   CookieOrder cookie_order_;
+  ExtentInspector extent_inspector_;
   // For each directory, the directory whose entry names it, or 0 if there is none.
   absl::flat_hash_map<ObjectId, ObjectId> parents_;
 };

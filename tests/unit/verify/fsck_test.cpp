@@ -19,16 +19,22 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Pair;
 
-// The tree is /outer/inner/file, with a second name /link, spread over three partitions.
+// The tree is /outer/inner/file, with a second name /link, spread over three partitions. The file
+// has three chunks.
 class FsckTest : public testing::Test {
  protected:
-  FsckTest() { partitions_.add_name(kRootId, "link", file_); }
+  FsckTest() {
+    partitions_.add_name(kRootId, "link", file_);
+    partitions_.replace_chunks(file_, {100, 200, 300});
+  }
 
   FsckReport check_tree(const FsckOptions& options = {}) {
     proto::ClusterMap map;
     for (std::uint32_t index = 0; index < MockPartitions::kPartitionCount; ++index) {
       map.add_partitions();
     }
+    while (std::cmp_less(map.chunk_groups_size(), MockPartitions::kChunkGroupCount))
+      map.add_chunk_groups();
     return simulation_.run_task(run_fsck(process_.get_loop(), partitions_, map, options));
   }
 
@@ -41,6 +47,10 @@ class FsckTest : public testing::Test {
   }
 
   Attributes& get_attributes(ObjectId id) { return partitions_.objects.at(id).attributes; }
+
+  proto::Extent& get_extent(std::uint64_t end_offset) {
+    return *partitions_.objects.at(file_).extents.at(end_offset).mutable_extent();
+  }
 
   simulation::Simulation simulation_;
   simulation::Process process_{simulation_, "fsck"};
@@ -55,14 +65,15 @@ TEST_F(FsckTest, ConsistentTreeNeedsOneScanAndNoQuery) {
   partitions_.remove_name(outer_, "removed");
   std::uint32_t first_page_count = 0;
   partitions_.on_request = [&](const proto::Request& request) {
-    first_page_count += request.scan().cursor().empty() ? 1 : 0;
-    return request.has_scan();
+    first_page_count += request.has_scan() && request.scan().cursor().empty() ? 1 : 0;
+    return !request.has_query();
   };
   const FsckReport report = check_tree();
   EXPECT_TRUE(report.is_consistent());
   EXPECT_EQ(first_page_count, MockPartitions::kPartitionCount);
   EXPECT_EQ(format_report(report),
-            "objects: 5, directories: 4, entries: 4, orphans: 1, intents: 0\n");
+            "objects: 5, directories: 4, entries: 4, orphans: 1, intents: 0\n"
+            "allocated bytes: 600, chunks: 3, chunk bytes: 600, unreferenced chunks: 0\n");
 }
 
 TEST_F(FsckTest, FindsDanglingEntryAndEscapesItsName) {
@@ -115,8 +126,79 @@ TEST_F(FsckTest, FindsCookiesOutOfOrderOrRange) {
 }
 
 TEST_F(FsckTest, FindsContentSizeMismatch) {
-  partitions_.objects.at(file_).content_bytes = 1;
+  ++get_attributes(file_).allocated_bytes;
   EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kContentSizeMismatch, file_)));
+}
+
+TEST_F(FsckTest, FindsOverlappingExtentsOnDifferentPages) {
+  get_extent(300).set_offset(99);
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kInvalidExtent, file_)));
+}
+
+TEST_F(FsckTest, AcceptsExtentBeyondTheSizeOnlyIfMarkedAsDead) {
+  --get_attributes(file_).size;
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kInvalidExtent, file_)));
+  partitions_.objects.at(file_).has_dead_extents = true;
+  EXPECT_THAT(find_defects(), IsEmpty());
+}
+
+TEST_F(FsckTest, FindsExtentThatExceedsItsChunk) {
+  get_extent(300).mutable_slice()->set_offset(1);
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kInvalidExtent, file_)));
+}
+
+TEST_F(FsckTest, FindsWrongAndAbsentChunkUse) {
+  auto& uses = partitions_.objects.at(file_).chunk_uses;
+  uses.back().set_referenced_bytes(1);
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kWrongChunkUse, file_)));
+  uses.pop_back();
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kWrongChunkUse, file_)));
+}
+
+TEST_F(FsckTest, FindsMissingChunkOfAFileThatKeepsChanging) {
+  partitions_.chunks.erase(partitions_.chunks.begin());
+  partitions_.on_request = [&](const proto::Request& /*request*/) {
+    partitions_.add_name(kRootId, "link", partitions_.remove_name(kRootId, "link"));
+    return true;
+  };
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kMissingChunk, file_)));
+}
+
+TEST_F(FsckTest, FindsChunkOfAGroupThatDoesNotExist) {
+  get_extent(600).mutable_slice()->mutable_chunk()->mutable_id()->set_group(1);
+  partitions_.objects.at(file_).chunk_uses.back().mutable_chunk()->set_group(1);
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kMissingChunk, file_)));
+}
+
+TEST_F(FsckTest, FindsChunksWithAnotherOwnerOrLength) {
+  partitions_.chunks.begin()->second.set_owner(to_underlying(outer_));
+  partitions_.chunks.rbegin()->second.set_length(301);
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kChunkMismatch, file_),
+                                          Pair(DefectKind::kChunkMismatch, file_)));
+}
+
+TEST_F(FsckTest, CountsUnreferencedChunkWithoutADefect) {
+  partitions_.chunks[0].set_length(50);
+  const FsckReport report = check_tree();
+  EXPECT_TRUE(report.is_consistent());
+  EXPECT_EQ(report.chunk_bytes, 650);
+  EXPECT_EQ(report.get_unreferenced_chunk_count(), 1);
+}
+
+TEST_F(FsckTest, ReportsNoDefectWhileCompactionReplacesExtentsBetweenPages) {
+  simulation::Random& random = simulation_.get_random();
+  partitions_.on_request = [&](const proto::Request& /*request*/) {
+    const auto length = random.generate_between<std::uint32_t>(1, 299);
+    if (random.generate_bool(0.3)) partitions_.replace_chunks(file_, {length, 300, 300 - length});
+    return true;
+  };
+  std::uint64_t changed_count = 0;
+  for (int run = 0; run < 50; ++run) {
+    const FsckReport report = check_tree();
+    ASSERT_TRUE(report.is_consistent()) << format_report(report);
+    changed_count += report.changed_count;
+  }
+  EXPECT_GT(changed_count, 0);
 }
 
 TEST_F(FsckTest, FindsCycleOnce) {
@@ -141,7 +223,7 @@ TEST_F(FsckTest, FindsEveryDefectWhenSuspectsExceedTheMemoryLimit) {
   constexpr std::size_t kDefectCount = 10;
   for (std::size_t index = 0; index < kDefectCount; ++index) {
     ++get_attributes(partitions_.create_object(outer_, std::to_string(index), ObjectType::kFile, 0))
-          .size;
+          .allocated_bytes;
   }
   EXPECT_EQ(find_defects({.max_suspect_record_count = 10}).size(), kDefectCount);
 }
@@ -155,7 +237,7 @@ TEST_F(FsckTest, IgnoresEntryThatOnlyAPendingTransactionKeeps) {
 
 TEST_F(FsckTest, ReportsOnlyTheRealDefectWhileDirectoriesKeepMoving) {
   const ObjectId damaged = partitions_.create_object(outer_, "damaged", ObjectType::kFile, 2);
-  ++get_attributes(damaged).size;
+  ++get_attributes(damaged).allocated_bytes;
   // Alternates between /outer/inner and /inner/outer, which a scan can see as a cycle.
   std::pair upper(outer_, "outer");
   std::pair lower(inner_, "inner");
@@ -172,7 +254,7 @@ TEST_F(FsckTest, ReportsOnlyTheRealDefectWhileDirectoriesKeepMoving) {
 }
 
 TEST_F(FsckTest, FailureOfAnyRequestGivesUnavailableAndNoFalseDefect) {
-  partitions_.objects.at(file_).content_bytes = 1;
+  ++get_attributes(file_).allocated_bytes;
   for (int failing_index = 0;; ++failing_index) {
     int request_count = 0;
     partitions_.on_request = [&](const proto::Request&) {
@@ -180,7 +262,7 @@ TEST_F(FsckTest, FailureOfAnyRequestGivesUnavailableAndNoFalseDefect) {
     };
     const FsckReport report = check_tree();
     if (request_count <= failing_index) break;
-    EXPECT_EQ(report.unavailable_partitions.size(), 1);
+    EXPECT_EQ(report.unavailable_groups.size(), 1);
     EXPECT_THAT(report.defects, IsEmpty());
     EXPECT_FALSE(report.is_consistent());
   }

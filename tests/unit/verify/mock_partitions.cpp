@@ -1,6 +1,9 @@
 #include "unit/verify/mock_partitions.h"
 
 #include <algorithm>
+#include <sstream>
+
+#include <fmt/format.h>
 
 #include "protocol/conversions.h"
 
@@ -17,18 +20,18 @@ void encode_entry(const DirectoryEntry& entry, proto::Entry& message) {
 void encode_object(const MockPartitions::StoredObject& object, proto::ScanReply& page) {
   proto::ScanReply::Object& record = *page.add_objects();
   protocol::encode(object.attributes, *record.mutable_attributes());
-  if (object.content_bytes > 0) {
-    proto::ScanReply::StoredExtent& item = *page.add_extents();
-    item.set_object(to_underlying(object.attributes.id));
-    item.mutable_extent()->set_length(object.content_bytes);
-    item.mutable_extent()->set_data("");
-  }
+  record.set_has_dead_extents(object.has_dead_extents);
+  page.mutable_chunk_uses()->Add(object.chunk_uses.begin(), object.chunk_uses.end());
   for (const auto& [directory, name] : object.links) {
     proto::ScanReply::Link& item = *page.add_links();
     item.set_object(to_underlying(object.attributes.id));
     item.mutable_link()->set_directory(to_underlying(directory));
     item.mutable_link()->set_name(name);
   }
+}
+
+std::uint32_t get_chunk_group(std::uint64_t counter) {
+  return to_underlying(kFirstChunkGroup) + counter % MockPartitions::kChunkGroupCount;
 }
 
 }  // namespace
@@ -44,6 +47,10 @@ Task<Result<proto::Response>> MockPartitions::call(proto::Request request,
   proto::Response response;
   if (request.has_scan()) {
     *response.mutable_scan() = scan_page(GroupId{request.group()}, request.scan().cursor());
+    co_return response;
+  }
+  if (request.has_lookup_chunks()) {
+    *response.mutable_lookup_chunks() = lookup_chunks(request);
     co_return response;
   }
   const Result<proto::QueryReply> reply = answer_query(request.query());
@@ -77,6 +84,48 @@ ObjectId MockPartitions::remove_name(ObjectId directory, const std::string& name
   return object;
 }
 
+void MockPartitions::replace_chunks(ObjectId file, const std::vector<std::uint32_t>& lengths) {
+  StoredObject& object = objects.at(file);
+  for (const auto& use : std::exchange(object.chunk_uses, {})) chunks.erase(use.chunk().counter());
+  object.extents.clear();
+  std::uint64_t offset = 0;
+  for (const std::uint32_t length : lengths) {
+    proto::ChunkRecord& record = chunks[++counter_];
+    record.set_owner(to_underlying(file));
+    record.set_length(length);
+
+    proto::ScanReply::ChunkUse& use = object.chunk_uses.emplace_back();
+    use.set_object(to_underlying(file));
+    use.mutable_chunk()->set_group(get_chunk_group(counter_));
+    use.mutable_chunk()->set_counter(counter_);
+    use.set_referenced_bytes(length);
+
+    proto::ScanReply::StoredExtent& item = object.extents[offset + length];
+    item.set_object(to_underlying(file));
+    item.set_version(counter_);
+    item.mutable_extent()->set_offset(std::exchange(offset, offset + length));
+    item.mutable_extent()->set_length(length);
+    proto::ChunkReference& chunk = *item.mutable_extent()->mutable_slice()->mutable_chunk();
+    *chunk.mutable_id() = use.chunk();
+    chunk.set_length(length);
+  }
+  object.attributes.size = object.attributes.allocated_bytes = offset;
+}
+
+proto::LookupChunksReply MockPartitions::lookup_chunks(const proto::Request& request) {
+  proto::LookupChunksReply reply;
+  for (const proto::ChunkId& chunk : request.lookup_chunks().chunks()) {
+    proto::ChunkRecord& record = *reply.add_records();
+    if (chunks.contains(chunk.counter())) record = chunks.at(chunk.counter());
+  }
+  for (const auto& [counter, record] : chunks) {
+    if (get_chunk_group(counter) != request.group()) continue;
+    reply.set_chunk_count(reply.chunk_count() + 1);
+    reply.set_byte_count(reply.byte_count() + record.length());
+  }
+  return reply;
+}
+
 void MockPartitions::update_attributes(ObjectId id) {
   StoredObject& object = objects.at(id);
   Attributes& attributes = object.attributes;
@@ -90,20 +139,29 @@ void MockPartitions::update_attributes(ObjectId id) {
       2 + std::ranges::count(children, ObjectType::kDirectory, &DirectoryEntry::type);
 }
 
-// The cursor is twice the next id, plus 1 if its entries are next.
+// The cursor is the next id, followed after its record by the lowest end offset of its next extent.
 proto::ScanReply MockPartitions::scan_page(GroupId partition, const std::string& cursor) {
-  const std::uint64_t position =
-      cursor.empty() ? 2 * to_underlying(make_object_id(partition, 0)) : std::stoull(cursor);
-  const auto row = entries.lower_bound(ObjectId{position / 2});
+  std::uint64_t next_id = to_underlying(make_object_id(partition, 0));
+  std::uint64_t end_offset = 0;
+  std::istringstream(cursor) >> next_id >> end_offset;
+  const auto row = entries.lower_bound(ObjectId{next_id});
   proto::ScanReply page;
+  page.set_applied_index(counter_);
   page.set_intent_count(partition == kRootPartition ? scanned_names.size() : 0);
   if (row == entries.end() || get_partition(row->first) != partition) return page;
   const ObjectId id = row->first;
-  page.set_next_cursor(std::to_string(2 * to_underlying(id) + position % 2 + 1));
-  if (position % 2 == 0) {
-    if (objects.contains(id)) encode_object(objects.at(id), page);
+  const StoredObject object = objects.contains(id) ? objects.at(id) : StoredObject();
+  if (end_offset == 0) {
+    if (objects.contains(id)) encode_object(object, page);
+    page.set_next_cursor(fmt::format("{} 1", to_underlying(id)));
     return page;
   }
+  if (const auto item = object.extents.lower_bound(end_offset); item != object.extents.end()) {
+    *page.add_extents() = item->second;
+    page.set_next_cursor(fmt::format("{} {}", to_underlying(id), item->first + 1));
+    return page;
+  }
+  page.set_next_cursor(std::to_string(to_underlying(id) + 1));
   for (DirectoryEntry entry : row->second) {
     if (scanned_names.contains(id)) entry.name = scanned_names.at(id);
     proto::ScanReply::DirectoryEntry& item = *page.add_entries();
@@ -122,6 +180,13 @@ Result<proto::QueryReply> MockPartitions::answer_query(const proto::Query& query
       item.set_error(to_underlying(Error::kStale));
     } else {
       protocol::encode(object->second.attributes, *item.mutable_attributes());
+    }
+    return reply;
+  }
+  if (query.has_read()) {
+    const auto& extents = objects.at(ObjectId{query.read().object()}).extents;
+    if (const auto item = extents.upper_bound(query.read().offset()); item != extents.end()) {
+      *reply.mutable_read()->mutable_content()->add_extents() = item->second.extent();
     }
     return reply;
   }
