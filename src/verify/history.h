@@ -11,7 +11,7 @@
 
 namespace tetherfs::verify {
 
-// The arguments of each Client method. A batch is recorded as one call per item.
+// The arguments of each Client and File method. A batch is recorded as one call per item.
 namespace calls {
 
 struct LookupEntry {
@@ -28,6 +28,7 @@ struct LookupPath {
   std::string path;
 };
 
+// Also records the pages of a DirectoryReader, together.
 struct ReadDirectory {
   ObjectId directory{};
   std::uint64_t after_cookie = 0;
@@ -50,6 +51,12 @@ struct CreateSymlink {
   ObjectId directory{};
   std::string name;
   std::string target;
+};
+
+struct CreateSpecialFile {
+  ObjectId directory{};
+  std::string name;
+  SpecialFileOptions options;
 };
 
 struct CreateLink {
@@ -112,6 +119,62 @@ struct Write {
   Via via = Via::kHandle;
 };
 
+struct Append {
+  ObjectId object{};
+  std::string data;
+};
+
+// Of at most 1 GiB, so that it is atomic.
+struct PunchHole {
+  ObjectId object{};
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+struct Extend {
+  ObjectId object{};
+  std::uint64_t size = 0;
+};
+
+struct Seek {
+  ObjectId object{};
+  std::uint64_t offset = 0;
+  SeekTarget target = SeekTarget::kData;
+};
+
+struct GetXattr {
+  ObjectId object{};
+  std::string key;
+  Via via = Via::kHandle;
+};
+
+struct ListXattrs {
+  ObjectId object{};
+  Via via = Via::kHandle;
+};
+
+// Also records remove_xattr, without a value and with XattrCondition::kMustExist.
+struct SetXattr {
+  ObjectId object{};
+  std::string key;
+  std::optional<std::string> value;
+  XattrCondition condition = XattrCondition::kNone;
+  Via via = Via::kHandle;
+};
+
+struct SetLock {
+  ObjectId object{};
+  LockOwner owner;
+  LockRange range;
+};
+
+// A conflict is recorded as Error::kWouldBlock.
+struct TestLock {
+  ObjectId object{};
+  LockOwner owner;
+  LockRange range;
+};
+
 struct ReadSymlink {
   ObjectId object{};
 };
@@ -131,18 +194,22 @@ using Call =
                  calls::CreateFile, calls::CreateDirectory, calls::CreateSymlink, calls::CreateLink,
                  calls::Unlink, calls::RemoveDirectory, calls::Rename, calls::GetAttributes,
                  calls::SetAttributes, calls::CheckAccess, calls::Read, calls::ReadFile,
-                 calls::Write, calls::ReadSymlink, calls::GetParent, calls::ResolvePath>;
+                 calls::Write, calls::ReadSymlink, calls::GetParent, calls::ResolvePath,
+                 calls::CreateSpecialFile, calls::Append, calls::PunchHole, calls::Extend,
+                 calls::Seek, calls::GetXattr, calls::ListXattrs, calls::SetXattr, calls::SetLock,
+                 calls::TestLock>;
 
 // The value that the Client method returned; std::monostate stands for void.
 using Reply = std::variant<std::monostate, DirectoryEntry, Attributes, DirectoryPage, CreateResult,
-                           FileContent, std::string, ObjectId>;
+                           FileContent, std::string, ObjectId, std::optional<std::uint64_t>,
+                           std::vector<std::string>>;
 
 // A position in the total order of all invocations and returns.
 using EventIndex = std::uint64_t;
 inline constexpr EventIndex kNeverReturned = std::numeric_limits<EventIndex>::max();
 
 struct Operation {
-  std::uint32_t client = 0;  // Only labels the operation in reports.
+  std::uint32_t client = 0;  // Distinct for each Client that takes locks.
   Credentials credentials;
   Call call;
   // An abandoned or still running call keeps these defaults.

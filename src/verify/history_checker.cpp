@@ -16,12 +16,20 @@
 namespace tetherfs::verify {
 namespace {
 
+// Such a request may hold its lock briefly, or unlock in the background.
+bool is_interrupted_lock_change(const Operation& operation) {
+  return std::holds_alternative<calls::SetLock>(operation.call) &&
+         (operation.result.has_error(Error::kUnavailable) ||
+          operation.result.has_error(Error::kLockLost));
+}
+
 // Drops the operations that neither changed nor observed anything.
 History select_significant_operations(const History& history, const CheckOptions& options) {
   History selected;
   for (const Operation& operation : history) {
     const bool is_unavailable = operation.result.has_error(Error::kUnavailable);
     const bool is_unknown = operation.result.has_error(Error::kOutcomeUnknown) ||
+                            is_interrupted_lock_change(operation) ||
                             (is_unavailable && options.unavailable_is_unknown);
     if (is_unknown ? !is_mutation(operation.call) : is_unavailable) continue;
     selected.push_back(operation);

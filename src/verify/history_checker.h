@@ -13,6 +13,8 @@ struct CheckOptions {
   std::uint32_t root_gid = 0;
   // Accepts Error::kNoSpace from any create. Set it when the object number space is narrow.
   bool allow_no_space = false;
+  // Lets a client's locks expire at any time, provided that its later writes fail.
+  bool allow_lock_expiry = false;
   // Lets a mutation that returned Error::kUnavailable take effect, like Error::kOutcomeUnknown.
   bool unavailable_is_unknown = false;
   // Bounds the time and memory of the search. A step evaluates one operation in one state.

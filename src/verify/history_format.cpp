@@ -15,11 +15,36 @@ namespace {
 using Fields = std::vector<std::string>;
 
 // In the order of the alternatives of Call.
-constexpr auto kCallNames = std::to_array<std::string_view>(
-    {"lookup_entry",     "lookup",         "lookup_path",    "read_directory", "create_file",
-     "create_directory", "create_symlink", "create_link",    "unlink",         "remove_directory",
-     "rename",           "get_attributes", "set_attributes", "check_access",   "read",
-     "read_file",        "write",          "read_symlink",   "get_parent",     "resolve_path"});
+constexpr auto kCallNames = std::to_array<std::string_view>({"lookup_entry",
+                                                             "lookup",
+                                                             "lookup_path",
+                                                             "read_directory",
+                                                             "create_file",
+                                                             "create_directory",
+                                                             "create_symlink",
+                                                             "create_link",
+                                                             "unlink",
+                                                             "remove_directory",
+                                                             "rename",
+                                                             "get_attributes",
+                                                             "set_attributes",
+                                                             "check_access",
+                                                             "read",
+                                                             "read_file",
+                                                             "write",
+                                                             "read_symlink",
+                                                             "get_parent",
+                                                             "resolve_path",
+                                                             "create_special_file",
+                                                             "append",
+                                                             "punch_hole",
+                                                             "extend",
+                                                             "seek",
+                                                             "get_xattr",
+                                                             "list_xattrs",
+                                                             "set_xattr",
+                                                             "set_lock",
+                                                             "test_lock"});
 static_assert(kCallNames.size() == std::variant_size_v<Call>);
 
 std::string quote_content(std::string_view content) {
@@ -78,13 +103,54 @@ void append_details(Fields& fields, const calls::CheckAccess& call) {
   fields.push_back(fmt::format("mask {}", call.access_mask));
 }
 
-void append_details(Fields& fields, const calls::Read& call) {
+template <typename RangeCall>
+  requires requires(RangeCall call) { call.length; }
+void append_details(Fields& fields, const RangeCall& call) {
   fields.push_back(fmt::format("offset {}, length {}", call.offset, call.length));
 }
 
 void append_details(Fields& fields, const calls::Write& call) {
   fields.push_back(call.offset ? fmt::format("offset {}", *call.offset) : "append");
   fields.push_back(quote_content(call.data));
+}
+
+void append_details(Fields& fields, const calls::CreateSpecialFile& call) {
+  fields.push_back(fmt::format("{}, {:04o}, device {}", format_type(call.options.type),
+                               call.options.mode, call.options.device));
+}
+
+void append_details(Fields& fields, const calls::Append& call) {
+  fields.push_back(quote_content(call.data));
+}
+
+void append_details(Fields& fields, const calls::Extend& call) {
+  fields.push_back(fmt::format("size {}", call.size));
+}
+
+void append_details(Fields& fields, const calls::Seek& call) {
+  fields.push_back(
+      fmt::format("{} from {}", call.target == SeekTarget::kData ? "data" : "hole", call.offset));
+}
+
+void append_details(Fields& fields, const calls::GetXattr& call) {
+  fields.push_back(quote_bytes(call.key));
+}
+
+void append_details(Fields& fields, const calls::SetXattr& call) {
+  fields.push_back(quote_bytes(call.key));
+  fields.push_back(call.value ? quote_content(*call.value) : "no value");
+  if (call.condition == XattrCondition::kMustBeAbsent) fields.emplace_back("must be absent");
+  if (call.condition == XattrCondition::kMustExist) fields.emplace_back("must exist");
+}
+
+template <typename LockCall>
+  requires requires(LockCall call) { call.owner; }
+void append_details(Fields& fields, const LockCall& call) {
+  constexpr auto kModeNames = std::to_array<std::string_view>({"unlocked", "shared", "exclusive"});
+  fields.push_back(fmt::format("{} owner {}, {} {}-{}",
+                               call.owner.kind == LockKind::kFlock ? "flock" : "fcntl",
+                               call.owner.token, kModeNames.at(to_underlying(call.range.mode)),
+                               call.range.first_byte, call.range.last_byte));
 }
 
 std::string format_call(const Call& call) {
@@ -108,6 +174,16 @@ std::string format_call(const Call& call) {
 std::string format_reply(std::monostate /*reply*/) { return "ok"; }
 std::string format_reply(ObjectId id) { return format_id(id); }
 std::string format_reply(const std::string& path) { return quote_bytes(path); }
+
+std::string format_reply(std::optional<std::uint64_t> offset) {
+  return offset ? std::to_string(*offset) : "none";
+}
+
+std::string format_reply(const std::vector<std::string>& names) {
+  Fields fields;
+  for (const std::string& name : names) fields.push_back(quote_bytes(name));
+  return fmt::format("[{}]", fmt::join(fields, ", "));
+}
 
 std::string format_reply(const DirectoryEntry& entry) {
   return fmt::format("{} = {} {}", quote_bytes(entry.name), format_type(entry.type),

@@ -20,6 +20,13 @@ void HistoryRecorder::record_return(std::size_t index, Result<Reply> result) {
   history_[index].returned_at = next_event_++;
 }
 
+void HistoryRecorder::extend_listing(std::size_t index, const DirectoryPage& page) {
+  const std::lock_guard lock(mutex_);
+  auto& listing = std::get<DirectoryPage>(*history_[index].result);
+  listing.entries.insert(listing.entries.end(), page.entries.begin(), page.entries.end());
+  listing.is_last = page.is_last;
+}
+
 History HistoryRecorder::get_history() const {
   const std::lock_guard lock(mutex_);
   return history_;

@@ -16,6 +16,8 @@ class HistoryRecorder {
   std::size_t record_invocation(std::uint32_t client, Credentials credentials, Call call);
   // Call after the result has arrived.
   void record_return(std::size_t index, Result<Reply> result);
+  // Appends `page` to the listing that the operation has returned.
+  void extend_listing(std::size_t index, const DirectoryPage& page);
 
   // Returns a copy. Calls that are still running have an unknown outcome in it.
   [[nodiscard]] History get_history() const;

@@ -11,12 +11,15 @@ bool holds_any(const Call& call) {
 }  // namespace
 
 bool is_create(const Call& call) {
-  return holds_any<calls::CreateFile, calls::CreateDirectory, calls::CreateSymlink>(call);
+  return holds_any<calls::CreateFile, calls::CreateDirectory, calls::CreateSymlink,
+                   calls::CreateSpecialFile>(call);
 }
 
 bool is_mutation(const Call& call) {
-  return is_create(call) || holds_any<calls::CreateLink, calls::Unlink, calls::RemoveDirectory,
-                                      calls::Rename, calls::SetAttributes, calls::Write>(call);
+  return is_create(call) ||
+         holds_any<calls::CreateLink, calls::Unlink, calls::RemoveDirectory, calls::Rename,
+                   calls::SetAttributes, calls::Write, calls::Append, calls::PunchHole,
+                   calls::Extend, calls::SetXattr, calls::SetLock>(call);
 }
 
 bool reports_change(const Operation& operation) {

@@ -6,17 +6,19 @@
 #include <vector>
 
 #include "tetherfs/client.h"
-#include "verify/history_recorder.h"
+#include "verify/call_recorder.h"
 
 namespace tetherfs::verify {
 
 // Passes every call to `client` and records it in `recorder`, labelled with `client_label`. Both
 // must outlive this object. Destroying it, or one of its Tasks, leaves the calls that were in
 // progress in the history with an unknown outcome.
+//
+// Buffered I/O, lookup_entries and release_all_locks are not recorded.
 class RecordingClient final : public Client {
  public:
   RecordingClient(Client& client, HistoryRecorder& recorder, std::uint32_t client_label)
-      : client_(client), recorder_(recorder), client_label_(client_label) {}
+      : client_(client), recorder_{recorder, client_label} {}
 
   Task<Result<DirectoryEntry>> lookup_entry(Context context, ObjectId directory,
                                             std::string name) override;
@@ -64,48 +66,28 @@ class RecordingClient final : public Client {
     return client_.lookup_entries(std::move(context), directory, after_cookie, max_entries);
   }
   [[nodiscard]] std::unique_ptr<DirectoryReader> open_directory(Context context, ObjectId directory,
-                                                                ListingOptions options) override {
-    return client_.open_directory(std::move(context), directory, options);
-  }
+                                                                ListingOptions options) override;
   Task<Result<Attributes>> create_special_file(Context context, ObjectId directory,
                                                std::string name,
-                                               SpecialFileOptions options) override {
-    return client_.create_special_file(std::move(context), directory, std::move(name), options);
-  }
+                                               SpecialFileOptions options) override;
   Task<Result<std::string>> get_xattr(Context context, ObjectId object, std::string name,
-                                      Via via) override {
-    return client_.get_xattr(std::move(context), object, std::move(name), via);
-  }
+                                      Via via) override;
   Task<Result<std::vector<std::string>>> list_xattrs(Context context, ObjectId object,
-                                                     Via via) override {
-    return client_.list_xattrs(std::move(context), object, via);
-  }
+                                                     Via via) override;
   Task<Result<void>> set_xattr(Context context, ObjectId object, std::string name,
-                               std::string value, XattrCondition condition, Via via) override {
-    return client_.set_xattr(std::move(context), object, std::move(name), std::move(value),
-                             condition, via);
-  }
+                               std::string value, XattrCondition condition, Via via) override;
   Task<Result<void>> remove_xattr(Context context, ObjectId object, std::string name,
-                                  Via via) override {
-    return client_.remove_xattr(std::move(context), object, std::move(name), via);
-  }
+                                  Via via) override;
   Task<Result<void>> set_lock(Context context, ObjectId file, LockOwner owner, LockRange range,
-                              OnLockConflict on_conflict) override {
-    return client_.set_lock(std::move(context), file, owner, range, on_conflict);
-  }
+                              OnLockConflict on_conflict) override;
   Task<Result<std::optional<LockRange>>> test_lock(Context context, ObjectId file, LockOwner owner,
-                                                   LockRange range) override {
-    return client_.test_lock(std::move(context), file, owner, range);
-  }
+                                                   LockRange range) override;
   Task<Result<void>> release_all_locks(Context context) override {
     return client_.release_all_locks(std::move(context));
   }
 
-  // Buffered I/O is not linearizable, and is not recorded.
   [[nodiscard]] std::unique_ptr<File> open_file(const Attributes& file,
-                                                std::optional<ExternalCache> cache) override {
-    return client_.open_file(file, std::move(cache));
-  }
+                                                std::optional<ExternalCache> cache) override;
   Task<Result<void>> drain_writes(Context context, std::optional<ObjectId> file) override {
     return client_.drain_writes(std::move(context), file);
   }
@@ -119,15 +101,12 @@ class RecordingClient final : public Client {
                                                        std::vector<Handle> handles) override;
 
  private:
-  template <typename T>
-  Task<Result<T>> record_call(Credentials credentials, Call call, Task<Result<T>> task);
   template <typename ItemCall, typename T>
   Task<std::vector<Result<T>>> record_batch(Credentials credentials, std::vector<Handle> handles,
                                             Task<std::vector<Result<T>>> task);
 
   Client& client_;
-  HistoryRecorder& recorder_;
-  std::uint32_t client_label_;
+  CallRecorder recorder_;
 };
 
 }  // namespace tetherfs::verify

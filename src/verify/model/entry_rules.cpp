@@ -123,7 +123,7 @@ StepReply execute(Step& step, const calls::CreateFile& call) {
   const StepReply created = create_object(step, call.directory, call.name,
                                           {.type = ObjectType::kFile,
                                            .mode = call.options.mode & ALLPERMS,
-                                           .content = call.options.content});
+                                           .content = Content(call.options.content)});
   if (!created) return std::nullopt;
   return CreateResult{std::get<Attributes>(*created), true};
 }
@@ -140,8 +140,21 @@ StepReply execute(Step& step, const calls::CreateSymlink& call) {
                          Error::kInvalidArgument);
   step.errors.require_if(call.target.empty(), Error::kNotFound);
   step.errors.require_if(call.target.size() > kMaxSymlinkTargetBytes, Error::kNameTooLong);
+  return create_object(
+      step, call.directory, call.name,
+      {.type = ObjectType::kSymlink, .mode = ACCESSPERMS, .content = Content(call.target)});
+}
+
+StepReply execute(Step& step, const calls::CreateSpecialFile& call) {
+  const ObjectType type = call.options.type;
+  const bool is_device = type == ObjectType::kCharacterDevice || type == ObjectType::kBlockDevice;
+  step.errors.require_if(!is_device && type != ObjectType::kFifo && type != ObjectType::kSocket,
+                         Error::kInvalidArgument);
+  step.errors.require_if(is_device && !is_superuser(step.user), Error::kNotPermitted);
   return create_object(step, call.directory, call.name,
-                       {.type = ObjectType::kSymlink, .mode = ACCESSPERMS, .content = call.target});
+                       {.type = type,
+                        .mode = call.options.mode & ALLPERMS,
+                        .device = is_device ? call.options.device : 0});
 }
 
 StepReply execute(Step& step, const calls::CreateLink& call) {

@@ -1,5 +1,6 @@
 // The calls that read names.
 
+#include "base/limits.h"
 #include "verify/model/permissions.h"
 #include "verify/model/rules.h"
 
@@ -60,8 +61,9 @@ StepReply execute(Step& step, const calls::ReadFile& call) {
   const Object& file = get_found_object(step);
   require_regular_file(step, file);
   require_access(step, file, kAccessRead);
+  step.errors.require_if(file.inode.content.get_size() > kMaxReadFileBytes, Error::kFileTooLarge);
   if (step.errors.must_fail()) return std::nullopt;
-  return FileContent{file.get_attributes(), file.inode.content};
+  return FileContent{file.get_attributes(), file.inode.content.read(0, kMaxReadFileBytes)};
 }
 
 StepReply execute(Step& step, const calls::ReadDirectory& call) {

@@ -9,9 +9,7 @@
 namespace tetherfs::verify {
 
 Model::Model(const History& history, const CheckOptions& options)
-    : history_(history),
-      allow_no_space_(options.allow_no_space),
-      tree_(options.root_uid, options.root_gid) {
+    : history_(history), options_(options), tree_(options.root_uid, options.root_gid) {
   for (const Operation& operation : history) {
     if (const auto id = get_created_id(operation)) created_ids_.insert(*id);
     const auto* call = std::get_if<calls::ReadDirectory>(&operation.call);
@@ -26,11 +24,10 @@ StepOutcome Model::apply_step(std::size_t index, Cursor& cursor) {
   const Operation& operation = history_[index];
   const std::size_t change_count = tree_.get_change_count();
   const std::uint64_t previous_hash = tree_.get_hash();
-  Step step{
-      .tree = tree_, .user = operation.credentials, .new_id = get_new_id(index), .cursor = cursor};
+  Step step = make_step(index, cursor);
   const StepReply reply = execute_step(step, operation.call);
 
-  const bool is_unknown = operation.result.has_error(Error::kOutcomeUnknown);
+  const bool is_unknown = step.origin.is_unknown;
   if (is_unknown && tree_.get_hash() != previous_hash) return StepOutcome::kFinished;
   if (operation.result && reply && match_reply(operation.call, *reply, *operation.result)) {
     return StepOutcome::kFinished;
@@ -46,6 +43,17 @@ StepOutcome Model::apply_step(std::size_t index, Cursor& cursor) {
   return StepOutcome::kContinues;
 }
 
+Step Model::make_step(std::size_t index, const Cursor& cursor) {
+  const Operation& operation = history_[index];
+  return {.tree = tree_,
+          .user = operation.credentials,
+          .new_id = get_new_id(index),
+          .cursor = cursor,
+          .origin = {operation.client, operation.invoked_at, operation.returned_at,
+                     operation.result.has_error(Error::kOutcomeUnknown)},
+          .allows_lock_expiry = options_.allow_lock_expiry};
+}
+
 ObjectId Model::get_new_id(std::size_t index) const {
   return get_created_id(history_[index]).value_or(ObjectId{kPlaceholderBit | index});
 }
@@ -55,7 +63,7 @@ bool Model::is_unbound(ObjectId id) const {
 }
 
 bool Model::accept_error(const Step& step, const Call& call, Error error) {
-  if (error == Error::kNoSpace) return allow_no_space_ && is_create(call);
+  if (error == Error::kNoSpace && is_create(call)) return options_.allow_no_space;
   if (error == Error::kStale && step.used_orphan) {
     Inode inode = step.used_orphan->inode;
     inode.is_collected = true;
@@ -74,10 +82,12 @@ bool Model::match_reply(const Call& call, const Reply& expected, const Reply& ac
         const T& actual_value = std::get<T>(actual);
         if constexpr (std::is_same_v<T, DirectoryPage>) {
           return match_page(std::get<calls::ReadDirectory>(call), expected_value, actual_value);
-        } else if constexpr (std::is_same_v<T, std::string> || std::is_empty_v<T>) {
-          return expected_value == actual_value;
-        } else {
+        } else if constexpr (std::is_same_v<T, std::vector<std::string>>) {
+          return std::ranges::is_permutation(expected_value, actual_value);
+        } else if constexpr (requires { this->match(expected_value, actual_value); }) {
           return match(expected_value, actual_value);
+        } else {
+          return expected_value == actual_value;
         }
       },
       expected);
@@ -98,7 +108,7 @@ bool Model::match(ObjectId expected, ObjectId actual) {
 bool Model::match(const Attributes& expected, const Attributes& actual) {
   const auto get_fields = [](const Attributes& attributes) {
     return std::tie(attributes.type, attributes.mode, attributes.uid, attributes.gid,
-                    attributes.link_count, attributes.size);
+                    attributes.link_count, attributes.size, attributes.device);
   };
   return get_fields(expected) == get_fields(actual) && match(expected.id, actual.id);
 }

@@ -32,6 +32,7 @@ class Model {
   // operation with Error::kOutcomeUnknown is accepted only if it changes the tree.
   StepOutcome apply_step(std::size_t index, Cursor& cursor);
 
+  [[nodiscard]] Step make_step(std::size_t index, const Cursor& cursor);
   // Returns the id under which history[index] would add its object to the tree.
   [[nodiscard]] ObjectId get_new_id(std::size_t index) const;
   // Returns whether no create reported `id` and no placeholder is bound to it.
@@ -56,7 +57,7 @@ class Model {
                                        const DirectoryPage& page) const;
 
   const History& history_;
-  bool allow_no_space_;
+  CheckOptions options_;
   Tree tree_;
   absl::flat_hash_set<ObjectId> created_ids_;
   // The first cookie that any listing showed for a directory and name.

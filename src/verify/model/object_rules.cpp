@@ -1,7 +1,4 @@
-// The calls that read and change the attributes and content of one object.
-
-#include <algorithm>
-#include <utility>
+// The calls that read and change the attributes of one object.
 
 #include "base/limits.h"
 #include "verify/model/permissions.h"
@@ -9,11 +6,6 @@
 
 namespace tetherfs::verify::rules {
 namespace {
-
-void require_content_access(Step& step, const Object& file, Via via, std::uint32_t access_mask) {
-  require_regular_file(step, file);
-  if (via == Via::kHandle) require_access(step, file, access_mask);
-}
 
 void require_ownership_change(Step& step, const Inode& inode, const AttributeChanges& changes) {
   if (is_superuser(step.user)) return;
@@ -64,12 +56,13 @@ StepReply execute(Step& step, const calls::GetAttributes& call) {
 
 StepReply execute(Step& step, const calls::SetAttributes& call) {
   const AttributeChanges& changes = call.changes;
-  step.errors.require_if(changes.size > kMaxInlineBytes, Error::kFileTooLarge);
+  step.errors.require_if(changes.size > kMaxFileBytes, Error::kFileTooLarge);
   const Object* object = require_object(step, call.object, call.via);
   if (!object) return std::nullopt;
   if (changes.size) require_content_access(step, *object, call.via, kAccessWrite);
   step.errors.require_if(changes.mode && object->inode.type == ObjectType::kSymlink,
                          Error::kUnsupported);
+  check_lock_fence(step, call.object, changes.size.has_value());
   require_ownership_change(step, object->inode, changes);
   require_time_change(step, object->inode, call);
   if (step.errors.must_fail()) return std::nullopt;
@@ -82,41 +75,6 @@ StepReply execute(Step& step, const calls::CheckAccess& call) {
   if (object) require_access(step, *object, call.access_mask);
   if (step.errors.must_fail()) return std::nullopt;
   return object->get_attributes();
-}
-
-StepReply execute(Step& step, const calls::Read& call) {
-  const Object* file = require_object(step, call.object, call.via);
-  if (file) require_content_access(step, *file, call.via, kAccessRead);
-  if (step.errors.must_fail()) return std::nullopt;
-  const std::string& content = file->inode.content;
-  const std::uint64_t offset = std::min<std::uint64_t>(call.offset, content.size());
-  return FileContent{file->get_attributes(), content.substr(offset, call.length)};
-}
-
-StepReply execute(Step& step, const calls::Write& call) {
-  const Object* file = require_object(step, call.object, call.via);
-  const std::uint64_t offset = call.offset.value_or(file ? file->inode.content.size() : 0);
-  const bool is_too_large = offset > kMaxInlineBytes || call.data.size() > kMaxInlineBytes - offset;
-  step.errors.require_if(is_too_large && !call.data.empty(), Error::kFileTooLarge);
-  step.errors.allow_if(is_too_large && call.data.empty(), Error::kFileTooLarge);
-  if (file) require_content_access(step, *file, call.via, kAccessWrite);
-  if (step.errors.must_fail()) return std::nullopt;
-  if (call.data.empty()) return file->get_attributes();
-
-  Inode inode = file->inode;
-  if (inode.content.size() < offset) inode.content.resize(offset);
-  inode.content.replace(offset, call.data.size(), call.data);
-  if (!is_superuser(step.user)) clear_privilege_bits(inode);
-  step.tree.set_inode(*file, std::move(inode));
-  return file->get_attributes();
-}
-
-StepReply execute(Step& step, const calls::ReadSymlink& call) {
-  const Object* symlink = require_object(step, call.object, Via::kDescriptor);
-  step.errors.require_if(symlink && symlink->inode.type != ObjectType::kSymlink,
-                         Error::kInvalidArgument);
-  if (step.errors.must_fail()) return std::nullopt;
-  return symlink->inode.content;
 }
 
 }  // namespace tetherfs::verify::rules

@@ -63,7 +63,13 @@ void require_access(Step& step, const Object& object, std::uint32_t access_mask)
 
 void require_regular_file(Step& step, const Object& object) {
   step.errors.require_if(object.is_directory(), Error::kIsDirectory);
-  step.errors.require_if(object.inode.type == ObjectType::kSymlink, Error::kInvalidArgument);
+  step.errors.require_if(!object.is_directory() && object.inode.type != ObjectType::kFile,
+                         Error::kInvalidArgument);
+}
+
+void require_content_access(Step& step, const Object& file, Via via, std::uint32_t access_mask) {
+  require_regular_file(step, file);
+  if (via == Via::kHandle) require_access(step, file, access_mask);
 }
 
 StepReply continue_at(Step& step, const Object* object) {

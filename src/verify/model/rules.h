@@ -39,12 +39,22 @@ struct Cursor {
   ObjectId object = kRootId;  // What the last step found.
 };
 
+// The parts of an Operation on which locks depend.
+struct Origin {
+  std::uint32_t client = 0;
+  EventIndex invoked_at = 0;
+  EventIndex returned_at = 0;
+  bool is_unknown = false;
+};
+
 // The inputs and outputs of one atomic step of a call.
 struct Step {
   Tree& tree;
   const Credentials& user;
   ObjectId new_id{};  // For the object that the call creates.
   Cursor cursor;
+  Origin origin;
+  bool allows_lock_expiry = false;
 
   ErrorSet errors;
   // An orphan that the step used. Error::kStale is then allowed, and shows that it was collected.
@@ -72,6 +82,10 @@ const Object* require_child(Step& step, ObjectId directory, const std::string& n
 
 void require_access(Step& step, const Object& object, std::uint32_t access_mask);
 void require_regular_file(Step& step, const Object& object);
+void require_content_access(Step& step, const Object& file, Via via, std::uint32_t access_mask);
+// A client with a lock on `id` may get Error::kLockLost. If that lock is known to have expired, a
+// call that `changes_content` must.
+void check_lock_fence(Step& step, ObjectId id, bool changes_content);
 
 // Ends a step that found `object`, or failed.
 StepReply continue_at(Step& step, const Object* object);
@@ -91,6 +105,7 @@ StepReply execute(Step& step, const calls::ResolvePath& call);
 StepReply execute(Step& step, const calls::CreateFile& call);
 StepReply execute(Step& step, const calls::CreateDirectory& call);
 StepReply execute(Step& step, const calls::CreateSymlink& call);
+StepReply execute(Step& step, const calls::CreateSpecialFile& call);
 StepReply execute(Step& step, const calls::CreateLink& call);
 StepReply execute(Step& step, const calls::Unlink& call);
 StepReply execute(Step& step, const calls::RemoveDirectory& call);
@@ -100,9 +115,24 @@ StepReply execute(Step& step, const calls::Rename& call);
 StepReply execute(Step& step, const calls::GetAttributes& call);
 StepReply execute(Step& step, const calls::SetAttributes& call);
 StepReply execute(Step& step, const calls::CheckAccess& call);
+
+// content_rules.cpp
 StepReply execute(Step& step, const calls::Read& call);
 StepReply execute(Step& step, const calls::Write& call);
+StepReply execute(Step& step, const calls::Append& call);
+StepReply execute(Step& step, const calls::PunchHole& call);
+StepReply execute(Step& step, const calls::Extend& call);
+StepReply execute(Step& step, const calls::Seek& call);
 StepReply execute(Step& step, const calls::ReadSymlink& call);
+
+// xattr_rules.cpp
+StepReply execute(Step& step, const calls::GetXattr& call);
+StepReply execute(Step& step, const calls::ListXattrs& call);
+StepReply execute(Step& step, const calls::SetXattr& call);
+
+// lock_rules.cpp
+StepReply execute(Step& step, const calls::SetLock& call);
+StepReply execute(Step& step, const calls::TestLock& call);
 
 }  // namespace rules
 }  // namespace tetherfs::verify

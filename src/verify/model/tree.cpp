@@ -10,12 +10,23 @@ namespace {
 
 constexpr std::uint32_t kRootMode = 0755;
 
+// Covers what only a call on the object itself can observe.
+std::uint64_t hash_details(const Inode& inode) {
+  std::uint64_t hash = inode.content.get_hash();
+  for (const auto& [name, value] : inode.xattrs) hash += hash_fields(name, hash_fields(value, 0));
+  for (const auto& [client, owner, range, state, granted_at] : inode.locks) {
+    hash += hash_fields({}, client, owner.token, owner.kind, range.mode, range.first_byte,
+                        range.last_byte, state, granted_at);
+  }
+  return hash;
+}
+
 std::uint64_t hash_object(const Object& object) {
   const Inode& inode = object.inode;
   const bool is_anonymous = is_placeholder(object.id) && !inode.bound_id;
   if (!object.has_name() && (inode.is_retired || is_anonymous)) return 0;
-  return hash_fields(inode.is_retired ? std::string_view() : inode.content, object.id, inode.mode,
-                     inode.uid, inode.gid, inode.content.size(), inode.is_collected,
+  return hash_fields({}, inode.is_retired ? 0 : hash_details(inode), object.id, inode.mode,
+                     inode.uid, inode.gid, inode.content.get_size(), inode.is_collected,
                      inode.bound_id.value_or(ObjectId{}));
 }
 
@@ -29,7 +40,8 @@ Attributes Object::get_attributes() const {
           .uid = inode.uid,
           .gid = inode.gid,
           .link_count = has_name() ? static_cast<std::uint32_t>(link_count) : 0,
-          .size = is_directory() ? entries.size() : inode.content.size()};
+          .size = is_directory() ? entries.size() : inode.content.get_size(),
+          .device = inode.device};
 }
 
 Tree::Tree(std::uint32_t root_uid, std::uint32_t root_gid) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -11,7 +12,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
-#include "tetherfs/types.h"
+#include "verify/history.h"
+#include "verify/model/content.h"
 
 namespace tetherfs::verify {
 
@@ -22,12 +24,31 @@ inline constexpr std::uint64_t kPlaceholderBit = std::uint64_t{1} << 63;
   return (static_cast<std::uint64_t>(id) & kPlaceholderBit) != 0;
 }
 
+using Xattrs = std::map<std::string, std::string>;
+
+enum class LockState : std::uint8_t {
+  kHeld,
+  kExpired,    // Blocks nobody, and fences its client until it is unlocked.
+  kTransient,  // Of a request without a result. May block others, but guards nothing.
+};
+
+struct HeldLock {
+  std::uint32_t client = 0;
+  LockOwner owner;
+  LockRange range;
+  LockState state = LockState::kHeld;
+  EventIndex granted_at = 0;
+};
+
 struct Inode {
   ObjectType type = ObjectType::kFile;
   std::uint32_t mode = 0;
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
-  std::string content;  // The bytes of a file or the target of a symbolic link.
+  std::uint64_t device = 0;
+  Content content;  // The bytes of a file or the target of a symbolic link.
+  Xattrs xattrs;
+  std::vector<HeldLock> locks;
   bool is_collected = false;
   // The server's id for a placeholder, once a result has shown it.
   std::optional<ObjectId> bound_id;

@@ -13,12 +13,12 @@ namespace {
 
 constexpr std::size_t kMaxListedOperationCount = 12;
 
-std::string predict_result(Model& model, const Operation& operation, ObjectId new_id) {
+std::string predict_result(Model& model, const Call& call, std::size_t index) {
   Tree& tree = model.get_tree();
   const std::size_t change_count = tree.get_change_count();
-  Step step{.tree = tree, .user = operation.credentials, .new_id = new_id};
+  Step step = model.make_step(index, {});
   StepReply reply;
-  while (!reply && !step.errors.must_fail()) reply = execute_step(step, operation.call);
+  while (!reply && !step.errors.must_fail()) reply = execute_step(step, call);
   tree.undo_to(change_count);
   if (reply) return format_result(*reply);
   std::vector<std::string> errors;
@@ -75,7 +75,7 @@ std::string explain_target(const History& history, Linearization& linearization)
          format_section("Related operations before it, in the longest order found", history,
                         find_predecessors(history, linearization)) +
          fmt::format("After them the model gives:\n  {}\n",
-                     predict_result(model, history[target], model.get_new_id(target))) +
+                     predict_result(model, history[target].call, target)) +
          format_section("Related operations that may precede it but are not in that order", history,
                         pending);
 }

@@ -132,7 +132,9 @@ Footprint compute_footprint(const Model& model, const History& history, std::siz
   const Operation& operation = history[index];
   const bool may_change =
       reports_change(operation) || operation.result.has_error(Error::kOutcomeUnknown);
-  FootprintBuilder builder(model.get_tree(), cursor, may_change);
+  const bool may_show_expiry =
+      operation.result && std::holds_alternative<calls::TestLock>(operation.call);
+  FootprintBuilder builder(model.get_tree(), cursor, may_change || may_show_expiry);
   std::visit([&builder](const auto& call) { builder.add_call(call); }, operation.call);
   builder.add_key(KeyKind::kCursor, index, AccessMode::kWrite);
   if (may_change && is_create(operation.call)) {

@@ -99,8 +99,8 @@ std::uint64_t Linearization::get_hash() const {
     if (cursor.step_count == 0) continue;
     // The tree's hash may omit the object, but this operation can still observe it.
     const Inode& inode = model_.get_tree().find_object(cursor.object)->inode;
-    hash ^= hash_fields(inode.content, operation, cursor.step_count, cursor.object, inode.mode,
-                        inode.uid, inode.gid);
+    hash ^= hash_fields({}, inode.content.get_hash(), inode.content.get_size(), operation,
+                        cursor.step_count, cursor.object, inode.mode, inode.uid, inode.gid);
   }
   return hash;
 }
@@ -153,7 +153,8 @@ void Linearization::set_finished(std::size_t operation, bool is_finished) {
   }
 }
 
-// A read that binds a placeholder or shows a collection changes the tree, and so needs a move.
+// A read that binds a placeholder or shows a collection or an expiry changes the tree, and so needs
+// a move.
 void Linearization::finish_if_read_only(std::size_t operation) {
   if (reports_change(history_[operation])) return;
   const std::size_t trail_size = trail_.size();

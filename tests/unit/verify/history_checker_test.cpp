@@ -81,7 +81,6 @@ class HistoryCheckerTest : public testing::Test {
     EXPECT_EQ(check_calls().verdict, Verdict::kViolation);
   }
 
- private:
   HistoryRecorder recorder_;
 };
 
@@ -232,6 +231,17 @@ TEST_F(HistoryCheckerTest, ReadFileIsNeverStaleWhileItsNameIsReplaced) {
   const std::size_t read = start_call(calls::ReadFile{kRootId, "a"});
   add_call(make_rename("b", "a"), kSuccess);
   expect_violation_after([&] { finish_call(read, Error::kStale); });
+}
+
+TEST_F(HistoryCheckerTest, LaterPageOfAListingMustShowTheInstantOfItsFirst) {
+  add_file("a", kFirst);
+  add_file("b", kSecond);
+  const std::size_t listing = start_call(calls::ReadDirectory{kRootId, 0, 9});
+  finish_call(listing, DirectoryPage{{make_entry("a", kFirst, 10)}, false});
+  add_call(make_rename("a", "c"), kSuccess);
+  recorder_.extend_listing(listing, {{make_entry("b", kSecond, 20)}, false});
+  expect_violation_after(
+      [&] { recorder_.extend_listing(listing, {{make_entry("c", kFirst, 30)}, true}); });
 }
 
 TEST_F(HistoryCheckerTest, PageMustHoldExactlyTheEntriesInItsCookieRange) {

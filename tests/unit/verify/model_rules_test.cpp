@@ -195,6 +195,41 @@ TEST_F(ModelRulesTest, WalksDotComponentsAndFollowsNoSymlink) {
   EXPECT_EQ(get_reply<std::string>(calls::ReadSymlink{symlink}), "/d");
 }
 
+TEST_F(ModelRulesTest, FileGrowsUpToTheMaximumSize) {
+  const ObjectId file = create_file(kRootId, "f");
+  EXPECT_EQ(get_reply(calls::Write{file, kMaxFileBytes - 1, "x"}).size, kMaxFileBytes);
+  const auto is_too_large = ElementsAre(Error::kFileTooLarge);
+  EXPECT_THAT(run_call(calls::Append{file, "x"}), is_too_large);
+  EXPECT_THAT(run_call(calls::Extend{file, kMaxFileBytes + 1}), is_too_large);
+  EXPECT_THAT(run_call(calls::ReadFile{kRootId, "f"}), is_too_large);
+}
+
+TEST_F(ModelRulesTest, SpecialFileHasNoContentAndADeviceNeedsTheSuperuser) {
+  const calls::CreateSpecialFile call{
+      kRootId, "d", {.type = ObjectType::kBlockDevice, .device = 7}};
+  EXPECT_THAT(run_call(call, owner_), ElementsAre(Error::kNotPermitted));
+  const Attributes device = get_reply(call);
+  EXPECT_EQ(device.device, 7);
+  EXPECT_THAT(run_call(calls::Write{device.id, 0, "x"}), ElementsAre(Error::kInvalidArgument));
+  EXPECT_THAT(run_call(calls::SetXattr{device.id, "user.a", "x"}),
+              ElementsAre(Error::kNotPermitted));
+}
+
+TEST_F(ModelRulesTest, XattrsFollowConditionsAndPermissions) {
+  const ObjectId file = create_file(kRootId, "f");
+  const calls::SetXattr create{file, "user.a", "x", XattrCondition::kMustBeAbsent,
+                               Via::kDescriptor};
+  const calls::SetXattr remove{file, "user.a", std::nullopt, XattrCondition::kMustExist};
+  EXPECT_THAT(run_call(remove), ElementsAre(Error::kNoAttribute));
+  EXPECT_THAT(run_call(create, other_user_), ElementsAre(Error::kAccessDenied));
+  EXPECT_THAT(run_call(create), IsEmpty());
+  EXPECT_THAT(run_call(create), ElementsAre(Error::kExists));
+  EXPECT_EQ(get_reply<std::string>(calls::GetXattr{file, "user.a"}, other_user_), "x");
+  EXPECT_THAT(run_call(calls::SetXattr{file, "trusted.a", "x"}), ElementsAre(Error::kUnsupported));
+  EXPECT_THAT(run_call(remove), IsEmpty());
+  EXPECT_THAT(get_reply<std::vector<std::string>>(calls::ListXattrs{file}), IsEmpty());
+}
+
 TEST_F(ModelRulesTest, HashDependsOnTheStateAloneAndUndoRestoresIt) {
   const ObjectId file = create_file(kRootId, "a");
   const std::size_t change_count = tree_.get_change_count();

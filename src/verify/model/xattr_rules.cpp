@@ -1,0 +1,75 @@
+// Extended attributes in the "user." namespace, as xattr(7) describes them.
+
+#include <string_view>
+#include <utility>
+
+#include "base/limits.h"
+#include "verify/model/permissions.h"
+#include "verify/model/rules.h"
+
+namespace tetherfs::verify::rules {
+namespace {
+
+constexpr std::string_view kUserPrefix = "user.";
+
+const Object* require_xattr_access(Step& step, ObjectId id, Via via, const std::string& name,
+                                   std::uint32_t access_mask) {
+  step.errors.require_if(!name.starts_with(kUserPrefix), Error::kUnsupported);
+  step.errors.require_if(name == kUserPrefix || name.find('\0') != std::string::npos,
+                         Error::kInvalidArgument);
+  step.errors.require_if(name.size() > kMaxNameBytes, Error::kNameTooLong);
+  const Object* object = require_object(step, id, via);
+  if (!object) return nullptr;
+  require_access(step, *object, access_mask);
+  if (access_mask == kAccessRead) return object;
+
+  const Inode& inode = object->inode;
+  const bool is_denied = object->is_directory()
+                             ? (inode.mode & S_ISVTX) != 0 && !acts_as_owner(step.user, inode)
+                             : inode.type != ObjectType::kFile;
+  step.errors.require_if(is_denied, Error::kNotPermitted);
+  return object;
+}
+
+bool exceeds_limits(const Xattrs& xattrs) {
+  std::size_t byte_count = 0;
+  for (const auto& [name, value] : xattrs) byte_count += name.size() + value.size();
+  return xattrs.size() > kMaxXattrsPerObject || byte_count > kMaxXattrBytesPerObject;
+}
+
+}  // namespace
+
+StepReply execute(Step& step, const calls::GetXattr& call) {
+  const Object* object = require_xattr_access(step, call.object, call.via, call.key, kAccessRead);
+  step.errors.require_if(object && !object->inode.xattrs.contains(call.key), Error::kNoAttribute);
+  if (step.errors.must_fail()) return std::nullopt;
+  return object->inode.xattrs.at(call.key);
+}
+
+StepReply execute(Step& step, const calls::ListXattrs& call) {
+  const Object* object = require_object(step, call.object, call.via);
+  if (!object) return std::nullopt;
+  std::vector<std::string> names;
+  for (const auto& [name, value] : object->inode.xattrs) names.push_back(name);
+  return names;
+}
+
+StepReply execute(Step& step, const calls::SetXattr& call) {
+  step.errors.require_if(call.value && call.value->size() > kMaxXattrValueBytes,
+                         Error::kInvalidArgument);
+  const Object* object = require_xattr_access(step, call.object, call.via, call.key, kAccessWrite);
+  if (!object) return std::nullopt;
+  Inode inode = object->inode;
+  const bool existed = inode.xattrs.erase(call.key) > 0;
+  if (call.value) inode.xattrs.emplace(call.key, *call.value);
+  step.errors.require_if(existed && call.condition == XattrCondition::kMustBeAbsent,
+                         Error::kExists);
+  step.errors.require_if(!existed && call.condition == XattrCondition::kMustExist,
+                         Error::kNoAttribute);
+  step.errors.require_if(exceeds_limits(inode.xattrs), Error::kNoSpace);
+  if (step.errors.must_fail()) return std::nullopt;
+  step.tree.set_inode(*object, std::move(inode));
+  return Reply();
+}
+
+}  // namespace tetherfs::verify::rules

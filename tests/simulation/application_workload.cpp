@@ -1,0 +1,237 @@
+#include "simulation/application_workload.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include "base/limits.h"
+#include "runtime/timer.h"
+#include "verify/history_format.h"
+
+namespace tetherfs::simulation {
+
+namespace {
+
+using namespace std::chrono_literals;
+using verify::format_id;
+
+constexpr std::uint32_t kCounterBytes = 20;
+
+}  // namespace
+
+template <typename T>
+bool ApplicationWorkload::check_status(std::string_view call_name, const Result<T>& result) {
+  if (result) return true;
+  const Error error = result.error();
+  ++counters_[fmt::format("application.error.{}", get_message(error))];
+  // The results of an expired lease, orphan grace period or session.
+  const bool is_expiry =
+      error == Error::kLockLost || error == Error::kStale || error == Error::kOutcomeUnknown;
+  if (!is_expiry || is_success_required_) {
+    report_violation(fmt::format("{} failed: {}", call_name, get_message(error)));
+  }
+  return false;
+}
+
+void ApplicationWorkload::start(ObjectId directory, const Attributes& counter_file) {
+  directory_ = directory;
+  counter_file_ = counter_file;
+}
+
+Task<void> ApplicationWorkload::run_scenario(Session session) {
+  if (!directory_) co_return;
+  switch (random_.generate_below(6)) {
+    case 0:
+      co_return co_await update_published_file(session);
+    case 1:
+      co_return co_await increment_counter(session, random_.generate_duration({0ms, 20ms}));
+    case 2:
+    case 3:
+      co_await publish_file(session);
+      [[fallthrough]];
+    default:
+      co_await read_published_file(session);
+  }
+}
+
+void ApplicationWorkload::check_results() const {
+  if (violation_) throw SeedFailure(Outcome::kViolation, *violation_);
+}
+
+// Never flushes: the rename must.
+Task<void> ApplicationWorkload::publish_file(Session session) {
+  Client& client = session.client;
+  const std::string name = fmt::format("temporary-{}", ++name_count_);
+  const Result<CreateResult> created = co_await client.create_file(context_, *directory_, name, {});
+  if (created.has_error(Error::kNoSpace) || !check_status("create_file", created)) co_return;
+  const ObjectId id = created->attributes.id;
+  std::unique_ptr<File> file = client.open_file(created->attributes, std::nullopt);
+  bool is_complete = true;
+  for (int count = random_.generate_between(1, 4); is_complete && count > 0; --count) {
+    is_complete = check_status("a change", co_await change_file(session, id, *file, files_[id].content));
+  }
+  if (random_.generate_bool(0.5)) file.reset();
+  if (is_complete &&
+      check_status("rename", co_await client.rename(context_, *directory_, name, *directory_,
+                                                    choose_published_name(), RenameMode::kReplace))) {
+    ++counters_["application.publications"];
+  } else {
+    std::ignore = co_await client.unlink(context_, *directory_, name);
+  }
+}
+
+Task<void> ApplicationWorkload::update_published_file(Session session) {
+  const Result<Attributes> attributes = co_await lookup_published_file(session);
+  if (!attributes) co_return;
+  const ObjectId id = attributes->id;
+  TrackedFile& tracked = files_.at(id);
+  if (tracked.version % 2 != 0) co_return;
+  ++tracked.version;
+  const std::unique_ptr<File> file = session.client.open_file(*attributes, std::nullopt);
+  for (int count = random_.generate_between(1, 4); count > 0; --count) {
+    if (!check_status("a change", co_await change_file(session, id, *file, tracked.content))) co_return;
+  }
+  // The writer sees its own buffered writes, unless they are lost, which the flush then reports.
+  const std::uint64_t size = tracked.content.get_size();
+  const Result<std::string> data = co_await file->read(context_, 0, size + 1);
+  if (!check_status("flush", co_await file->flush(context_))) co_return;
+  if (check_status("read", data) && *data != tracked.content.read(0, size)) {
+    report_violation(fmt::format("the writer of {} does not read its own writes", format_id(id)));
+  }
+  ++tracked.version;
+  ++counters_["application.updates"];
+}
+
+Task<void> ApplicationWorkload::read_published_file(Session session) {
+  const Result<Attributes> attributes = co_await lookup_published_file(session);
+  if (!attributes) co_return;
+  const ObjectId id = attributes->id;
+  const std::uint64_t version = files_.at(id).version;
+  if (version % 2 != 0) co_return;
+  const std::unique_ptr<File> file = session.client.open_file(*attributes, std::nullopt);
+  bool is_old_orphan = false;
+  if (random_.generate_bool(0.15)) {
+    co_await runtime::sleep_for(session.loop, 200ms);
+    const auto current = co_await session.client.get_attributes(context_, id, Via::kDescriptor);
+    is_old_orphan = check_status("get_attributes", current) && current->link_count == 0;
+    if (is_old_orphan) co_await runtime::sleep_for(session.loop, 2 * configuration_.get_orphan_grace());
+  }
+  if (!co_await compare_content(id, *file, version)) co_return;
+  ++counters_[version == 0 ? "application.reads_after_rename" : "application.reads_after_flush"];
+  if (is_old_orphan) ++counters_["application.reads_of_orphans_after_grace"];
+}
+
+Task<Result<Attributes>> ApplicationWorkload::lookup_published_file(Session session) {
+  const auto attributes =
+      co_await session.client.lookup(context_, *directory_, choose_published_name());
+  if (!attributes.has_error(Error::kNotFound)) check_status("lookup", attributes);
+  co_return attributes;
+}
+
+Task<Result<void>> ApplicationWorkload::change_file(Session session, ObjectId id, File& file,
+                                                    verify::Content& content) {
+  if (random_.generate_bool(0.2)) {
+    co_await runtime::sleep_for(session.loop, random_.generate_duration({0ms, 100ms}));
+  }
+  const std::uint64_t size = content.get_size();
+  const std::uint64_t offset =
+      random_.generate_bool(0.4) ? size : random_.generate_below(size + kMaxInlineBytes);
+  std::string data = generate_data();
+  switch (random_.generate_below(10)) {
+    case 0:
+      content.write(size, data);
+      co_return co_await file.append(context_, std::move(data));
+    case 1:
+      content.punch_hole(offset, data.size());
+      co_return co_await file.punch_hole(context_, offset, data.size());
+    case 2: {
+      content.resize(offset);
+      const auto resized =
+          co_await session.client.set_attributes(context_, id, {.size = offset}, Via::kDescriptor);
+      co_return resized ? Result<void>() : resized.error();
+    }
+    default:
+      content.write(offset, data);
+      co_return co_await file.write(context_, offset, std::move(data));
+  }
+}
+
+Task<bool> ApplicationWorkload::compare_content(ObjectId id, File& file, std::uint64_t version) {
+  const TrackedFile& tracked = files_.at(id);
+  const std::uint64_t size = tracked.content.get_size();
+  const auto length = static_cast<std::uint32_t>(size / random_.generate_between(1, 4) + 1);
+  for (std::uint64_t offset = 0; offset <= size; offset += length) {
+    const Result<std::string> data = co_await file.read(context_, offset, length);
+    if (!check_status("read", data) || tracked.version != version) co_return false;
+    if (*data == tracked.content.read(offset, length)) continue;
+    report_violation(fmt::format("file {} of size {} gave {} wrong bytes at offset {}, length {}",
+                                 format_id(id), size, data->size(), offset, length));
+  }
+  co_return true;
+}
+
+Task<void> ApplicationWorkload::increment_counter(Session session, Duration hold_time) {
+  if (!directory_) co_return;
+  Client& client = session.client;
+  const ObjectId id = counter_file_.id;
+  const std::unique_ptr<File> file = client.open_file(counter_file_, std::nullopt);
+  // Caches a value that taking the lock must drop.
+  check_status("read", co_await file->read(context_, 0, kCounterBytes));
+  const LockOwner owner{.token = ++lock_count_};
+  if (!check_status("lock", co_await client.set_lock(context_, id, owner, {LockMode::kExclusive},
+                                                     OnLockConflict::kWait))) {
+    co_return;
+  }
+  co_await increment_locked_counter(session, *file, hold_time);
+  check_status("unlock", co_await client.set_lock(context_, id, owner, {}, OnLockConflict::kFail));
+}
+
+Task<void> ApplicationWorkload::increment_locked_counter(Session session, File& file,
+                                                         Duration hold_time) {
+  const std::uint64_t min_value = *acknowledged_values_.rbegin();
+  const Result<std::string> text = co_await file.read(context_, 0, kCounterBytes);
+  if (!check_status("read", text)) co_return;
+  std::uint64_t value = 0;
+  if ((!text->empty() && !absl::SimpleAtoi(*text, &value)) || value < min_value) {
+    report_violation(fmt::format("the counter reads {} under its lock after {} was acknowledged",
+                                 verify::quote_bytes(*text), min_value));
+  }
+  lock_holder_ = &session.client;
+  co_await runtime::sleep_for(session.loop, hold_time);
+  lock_holder_ = nullptr;
+
+  const std::string next_text = fmt::format("{:{}}", ++value, kCounterBytes);
+  if (random_.generate_bool(0.5)) {
+    const auto written =
+        co_await session.client.write(context_, counter_file_.id, 0, next_text, Via::kDescriptor);
+    if (!check_status("write", written)) co_return;
+  } else if (!check_status("write", co_await file.write(context_, 0, next_text)) ||
+             !check_status("flush", co_await file.flush(context_))) {
+    co_return;
+  }
+  ++counters_["application.increments"];
+  if (acknowledged_values_.insert(value).second) co_return;
+  report_violation(fmt::format("two lock holders have written the counter value {}", value));
+}
+
+void ApplicationWorkload::report_violation(std::string message) {
+  spdlog::info("violation: {}", message);
+  if (!violation_) violation_ = std::move(message);
+}
+
+std::string ApplicationWorkload::choose_published_name() {
+  return random_.choose_value({"published-1", "published-2"});
+}
+
+// Sometimes larger than a chunk.
+std::string ApplicationWorkload::generate_data() {
+  const std::size_t min_size = random_.generate_bool(0.002)
+                                   ? kMaxChunkBytes
+                                   : random_.choose_value<std::size_t>({0, 0, kMaxInlineBytes});
+  return random_.generate_bytes(min_size + random_.generate_between<std::size_t>(1, 4 * kKibibyte));
+}
+
+}  // namespace tetherfs::simulation

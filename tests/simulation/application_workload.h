@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "simulation/configuration.h"
+#include "simulation/outcome.h"
+#include "simulation/workload.h"
+#include "verify/model/content.h"
+
+namespace tetherfs::simulation {
+
+// Uses buffered files and locks as applications do. Buffered I/O is not linearizable, so these
+// scenarios use unrecorded clients in a directory of their own, and check their results themselves:
+//  - a published name shows the whole content, and an open sees every earlier flush;
+//  - an open file that was replaced keeps its content;
+//  - no increment of a counter under a lock is lost or repeated, even if the lock expires.
+class ApplicationWorkload {
+ public:
+  // The references must outlive the workload.
+  ApplicationWorkload(Random& random, const Configuration& configuration, Counters& counters)
+      : random_(random), configuration_(configuration), counters_(counters) {}
+
+  // Until this call, scenarios do nothing.
+  void start(ObjectId directory, const Attributes& counter_file);
+  [[nodiscard]] std::optional<ObjectId> get_directory() const { return directory_; }
+
+  Task<void> run_scenario(Session session);
+  // Waits for `hold_time` between reading the counter and writing it.
+  Task<void> increment_counter(Session session, Duration hold_time);
+
+  // Returns whether `client` is the last to have read the counter under its lock, and has not yet
+  // begun to write it.
+  [[nodiscard]] bool is_lock_holder(const Client& client) const { return lock_holder_ == &client; }
+
+  // From now on an error is a violation.
+  void require_success() { is_success_required_ = true; }
+  // Throws SeedFailure if a scenario has found a violation.
+  void check_results() const;
+
+ private:
+  struct TrackedFile {
+    verify::Content content;
+    // Odd during an update, and for good after one that failed or was abandoned.
+    std::uint64_t version = 0;
+  };
+
+  Task<void> publish_file(Session session);
+  Task<void> update_published_file(Session session);
+  Task<void> read_published_file(Session session);
+
+  Task<Result<Attributes>> lookup_published_file(Session session);
+  // Makes a random change to `file` and to `content`.
+  Task<Result<void>> change_file(Session session, ObjectId id, File& file,
+                                 verify::Content& content);
+  // Returns whether `file` was read and compared: not if its version is no longer `version`.
+  Task<bool> compare_content(ObjectId id, File& file, std::uint64_t version);
+  Task<void> increment_locked_counter(Session session, File& file, Duration hold_time);
+
+  // Returns whether `result` has a value.
+  template <typename T>
+  bool check_status(std::string_view call_name, const Result<T>& result);
+  void report_violation(std::string message);
+  [[nodiscard]] std::string choose_published_name();
+  [[nodiscard]] std::string generate_data();
+
+  Random& random_;
+  const Configuration& configuration_;
+  Counters& counters_;
+  const Context context_{.timeout = std::nullopt};
+  std::optional<ObjectId> directory_;
+  std::map<ObjectId, TrackedFile> files_;
+  std::uint64_t name_count_ = 0;
+
+  Attributes counter_file_;
+  std::uint64_t lock_count_ = 0;
+  std::set<std::uint64_t> acknowledged_values_{0};
+  const Client* lock_holder_ = nullptr;
+
+  bool is_success_required_ = false;
+  std::optional<std::string> violation_;
+};
+
+}  // namespace tetherfs::simulation
