@@ -110,6 +110,7 @@ class ShardService final : public Service {
             {"orphans_collected", counters.orphans_collected},
             {"sessions_expired", counters.sessions_expired},
             {"leases_expired", counters.leases_expired},
+            {"writes_of_collected_chunks", counters.writes_of_collected_chunks},
             {"windows_compacted", counters.windows_compacted},
             {"chunks_released", counters.chunks_released}};
   }

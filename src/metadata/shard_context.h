@@ -29,6 +29,7 @@ struct Counters {
   std::uint64_t orphans_collected = 0;
   std::uint64_t sessions_expired = 0;
   std::uint64_t leases_expired = 0;
+  std::uint64_t writes_of_collected_chunks = 0;
   std::uint64_t windows_compacted = 0;
   std::uint64_t chunks_released = 0;
 };

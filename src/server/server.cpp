@@ -41,7 +41,11 @@ std::vector<proto::ReplicaStatus> Server::get_replica_statuses() const {
 }
 
 std::uint64_t Server::compute_store_digest(GroupId group) const {
-  return shards_[get_shard(group, shards_.size())]->compute_store_digest(group);
+  return shards_[get_shard(group, shards_.size())]->get_store(group).compute_digest();
+}
+
+storage::RowStore& Server::get_store(GroupId group) const {
+  return shards_[get_shard(group, shards_.size())]->get_store(group);
 }
 
 proto::ShardStatus Server::get_shard_status(ShardIndex shard) const {

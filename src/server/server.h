@@ -14,6 +14,7 @@
 #include "runtime/task_scope.h"
 #include "server/options.h"
 #include "storage/key_value_store.h"
+#include "storage/row_store.h"
 #include "storage/store_writer.h"
 #include "storage/write_ahead_log.h"
 
@@ -62,6 +63,8 @@ class Server {
   // Replicas of one group at the same applied index have equal digests. The server must have a
   // replica of `group`.
   [[nodiscard]] std::uint64_t compute_store_digest(GroupId group) const;
+  // Returns the applied state of a replica, for reading. The server must have a replica of `group`.
+  [[nodiscard]] storage::RowStore& get_store(GroupId group) const;
   // Returns the replicas and counters of one shard, as a get_shard_status request does.
   [[nodiscard]] proto::ShardStatus get_shard_status(ShardIndex shard) const;
 

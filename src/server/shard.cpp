@@ -183,10 +183,10 @@ proto::ShardStatus Shard::get_status() const {
   return status;
 }
 
-std::uint64_t Shard::compute_store_digest(GroupId group) {
+storage::GroupStore& Shard::get_store(GroupId group) {
   replication::GroupReplica* replica = replicas_.find_replica(group);
   check(replica != nullptr, "the shard has a replica of the group");
-  return replica->get_store().compute_digest();
+  return replica->get_store();
 }
 
 }  // namespace tetherfs::server

@@ -41,7 +41,7 @@ class Shard final : public rpc::InboundHandler {
   void set_cluster_map(rpc::SharedClusterMap cluster_map);
 
   [[nodiscard]] proto::ShardStatus get_status() const;
-  [[nodiscard]] std::uint64_t compute_store_digest(GroupId group);
+  [[nodiscard]] storage::GroupStore& get_store(GroupId group);
 
  private:
   void open_replicas();

@@ -9,11 +9,11 @@ target_link_libraries(simulated_runtime_test PRIVATE tetherfs_simulated_runtime 
 gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit)
 
 # The cluster tests run the same workload on real processes.
-add_library(tetherfs_conflict_workload STATIC tree_hints.cpp workload.cpp)
+add_library(tetherfs_conflict_workload STATIC tree_hints.cpp workload.cpp workload_files.cpp)
 target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
 
 file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp)
-list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload)[.]cpp$")
+list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload|workload_files)[.]cpp$")
 add_executable(tetherfs_simulator ${simulator_sources})
 target_link_libraries(tetherfs_simulator PRIVATE tetherfs_conflict_workload
                       tetherfs_simulated_runtime tetherfs_verify)
@@ -31,14 +31,15 @@ endfunction()
 if(TETHERFS_SANITIZERS)
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 20)
 else()
-  add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200)
+  add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200 --require-coverage)
 endif()
 add_simulation_test(replay ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
                     -P ${CMAKE_CURRENT_SOURCE_DIR}/compare_replays.cmake)
 
 if(TETHERFS_PLANTED_BUGS)
   foreach(bug no-ancestor-validation read-ignores-intent no-stored-reply no-generation-check
-              acknowledge-before-sync)
+              acknowledge-before-sync no-chunk-fence no-lock-fence
+              chunk-acknowledged-before-sync)
     add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 400
                         --expect-violations 3)
   endforeach()

@@ -31,7 +31,7 @@ void ClientNode::restart() {
   spdlog::info("{} starts with pinned server {}", process.get_address(),
                options.pinned_server.value_or(0));
   client_ = client::create_client(process.get_loop(), process.get_network(), config, options);
-  recording_client_.emplace(*client_, recorder_, index_);
+  recording_client_.emplace(*client_, recorder_, 100 * run_count_++ + index_);
 }
 
 void ClientNode::queue_scenarios(std::uint32_t count) {
@@ -43,10 +43,19 @@ void ClientNode::queue_scenarios(std::uint32_t count) {
   });
 }
 
+void ClientNode::start_background_task(std::function<Task<void>()> create_task) {
+  ++background_task_count_;
+  process_->get_loop().post([this, create_task = std::move(create_task)] {
+    background_tasks_.spawn(run_background_task(create_task()));
+  });
+}
+
 void ClientNode::stop() {
   if (process_) process_->crash();
   queued_count_ = 0;
+  background_task_count_ = 0;
   workers_.cancel_all();
+  background_tasks_.cancel_all();
   recording_client_.reset();
   client_.reset();
 }
@@ -56,6 +65,11 @@ Task<void> ClientNode::run_worker() {
     --queued_count_;
     co_await workload_.run_scenario(get_session());
   }
+}
+
+Task<void> ClientNode::run_background_task(Task<void> task) {
+  co_await task;
+  --background_task_count_;
 }
 
 }  // namespace tetherfs::simulation

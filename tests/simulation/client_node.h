@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,10 +13,11 @@
 
 namespace tetherfs::simulation {
 
-// A machine that runs the production client and records every call.
+// A machine that runs the production client and records the calls of `workload`.
 class ClientNode {
  public:
-  // The references must outlive the node. `index` labels its operations in the history.
+  // The references must outlive the node. In the history, run n of the client has the
+  // label 100 * n + `index`.
   ClientNode(Simulation& simulation, const Configuration& configuration, Workload& workload,
              verify::HistoryRecorder& recorder, std::uint32_t index);
   ~ClientNode() { stop(); }
@@ -29,24 +31,33 @@ class ClientNode {
     return queued_count_ == 0 && workers_.get_task_count() == 0;
   }
 
-  // Both are valid until the next restart.
+  // Runs the result of `create_task` on the client's loop, besides the scenarios.
+  void start_background_task(std::function<Task<void>()> create_task);
+  [[nodiscard]] std::size_t get_background_task_count() const { return background_task_count_; }
+
+  // These are valid until the next restart.
   [[nodiscard]] Process& get_process() { return *process_; }
   [[nodiscard]] Session get_session() { return {process_->get_loop(), *recording_client_}; }
+  [[nodiscard]] Session get_unrecorded_session() { return {process_->get_loop(), *client_}; }
 
  private:
   void stop();
   Task<void> run_worker();
+  Task<void> run_background_task(Task<void> task);
 
   Simulation& simulation_;
   const Configuration& configuration_;
   Workload& workload_;
   verify::HistoryRecorder& recorder_;
   std::uint32_t index_;
+  std::uint32_t run_count_ = 0;
   std::uint32_t queued_count_ = 0;
+  std::size_t background_task_count_ = 0;  // Includes those that are yet to start.
   std::optional<Process> process_;
   std::unique_ptr<Client> client_;
   std::optional<verify::RecordingClient> recording_client_;
   runtime::TaskScope workers_;
+  runtime::TaskScope background_tasks_;
 };
 
 }  // namespace tetherfs::simulation

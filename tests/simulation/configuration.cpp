@@ -33,6 +33,7 @@ proto::ClusterMap generate_cluster_map(Random& random) {
   parameters.set_object_number_bits(
       random.choose_value({4U, 4U, 5U, 6U, kDefaultObjectNumberBits}));
   parameters.set_orphan_grace_milliseconds(random.choose_value({500, 1000, 2000}));
+  parameters.set_lock_lease_milliseconds(random.choose_value({500, 1000, 2000}));
   const std::uint32_t replica_count = servers.size() >= 5 ? random.choose_value({3, 5}) : 3;
   const std::uint32_t partition_count = random.choose_value({1, 2, 3, 3, 4, 4, 6, 8});
   return control::make_initial_map(servers, replica_count, partition_count, parameters);
@@ -91,6 +92,14 @@ server::ServerOptions generate_server_options(Random& random) {
       vary_option(random, options.metadata.session_timeout, {2s, 10s});
   options.metadata.intent_timeout =
       vary_option(random, options.metadata.intent_timeout, {2ms, 20ms});
+  options.metadata.compaction_delay = random.choose_value<Duration>({20ms, 200ms, 1s});
+  metadata::EntryHistoryOptions& history = options.metadata.entry_history;
+  history.min_entry_count = random.choose_value<std::uint64_t>({0, 0, 2, history.min_entry_count});
+  history.max_bytes = vary_option(random, history.max_bytes, {kKibibyte});
+  options.chunk.max_write_bytes = vary_option(random, options.chunk.max_write_bytes, {1});
+  options.chunk.remaining_copy_timeout =
+      vary_option(random, options.chunk.remaining_copy_timeout, {1ms});
+  options.chunk.fetch_delay = vary_option(random, options.chunk.fetch_delay, {1ms});
   options.forward_timeout = vary_option(random, options.forward_timeout, {300ms});
   options.map_refresh_interval = vary_option(random, options.map_refresh_interval, {1s});
   return options;
@@ -115,6 +124,10 @@ Duration Configuration::get_orphan_grace() const {
   return milliseconds(cluster_map.parameters().orphan_grace_milliseconds());
 }
 
+Duration Configuration::get_lock_lease() const {
+  return milliseconds(cluster_map.parameters().lock_lease_milliseconds());
+}
+
 Configuration generate_configuration(Random& random) {
   Configuration configuration;
   configuration.cluster_map = generate_cluster_map(random);
@@ -134,10 +147,12 @@ std::string format_configuration(const Configuration& configuration) {
   const NetworkOptions& network = configuration.network;
   return fmt::format(
       "servers={} replicas={} partitions={} max_shards={} number_bits={} orphan_grace={} "
-      "session_timeout={} clients={} loss={} duplication={} reordering={} reordering_delay={}",
+      "lock_lease={} session_timeout={} clients={} loss={} duplication={} reordering={} "
+      "reordering_delay={}",
       map.servers_size(), map.partitions(0).servers_size(), map.partitions_size(),
       configuration.max_shard_count, map.parameters().object_number_bits(),
       duration_cast<milliseconds>(configuration.get_orphan_grace()),
+      duration_cast<milliseconds>(configuration.get_lock_lease()),
       duration_cast<milliseconds>(configuration.server.metadata.session_timeout),
       configuration.workload.client_count, network.loss_probability,
       network.duplication_probability, network.reordering_probability,

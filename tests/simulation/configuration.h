@@ -25,6 +25,7 @@ struct WorkloadOptions {
 struct Configuration {
   [[nodiscard]] std::uint32_t get_partition_count() const { return cluster_map.partitions_size(); }
   [[nodiscard]] Duration get_orphan_grace() const;
+  [[nodiscard]] Duration get_lock_lease() const;
 
   proto::ClusterMap cluster_map;
   std::uint32_t max_shard_count = 0;

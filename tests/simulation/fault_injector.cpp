@@ -11,13 +11,16 @@ namespace tetherfs::simulation {
 using namespace std::chrono_literals;
 
 FaultInjector::FaultInjector(Simulation& simulation, const Configuration& configuration,
-                             Cluster& cluster, std::deque<ClientNode>& clients, Counters& counters)
+                             Cluster& cluster, std::deque<ClientNode>& clients, Workload& workload,
+                             ApplicationWorkload& applications, Counters& counters)
     : simulation_(simulation),
       random_(simulation.get_random()),
       network_(simulation.get_network()),
       configuration_(configuration),
       cluster_(cluster),
       clients_(clients),
+      workload_(workload),
+      applications_(applications),
       counters_(counters),
       enabled_faults_{
           {"kill", &FaultInjector::kill_server},
@@ -36,10 +39,12 @@ FaultInjector::FaultInjector(Simulation& simulation, const Configuration& config
           {"connection_reset", &FaultInjector::reset_connections},
           {"silent_connection", &FaultInjector::silence_connections},
           {"client", &FaultInjector::disturb_client},
+          {"chunk_damage", &FaultInjector::damage_chunks},
+          {"slow_writer", &FaultInjector::suspend_writer},
+          {"slow_lock_holder", &FaultInjector::suspend_lock_holder},
       } {
   random_.shuffle_elements(enabled_faults_);
   enabled_faults_.resize(random_.generate_between<std::size_t>(1, enabled_faults_.size()));
-  network_.set_options(configuration.network);
 }
 
 void FaultInjector::inject_fault() {
@@ -181,6 +186,74 @@ void FaultInjector::disturb_client(ServerNode& /*target*/) {
   }
 }
 
+// Each chunk is damaged on at most one server, so a majority still includes an intact copy.
+void FaultInjector::damage_chunks(ServerNode& target) {
+  for (const std::string& name : target.list_chunk_files()) {
+    if (name.ends_with(".tmp") || !random_.generate_bool(0.7) ||
+        !damaged_chunk_files_.insert(name).second)
+      continue;
+    spdlog::info("a bit of {} flips", name);
+    target.get_disk().flip_random_bit(name);
+    ++counters_["fault.flipped_bits"];
+  }
+}
+
+// Strikes between the upload of a chunk and its commit, and lasts until the chunk may be collected.
+void FaultInjector::suspend_writer(ServerNode& /*target*/) {
+  ClientNode& writer = random_.choose_element(clients_);
+  const auto count_chunk_files = [this] {
+    std::size_t file_count = 0;
+    for (const ServerNode& node : cluster_.get_nodes())
+      file_count += node.list_chunk_files().size();
+    return file_count;
+  };
+  const std::size_t file_count = count_chunk_files();
+  writer.start_background_task(
+      [this, &writer] { return workload_.write_chunk(writer.get_session()); });
+  if (!simulation_.run_until([&] { return count_chunk_files() > file_count; }, 50ms)) return;
+  ++counters_["fault.suspended_writers"];
+  const Duration grace = configuration_.get_orphan_grace();
+  suspend_client(writer, random_.generate_duration({grace, 3 * grace}));
+}
+
+// Strikes between the holder's read of the counter and its write, while the others wait for the
+// lock.
+void FaultInjector::suspend_lock_holder(ServerNode& /*target*/) {
+  if (!applications_.get_directory()) return;
+  const auto start_increment = [this](ClientNode& client) {
+    client.start_background_task([this, &client] {
+      return applications_.increment_counter(client.get_unrecorded_session(), 1ms);
+    });
+  };
+  ClientNode& holder = random_.choose_element(clients_);
+  start_increment(holder);
+  const Client& client = holder.get_unrecorded_session().client;
+  if (!simulation_.run_until([&] { return applications_.is_lock_holder(client); }, 300ms)) return;
+  ++counters_["fault.suspended_lock_holders"];
+  const Duration lease = configuration_.get_lock_lease();
+  if (random_.generate_bool(0.25)) {
+    holder.restart();
+  } else {
+    suspend_client(holder, random_.generate_duration({lease / 2, 3 * lease}));
+  }
+  for (ClientNode& other : clients_) {
+    if (&other != &holder) start_increment(other);
+  }
+}
+
+void FaultInjector::suspend_client(ClientNode& client, Duration duration) {
+  const std::string& address = client.get_process().get_address();
+  if (random_.generate_bool(0.6)) {
+    client.get_process().pause();
+    return schedule_recovery("pause of " + address, duration,
+                             [&client] { client.get_process().resume(); });
+  }
+  std::vector<std::string> servers;
+  for (const ServerNode& node : cluster_.get_nodes()) servers.push_back(node.get_address());
+  network_.partition_hosts({address}, servers);
+  schedule_recovery("isolation of " + address, duration, [this] { network_.heal_partitions(); });
+}
+
 void FaultInjector::crash_and_restart(ServerNode& target, CrashKind kind) {
   target.crash(kind);
   schedule_recovery("outage of " + target.get_address(), [&target] { target.ensure_running(); });
@@ -189,9 +262,14 @@ void FaultInjector::crash_and_restart(ServerNode& target, CrashKind kind) {
 // Recoveries are idempotent, so one that runs after heal_all_faults has no effect.
 void FaultInjector::schedule_recovery(std::string description, Callback recover) {
   const auto max_duration = random_.choose_value<Duration>({20ms, 300ms, 1s, 1s, 3s});
+  schedule_recovery(std::move(description),
+                    random_.generate_duration({max_duration / 4, max_duration}),
+                    std::move(recover));
+}
+
+void FaultInjector::schedule_recovery(std::string description, Duration delay, Callback recover) {
   simulation_.schedule_after(
-      random_.generate_duration({max_duration / 4, max_duration}),
-      [description = std::move(description), recover = std::move(recover)]() mutable {
+      delay, [description = std::move(description), recover = std::move(recover)]() mutable {
         spdlog::info("the {} ends", description);
         recover();
       });

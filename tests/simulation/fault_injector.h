@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "simulation/application_workload.h"
 #include "simulation/client_node.h"
 #include "simulation/cluster.h"
 
@@ -13,11 +15,12 @@ namespace tetherfs::simulation {
 // Injects faults of a subset of the kinds. Most end by themselves, and they may overlap.
 class FaultInjector {
  public:
-  // Draws the seed's subset and turns on the frame faults. The references must outlive the
-  // injector.
+  // Draws the seed's subset. The references must outlive the injector.
   FaultInjector(Simulation& simulation, const Configuration& configuration, Cluster& cluster,
-                std::deque<ClientNode>& clients, Counters& counters);
+                std::deque<ClientNode>& clients, Workload& workload,
+                ApplicationWorkload& applications, Counters& counters);
 
+  void enable_frame_faults() { network_.set_options(configuration_.network); }
   // May advance virtual time.
   void inject_fault();
   // Ends every fault for good: all processes run, with correct clocks on a reliable network.
@@ -45,9 +48,15 @@ class FaultInjector {
   void reset_connections(ServerNode& target);
   void silence_connections(ServerNode& target);
   void disturb_client(ServerNode& target);
+  void damage_chunks(ServerNode& target);
+  void suspend_writer(ServerNode& target);
+  void suspend_lock_holder(ServerNode& target);
 
+  // Pauses `client` or cuts it off.
+  void suspend_client(ClientNode& client, Duration duration);
   void crash_and_restart(ServerNode& target, CrashKind kind);
   void schedule_recovery(std::string description, Callback recover);
+  void schedule_recovery(std::string description, Duration delay, Callback recover);
   void schedule_network_recovery();
   [[nodiscard]] ServerNode& choose_target();
   [[nodiscard]] Duration generate_clock_offset();
@@ -60,8 +69,11 @@ class FaultInjector {
   const Configuration& configuration_;
   Cluster& cluster_;
   std::deque<ClientNode>& clients_;
+  Workload& workload_;
+  ApplicationWorkload& applications_;
   Counters& counters_;
   std::vector<Fault> enabled_faults_;
+  std::set<std::string> damaged_chunk_files_;
 };
 
 }  // namespace tetherfs::simulation

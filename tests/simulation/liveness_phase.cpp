@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/limits.h"
+#include "simulation/leak_check.h"
 #include "verify/history_format.h"
 
 namespace tetherfs::simulation {
@@ -23,6 +24,7 @@ constexpr Duration kPollInterval = 200ms;
 constexpr Duration kMaxStall = 1400ms;
 // Covers the longest delay of a reordered frame.
 constexpr Duration kSettleTime = 3s;
+constexpr std::uint32_t kOrphanBytes = kMaxInlineBytes + 1;
 
 class LivenessPhase {
  public:
@@ -31,10 +33,17 @@ class LivenessPhase {
   void run_steps() {
     testbed_.faults.heal_all_faults();
     testbed_.workload.disable_timeouts();
-    wait_until("the pending operations finish", [&] { return testbed_.are_clients_idle(); });
+    wait_until("the pending operations finish",
+               [&] { return testbed_.are_clients_idle() && !testbed_.has_background_tasks(); });
     simulation_.get_network().reset_silenced_connections();
     simulation_.run_for(kSettleTime);
     run_new_operations();
+    run_new_applications();
+    wait_for_report("fsck finds no defect", [](const auto& /*report*/) { return true; });
+    for (const ServerNode& node : testbed_.cluster.get_nodes()) {
+      testbed_.counters["check.chunk_files_freed"] += node.list_chunk_files().size();
+    }
+    remove_application_files();
 
     const std::vector<EntryHint> entries = read_tree();
     wait_for_report("no intent remains",
@@ -44,6 +53,7 @@ class LivenessPhase {
     remove_entries(entries);
     wait_for_object_count("only the root remains", 1);
     check_orphan_retention();
+    check_leaks();
     check_replicas();
   }
 
@@ -118,7 +128,8 @@ class LivenessPhase {
     const verify::History history = testbed_.recorder.get_history();
     for (const verify::Operation& operation : std::span(history).subspan(first_index)) {
       const Result<verify::Reply>& result = operation.result;
-      if (result.has_error(Error::kUnavailable) || result.has_error(Error::kOutcomeUnknown)) {
+      if (result.has_error(Error::kUnavailable) || result.has_error(Error::kOutcomeUnknown) ||
+          result.has_error(Error::kLockLost)) {
         throw SeedFailure(Outcome::kNoProgress, "no definite result without a fault: " +
                                                     verify::format_operation(operation));
       }
@@ -140,6 +151,36 @@ class LivenessPhase {
       return testbed_.are_clients_idle();
     });
     if (!is_idle) fail_step("the new operations finish");
+  }
+
+  void run_new_applications() {
+    ApplicationWorkload& applications = testbed_.applications;
+    applications.require_success();
+    ClientNode& holder = testbed_.random.choose_element(testbed_.clients);
+    holder.start_background_task([&] {
+      return applications.increment_counter(holder.get_unrecorded_session(),
+                                            2 * testbed_.configuration.get_lock_lease());
+    });
+    for (int round = 0; round < 3; ++round) {
+      testbed_.start_applications();
+      simulation_.run_for(kPollInterval);
+    }
+    wait_until("the applications finish", [&] { return !testbed_.has_background_tasks(); });
+    applications.check_results();
+  }
+
+  // Afterwards the history describes the whole tree.
+  void remove_application_files() {
+    const std::optional<ObjectId> directory = testbed_.applications.get_directory();
+    if (!directory) return;
+    Client& client = testbed_.clients.front().get_unrecorded_session().client;
+    const DirectoryPage page = *require_success(
+        "read_directory", client.read_directory(context_, *directory, 0, kMaxPageEntries));
+    for (const DirectoryEntry& entry : page.entries) {
+      std::ignore =
+          require_success("read_file", client.read_file(context_, *directory, entry.name));
+      std::ignore = require_success("unlink", client.unlink(context_, *directory, entry.name));
+    }
   }
 
   // Returns every entry, each directory's after its own.
@@ -172,10 +213,31 @@ class LivenessPhase {
         read_subtree(entry.id, visited_directories, entries);
       } else if (entry.type == ObjectType::kSymlink) {
         std::ignore = require_success("read_symlink", client.read_symlink(context_, entry.id));
-      } else {
-        std::ignore =
-            require_success("read_file", client.read_file(context_, directory, entry.name));
+      } else if (entry.type == ObjectType::kFile) {
+        read_file(client, directory, entry);
       }
+      std::ignore =
+          require_success("list_xattrs", client.list_xattrs(context_, entry.id, Via::kHandle));
+    }
+  }
+
+  // Reads only the data of a file that is too large to read whole.
+  void read_file(Client& client, ObjectId directory, const DirectoryEntry& entry) {
+    const Attributes attributes =
+        *require_success("lookup", client.lookup(context_, directory, entry.name));
+    if (attributes.size <= kMaxReadFileBytes) {
+      std::ignore = require_success("read_file", client.read_file(context_, directory, entry.name));
+      return;
+    }
+    constexpr std::uint32_t kReadBytes = 4 * kMaxInlineBytes;
+    const std::unique_ptr<File> file = client.open_file(attributes, std::nullopt);
+    for (std::uint64_t offset = 0;; offset += kReadBytes) {
+      const auto data_offset =
+          *require_success("seek", file->seek(context_, offset, SeekTarget::kData));
+      if (!data_offset) return;
+      offset = *data_offset;
+      std::ignore = require_success(
+          "read", client.read(context_, entry.id, offset, kReadBytes, Via::kHandle));
     }
   }
 
@@ -186,6 +248,18 @@ class LivenessPhase {
       std::ignore = require_success(
           "a removal", (choose_client().*remove)(context_, entry.key.directory, entry.key.name));
     }
+    Client& client = choose_client();
+    const std::vector<std::string> names =
+        *require_success("list_xattrs", client.list_xattrs(context_, kRootId, Via::kHandle));
+    for (const std::string& name : names) {
+      std::ignore = require_success("remove_xattr",
+                                    client.remove_xattr(context_, kRootId, name, Via::kHandle));
+    }
+  }
+
+  void check_leaks() {
+    if (poll_until([&] { return find_leaks(testbed_.cluster).empty(); })) return;
+    throw SeedFailure(Outcome::kViolation, "space was not freed:\n" + find_leaks(testbed_.cluster));
   }
 
   void check_replicas() {
@@ -198,8 +272,11 @@ class LivenessPhase {
     const ObjectId file =
         require_success("create_file", client.create_file(context_, kRootId, "orphan", {}))
             ->attributes.id;
+    std::ignore = require_success(
+        "write", client.write(context_, file, 0, testbed_.random.generate_bytes(kOrphanBytes),
+                              Via::kHandle));
     client.retain(file);
-    std::ignore = require_success("unlink", client.unlink(context_, kRootId, "orphan"));
+    std::ignore = require_success("unlink", choose_client().unlink(context_, kRootId, "orphan"));
     return file;
   }
 
@@ -213,8 +290,9 @@ class LivenessPhase {
       leader->ensure_running();
     }
     simulation_.run_for(3 * testbed_.configuration.get_orphan_grace());
-    std::ignore = require_success("read of a retained orphan",
-                                  client.read(context_, retained_file, 0, 1, Via::kDescriptor));
+    std::ignore =
+        require_success("read of a retained orphan",
+                        client.read(context_, retained_file, 0, kOrphanBytes, Via::kDescriptor));
     client.release(retained_file);
     wait_for_object_count("the retained orphan is freed after its release", 1);
   }

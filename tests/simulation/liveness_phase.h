@@ -6,10 +6,12 @@ namespace tetherfs::simulation {
 
 // Ends all faults, then requires, each within a bound of virtual time, that
 //  1. the pending operations finish, and new ones never stall and get definite results;
-//  2. the whole tree and every handle can be read, which puts the final state into the history;
-//  3. fsck finds no defect and no intent, and the replicas converge to equal digests;
-//  4. removing the tree frees every object;
-//  5. a retained orphan outlives the grace period and a leader's restart, and is freed after that.
+//  2. the applications get no error, and a lock outlives several lease periods;
+//  3. the whole tree and every handle can be read, which puts the final state into the history;
+//  4. fsck finds no defect and no intent, and the replicas converge to equal digests;
+//  5. removing the tree frees every object;
+//  6. a retained orphan outlives the grace period and a leader's restart, and is freed after that;
+//  7. no server keeps any chunk file, or any cell of an extent, chunk, lock or queue.
 // Throws SeedFailure otherwise.
 void run_liveness_phase(Testbed& testbed);
 

@@ -14,12 +14,40 @@ namespace tetherfs::simulation {
 
 namespace {
 
+// The rare situations that a run of many seeds must reach.
+constexpr const char* kCoverageCounters[] = {
+    "application.error.file lock expired",
+    "application.increments",
+    "application.reads_after_flush",
+    "application.reads_after_rename",
+    "application.reads_of_orphans_after_grace",
+    "check.chunk_files_freed",
+    "fault.flipped_bits",
+    "fault.suspended_lock_holders",
+    "fault.suspended_writers",
+    "server.chunks_collected",
+    "server.chunks_damaged",
+    "server.chunks_fetched",
+    "server.leases_expired",
+    "server.windows_compacted",
+    "server.writes_of_collected_chunks",
+    "success.append",
+    "success.create_special_file",
+    "success.punch_hole",
+    "success.set_lock",
+    "success.set_xattr",
+    "workload.chunked_writes",
+    "workload.snapshots_across_renames",
+    "workload.sparse_writes",
+};
+
 struct Arguments {
   std::string program;
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   unsigned job_count = std::max(std::thread::hardware_concurrency(), 1U);
   bool is_verbose = false;
+  bool is_coverage_required = false;
   std::string planted_bug;
   std::uint64_t expected_violation_count = 0;
 };
@@ -55,6 +83,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--jobs", arguments.job_count, "Seeds that run at once (default: one per core)")
       ->check(CLI::PositiveNumber);
   app.add_flag("--verbose", arguments.is_verbose, "Print the whole log and history of each seed");
+  app.add_flag("--require-coverage", arguments.is_coverage_required,
+               "Fail unless the seeds together reach each rare situation");
 #ifdef TETHERFS_PLANTED_BUGS
   static const std::map<std::string, PlantedBug> planted_bugs = {
       {"no-ancestor-validation", PlantedBug::kNoAncestorValidation},
@@ -62,6 +92,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
       {"no-stored-reply", PlantedBug::kNoStoredReply},
       {"no-generation-check", PlantedBug::kNoGenerationCheck},
       {"acknowledge-before-sync", PlantedBug::kAcknowledgeBeforeSync},
+      {"no-chunk-fence", PlantedBug::kNoChunkFence},
+      {"no-lock-fence", PlantedBug::kNoLockFence},
+      {"chunk-acknowledged-before-sync", PlantedBug::kChunkAcknowledgedBeforeSync},
   };
   CLI::Option* bug =
       app.add_option("--planted-bug", arguments.planted_bug,
@@ -95,6 +128,16 @@ void print_totals(const Totals& totals) {
   }
 }
 
+bool check_coverage(Counters& counters) {
+  bool is_complete = true;
+  for (const char* name : kCoverageCounters) {
+    if (counters[name] > 0) continue;
+    fmt::print("not covered: {}\n", name);
+    is_complete = false;
+  }
+  return is_complete;
+}
+
 // Returns whether the run succeeded.
 bool run_seeds(const Arguments& arguments) {
   Totals totals;
@@ -113,6 +156,7 @@ bool run_seeds(const Arguments& arguments) {
            !has_expected_violations());
   print_totals(totals);
   if (arguments.expected_violation_count > 0) return has_expected_violations();
+  if (arguments.is_coverage_required && !check_coverage(totals.counters)) return false;
   return totals.seed_counts[Outcome::kPassed] == arguments.seed_count;
 }
 

@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/limits.h"
 #include "simulation/liveness_phase.h"
 #include "simulation/testbed.h"
 #include "simulation/trace.h"
@@ -19,6 +20,21 @@ using namespace std::chrono_literals;
 
 constexpr int kRoundCount = 20;
 
+// With the narrowest object numbers, the applications' files would leave too few for the workload.
+void prepare_applications(Testbed& testbed) {
+  if (testbed.configuration.cluster_map.parameters().object_number_bits() == kMinObjectNumberBits)
+    return;
+  ClientNode& node = testbed.clients.front();
+  const Result<Attributes> directory =
+      testbed.simulation.run_task(node.get_session().client.create_directory(
+          {}, kRootId, kReservedName, {.partition = testbed.random.generate_below(1000U)}));
+  check(directory.has_value(), "the applications' directory is created before any fault");
+  const Result<CreateResult> counter = testbed.simulation.run_task(
+      node.get_unrecorded_session().client.create_file({}, directory->id, "counter", {}));
+  check(counter.has_value(), "the counter file is created before any fault");
+  testbed.applications.start(directory->id, counter->attributes);
+}
+
 // A fault strikes during a burst of operations. Smaller bursts follow while it lasts.
 void run_round(Testbed& testbed) {
   Random& random = testbed.random;
@@ -27,6 +43,7 @@ void run_round(Testbed& testbed) {
     std::ignore = testbed.simulation.run_until([&] { return testbed.are_clients_idle(); }, 3s);
   }
   testbed.queue_scenarios(random.generate_between(5, 40));
+  testbed.start_applications();
   if (random.generate_bool(0.3)) testbed.fsck.start_check();
   for (int fault_count = random.choose_value({0, 1, 1, 1, 2}); fault_count > 0; --fault_count) {
     testbed.simulation.run_for(random.generate_duration({0ms, random.choose_value({5ms, 40ms})}));
@@ -35,12 +52,16 @@ void run_round(Testbed& testbed) {
   for (int burst_count = random.generate_between(1, 6); burst_count > 0; --burst_count) {
     testbed.simulation.run_for(random.generate_duration({20ms, 400ms}));
     testbed.queue_scenarios(random.generate_between(1, 4));
+    if (random.generate_bool(0.3)) testbed.start_applications();
   }
+  testbed.applications.check_results();
   testbed.cluster.check_digests();
 }
 
 std::optional<SeedFailure> run_phases(Testbed& testbed) {
   try {
+    prepare_applications(testbed);
+    testbed.faults.enable_frame_faults();
     for (int round = 0; round < kRoundCount; ++round) run_round(testbed);
     run_liveness_phase(testbed);
   } catch (const SeedFailure& failure) {
@@ -54,6 +75,7 @@ std::optional<SeedFailure> check_history(const verify::History& history, Testbed
   const verify::CheckResult result = verify::check_history(
       history, {.allow_no_space = configuration.cluster_map.parameters().object_number_bits() <
                                   kDefaultObjectNumberBits,
+                .allow_lock_expiry = true,
                 // A duplicate of a refused request may still be executed.
                 .unavailable_is_unknown = configuration.network.duplication_probability > 0});
   testbed.counters["check.history_steps"] += result.step_count;
@@ -105,6 +127,7 @@ SeedResult run_seed(std::uint64_t seed, bool is_verbose) {
 
   Counters& counters = testbed.counters;
   count_operations(history, counters);
+  counters.insert(testbed.workload.get_counters().begin(), testbed.workload.get_counters().end());
   testbed.cluster.add_counters(counters);
   counters["history.recycled_numbers"] += testbed.workload.get_hints().get_recycled_count();
   counters["history.virtual_seconds"] += simulation.get_time() / 1s;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "server/server.h"
 #include "simulation/configuration.h"
@@ -24,6 +25,10 @@ class ServerNode {
   [[nodiscard]] ServerId get_id() const { return ServerId{info_.id()}; }
   [[nodiscard]] const std::string& get_address() const { return info_.address(); }
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+  // Includes temporary files.
+  [[nodiscard]] std::vector<std::string> list_chunk_files() const {
+    return disk_.list_files_below(server::kChunkDirectoryName);
+  }
 
   // A paused server counts as running.
   [[nodiscard]] bool is_running() const { return process_ && !process_->is_crashed(); }

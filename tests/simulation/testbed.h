@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "simulation/application_workload.h"
 #include "simulation/client_node.h"
 #include "simulation/cluster.h"
 #include "simulation/fault_injector.h"
@@ -25,6 +26,19 @@ struct Testbed {
     for (ClientNode& client : clients) client.queue_scenarios(count_per_client);
   }
 
+  // Starts an application scenario on each client that is running few.
+  void start_applications() {
+    for (ClientNode& client : clients) {
+      if (client.get_background_task_count() >= 2) continue;
+      client.start_background_task(
+          [this, &client] { return applications.run_scenario(client.get_unrecorded_session()); });
+    }
+  }
+
+  [[nodiscard]] bool has_background_tasks() const {
+    return std::ranges::any_of(clients, &ClientNode::get_background_task_count);
+  }
+
   [[nodiscard]] bool are_clients_idle() const {
     return std::ranges::all_of(clients, &ClientNode::is_idle);
   }
@@ -35,10 +49,12 @@ struct Testbed {
   const Configuration configuration = generate_configuration(random);
   Counters counters;
   Workload workload{random, configuration};
+  ApplicationWorkload applications{random, configuration, counters};
   Cluster cluster{simulation, configuration};
   std::deque<ClientNode> clients;
   FsckNode fsck{simulation, configuration.cluster_map};
-  FaultInjector faults{simulation, configuration, cluster, clients, counters};
+  FaultInjector faults{simulation, configuration, cluster, clients,
+                       workload,   applications,  counters};
 };
 
 }  // namespace tetherfs::simulation

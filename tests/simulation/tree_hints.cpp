@@ -18,6 +18,7 @@ TreeHints::TreeHints(Random& random, std::uint32_t name_count, unsigned object_n
       ids_by_number_{{get_number(kRootId), {kRootId}}} {}
 
 void TreeHints::set_entry(const EntryKey& key, ObjectId id, ObjectType type) {
+  if (key.name == kReservedName) return;
   entries_[key] = {key, id, type};
   std::vector<ObjectId>& ids = ids_by_number_[get_number(id)];
   if (std::ranges::find(ids, id) != ids.end()) return;

@@ -15,6 +15,9 @@
 
 namespace tetherfs::simulation {
 
+// Hints ignore this name, so that no scenario touches what it names.
+inline constexpr const char* kReservedName = "reserved";
+
 struct EntryKey {
   ObjectId directory{};
   std::string name;

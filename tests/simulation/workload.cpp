@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "runtime/when_all.h"
+#include "simulation/discard_result.h"
 
 namespace tetherfs::simulation {
 
@@ -20,12 +21,6 @@ Task<void> run_concurrently(runtime::EventLoop& loop, Task<void> first, Task<voi
   tasks.push_back(std::move(first));
   tasks.push_back(std::move(second));
   return runtime::when_all(loop, std::move(tasks));
-}
-
-// Drops the result of `task`, which the history has recorded.
-template <typename T>
-Task<void> discard_result(Task<T> task) {
-  static_cast<void>(co_await task);
 }
 
 }  // namespace
@@ -57,6 +52,15 @@ Workload::Workload(Random& random, const Configuration& configuration)
       {&Workload::race_renames_of_one_name, 1},
       {&Workload::race_removal_with_insertion, 1},
       {&Workload::use_unlinked_file, 1},
+      {&Workload::create_random_special_file, 1},
+      {&Workload::list_during_renames, 1},
+      {&Workload::write_chunk, 2},
+      {&Workload::write_fragments, 1},
+      {&Workload::truncate_random_file, 1},
+      {&Workload::read_random_range, 2},
+      {&Workload::use_open_file, 1},
+      {&Workload::use_random_xattr, 2},
+      {&Workload::use_random_locks, 2},
   };
   for (const auto& [scenario, weight] : base_weights) {
     scenarios_.insert(scenarios_.end(), weight * random.choose_value({1UL, 4UL, 4UL, 16UL}),
@@ -94,6 +98,18 @@ Task<void> Workload::create_random_symlink(Session session) {
               co_await session.client.create_symlink(context, key.directory, key.name, target));
 }
 
+Task<void> Workload::create_random_special_file(Session session) {
+  if (is_tree_full()) co_return co_await unlink_random_entry(session);
+  const EntryKey key = hints_.choose_any_key();
+  const SpecialFileOptions options{
+      .type = random_.choose_value({ObjectType::kFifo, ObjectType::kBlockDevice}),
+      .mode = choose_mode(),
+      .device = ++content_count_};
+  const Context context = generate_context();
+  update_hint(
+      key, co_await session.client.create_special_file(context, key.directory, key.name, options));
+}
+
 Task<void> Workload::link_random_object(Session session) {
   if (is_tree_full()) co_return co_await unlink_random_entry(session);
   const EntryKey key = hints_.choose_any_key();
@@ -104,7 +120,9 @@ Task<void> Workload::link_random_object(Session session) {
 }
 
 Task<void> Workload::unlink_random_entry(Session session) {
-  const ObjectType type = random_.choose_value({ObjectType::kFile, ObjectType::kSymlink});
+  const ObjectType type =
+      random_.choose_value({ObjectType::kFile, ObjectType::kFile, ObjectType::kSymlink,
+                            ObjectType::kSymlink, ObjectType::kFifo, ObjectType::kBlockDevice});
   return remove_entry(session, hints_.choose_existing_key(type), type);
 }
 
@@ -120,23 +138,6 @@ Task<void> Workload::rename_random_entry(Session session) {
   EntryKey target = is_target_existing ? hints_.choose_existing_key() : hints_.choose_any_key();
   if (random_.generate_bool(0.15)) target.directory = source.directory;
   return rename_entry(session, source, target, mode);
-}
-
-Task<void> Workload::write_random_file(Session session) {
-  const ObjectId file = hints_.choose_object(ObjectType::kFile);
-  std::optional<std::uint64_t> offset;
-  if (random_.generate_bool(0.4)) offset = random_.generate_below(40);
-  if (random_.generate_bool(0.01)) offset = kMaxInlineBytes - random_.generate_below(12);
-  const std::string data = generate_content();
-  const Via via = choose_via();
-  Client& client = session.client;
-  const Result<Attributes> result =
-      co_await client.write(generate_context(), file, offset, data, via);
-  // An overwrite changes no attribute, so only a read tells the checker whether it was applied.
-  if (result.has_error(Error::kOutcomeUnknown) || result.has_error(Error::kUnavailable)) {
-    co_await discard_result(
-        client.read({.timeout = std::nullopt}, file, 0, kMaxInlineBytes, Via::kDescriptor));
-  }
 }
 
 Task<void> Workload::change_random_attributes(Session session) {
@@ -300,6 +301,31 @@ Task<void> Workload::use_unlinked_file(Session session) {
   co_await discard_result(client.write(generate_context(), file.id, {}, data, Via::kDescriptor));
   co_await discard_result(client.read(generate_context(), file.id, 0, 100, Via::kDescriptor));
   client.release(file.id);
+}
+
+// Renames entries of a directory between the pages of its listing.
+Task<void> Workload::list_during_renames(Session session) {
+  const ObjectId directory = hints_.choose_existing_key().directory;
+  const std::unique_ptr<DirectoryReader> reader = session.client.open_directory(
+      generate_context(), directory,
+      {.max_page_entries = random_.choose_value({1U, 1U, 2U}), .max_read_ahead_bytes = 0});
+  // The reader is one page ahead, so it fetches page n + 2 after the rename that follows page n.
+  std::optional<int> first_affected_page;
+  for (int page_index = 0;; ++page_index) {
+    const Result<DirectoryPage> page = co_await reader->read_page();
+    if (!page || !reader->is_snapshot()) co_return;
+    if (first_affected_page == page_index) ++counters_["workload.snapshots_across_renames"];
+    if (page->is_last) co_return;
+    const EntryKey source{directory, page->entries.back().name};
+    const EntryKey target{directory, hints_.choose_name()};
+    if (source.name == kReservedName || source == target) continue;
+    const RenameMode mode = choose_rename_mode();
+    if (!co_await session.client.rename(generate_context(), directory, source.name, directory,
+                                        target.name, mode))
+      continue;
+    hints_.rename_entry(source, target, mode);
+    if (!first_affected_page) first_affected_page = page_index + 2;
+  }
 }
 
 Task<void> Workload::create_file(Session session, EntryKey key) {

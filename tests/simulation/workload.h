@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "simulation/configuration.h"
+#include "simulation/outcome.h"
 #include "simulation/tree_hints.h"
 #include "tetherfs/client.h"
 
@@ -26,9 +28,13 @@ class Workload {
   // Runs one scenario: a single operation, or a few that race or depend on each other.
   Task<void> run_scenario(Session session);
 
+  // Writes more than a partition stores inline, and reads it back.
+  Task<void> write_chunk(Session session);
+
   // From now on every operation retries until it has a result.
   void disable_timeouts() { options_.short_timeout_probability = 0; }
   [[nodiscard]] const TreeHints& get_hints() const { return hints_; }
+  [[nodiscard]] const Counters& get_counters() const { return counters_; }
 
  private:
   using Scenario = Task<void> (Workload::*)(Session);
@@ -37,16 +43,19 @@ class Workload {
   Task<void> create_random_file(Session session);
   Task<void> create_random_directory(Session session);
   Task<void> create_random_symlink(Session session);
+  Task<void> create_random_special_file(Session session);
   Task<void> link_random_object(Session session);
   Task<void> unlink_random_entry(Session session);
   Task<void> remove_random_directory(Session session);
   Task<void> rename_random_entry(Session session);
   Task<void> write_random_file(Session session);
+  Task<void> truncate_random_file(Session session);
   Task<void> change_random_attributes(Session session);
 
   // Single reads
   Task<void> read_random_entry(Session session);
   Task<void> read_random_object(Session session);
+  Task<void> read_random_range(Session session);
   Task<void> list_random_directory(Session session);
   Task<void> lookup_random_path(Session session);
   Task<void> use_random_handles(Session session);
@@ -59,6 +68,15 @@ class Workload {
   Task<void> race_renames_of_one_name(Session session);
   Task<void> race_removal_with_insertion(Session session);
   Task<void> use_unlinked_file(Session session);
+  Task<void> list_during_renames(Session session);
+  Task<void> write_fragments(Session session);
+  Task<void> use_open_file(Session session);
+  Task<void> use_random_xattr(Session session);
+  Task<void> use_random_locks(Session session);
+
+  Task<void> write_data(Session session, ObjectId file, std::optional<std::uint64_t> offset,
+                        std::string data);
+  Task<void> call_unbuffered_method(File& file);
 
   // Operations that update the hints.
   Task<void> create_file(Session session, EntryKey key);
@@ -72,6 +90,10 @@ class Workload {
   [[nodiscard]] bool is_tree_full() const;
   [[nodiscard]] Context generate_context();
   [[nodiscard]] std::string generate_content();
+  // Usually returns the same file as the last call.
+  [[nodiscard]] ObjectId choose_contended_file();
+  [[nodiscard]] std::uint64_t choose_offset();
+  [[nodiscard]] LockRange choose_lock_range();
   [[nodiscard]] std::uint32_t choose_mode();
   [[nodiscard]] RenameMode choose_rename_mode();
   [[nodiscard]] Via choose_via();
@@ -81,6 +103,7 @@ class Workload {
   TreeHints hints_;
   std::vector<Scenario> scenarios_;  // Each is repeated in proportion to its probability.
   std::uint64_t content_count_ = 0;
+  Counters counters_;
 };
 
 }  // namespace tetherfs::simulation

@@ -120,6 +120,7 @@ Task<Result<void>> Leader::handle_mutation(const proto::Mutation& mutation,
   priorities_.forget_mutation(mutation.id());
 
   const auto status = decode_status(record->error());
+  if (status.has_error(Error::kChunkExpired)) ++term_.shard.counters.writes_of_collected_chunks;
   // A client whose estimate of time is behind the horizon would be refused again.
   if (status.has_error(Error::kOutcomeUnknown)) {
     response.set_time(term_.state.header->session_horizon());

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 #include <iterator>
 #include <random>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -24,6 +26,14 @@ class Random {
   explicit Random(std::uint64_t seed) : engine_(seed) {}
 
   std::uint64_t generate_bits() { return engine_(); }
+
+  std::string generate_bytes(std::size_t size) {
+    std::vector<std::uint64_t> words(size / sizeof(std::uint64_t) + 1);
+    for (std::uint64_t& word : words) word = engine_();
+    std::string bytes(size, '\0');
+    std::memcpy(bytes.data(), words.data(), size);
+    return bytes;
+  }
 
   // Returns a value in [0, bound).
   template <typename Integer>

@@ -129,6 +129,24 @@ std::vector<std::string> SimulatedDisk::list_directory(const std::string& prefix
   return names;
 }
 
+std::vector<std::string> SimulatedDisk::list_files_below(const std::string& name) const {
+  std::vector<std::string> names;
+  for (const auto& [path, inode] : directory_) {
+    if (path.starts_with(name + "/")) names.push_back(path);
+  }
+  return names;
+}
+
+void SimulatedDisk::flip_random_bit(const std::string& name) {
+  Inode& inode = *get_inode(name);
+  if (inode.content.empty()) return;
+  const std::size_t offset = random_.generate_below(inode.content.size());
+  const int mask = 1 << random_.generate_below(8);
+  for (std::string* content : {&inode.content, &inode.synced_content}) {
+    if (offset < content->size()) (*content)[offset] = static_cast<char>((*content)[offset] ^ mask);
+  }
+}
+
 void SimulatedDisk::rename_file(const std::string& old_name, const std::string& new_name) {
   add_operation({{new_name, get_inode(old_name)}, {old_name, nullptr}});
 }

@@ -36,6 +36,11 @@ class SimulatedDisk final : public runtime::Disk {
   // operations survives. Files that are still open no longer belong to the disk.
   void crash();
 
+  // Returns the files below the directory `name`, at any depth, in ascending order.
+  [[nodiscard]] std::vector<std::string> list_files_below(const std::string& name) const;
+  // Durably flips a random bit of the file, unless it is empty.
+  void flip_random_bit(const std::string& name);
+
   // Lets `skipped_sync_count` syncs of a file or the directory complete, then loses power in the
   // middle of the next one and calls `on_power_loss`, which should call Process::crash. The caller
   // of that sync continues, but `crash` discards everything that it does from then on.
