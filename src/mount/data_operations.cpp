@@ -29,16 +29,16 @@ Task<Reply> read_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
 
 Task<Reply> write_file(Upcall upcall, fuse_file_info file, std::uint64_t offset, std::string data) {
   const std::size_t byte_count = data.size();
-  const auto status =
-      co_await get_open_file(upcall, file.fh)
-          .write(upcall.get_context_without_groups(), offset, std::move(data), file);
+  const auto status = co_await get_open_file(upcall, file.fh)
+                          .write(upcall.get_context_without_groups(), upcall.get_thread(), offset,
+                                 std::move(data), file);
   if (!status) co_return status.error();
   co_return WriteReply{byte_count};
 }
 
 Task<Reply> close_file(Upcall upcall, std::uint64_t descriptor) {
-  co_return make_empty_reply(
-      co_await get_open_file(upcall, descriptor).close(upcall.get_context_without_groups()));
+  co_return make_empty_reply(co_await get_open_file(upcall, descriptor)
+                                 .close(upcall.get_context_without_groups(), upcall.get_thread()));
 }
 
 Task<Reply> sync_file(Upcall upcall, std::uint64_t descriptor) {

@@ -8,6 +8,8 @@
 namespace tetherfs::mount {
 namespace {
 
+constexpr std::chrono::seconds kInheritedCloseTimeout{2};
+
 // Reading needs the page cache for shared mappings. Writing is better off without it: the kernel
 // would split writes at page boundaries, which tears appends, and would clear setuid bits with a
 // chmod that only the owner may make.
@@ -61,8 +63,9 @@ Task<Result<std::string>> OpenFile::read(Context context, std::uint64_t offset,
   co_return std::move(content->data);
 }
 
-Task<Result<void>> OpenFile::write(Context context, std::uint64_t offset, std::string data,
-                                   fuse_file_info request) {
+Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t offset,
+                                   std::string data, fuse_file_info request) {
+  writers_.add(request.writepage ? 0 : thread);
   const std::size_t length = data.size();
   // For an append, `offset` is the kernel's copy of the size, which may be out of date.
   const bool is_append = (request.flags & O_APPEND) != 0 && !request.writepage;
@@ -76,10 +79,16 @@ Task<Result<void>> OpenFile::write(Context context, std::uint64_t offset, std::s
   co_return status;
 }
 
-Task<Result<void>> OpenFile::close(Context context) {
+Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   confirm_version();
   has_been_closed_ = true;
   if (!is_writable_) co_return {};
+  const auto status = co_await file_->flush(
+      {.credentials = context.credentials, .timeout = kInheritedCloseTimeout});
+  if (!status.has_error(Error::kUnavailable)) co_return status;
+  // A child closes the descriptors that it inherited, and may be the program that restarts the
+  // servers. The writers still wait in their own close.
+  if (writers_.has_only_other_processes(thread)) co_return {};
   co_return co_await file_->flush(std::move(context));
 }
 

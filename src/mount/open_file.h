@@ -7,6 +7,7 @@
 
 #include "mount/fuse.h"
 #include "mount/page_cache.h"
+#include "mount/writer_set.h"
 #include "tetherfs/client.h"
 
 namespace tetherfs::mount {
@@ -28,10 +29,10 @@ class OpenFile {
   // Each serves an upcall. `request` has the flags that the description has now.
   Task<Result<std::string>> read(Context context, std::uint64_t offset, std::uint32_t length,
                                  fuse_file_info request);
-  Task<Result<void>> write(Context context, std::uint64_t offset, std::string data,
+  Task<Result<void>> write(Context context, pid_t thread, std::uint64_t offset, std::string data,
                            fuse_file_info request);
   // Runs for the close(2) of every duplicate of the descriptor.
-  Task<Result<void>> close(Context context);
+  Task<Result<void>> close(Context context, pid_t thread);
 
  private:
   [[nodiscard]] bool must_flush(const fuse_file_info& write_request) const;
@@ -46,6 +47,7 @@ class OpenFile {
   bool has_been_closed_ = false;
   // The change time at the open, until an upcall proves that the kernel has dropped older pages.
   std::optional<Timestamp> unconfirmed_version_;
+  WriterSet writers_;
   std::unique_ptr<File> file_;
 };
 

@@ -74,14 +74,16 @@ TEST_F(MountFailoverTest, DescriptorSurvivesARestartOfAllServers) {
   const FileDescriptor file = open_file(a / "f", O_WRONLY | O_CREAT);
   const ino_t inode = get_stat(a / "f").st_ino;
   EXPECT_EQ(try_write(file, "before "), 0);
-  cluster->stop();
-  auto result = std::async(std::launch::async, [&] {
-    EXPECT_EQ(try_write(file, "after"), 0);
-    return get_errno(fsync(file.get()));
-  });
-  EXPECT_EQ(result.wait_for(300ms), std::future_status::timeout);
+  for (const int server : {1, 2, 3}) cluster->kill_server(server);
+  // The command inherits the descriptor, and closes it while the write is buffered.
   cluster->start();
+  for (const int server : {1, 2}) cluster->pause_server(server);
+  EXPECT_EQ(try_write(file, "after"), 0);
+  auto result = std::async(std::launch::async, [&] { return get_errno(close(dup(file.get()))); });
+  EXPECT_EQ(result.wait_for(3s), std::future_status::timeout);
+  for (const int server : {1, 2}) cluster->resume_server(server);
   EXPECT_EQ(result.get(), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
   EXPECT_EQ(read_content(b / "f"), "before after");
   EXPECT_EQ(get_stat(b / "f").st_ino, inode);
 }

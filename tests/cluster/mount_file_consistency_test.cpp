@@ -126,7 +126,7 @@ TEST_P(MountFileTest, ReaderKeepsItsVersionWhileTheNameIsReplaced) {
 
 TEST_P(MountFileTest, WritesContinueAfterARestartOfAllServers) {
   const FileDescriptor file = create_open_file(a / "f");
-  cluster->stop();
+  for (const int server : {1, 2, 3}) cluster->kill_server(server);
   cluster->start();
   EXPECT_EQ(try_write(file, second), 0);
   EXPECT_EQ(get_errno(fsync(file.get())), 0);
@@ -142,8 +142,8 @@ TEST_P(MountFileTest, UnlinkedFileKeepsItsDataBeyondTheGracePeriod) {
   write_text_file(a / "unopened", "");
   const FileDescriptor unopened = open_file(b / "unopened", O_PATH);
   fs::remove(a / "unopened");
-  ASSERT_TRUE(wait_until(
-      [&] { return try_stat(fmt::format("/proc/self/fd/{}", unopened.get())) == ESTALE; }));
+  struct stat values{};
+  ASSERT_TRUE(wait_until([&] { return get_errno(fstat(unopened.get(), &values)) == ESTALE; }));
   EXPECT_EQ(try_write(writer, second), 0);
   EXPECT_EQ(get_errno(fsync(writer.get())), 0);
   EXPECT_TRUE(compare_bytes(read_content(reader), first + second));

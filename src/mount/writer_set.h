@@ -1,0 +1,23 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+namespace tetherfs::mount {
+
+// The threads that have written through one open file description.
+class WriterSet {
+ public:
+  // `thread` is 0 if the kernel did not name it.
+  void add(pid_t thread);
+
+  // Returns true only if there are writers, and all are running in processes other than that of
+  // `thread`.
+  [[nodiscard]] bool has_only_other_processes(pid_t thread) const;
+
+ private:
+  std::vector<pid_t> threads_;
+};
+
+}  // namespace tetherfs::mount
