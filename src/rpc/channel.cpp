@@ -18,6 +18,8 @@ using runtime::MonotonicTime;
 
 // Each check that finds silence sends a ping, so one lost frame does not fail the calls.
 constexpr int kChecksPerSilenceTimeout = 4;
+// Above this a request is late because the link is busy, and sending it again would add to that.
+constexpr std::size_t kCongestedQueueBytes = 256 * kKibibyte;
 
 }  // namespace
 
@@ -222,7 +224,8 @@ void Channel::service_calls() {
     const auto [call_id, call] = *entry;
     watch_deadline(*call, now);
     const bool is_due =
-        !call->transmit_time || now - *call->transmit_time >= pool_.options_.retransmit_interval;
+        !call->transmit_time || (now - *call->transmit_time >= pool_.options_.retransmit_interval &&
+                                 get_queued_bytes() < kCongestedQueueBytes);
     if (is_established_ && is_due) transmit(*call, now);
     entry = calls_.upper_bound(call_id);
   }

@@ -72,7 +72,7 @@ class RouterTest : public SimulatedRpcTest {
 
   void use_local_handler() {
     router->set_local_handler(scope, [this](const proto::Request& request) {
-      return std::optional(local_handler.handle_request(request));
+      return std::optional(local_handler.answer_request(request));
     });
   }
 

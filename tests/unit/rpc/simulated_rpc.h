@@ -26,6 +26,10 @@ struct ScriptedHandler final : InboundHandler {
   explicit ScriptedHandler(runtime::EventLoop& event_loop) : loop(event_loop) {}
 
   Task<proto::Response> handle_request(proto::Request& request) override {
+    return answer_request(request);
+  }
+
+  Task<proto::Response> answer_request(const proto::Request& request) {
     requests.push_back(request);
     co_await runtime::sleep_for(loop, delay);
     ++completed_count;
