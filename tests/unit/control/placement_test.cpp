@@ -126,6 +126,17 @@ TEST(PlacementTest, FewerPartitionsThanServersGetDistinctLeaders) {
   EXPECT_EQ(std::ranges::max(count_per_shard(map, 1, 1)), 1);
 }
 
+TEST(PlacementTest, EveryServerLeadsAChunkGroup) {
+  const proto::ClusterMap map = make_initial_map(make_servers_without_domains(10), 3, 4, {});
+  std::set<std::uint32_t> leaders;
+  std::uint32_t expected_group = to_underlying(kFirstChunkGroup);
+  for (const proto::GroupPlacement& group : map.chunk_groups()) {
+    EXPECT_EQ(group.group(), expected_group++);
+    leaders.insert(group.servers(0));
+  }
+  EXPECT_EQ(leaders.size(), 10);
+}
+
 TEST(PlacementTest, EqualDomainsAreDistinctAndBalanced) {
   for (const auto& [domain_count, replica_count] : {std::pair{3, 3}, {4, 3}, {5, 5}, {6, 5}}) {
     std::vector<std::string> domains(60);
