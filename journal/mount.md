@@ -55,7 +55,7 @@ With the page cache, dropped at each open, two tests failed. Appends from two mo
 because the kernel splits a cached write at a page boundary. An open reader kept old bytes after an
 overwrite that left size and modification time equal. With direct I/O each read and write is one
 request and both pass. The price is that `MAP_SHARED` fails: the flag that allows it with direct I/O
-is not in libfuse 3.14.
+is not in libfuse 3.14. Large files changed this choice: see [client-io.md](client-io.md).
 
 ## A handle of a deleted file
 
