@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <iterator>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -52,6 +54,15 @@ struct Listing {
   std::vector<std::vector<DirectoryEntry>> pages;
   // The only page is known to be the whole directory.
   bool is_snapshot = false;
+
+  // Declares that all pages were read at the same instant, and joins them.
+  void mark_as_snapshot() {
+    std::vector<DirectoryEntry> entries;
+    for (auto& page : pages) std::ranges::move(page, std::back_inserter(entries));
+    pages.resize(1);
+    pages.front() = std::move(entries);
+    is_snapshot = true;
+  }
 };
 
 struct WriteOptions {

@@ -71,16 +71,14 @@ class LibraryBackend final : public Backend {
   Task<Answer<Listing>> list_directory(const Directory& directory) override {
     const ObjectId id = co_await resolve_directory(directory);
     Listing listing;
-    for (std::uint64_t cookie = 0;; cookie = listing.pages.back().back().cookie) {
-      auto page = co_await client_->read_directory(context_, id, cookie, kMaxPageEntries);
+    const auto reader = client_->open_directory(context_, id, {});
+    while (true) {
+      auto page = co_await reader->read_page();
       if (!page) co_return get_failure(page);
       listing.pages.push_back(std::move(page->entries));
       if (page->is_last) break;
-      if (listing.pages.back().empty()) {
-        throw Violation(directory.path, "the page after cookie {} is empty but not last", cookie);
-      }
     }
-    listing.is_snapshot = listing.pages.size() == 1;
+    if (reader->is_snapshot()) listing.mark_as_snapshot();
     co_return listing;
   }
 

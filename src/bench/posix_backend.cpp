@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -10,6 +11,8 @@
 #include <climits>
 #include <cstdio>
 #include <cstring>
+#include <filesystem>
+#include <memory>
 #include <utility>
 
 #include "base/limits.h"
@@ -103,6 +106,22 @@ Answer<Listing> read_pages(int descriptor) {
   }
 }
 
+// Other file systems do not promise that a listing is a snapshot.
+bool is_on_tetherfs(const std::string& path) {
+  std::error_code error;
+  const std::string prefix = std::filesystem::canonical(path, error).string() + "/";
+  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "r"),
+                                                          endmntent);
+  mntent entry{};
+  std::array<char, kBufferBytes> buffer;
+  while (table && getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
+    if (std::string_view(entry.mnt_type) == "fuse.tetherfs" &&
+        prefix.starts_with(std::string(entry.mnt_dir) + "/"))
+      return true;
+  }
+  return false;
+}
+
 class PosixBackend final : public Backend {
  public:
   explicit PosixBackend(std::string mount_point) : mount_point_(std::move(mount_point)) {}
@@ -123,7 +142,10 @@ class PosixBackend final : public Backend {
   }
 
   Task<Answer<Listing>> list_directory(const Directory& directory) override {
-    co_return with_open_file(mount_point_ + directory.path, O_RDONLY | O_DIRECTORY, read_pages);
+    auto listing =
+        with_open_file(mount_point_ + directory.path, O_RDONLY | O_DIRECTORY, read_pages);
+    if (listing && has_snapshot_listings_) listing->mark_as_snapshot();
+    co_return listing;
   }
 
   Task<Answer<ObjectId>> write_file(const Location& location, const std::string& content,
@@ -173,6 +195,7 @@ class PosixBackend final : public Backend {
   }
 
   std::string mount_point_;
+  const bool has_snapshot_listings_ = is_on_tetherfs(mount_point_);
 };
 
 }  // namespace

@@ -13,6 +13,7 @@
 
 #include "base/config_file.h"
 #include "client/config.h"
+#include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "runtime/key_authority.h"
 #include "runtime/posix_disk.h"
@@ -41,6 +42,8 @@ FormatOptions apply_defaults(const FormatOptions& options, std::uint32_t server_
           control::get_default_partition_count(server_count, shard_count)),
       .object_number_bits = options.object_number_bits.value_or(kDefaultObjectNumberBits),
       .orphan_grace_seconds = options.orphan_grace_seconds.value_or(kDefaultOrphanGraceSeconds),
+      .lock_lease_seconds =
+          options.lock_lease_seconds.value_or(protocol::kDefaultLockLeasePeriod.count()),
   };
 }
 
@@ -52,6 +55,7 @@ proto::FileSystemParameters generate_parameters(const FormatOptions& options) {
   parameters.set_name_hash_seed(distribution(device));
   parameters.set_object_number_bits(*options.object_number_bits);
   parameters.set_orphan_grace_milliseconds(*options.orphan_grace_seconds * 1000);
+  parameters.set_lock_lease_milliseconds(*options.lock_lease_seconds * 1000);
   parameters.set_format_time(protocol::encode_time(std::chrono::system_clock::now()));
   parameters.set_root_uid(geteuid());
   parameters.set_root_gid(getegid());

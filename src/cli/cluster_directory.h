@@ -23,6 +23,7 @@ struct FormatOptions {
   std::optional<std::uint32_t> partition_count;
   std::optional<std::uint32_t> object_number_bits;
   std::optional<std::uint32_t> orphan_grace_seconds;
+  std::optional<std::uint32_t> lock_lease_seconds;
 };
 
 // Describes a member of FormatOptions for the command line and for cluster.toml.
@@ -49,6 +50,8 @@ inline constexpr auto kFormatOptions = std::to_array<FormatOption>({
     {&FormatOptions::orphan_grace_seconds, "orphan-grace-seconds", 1,
      std::numeric_limits<std::uint32_t>::max() / 1000,
      "How long an unlinked file outlives its last descriptor (default 300)"},
+    {&FormatOptions::lock_lease_seconds, "lock-lease-seconds", 1, 3600,
+     "How long the file locks of a silent client are kept (default 15)"},
 });
 
 // The files of one server within a ClusterDirectory.

@@ -66,12 +66,11 @@ void print_file(BlockingClient& client, const FsArguments& arguments) {
 void list_directory(BlockingClient& client, const FsArguments& arguments) {
   const ObjectId directory = get_value(arguments.path, client.lookup_path(arguments.path)).id;
   std::vector<std::string> lines;
-  std::uint64_t cookie = 0;
+  BlockingDirectoryReader reader = client.open_directory(directory);
   for (DirectoryPage page; !page.is_last;) {
-    page = get_value(arguments.path, client.read_directory(directory, cookie, kMaxPageEntries));
+    page = get_value(arguments.path, reader.read_page());
     for (const DirectoryEntry& entry : page.entries) {
       lines.push_back(escape_name(entry.name) + (entry.type == ObjectType::kDirectory ? "/" : ""));
-      cookie = entry.cookie;
     }
   }
   std::ranges::sort(lines);

@@ -98,6 +98,8 @@ Task<Result<void>> LockManager::release_all_locks(Call call) {
     for (const auto& [id, file] : files) {
       for (const auto& [owner, ranges] : file.held_ranges)
         unlocks.push_back(submit_change(call, id, owner, {}));
+      // Waits behind a change in progress, such as the revert of a grant.
+      if (file.is_changing) unlocks.push_back(submit_change(call, id, {}, {}));
     }
   }
   for (const Result<void>& status :

@@ -69,22 +69,22 @@ class DirectoryBarrier {
   }
 
   Task<Result<FileList>> find_unflushed_files(ObjectId root) {
-    // The caller may rename a directory that it may not list.
-    const Call root_call{.deadline = call_.deadline};
+    // The caller may rename a directory that it may not list. The barrier cancels this search at
+    // its deadline.
+    const Context root_context{.timeout = std::nullopt};
     FileList found_files;
     std::vector<ObjectId> directories{root};
     while (!directories.empty()) {
       const ObjectId directory = directories.back();
       directories.pop_back();
-      for (std::uint64_t cookie = 0;;) {
-        const auto page =
-            co_await read_directory(session_, root_call, directory, cookie, kMaxPageEntries);
+      const auto reader = open_directory(session_, root_context, directory, {});
+      while (true) {
+        const auto page = co_await reader->read_page();
         if (page.has_error(Error::kStale)) break;
         if (!page) co_return page.error();
         for (const DirectoryEntry& entry : page->entries) {
           if (entry.type == ObjectType::kDirectory) directories.push_back(entry.id);
           if (unflushed_.contains(entry.id)) found_files.push_back(entry.id);
-          cookie = entry.cookie;
         }
         if (page->is_last) break;
       }

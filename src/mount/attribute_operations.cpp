@@ -23,12 +23,29 @@ Task<Reply> get_attributes(Upcall upcall, ObjectId object, bool has_descriptor) 
   co_return *attributes;
 }
 
+// Before a write through the page cache or an fallocate, the kernel clears setuid and setgid with a
+// chmod in the writer's name, which servers refuse unless that is the owner. A chmod(2) by another
+// user never gets here, because the kernel refuses it.
+Task<Result<Attributes>> clear_privilege_bits(const Upcall& upcall, ObjectId object,
+                                              std::uint32_t mode) {
+  const Context root{.timeout = std::nullopt};
+  const auto current = co_await upcall.get_client().get_attributes(root, object, Via::kDescriptor);
+  if (!current || current->mode == mode) co_return current;
+  if ((current->mode ^ mode) != (current->mode & ~mode & (S_ISUID | S_ISGID)))
+    co_return Error::kNotPermitted;
+  co_return co_await upcall.get_client().set_attributes(root, object, {.mode = mode},
+                                                        Via::kDescriptor);
+}
+
 Task<Reply> set_attributes(Upcall upcall, ObjectId object, AttributeChanges changes,
                            bool has_descriptor) {
   // Via::kDescriptor would skip the write permission that truncate(2) requires.
   const Via via = changes.size && !has_descriptor ? Via::kHandle : Via::kDescriptor;
-  const auto attributes =
+  auto attributes =
       co_await upcall.get_client().set_attributes(upcall.get_context(), object, changes, via);
+  if (attributes.has_error(Error::kNotPermitted) && changes.mode) {
+    attributes = co_await clear_privilege_bits(upcall, object, *changes.mode);
+  }
   if (!attributes) co_return attributes.error();
   co_return *attributes;
 }

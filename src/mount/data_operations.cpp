@@ -14,11 +14,6 @@ OpenFile& get_open_file(const Upcall& upcall, std::uint64_t descriptor) {
   return upcall.get_state().descriptors.get_open_file(descriptor);
 }
 
-Reply make_empty_reply(const Result<void>& status) {
-  if (!status) return status.error();
-  return EmptyReply{};
-}
-
 Task<Reply> read_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
                       std::uint32_t length) {
   auto data = co_await get_open_file(upcall, file.fh)
@@ -36,9 +31,13 @@ Task<Reply> write_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
   co_return WriteReply{byte_count};
 }
 
-Task<Reply> close_file(Upcall upcall, std::uint64_t descriptor) {
-  co_return make_empty_reply(co_await get_open_file(upcall, descriptor)
-                                 .close(upcall.get_context_without_groups(), upcall.get_thread()));
+// The unlock stores the buffered writes too, and completes even if this upcall is cancelled.
+Task<Reply> close_file(Upcall upcall, ObjectId id, fuse_file_info file) {
+  const auto unlocked =
+      co_await upcall.get_state().locks.release_process_locks(id, file.lock_owner);
+  const auto closed = co_await get_open_file(upcall, file.fh)
+                          .close(upcall.get_context_without_groups(), upcall.get_thread());
+  co_return make_empty_reply(closed ? unlocked : closed);
 }
 
 Task<Reply> sync_file(Upcall upcall, std::uint64_t descriptor) {
@@ -89,8 +88,8 @@ void add_data_operations(fuse_lowlevel_ops& operations) {
                         off_t offset, fuse_file_info* file) {
     Upcall::serve(request, write_file, *file, offset, std::string(data, size));
   };
-  operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    Upcall::serve(request, close_file, file->fh);
+  operations.flush = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    Upcall::serve(request, close_file, to_object_id(node), *file);
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t, int /*is_data_only*/,
                         fuse_file_info* file) { Upcall::serve(request, sync_file, file->fh); };

@@ -1,27 +1,35 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <span>
+#include <vector>
 
-#include "tetherfs/types.h"
+#include "tetherfs/directory_reader.h"
 
 namespace tetherfs::mount {
 
-// The latest page of one open directory. The kernel asks for a few entries at a time; answering
-// from one page makes the listing of a directory that fits in it a snapshot.
+// The listing of one open directory. The kernel asks for a few entries at a time, and asks again
+// for those that did not fit into the caller's buffer, so the stream keeps its latest page.
 class DirectoryStream {
  public:
-  // Returns the buffered entries with a cookie above `after_cookie`, which are none at the end of
-  // the directory. Returns nothing if a page must be read.
-  [[nodiscard]] std::optional<std::span<const DirectoryEntry>> find_entries(
-      std::uint64_t after_cookie) const;
+  // Returns whether `after_cookie` continues the listing. 0 never does, because rewinddir(3) must
+  // show the current entries.
+  [[nodiscard]] bool can_continue(std::uint64_t after_cookie) const;
 
-  // `page` is the result of a read_directory with `after_cookie`.
-  void set_page(std::uint64_t after_cookie, DirectoryPage page);
+  // Replaces the listing with that of `reader`, which starts after `after_cookie`. The entries of
+  // `prefix` come first.
+  void restart(std::uint64_t after_cookie, std::unique_ptr<DirectoryReader> reader,
+               std::vector<DirectoryEntry> prefix);
+
+  // Returns entries with a cookie above `after_cookie`, and none only at the end of the directory.
+  // They are valid until the next call. Requires can_continue, or a restart at `after_cookie`.
+  Task<Result<std::span<const DirectoryEntry>>> read_entries(std::uint64_t after_cookie);
 
  private:
-  std::uint64_t page_start_ = 0;
+  std::unique_ptr<DirectoryReader> reader_;
+  std::vector<DirectoryEntry> prefix_;
+  std::uint64_t page_start_ = 0;  // The cookie that precedes `page_`.
   DirectoryPage page_;
 };
 

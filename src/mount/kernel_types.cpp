@@ -44,6 +44,7 @@ struct stat to_stat(const Attributes& attributes) {
   result.st_nlink = attributes.link_count;
   result.st_uid = attributes.uid;
   result.st_gid = attributes.gid;
+  result.st_rdev = attributes.device;
   result.st_size = static_cast<off_t>(attributes.size);
   result.st_blksize = kPreferredIoBytes;
   result.st_blocks =

@@ -25,6 +25,10 @@ inline constexpr fuse_ino_t kAliasBit = fuse_ino_t{1} << 63;
   return mode_t{to_underlying(type)} << 12;
 }
 
+[[nodiscard]] constexpr ObjectType to_object_type(mode_t mode) {
+  return static_cast<ObjectType>((mode & S_IFMT) >> 12);
+}
+
 [[nodiscard]] struct stat to_stat(const Attributes& attributes);
 
 // Returns an entry that the kernel must not cache. Its generation makes the kernel refuse the file

@@ -28,6 +28,7 @@ constexpr const char* kDevicePath = "/dev/fuse";
 // Bounds the kernel's read-ahead, page write-back and asynchronous I/O upcalls in progress.
 constexpr unsigned kMaxBackgroundUpcalls = 128;
 constexpr std::chrono::seconds kShutdownTimeout{30};
+constexpr std::chrono::seconds kUnlockTimeout{10};
 
 fuse_lowlevel_ops make_operations() {
   fuse_lowlevel_ops operations{};
@@ -43,6 +44,8 @@ fuse_lowlevel_ops make_operations() {
   add_attribute_operations(operations);
   add_open_operations(operations);
   add_data_operations(operations);
+  add_lock_operations(operations);
+  add_xattr_operations(operations);
   add_listing_operations(operations);
   return operations;
 }
@@ -70,6 +73,12 @@ Task<void> shut_down(MountState& state, runtime::AsioEventLoop& loop) {
   }
   state.is_stopping = true;
   state.upcalls.cancel_all();
+  // Only now, so that no write of a process that believes it holds a lock follows the unlock.
+  if (!co_await state.client.release_all_locks({.timeout = kUnlockTimeout})) {
+    spdlog::error(
+        "file locks remain until they expire: the cluster did not release them within {} s",
+        kUnlockTimeout.count());
+  }
   co_await state.page_cache.wait_for_evictions();
   loop.stop();
 }

@@ -28,7 +28,8 @@ class Mount {
   ~Mount();
 
   // Answers upcalls on the calling thread until the file system is unmounted, or until SIGINT,
-  // SIGTERM or SIGHUP. Then waits up to 30 s for buffered writes to be stored. Call once.
+  // SIGTERM or SIGHUP. Then waits up to 30 s for buffered writes to be stored, and releases all
+  // locks. Call once.
   void serve(const client::ClientConfig& config);
 
  private:

@@ -46,8 +46,15 @@ Task<Reply> lookup(Upcall upcall, ObjectId directory, std::string name) {
   co_return entry;
 }
 
-Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mode_t mode) {
-  if (!S_ISREG(mode)) co_return Error::kNotPermitted;
+Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
+                        dev_t device) {
+  if (!S_ISREG(mode)) {
+    const SpecialFileOptions options{
+        .type = to_object_type(mode), .mode = mode & ALLPERMS, .device = device};
+    co_return make_entry_reply(
+        upcall, co_await upcall.get_client().create_special_file(upcall.get_context(), directory,
+                                                                 std::move(name), options));
+  }
   const auto file = co_await upcall.get_client().create_file(
       upcall.get_context(), directory, std::move(name), {.mode = mode & ALLPERMS});
   if (!file) co_return to_entry_error(file.error());
@@ -105,8 +112,8 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
     Upcall::serve(request, lookup, to_object_id(parent), name);
   };
   operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
-                        dev_t) {
-    Upcall::serve(request, create_node, to_object_id(parent), name, mode);
+                        dev_t device) {
+    Upcall::serve(request, create_node, to_object_id(parent), name, mode, device);
   };
   operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
     Upcall::serve(request, create_directory, to_object_id(parent), name, mode);

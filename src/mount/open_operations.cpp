@@ -64,8 +64,9 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   co_return CreateReply{upcall.make_entry(*file), add_descriptor(upcall, *file, flags)};
 }
 
-Task<Reply> release_descriptor(Upcall upcall, std::uint64_t descriptor) {
+Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t descriptor) {
   upcall.get_state().descriptors.remove(descriptor);
+  co_await upcall.get_state().locks.release_descriptor_locks(object, descriptor);
   co_return EmptyReply{};
 }
 
@@ -79,8 +80,8 @@ void add_open_operations(fuse_lowlevel_ops& operations) {
                          fuse_file_info* file) {
     Upcall::serve(request, create_and_open, to_object_id(parent), name, mode, file->flags);
   };
-  operations.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-    Upcall::serve(request, release_descriptor, file->fh);
+  operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    Upcall::serve(request, release_descriptor, to_object_id(node), file->fh);
   };
   operations.opendir = operations.open;
   operations.releasedir = operations.release;

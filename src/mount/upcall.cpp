@@ -9,7 +9,6 @@
 
 #include "base/limits.h"
 #include "mount/kernel_types.h"
-#include "mount/kill_watcher.h"
 #include "runtime/future.h"
 
 namespace tetherfs::mount {
@@ -44,23 +43,34 @@ struct ReplySender {
     fuse_reply_readlink(request, reply.target.c_str());
   }
   void operator()(WriteReply reply) const { fuse_reply_write(request, reply.byte_count); }
+  void operator()(const XattrReply& reply) const {
+    if (reply.max_bytes == 0) {
+      fuse_reply_xattr(request, reply.data.size());
+    } else if (reply.data.size() > reply.max_bytes) {
+      fuse_reply_err(request, ERANGE);
+    } else {
+      fuse_reply_buf(request, reply.data.data(), reply.data.size());
+    }
+  }
+  void operator()(const struct flock& lock) const { fuse_reply_lock(request, &lock); }
   void operator()(const struct statvfs& statistics) const {
     fuse_reply_statfs(request, &statistics);
   }
 };
 
-// Holds nothing if the caller was killed.
+// Holds nothing if a signal cancelled the upcall.
 using ReplyPromise = runtime::Promise<std::optional<Reply>>;
 
 Task<void> run_handler(Task<Reply> handler, ReplyPromise promise) {
   promise.set_value(co_await handler);
 }
 
-Task<std::optional<Reply>> run_until_killed(Upcall upcall, Task<Reply> handler) {
+Task<std::optional<Reply>> run_until_cancelled(Upcall upcall, Task<Reply> handler,
+                                               CancelOn cancel_on) {
   runtime::EventLoop& loop = upcall.get_state().loop;
   const ReplyPromise promise(loop);
   runtime::TaskScope scope;
-  const KillWatcher watcher(loop, upcall.get_request(), [&] {
+  const SignalWatcher watcher(loop, upcall.get_request(), cancel_on, [&] {
     scope.cancel_all();
     promise.set_value(std::nullopt);
   });
@@ -68,11 +78,12 @@ Task<std::optional<Reply>> run_until_killed(Upcall upcall, Task<Reply> handler) 
   co_return co_await promise.get_future();
 }
 
-Task<void> answer_upcall(Upcall upcall, Task<Reply> handler) {
+Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on) {
   fuse_req_t request = upcall.get_request();
   absl::Cleanup answer_at_shutdown = [request] { fuse_reply_err(request, ENOTCONN); };
   if (upcall.get_state().is_stopping) co_return;
-  const std::optional<Reply> reply = co_await run_until_killed(upcall, std::move(handler));
+  const std::optional<Reply> reply =
+      co_await run_until_cancelled(upcall, std::move(handler), cancel_on);
   std::move(answer_at_shutdown).Cancel();
   if (reply) {
     std::visit(ReplySender{request}, *reply);
@@ -103,8 +114,8 @@ fuse_entry_param Upcall::make_entry(const Attributes& attributes) const {
   return to_entry(attributes, get_client().get_handle(attributes.id).file_system);
 }
 
-void Upcall::spawn(Task<Reply> handler) const {
-  get_state().upcalls.spawn(answer_upcall(*this, std::move(handler)));
+void Upcall::spawn(Task<Reply> handler, CancelOn cancel_on) const {
+  get_state().upcalls.spawn(answer_upcall(*this, std::move(handler), cancel_on));
 }
 
 }  // namespace tetherfs::mount

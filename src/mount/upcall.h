@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/statvfs.h>
 
 #include <cstddef>
@@ -10,6 +11,8 @@
 
 #include "mount/descriptor_table.h"
 #include "mount/fuse.h"
+#include "mount/kernel_locks.h"
+#include "mount/signal_watcher.h"
 #include "mount/thread_tracker.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
@@ -23,6 +26,7 @@ struct MountState {
   Client& client;
   PageCache page_cache;
   DescriptorTable descriptors{client};
+  KernelLocks locks{loop, client};
   ThreadTracker threads{};
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
@@ -45,11 +49,21 @@ struct SymlinkReply {
 struct WriteReply {
   std::size_t byte_count = 0;
 };
+// The value of an extended attribute, or a list of names.
+struct XattrReply {
+  std::string data;
+  std::size_t max_bytes = 0;  // 0 asks for the size alone.
+};
 
 // The answer to an upcall.
-using Reply =
-    std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info, CreateReply,
-                 DataReply, SeekReply, SymlinkReply, WriteReply, struct statvfs>;
+using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
+                           CreateReply, DataReply, SeekReply, SymlinkReply, WriteReply, XattrReply,
+                           struct flock, struct statvfs>;
+
+[[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
+  if (!status) return status.error();
+  return EmptyReply{};
+}
 
 // One request from the kernel. Valid until it is answered.
 class Upcall {
@@ -62,8 +76,11 @@ class Upcall {
   template <typename Handler, typename... Arguments>
   static void serve(fuse_req_t request, Handler handler, Arguments... arguments) {
     const Upcall upcall(request);
-    upcall.spawn(handler(upcall, std::move(arguments)...));
+    upcall.spawn(handler(upcall, std::move(arguments)...), CancelOn::kFatalSignal);
   }
+
+  // Runs `handler` and sends its reply, or EINTR if a signal cancels it.
+  void spawn(Task<Reply> handler, CancelOn cancel_on) const;
 
   [[nodiscard]] fuse_req_t get_request() const { return request_; }
   [[nodiscard]] MountState& get_state() const {
@@ -81,8 +98,6 @@ class Upcall {
   [[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes) const;
 
  private:
-  void spawn(Task<Reply> handler) const;
-
   fuse_req_t request_;
 };
 

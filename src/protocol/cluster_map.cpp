@@ -26,9 +26,8 @@ bool has_replica_on(const proto::GroupPlacement& group, ServerId server) {
 }
 
 std::chrono::milliseconds get_lock_lease_period(const proto::FileSystemParameters& parameters) {
-  constexpr std::chrono::seconds kDefaultPeriod(15);
   const std::chrono::milliseconds period(parameters.lock_lease_milliseconds());
-  return period.count() > 0 ? period : kDefaultPeriod;
+  return period.count() > 0 ? period : kDefaultLockLeasePeriod;
 }
 
 }  // namespace tetherfs::protocol

@@ -8,6 +8,8 @@
 
 namespace tetherfs::protocol {
 
+inline constexpr std::chrono::seconds kDefaultLockLeasePeriod{15};
+
 // Returns null if `map` has no such group.
 [[nodiscard]] const proto::GroupPlacement* find_group(const proto::ClusterMap& map, GroupId group);
 

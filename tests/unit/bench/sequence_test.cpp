@@ -20,11 +20,12 @@ constexpr ProgressRange kDuringRename{get_progress_after_create(4), get_progress
 // Returns the description of the violation, or "". Names are those of publisher 0, without prefix.
 std::string find_violation(const Pages& pages, bool is_snapshot,
                            ProgressRange range = kDuringRename) {
-  Listing listing{.is_snapshot = is_snapshot};
+  Listing listing;
   for (const std::vector<std::string>& names : pages) {
     std::vector<DirectoryEntry>& page = listing.pages.emplace_back();
     for (const std::string& name : names) page.push_back({.name = "result-0-" + name});
   }
+  if (is_snapshot) listing.mark_as_snapshot();
   try {
     check_output_listing({}, listing, {&range, 1});
     return "";
@@ -42,6 +43,11 @@ TEST(OutputListingTest, RejectsBothNamesOnlyWithinOnePage) {
   EXPECT_THAT(find_violation({{"2.bam"}, {"3.bam", "4.tmp", "4.bam"}}, false),
               HasSubstr("never existed together"));
   EXPECT_EQ(find_violation({{"2.bam", "4.tmp"}, {"3.bam", "4.bam"}}, false), "");
+}
+
+TEST(OutputListingTest, RejectsBothNamesAcrossThePagesOfASnapshot) {
+  EXPECT_THAT(find_violation({{"2.bam", "4.tmp"}, {"3.bam", "4.bam"}}, true),
+              HasSubstr("never existed together"));
 }
 
 TEST(OutputListingTest, RejectsNeitherNameOnlyInASnapshot) {

@@ -1,4 +1,6 @@
-#include "mount/kill_watcher.h"
+#include "mount/signal_watcher.h"
+
+#include <sys/types.h>
 
 #include <csignal>
 #include <cstdint>
@@ -28,20 +30,21 @@ bool has_pending_kill(pid_t thread) {
 
 }  // namespace
 
-KillWatcher::KillWatcher(runtime::EventLoop& loop, fuse_req_t request, runtime::Callback on_kill)
-    : request_(request), on_kill_(std::move(on_kill)), timer_(loop) {
+SignalWatcher::SignalWatcher(runtime::EventLoop& loop, fuse_req_t request, CancelOn cancel_on,
+                             runtime::Callback on_cancel)
+    : request_(request), cancel_on_(cancel_on), on_cancel_(std::move(on_cancel)), timer_(loop) {
   const auto on_interrupt = [](fuse_req_t /*request*/, void* watcher) {
-    static_cast<KillWatcher*>(watcher)->schedule_poll();
+    static_cast<SignalWatcher*>(watcher)->schedule_poll();
   };
   fuse_req_interrupt_func(request_, on_interrupt, this);
 }
 
-KillWatcher::~KillWatcher() { fuse_req_interrupt_func(request_, nullptr, nullptr); }
+SignalWatcher::~SignalWatcher() { fuse_req_interrupt_func(request_, nullptr, nullptr); }
 
-void KillWatcher::schedule_poll() {
+void SignalWatcher::schedule_poll() {
   timer_.start_after(kPollInterval, [this] {
-    if (has_pending_kill(fuse_req_ctx(request_)->pid)) {
-      on_kill_();
+    if (cancel_on_ == CancelOn::kAnySignal || has_pending_kill(fuse_req_ctx(request_)->pid)) {
+      on_cancel_();
     } else {
       schedule_poll();
     }
