@@ -9,8 +9,13 @@ namespace tetherfs::runtime {
 // Owns a file descriptor. A negative value is no descriptor.
 class FileDescriptor {
  public:
+  FileDescriptor() = default;
   explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
   FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    const FileDescriptor previous(std::exchange(descriptor_, other.release()));
+    return *this;
+  }
   ~FileDescriptor() {
     if (is_open()) ::close(descriptor_);
   }
@@ -20,7 +25,7 @@ class FileDescriptor {
   int release() { return std::exchange(descriptor_, -1); }
 
  private:
-  int descriptor_;
+  int descriptor_ = -1;
 };
 
 }  // namespace tetherfs::runtime

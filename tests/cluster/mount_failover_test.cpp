@@ -13,7 +13,6 @@
 #include "base/limits.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
-#include "tetherfs/blocking_client.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -107,31 +106,6 @@ TEST_F(MountFailoverTest, OnlyAFatalSignalEndsABlockedCall) {
   cluster->start();
   EXPECT_EQ(writers.at("signalled").wait_for_exit().exit_status, 0);
   EXPECT_THAT(list_names(b), ElementsAre("signalled"));
-}
-
-TEST_F(MountFailoverTest, OutputIsNotOlderThanItsInputWhenAServerClockIsBehind) {
-  cluster->kill_server(1);
-  Arguments command = make_tetherfs_command({"cluster", "start", cluster->get_directory()});
-  command.insert(command.begin(), {"env", "LD_PRELOAD=" SLOW_CLOCK_LIBRARY});
-  const CommandResult result = run_command(command);
-  ASSERT_EQ(result.exit_status, 0) << result;
-  ASSERT_THAT(read_text_file(fmt::format("/proc/{}/maps", cluster->get_pid(1))),
-              testing::HasSubstr("slow_clock"));
-  cluster->wait_until_replicated();
-
-  BlockingClient client(cluster->get_client_config(),
-                        {.credentials = {.uid = geteuid(), .gid = getegid()}});
-  constexpr std::uint32_t kDirectoryCount = 6;
-  for (std::uint32_t index = 0; index < kDirectoryCount; ++index) {
-    ASSERT_TRUE(client.create_directory(kRootId, std::to_string(index), {.partition = index}));
-  }
-  for (std::uint32_t pair = 0; pair < kDirectoryCount * kDirectoryCount; ++pair) {
-    const std::string input = fmt::format("{}/in", pair / kDirectoryCount);
-    const std::string output = fmt::format("{}/out", pair % kDirectoryCount);
-    write_text_file(a / input, "data");
-    write_text_file(b / output, read_content(b / input));
-    EXPECT_GE(fs::last_write_time(a / output), fs::last_write_time(a / input)) << pair;
-  }
 }
 
 // Appends up to `max_count` names that start with "stable" to `names`.

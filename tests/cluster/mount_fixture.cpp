@@ -75,9 +75,15 @@ TestMount::~TestMount() {
   kill(get_pid(), SIGTERM);
   EXPECT_NO_THROW({
     const CommandResult result = daemon_.wait_for_exit();
-    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_EQ(result.exit_status, expected_exit_status_) << result;
   });
   if (is_mounted(path_)) run_command({"fusermount3", "-uz", path_});
+}
+
+void TestMount::kill_daemon() {
+  expected_exit_status_ = 128 + SIGKILL;
+  kill(get_pid(), SIGKILL);
+  EXPECT_TRUE(wait_until([this] { return !is_process_running(get_pid()); }));
 }
 
 void MountTest::SetUp() {

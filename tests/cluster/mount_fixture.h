@@ -31,16 +31,20 @@ class TestMount {
   TestMount(const TestCluster& cluster, const std::string& name);
   TestMount(const TestMount&) = delete;
   TestMount& operator=(const TestMount&) = delete;
-  // Unmounts, and fails the test unless the daemon exits with status 0.
+  // Unmounts, and fails the test unless the daemon exits with status 0 or was killed on purpose.
   ~TestMount();
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] pid_t get_pid() const { return daemon_.get_pid(); }
 
+  // Sends SIGKILL and returns when the daemon has exited.
+  void kill_daemon();
+
  private:
   std::filesystem::path path_;
   Process daemon_;
   Process watchdog_;
+  int expected_exit_status_ = 0;
 };
 
 // Three servers and the mounts `a` and `b`. Skips the test where FUSE is unavailable.

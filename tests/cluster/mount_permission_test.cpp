@@ -1,4 +1,5 @@
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -93,6 +94,82 @@ TEST_F(MountPermissionTest, WriteAndTruncateByAnotherUserClearSetuid) {
   set_owner_and_mode(a / "f", 04777);
   run_as(other, [&] { EXPECT_EQ(try_write(open_file(b / "f", O_WRONLY), "x"), 0); });
   EXPECT_EQ(get_stat(a / "f").st_mode, S_IFREG | 0777);
+}
+
+TEST_F(MountPermissionTest, WriteClearsSetuidThatWasSetAfterTheOpen) {
+  write_text_file(a / "f", "data");
+  set_owner_and_mode(a / "f", 0777);
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  set_owner_and_mode(a / "f", 06777);
+  EXPECT_EQ(get_stat(b / "f").st_mode, S_IFREG | 06777);
+  run_as(other, [&] {
+    EXPECT_EQ(get_errno(fchmod(file.get(), 0777)), EPERM);
+    EXPECT_EQ(try_write(file, "x"), 0);
+  });
+  EXPECT_EQ(get_stat(a / "f").st_mode, S_IFREG | 0777);
+}
+
+TEST_F(MountPermissionTest, ChownClearsSetuidAndNeedsMembership) {
+  write_text_file(a / "f", "");
+  set_owner_and_mode(a / "f", 06755);
+  run_as(owner, [&] {
+    EXPECT_EQ(get_errno(chown((b / "f").c_str(), -1, other.gid)), EPERM);
+    EXPECT_EQ(get_errno(chown((b / "f").c_str(), other.uid, -1)), EPERM);
+    EXPECT_EQ(get_errno(chown((b / "f").c_str(), -1, owner.gid)), 0);
+  });
+  EXPECT_EQ(get_stat(a / "f").st_mode, S_IFREG | 0755);
+}
+
+TEST_F(MountPermissionTest, SetgidDirectoryPassesOnItsGroupAndTheUmaskApplies) {
+  set_owner_and_mode(a, 02775);
+  const mode_t previous_mask = umask(027);
+  run_as(member, [&] {
+    EXPECT_EQ(get_errno(mkdir((b / "d").c_str(), 0777)), 0);
+    EXPECT_TRUE(open_file(b / "d/f", O_WRONLY | O_CREAT, 0666).is_open());
+    EXPECT_EQ(get_errno(mkfifo((b / "d/fifo").c_str(), 0666)), 0);
+  });
+  umask(previous_mask);
+  run_as(other, [&] { EXPECT_EQ(get_errno(mkdir((b / "e").c_str(), 0777)), EACCES); });
+  EXPECT_EQ(get_stat(a / "d").st_mode, S_IFDIR | 02750);
+  EXPECT_EQ(get_stat(a / "d/f").st_mode, S_IFREG | 0640);
+  EXPECT_EQ(get_stat(a / "d/fifo").st_mode, S_IFIFO | 0640);
+  for (const char* name : {"d", "d/f", "d/fifo"})
+    EXPECT_EQ(get_stat(a / name).st_gid, kSharedGroup) << name;
+}
+
+TEST_F(MountPermissionTest, StickyDirectoryProtectsEntriesFromRenames) {
+  set_owner_and_mode(a, 01777);
+  run_as(member, [&] { write_text_file(a / "first", ""); });
+  run_as(other, [&] {
+    write_text_file(b / "second", "");
+    EXPECT_EQ(try_rename(b / "first", b / "third"), EPERM);
+    EXPECT_EQ(try_rename(b / "second", b / "first"), EPERM);
+    EXPECT_EQ(try_rename(b / "second", b / "third"), 0);
+  });
+  run_as(owner, [&] { EXPECT_EQ(try_rename(b / "third", b / "first"), 0); });
+}
+
+TEST_F(MountPermissionTest, XattrsFollowThePermissionsOfTheirFile) {
+  write_text_file(a / "f", "");
+  set_owner_and_mode(a / "f", 0460);
+  const fs::path path = b / "f";
+  run_as(member, [&] { EXPECT_EQ(get_errno(setxattr(path.c_str(), "user.x", "v", 1, 0)), 0); });
+  run_as(owner, [&] {
+    EXPECT_EQ(getxattr(path.c_str(), "user.x", nullptr, 0), 1);
+    EXPECT_EQ(get_errno(removexattr(path.c_str(), "user.x")), EACCES);
+  });
+  run_as(other,
+         [&] { EXPECT_EQ(get_errno(getxattr(path.c_str(), "user.x", nullptr, 0)), EACCES); });
+}
+
+TEST_F(MountPermissionTest, ListsADirectoryWithoutSearchPermission) {
+  fs::create_directory(a / "d");
+  write_text_file(a / "d/f", "");
+  set_owner_and_mode(a / "d", 0740);
+  run_as(member, [&] {
+    EXPECT_THAT(list_names(b / "d"), testing::ElementsAre("f"));
+    EXPECT_EQ(try_stat(b / "d/f"), EACCES);
+  });
 }
 
 TEST_F(MountPermissionTest, LoserOfACreateRaceIsCheckedAgainstTheExistingFile) {

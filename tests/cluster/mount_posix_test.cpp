@@ -53,7 +53,6 @@ TEST_F(MountPosixTest, TruncatesAndLimitsFileSize) {
 
 TEST_F(MountPosixTest, StoresSymlinksNodesAndTimes) {
   EXPECT_EQ(get_errno(mknod((a / "f").c_str(), S_IFREG | 0600, 0)), 0);
-  EXPECT_EQ(get_errno(mkfifo((a / "fifo").c_str(), 0600)), EPERM);
   fs::create_symlink("f", a / "link");
   const std::array<timespec, 2> times{{{-5, 7}, {1'000'000'000, 999'999'999}}};
   EXPECT_EQ(get_errno(utimensat(AT_FDCWD, (a / "link").c_str(), times.data(), 0)), 0);

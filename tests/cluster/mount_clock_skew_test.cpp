@@ -1,0 +1,86 @@
+#include <gmock/gmock.h>
+
+#include "base/ids.h"
+#include "cluster/cluster_access.h"
+#include "cluster/mount_calls.h"
+#include "cluster/mount_fixture.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr int kSkewedServer = 1;
+constexpr int kDirectoryCount = 6;
+
+// The parameter is the skew of kSkewedServer in seconds. Directory i is in partition i.
+class MountClockSkewTest : public MountTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    MountTest::SetUp();
+    if (IsSkipped()) return;
+    cluster->kill_server(kSkewedServer);
+    Arguments command = make_tetherfs_command({"cluster", "start", cluster->get_directory()});
+    command.insert(command.begin(), {"env", "LD_PRELOAD=" SKEWED_CLOCK_LIBRARY,
+                                     fmt::format("CLOCK_SKEW_SECONDS={}", GetParam())});
+    const CommandResult result = run_command(command);
+    ASSERT_EQ(result.exit_status, 0) << result;
+    cluster->wait_until_replicated();
+    const auto client = create_client(*cluster);
+    for (int index = 0; index < kDirectoryCount; ++index)
+      create_top_directory(*client, std::to_string(index), index);
+    ASSERT_TRUE(wait_until([&] {
+      for (int index = 0; index < kDirectoryCount; ++index) {
+        if (find_leader(*cluster, index) == kSkewedServer) return true;
+      }
+      return false;
+    }));
+  }
+
+  // B reads a new file of A and writes another. Returns their modification times.
+  std::pair<fs::file_time_type, fs::file_time_type> run_job(int input_directory,
+                                                            int output_directory) {
+    const std::string input = fmt::format("{}/in-{}", input_directory, output_directory);
+    const std::string output = fmt::format("{}/out-{}", output_directory, input_directory);
+    write_text_file(a / input, "data");
+    write_text_file(b / output, read_content(b / input));
+    EXPECT_EQ(read_content(a / output), "data");
+    return {fs::last_write_time(a / input), fs::last_write_time(a / output)};
+  }
+};
+
+using MountSmallClockSkewTest = MountClockSkewTest;
+using MountLargeClockSkewTest = MountClockSkewTest;
+INSTANTIATE_TEST_SUITE_P(, MountSmallClockSkewTest, testing::Values(-30, 30));
+INSTANTIATE_TEST_SUITE_P(, MountLargeClockSkewTest, testing::Values(-7200, 7200));
+
+TEST_P(MountSmallClockSkewTest, OutputIsNotOlderThanItsInput) {
+  for (int pair = 0; pair < kDirectoryCount * kDirectoryCount; ++pair) {
+    const auto [input_time, output_time] = run_job(pair / kDirectoryCount, pair % kDirectoryCount);
+    EXPECT_GE(output_time, input_time) << pair;
+  }
+}
+
+TEST_P(MountLargeClockSkewTest, WrongClockStampsOnlyThePartitionsThatItsServerLeads) {
+  const auto is_correct = [](fs::file_time_type time) {
+    return std::chrono::abs(time - fs::file_time_type::clock::now()) < 10min;
+  };
+  int wrong_time_count = 0;
+  for (int pair = 0; pair < kDirectoryCount * kDirectoryCount; ++pair) {
+    const int output_directory = pair % kDirectoryCount;
+    const int leader = find_leader(*cluster, output_directory);
+    const auto [input_time, output_time] = run_job(pair / kDirectoryCount, output_directory);
+    if (is_correct(input_time) == is_correct(output_time))
+      EXPECT_GE(output_time, input_time) << pair;
+    if (is_correct(output_time)) continue;
+    ++wrong_time_count;
+    EXPECT_THAT((std::array{leader, find_leader(*cluster, output_directory)}),
+                testing::Contains(kSkewedServer))
+        << pair;
+  }
+  EXPECT_GT(wrong_time_count, 0);
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,76 @@
+#include <gmock/gmock.h>
+
+#include "unit/client/client_fixture.h"
+
+namespace tetherfs::client {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::SizeIs;
+
+constexpr std::uint64_t kPageCount = 10;
+
+// Page i has one entry with the cookie i, from 1, unless i is `empty_page`.
+class DirectoryReaderTest : public ClientTest {
+ protected:
+  DirectoryReaderTest() {
+    answer = [this](const proto::Request& request) {
+      const std::uint64_t cookie = request.query().read_directory().after_cookie() + 1;
+      proto::Response response;
+      proto::ReadDirectoryReply& page = *response.mutable_query()->mutable_read_directory();
+      if (cookie != empty_page) page.add_entries()->set_cookie(cookie);
+      page.set_last_cookie(cookie);
+      page.set_is_last(cookie == kPageCount);
+      page.set_version(version);
+      return response;
+    };
+  }
+
+  static Task<void> store_cookie(DirectoryReader& reader, std::uint64_t& cookie) {
+    if (const auto page = co_await reader.read_page()) cookie = page->entries.at(0).cookie;
+  }
+
+  // Returns the cookie in the next page, or 0 after an error.
+  std::uint64_t read_cookie(DirectoryReader& reader) {
+    std::uint64_t cookie = 0;
+    scope.spawn(store_cookie(reader, cookie));
+    simulation.run_for(1s);
+    return cookie;
+  }
+
+  std::uint64_t version = 5;
+  std::uint64_t empty_page = 0;
+};
+
+TEST_F(DirectoryReaderTest, ReadsAheadInTheVersionOfTheFirstPage) {
+  empty_page = 2;
+  const auto reader = client->open_directory({}, kRootId, {});
+  EXPECT_EQ(read_cookie(*reader), 1);
+  ASSERT_THAT(requests, SizeIs(kPageCount));
+  EXPECT_FALSE(requests.front().query().read_directory().has_version());
+  EXPECT_EQ(requests.back().query().read_directory().version(), version);
+  EXPECT_EQ(read_cookie(*reader), 3);
+  EXPECT_TRUE(reader->is_snapshot());
+}
+
+TEST_F(DirectoryReaderTest, BoundsItsReadAheadAndReportsAnotherVersion) {
+  const auto reader =
+      client->open_directory({}, kRootId, {.max_read_ahead_bytes = 2 * sizeof(DirectoryEntry)});
+  EXPECT_EQ(read_cookie(*reader), 1);
+  EXPECT_THAT(requests, SizeIs(3));
+  ++version;
+  for (std::uint64_t cookie = 2; cookie <= kPageCount; ++cookie) {
+    EXPECT_EQ(read_cookie(*reader), cookie);
+    EXPECT_EQ(reader->is_snapshot(), cookie <= 3);
+  }
+}
+
+TEST_F(DirectoryReaderTest, ContinuesAfterAnError) {
+  const auto reader = client->open_directory({}, kRootId, {.after_cookie = 4});
+  script.push_back(make_error(Error::kAccessDenied));
+  EXPECT_EQ(read_cookie(*reader), 0);
+  EXPECT_EQ(read_cookie(*reader), 5);
+}
+
+}  // namespace
+}  // namespace tetherfs::client

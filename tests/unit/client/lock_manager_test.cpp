@@ -1,0 +1,114 @@
+#include <gmock/gmock.h>
+
+#include "protocol/cluster_map.h"
+#include "unit/client/client_fixture.h"
+
+namespace tetherfs::client {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+
+constexpr ObjectId kFile = make_object_id(GroupId{1}, 5);
+constexpr auto kUnlocked = proto::FileLockRange::UNLOCKED;
+constexpr auto kShared = proto::FileLockRange::SHARED;
+constexpr auto kExclusive = proto::FileLockRange::EXCLUSIVE;
+
+class LockManagerTest : public ClientTest {
+ protected:
+  LockManagerTest() {
+    answer = [this](const proto::Request& request) {
+      if (!is_available) return make_error(Error::kInterrupted);
+      proto::Response response;
+      if (request.has_renew_lease()) response.mutable_renew_lease()->set_lease(lease);
+      if (request.has_mutation()) response.mutable_mutation()->set_lease(lease);
+      return response;
+    };
+  }
+
+  Result<void> set_lock(LockRange range) {
+    background_result.reset();
+    scope.spawn(
+        store_result(client->set_lock({.timeout = 500ms}, kFile, {}, range, OnLockConflict::kFail),
+                     background_result));
+    simulation.run_for(1s);
+    return background_result.value_or(Error::kInterrupted);
+  }
+
+  // Returns the mode and the bytes of each distinct lock request, and forgets all requests.
+  std::vector<std::tuple<int, std::uint64_t, std::uint64_t>> take_changes() {
+    std::vector<std::tuple<int, std::uint64_t, std::uint64_t>> changes;
+    std::uint64_t sequence = 0;
+    for (const proto::Request& request : std::exchange(requests, {})) {
+      if (!request.mutation().has_set_file_lock()) continue;
+      if (std::exchange(sequence, request.mutation().id().sequence()) ==
+          request.mutation().id().sequence())
+        continue;
+      const proto::FileLockRange& range = request.mutation().set_file_lock().range();
+      changes.emplace_back(range.mode(), range.first_byte(), range.last_byte());
+    }
+    return changes;
+  }
+
+  std::uint64_t lease = 7;
+  bool is_available = true;
+};
+
+TEST_F(LockManagerTest, SendsNothingForBytesThatAreNotHeld) {
+  EXPECT_TRUE(set_lock({}));
+  EXPECT_THAT(requests, IsEmpty());
+  EXPECT_TRUE(set_lock({LockMode::kShared, 0, 9}));
+  EXPECT_TRUE(set_lock({LockMode::kUnlocked, 10, 19}));
+  EXPECT_THAT(take_changes(), ElementsAre(FieldsAre(kShared, 0, 9)));
+}
+
+TEST_F(LockManagerTest, RenewsOnlyWhileALockIsHeld) {
+  EXPECT_TRUE(set_lock({LockMode::kShared}));
+  requests.clear();
+  simulation.run_for(protocol::kDefaultLockLeasePeriod);
+  EXPECT_GE(std::ranges::count_if(requests, &proto::Request::has_renew_lease), 3);
+  EXPECT_TRUE(set_lock({}));
+  requests.clear();
+  simulation.run_for(1min);
+  EXPECT_THAT(requests, IsEmpty());
+}
+
+TEST_F(LockManagerTest, RevertsAGrantThatArrivesAfterTheTimeout) {
+  EXPECT_TRUE(set_lock({LockMode::kShared, 10, 19}));
+  requests.clear();
+  is_available = false;
+  EXPECT_TRUE(set_lock({LockMode::kExclusive, 0, 19}).has_error(Error::kUnavailable));
+  is_available = true;
+  simulation.run_for(5s);
+  EXPECT_THAT(take_changes(), ElementsAre(FieldsAre(kExclusive, 0, 19), FieldsAre(kUnlocked, 0, 9),
+                                          FieldsAre(kShared, 10, 19)));
+}
+
+TEST_F(LockManagerTest, RepeatsARequestWhoseOutcomeIsUnknown) {
+  script.push_back(make_error(Error::kOutcomeUnknown));
+  EXPECT_TRUE(set_lock({LockMode::kShared, 0, 9}));
+  EXPECT_THAT(take_changes(), ElementsAre(FieldsAre(kShared, 0, 9), FieldsAre(kShared, 0, 9)));
+}
+
+TEST_F(LockManagerTest, RefusesAnUpgradeUnderANewLeaseUntilTheUnlock) {
+  EXPECT_TRUE(set_lock({LockMode::kShared, 0, 9}));
+  ++lease;
+  EXPECT_TRUE(set_lock({LockMode::kExclusive, 0, 9}).has_error(Error::kLockLost));
+  EXPECT_THAT(take_changes().back(), FieldsAre(kUnlocked, 0, kLastLockByte));
+  EXPECT_TRUE(set_lock({}));
+  EXPECT_TRUE(set_lock({LockMode::kExclusive}));
+}
+
+TEST_F(LockManagerTest, FencesBufferedWritesOnceARenewalShowsTheExpiry) {
+  const std::unique_ptr<File> file = client->open_file({.id = kFile}, std::nullopt);
+  EXPECT_TRUE(set_lock({LockMode::kExclusive}));
+  lease = 0;
+  simulation.run_for(protocol::kDefaultLockLeasePeriod);
+  scope.spawn(store_result(file->write({}, 0, "data"), background_result));
+  EXPECT_TRUE(background_result && background_result->has_error(Error::kLockLost));
+}
+
+}  // namespace
+}  // namespace tetherfs::client
