@@ -96,10 +96,8 @@ Task<Result<void>> LockManager::release_all_locks(Call call) {
   std::vector<Task<Result<void>>> unlocks;
   for (const auto& [partition, files] : partitions_) {
     for (const auto& [id, file] : files) {
-      for (const auto& [owner, ranges] : file.held_ranges)
+      for (const LockOwner owner : file.get_owners())
         unlocks.push_back(submit_change(call, id, owner, {}));
-      // Waits behind a change in progress, such as the revert of a grant.
-      if (file.is_changing) unlocks.push_back(submit_change(call, id, {}, {}));
     }
   }
   for (const Result<void>& status :
@@ -109,14 +107,26 @@ Task<Result<void>> LockManager::release_all_locks(Call call) {
   co_return {};
 }
 
+std::set<LockOwner> LockManager::LockedFile::get_owners() const {
+  std::set<LockOwner> owners;
+  for (const auto& [owner, ranges] : held_ranges) owners.insert(owner);
+  if (running_change) owners.insert(running_change->owner);
+  for (const auto& change : queued_changes) owners.insert(change->owner);
+  return owners;
+}
+
+bool LockManager::may_hold_lock(ObjectId file, LockOwner owner) const {
+  const auto files = partitions_.find(get_partition(file));
+  if (files == partitions_.end()) return false;
+  const auto locked = files->second.find(file);
+  return locked != files->second.end() && locked->second.get_owners().contains(owner);
+}
+
 Task<Result<void>> LockManager::submit_change(const Call& call, ObjectId file, LockOwner owner,
                                               LockRange range) {
+  if (range.mode == LockMode::kUnlocked && !may_hold_lock(file, owner)) co_return {};
   const GroupId partition = get_partition(file);
   const bool has_partition = partitions_.contains(partition);
-  if (range.mode == LockMode::kUnlocked &&
-      !(has_partition && partitions_[partition].contains(file))) {
-    co_return {};
-  }
   runtime::EventLoop& loop = session_.get_loop();
   const auto change = std::make_shared<Change>(owner, range, runtime::Promise<Result<void>>(loop),
                                                runtime::Promise<bool>(loop));
@@ -129,7 +139,7 @@ Task<Result<void>> LockManager::submit_change(const Call& call, ObjectId file, L
   std::erase_if(locked.queued_changes, [](const auto& queued) { return queued->is_cancelled(); });
   locked.queued_changes.push_back(change);
   if (!has_partition) scope_.spawn(renew_while_locked(partition));
-  if (!locked.is_changing) scope_.spawn(run_changes(locked));
+  if (!locked.running_change) scope_.spawn(run_changes(locked));
 
   runtime::Timer timeout(loop);
   if (call.deadline != runtime::kNoDeadline) {
@@ -141,13 +151,12 @@ Task<Result<void>> LockManager::submit_change(const Call& call, ObjectId file, L
 }
 
 Task<void> LockManager::run_changes(LockedFile& file) {
-  file.is_changing = true;
   while (!file.queued_changes.empty()) {
-    const std::shared_ptr<Change> change = std::move(file.queued_changes.front());
+    file.running_change = std::move(file.queued_changes.front());
     file.queued_changes.pop_front();
-    if (!change->is_cancelled()) co_await run_change(file, *change);
+    if (!file.running_change->is_cancelled()) co_await run_change(file, *file.running_change);
   }
-  file.is_changing = false;
+  file.running_change.reset();
   const ObjectId id = file.id;
   if (file.held_ranges.empty()) partitions_[get_partition(id)].erase(id);
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "client/file_table.h"
 #include "client/session.h"
@@ -50,11 +51,15 @@ class LockManager {
     std::map<LockOwner, protocol::LockRanges> held_ranges;  // None is empty.
     // The lease of `held_ranges`: 0 without any, and kExpiredLease once the partition has none.
     std::uint64_t lease = 0;
+    std::shared_ptr<Change> running_change;
     std::deque<std::shared_ptr<Change>> queued_changes;
-    bool is_changing = false;
+
+    // Returns the owners that hold a lock or have a change.
+    [[nodiscard]] std::set<LockOwner> get_owners() const;
   };
   using LockedFiles = std::map<ObjectId, LockedFile>;
 
+  [[nodiscard]] bool may_hold_lock(ObjectId file, LockOwner owner) const;
   Task<Result<void>> submit_change(const Call& call, ObjectId file, LockOwner owner,
                                    LockRange range);
   Task<void> run_changes(LockedFile& file);

@@ -86,6 +86,14 @@ TEST_F(LockManagerTest, RevertsAGrantThatArrivesAfterTheTimeout) {
                                           FieldsAre(kShared, 10, 19)));
 }
 
+TEST_F(LockManagerTest, OwnerWithoutLocksDoesNotWaitBehindAnother) {
+  is_available = false;
+  EXPECT_TRUE(set_lock({LockMode::kShared}).has_error(Error::kUnavailable));
+  scope.spawn(store_result(client->set_lock({}, kFile, {.token = 1}, {}, OnLockConflict::kFail),
+                           background_result));
+  EXPECT_TRUE(background_result && background_result->has_value());
+}
+
 TEST_F(LockManagerTest, RepeatsARequestWhoseOutcomeIsUnknown) {
   script.push_back(make_error(Error::kOutcomeUnknown));
   EXPECT_TRUE(set_lock({LockMode::kShared, 0, 9}));
