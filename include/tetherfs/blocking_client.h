@@ -98,6 +98,7 @@ class BlockingClient {
     return call(&Client::read_symlink, symlink);
   }
   Result<ObjectId> get_parent(ObjectId directory) { return call(&Client::get_parent, directory); }
+  Result<SpaceUsage> get_space_usage() { return call(&Client::get_space_usage); }
 
   Result<std::string> get_xattr(ObjectId object, std::string name, Via via = Via::kHandle) {
     return call(&Client::get_xattr, object, std::move(name), via);

@@ -133,6 +133,8 @@ class Client {
   virtual Task<Result<std::string>> read_symlink(Context context, ObjectId symlink) = 0;
   // Returns the directory that contains `directory`. The root is its own parent.
   virtual Task<Result<ObjectId>> get_parent(Context context, ObjectId directory) = 0;
+  // Returns the size of the file system, as measured within about the last second.
+  virtual Task<Result<SpaceUsage>> get_space_usage(Context context) = 0;
 
   // While an object has more retains than releases, the client reports it as open, so that it stays
   // usable through Via::kDescriptor after its last name is removed. Neither call sends a request.

@@ -100,6 +100,12 @@ struct FileContent {
   std::string data;
 };
 
+// In bytes of file data, each of which is stored once per replica.
+struct SpaceUsage {
+  std::uint64_t total_bytes = 0;
+  std::uint64_t available_bytes = 0;
+};
+
 // The values are wire numbers.
 enum class RenameMode : std::uint8_t {
   kReplace = 0,

@@ -155,6 +155,9 @@ class ClusterClient final : public Client {
   Task<Result<ObjectId>> get_parent(Context context, ObjectId directory) override {
     return client::get_parent(session_, start_call(context), directory);
   }
+  Task<Result<SpaceUsage>> get_space_usage(Context context) override {
+    return client::get_space_usage(session_, start_call(context));
+  }
   Task<std::vector<Result<Attributes>>> open_handles(Context context,
                                                      std::vector<Handle> handles) override {
     auto results = co_await client::open_handles(session_, start_call(context), std::move(handles));

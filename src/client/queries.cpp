@@ -163,4 +163,12 @@ Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId director
   co_return ObjectId{reply->get_parent().parent()};
 }
 
+Task<Result<SpaceUsage>> get_space_usage(Session& session, Call call) {
+  proto::Request request;
+  request.mutable_get_space()->set_of_file_system(true);
+  const auto response = co_await session.send_to_any_server(std::move(request), call.deadline);
+  if (!response) co_return response.error();
+  co_return SpaceUsage{response->space().total_bytes(), response->space().available_bytes()};
+}
+
 }  // namespace tetherfs::client

@@ -23,5 +23,6 @@ Task<Result<proto::ReadReply>> read_extents(Session& session, const Call& call, 
                                             std::uint64_t offset, std::uint64_t length, Via via);
 Task<Result<proto::ReadReply>> lookup_content(Session& session, const Call& call,
                                               ObjectId directory, const std::string& name);
+Task<Result<SpaceUsage>> get_space_usage(Session& session, Call call);
 
 }  // namespace tetherfs::client

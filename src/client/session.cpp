@@ -77,6 +77,12 @@ Task<Result<proto::Response>> Session::send_request(GroupId partition, proto::Re
   co_return co_await router_.call(std::move(request), deadline);
 }
 
+Task<Result<proto::Response>> Session::send_to_any_server(proto::Request request,
+                                                          runtime::MonotonicTime deadline) {
+  if (const auto loaded = co_await load_cluster_map(deadline); !loaded) co_return loaded.error();
+  co_return co_await router_.call_any_server(std::move(request), deadline);
+}
+
 Task<Result<proto::QueryReply>> Session::send_query(const Call& call, GroupId partition,
                                                     proto::Query query) {
   protocol::encode(call.credentials, *query.mutable_credentials());

@@ -50,6 +50,9 @@ class Session {
   // Each sends its message to the leader of `partition`, and retries until the deadline.
   Task<Result<proto::Response>> send_request(GroupId partition, proto::Request request,
                                              runtime::MonotonicTime deadline);
+  // For a request that every server answers.
+  Task<Result<proto::Response>> send_to_any_server(proto::Request request,
+                                                   runtime::MonotonicTime deadline);
   Task<Result<proto::QueryReply>> send_query(const Call& call, GroupId partition,
                                              proto::Query query);
   Task<Result<proto::MutationReply>> send_mutation(const Call& call, GroupId partition,

@@ -71,7 +71,7 @@ class PartitionReplica final : public Partition {
 class ShardService final : public Service {
  public:
   ShardService(runtime::EventLoop& loop, rpc::Caller& caller, rpc::ChunkClient& chunk_client,
-               const proto::ClusterMap& cluster_map, ServiceOptions options)
+               const proto::ClusterMap& cluster_map, const ServiceOptions& options)
       : shard_{loop,
                caller,
                chunk_client,
@@ -124,7 +124,7 @@ class ShardService final : public Service {
 std::unique_ptr<Service> create_service(runtime::EventLoop& loop, rpc::Caller& caller,
                                         rpc::ChunkClient& chunk_client,
                                         const proto::ClusterMap& cluster_map,
-                                        ServiceOptions options) {
+                                        const ServiceOptions& options) {
   return std::make_unique<ShardService>(loop, caller, chunk_client, cluster_map, options);
 }
 

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -36,6 +37,8 @@ struct ServiceOptions {
   // A part of a file is compacted once it has not been written for this long.
   runtime::Duration compaction_delay = std::chrono::seconds(5);
   EntryHistoryOptions entry_history;
+  // While this returns true, the partition refuses mutations that would make it grow.
+  std::function<bool(GroupId)> is_out_of_space = [](GroupId) { return false; };
 };
 
 // The metadata service of one shard. It must outlive its partitions.
@@ -59,6 +62,6 @@ class Service {
 [[nodiscard]] std::unique_ptr<Service> create_service(runtime::EventLoop& loop, rpc::Caller& caller,
                                                       rpc::ChunkClient& chunk_client,
                                                       const proto::ClusterMap& cluster_map,
-                                                      ServiceOptions options);
+                                                      const ServiceOptions& options);
 
 }  // namespace tetherfs::metadata

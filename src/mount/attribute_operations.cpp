@@ -50,14 +50,16 @@ Task<Reply> set_attributes(Upcall upcall, ObjectId object, AttributeChanges chan
   co_return *attributes;
 }
 
-// Servers do not report their capacity. The nominal size keeps programs that check for free space
-// from refusing to write.
-Task<Reply> get_file_system_statistics(Upcall /*upcall*/) {
+// The inode counts are 0, which means that there is no fixed number of them.
+Task<Reply> get_file_system_statistics(Upcall upcall) {
   constexpr std::uint64_t kBlockBytes = 4 * kKibibyte;
-  constexpr std::uint64_t kNominalBlockCount = (std::uint64_t{1} << 50) / kBlockBytes;
+  const auto usage =
+      co_await upcall.get_client().get_space_usage(upcall.get_context_without_groups());
+  if (!usage) co_return usage.error();
   struct statvfs statistics{};
   statistics.f_bsize = statistics.f_frsize = kBlockBytes;
-  statistics.f_blocks = statistics.f_bfree = statistics.f_bavail = kNominalBlockCount;
+  statistics.f_blocks = usage->total_bytes / kBlockBytes;
+  statistics.f_bfree = statistics.f_bavail = usage->available_bytes / kBlockBytes;
   statistics.f_namemax = kMaxNameBytes;
   co_return statistics;
 }

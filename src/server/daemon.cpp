@@ -19,6 +19,7 @@
 #include "runtime/tcp_network.h"
 #include "runtime/thread_executor.h"
 #include "server/data_directory.h"
+#include "server/disk_reserve.h"
 #include "server/server.h"
 
 namespace tetherfs::server {
@@ -26,6 +27,8 @@ namespace {
 
 // For reads, and again for writes. The threads mostly wait, so this is the disk's queue depth.
 constexpr std::size_t kChunkThreadCount = 8;
+
+constexpr timespec kSpaceCheckInterval{.tv_nsec = 100'000'000};
 
 void configure_logging(spdlog::level::level_enum level) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %v");
@@ -40,7 +43,7 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// Threads inherit the mask, so only sigwait receives these signals.
+// Threads inherit the mask, so only sigtimedwait receives these signals.
 sigset_t block_termination_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -91,7 +94,8 @@ class Threads {
     }
   }
 
-  ServerRuntime make_runtime(runtime::Disk& disk, storage::KeyValueStore& store) {
+  ServerRuntime make_runtime(runtime::Disk& disk, storage::KeyValueStore& store,
+                             const DiskReserve& reserve) {
     std::vector<ShardRuntime> shards;
     shards.reserve(shards_.size());
     for (ShardThread& shard : shards_) shards.push_back({shard.loop, shard.network});
@@ -102,7 +106,8 @@ class Threads {
             .store_write_executor = store_write_executor_,
             .store_sync_executor = store_sync_executor_,
             .chunk_executors = {chunk_writers_.get_executors(), chunk_readers_.get_executors()},
-            .get_cpu_time = get_process_cpu_time};
+            .get_cpu_time = get_process_cpu_time,
+            .get_disk_space = [&reserve] { return reserve.get_space(); }};
   }
 
   void start_shards() {
@@ -147,10 +152,14 @@ void run_daemon(const ServerConfig& config) {
   const sigset_t termination_signals = block_termination_signals();
 
   DataDirectory directory(config.data_directory, config.file_system, config.server);
+  DiskReserve reserve(config.data_directory);
+  const std::unique_ptr<runtime::Disk> disk = reserve.wrap_disk(directory.get_disk());
+  storage::RocksDbOptions store_options = config.rocksdb;
+  store_options.make_room = [&reserve] { return reserve.make_room(); };
   const std::unique_ptr<storage::KeyValueStore> store =
-      storage::open_rocksdb_store(directory.get_store_path(), config.rocksdb);
+      storage::open_rocksdb_store(directory.get_store_path(), store_options);
   Threads threads(config);
-  const Server server(threads.make_runtime(directory.get_disk(), *store), config.server,
+  const Server server(threads.make_runtime(*disk, *store, reserve), config.server,
                       directory.get_cluster_map(), config.options);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
   directory.record_storage_created();
@@ -159,8 +168,12 @@ void run_daemon(const ServerConfig& config) {
                to_underlying(config.server), format_config_id(to_underlying(config.file_system)),
                config.listen_address, config.shard_count);
 
+  reserve.set_waiting(true);
   int signal_number = 0;
-  sigwait(&termination_signals, &signal_number);
+  while ((signal_number = sigtimedwait(&termination_signals, nullptr, &kSpaceCheckInterval)) < 0) {
+    reserve.refresh();
+  }
+  reserve.set_waiting(false);
   spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));
 }
 

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "chunk/options.h"
 #include "protocol/cluster.pb.h"
+#include "protocol/space.pb.h"
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
@@ -41,6 +42,8 @@ struct ServerRuntime {
   chunk::Executors chunk_executors;
   // Returns the CPU time of the process, for ShardStatus. Must be thread-safe.
   std::function<runtime::Duration()> get_cpu_time = [] { return runtime::Duration::zero(); };
+  // Must be thread-safe and must not block.
+  std::function<proto::Space()> get_disk_space = [] { return proto::Space(); };
 };
 
 // A whole server. It serves as soon as its event loops run. Construct and destroy it while none of

@@ -27,6 +27,11 @@ Task<proto::Response> answer_with_error(Error error) {
   co_return response;
 }
 
+metadata::ServiceOptions add_space_check(metadata::ServiceOptions options, SpaceTracker& tracker) {
+  options.is_out_of_space = std::bind_front(&SpaceTracker::has_full_replica, &tracker);
+  return options;
+}
+
 }  // namespace
 
 Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
@@ -45,8 +50,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                     {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
                     router_, options.bulk_pool),
       dispatcher_(loop_, pool_, router_, identity, options.forward_timeout),
-      metadata_(
-          metadata::create_service(loop_, router_, chunk_client_, cluster_map_, options.metadata)),
+      space_tracker_(loop_, router_, identity.endpoint.server, runtime.get_disk_space),
+      metadata_(metadata::create_service(loop_, router_, chunk_client_, cluster_map_,
+                                         add_space_check(options.metadata, space_tracker_))),
       chunk_context_{.loop = loop_,
                      .server = identity.endpoint.server,
                      .shard_count = identity.shard_count,
@@ -105,6 +111,8 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
   switch (request.body_case()) {
     case proto::Request::kResolvePaths:
       return metadata_->resolve_paths(request);
+    case proto::Request::kGetSpace:
+      return space_tracker_.handle_request(request.get_space());
     case proto::Request::kWriteChunk:
     case proto::Request::kStoreChunk:
     case proto::Request::kReadChunk: {

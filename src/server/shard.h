@@ -18,6 +18,7 @@
 #include "server/dispatcher.h"
 #include "server/options.h"
 #include "server/server.h"
+#include "server/space_tracker.h"
 #include "storage/shard_store.h"
 
 namespace tetherfs::server {
@@ -59,6 +60,7 @@ class Shard final : public rpc::InboundHandler {
   rpc::Router router_;
   rpc::ClusterChunkClient chunk_client_;
   Dispatcher dispatcher_;
+  SpaceTracker space_tracker_;
   std::unique_ptr<metadata::Service> metadata_;
   std::map<GroupId, const metadata::Partition*> partitions_;  // Owned by their replicas.
   chunk::ShardContext chunk_context_;

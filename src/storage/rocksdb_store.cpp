@@ -12,6 +12,7 @@
 #include <rocksdb/write_batch.h>
 
 #include "base/check.h"
+#include "storage/retrying_env.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::storage {
@@ -31,10 +32,11 @@ rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& options
   return table;
 }
 
-rocksdb::Options make_database_options(const RocksDbOptions& options) {
+rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::Env& env) {
   rocksdb::Options database;
   database.create_if_missing = true;
   database.allow_fallocate = false;  // Otherwise an empty database occupies megabytes.
+  database.env = &env;
   database.max_log_file_size = 4 * kMebibyte;
   database.keep_log_file_num = 4;
   database.write_buffer_size = options.memtable_bytes;
@@ -158,14 +160,16 @@ class RocksDbStore final : public KeyValueStore {
 
 std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& directory,
                                                   const RocksDbOptions& options) {
+  const std::shared_ptr<rocksdb::Env> env = make_retrying_env(options.make_room);
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status =
-      rocksdb::DB::Open(make_database_options(options), directory.string(), &database);
+      rocksdb::DB::Open(make_database_options(options, *env), directory.string(), &database);
   if (!status.ok()) {
     throw SetupError(
         fmt::format("{}: cannot open the store: {}", directory.string(), status.ToString()));
   }
-  return std::make_unique<RocksDbStore>(std::shared_ptr<rocksdb::DB>(database));
+  const auto close_database = [env](rocksdb::DB* open_database) { delete open_database; };
+  return std::make_unique<RocksDbStore>(std::shared_ptr<rocksdb::DB>(database, close_database));
 }
 
 }  // namespace tetherfs::storage

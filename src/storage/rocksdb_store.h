@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "base/limits.h"
@@ -14,6 +15,8 @@ struct RocksDbOptions {
   std::size_t block_cache_bytes = 256 * kMebibyte;
   // Up to four memtables exist at once.
   std::size_t memtable_bytes = 64 * kMebibyte;
+  // Called when the disk is full. If it returns true, the failed operation is tried again.
+  std::function<bool()> make_room = [] { return false; };
 };
 
 // Opens or creates the database in `directory`, whose parent must exist. Throws SetupError if it is

@@ -32,6 +32,7 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry,
       priority_(priority),
       waiter_(term.wait_queue, priority_, deadline_) {
   *command_.mutable_mutate()->mutable_mutation() = mutation;
+  plan_.set_is_out_of_space(term.shard.options.is_out_of_space(term.state.partition));
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
 }
 

@@ -12,11 +12,13 @@ bool is_device(ObjectType type) {
 
 // Returns the answer if the request ends without creating an object.
 std::optional<MutationResult> check_name_is_free(const proto::CreateRequest& request,
+                                                 const proto::Plan& plan,
                                                  const Result<proto::EntryState>& entry) {
   if (!entry) return entry.error();
   if (entry->target() == 0) {
-    if (entry->is_writable()) return std::nullopt;
-    return Error::kAccessDenied;
+    if (!entry->is_writable()) return Error::kAccessDenied;
+    if (plan.is_out_of_space()) return Error::kNoSpace;
+    return std::nullopt;
   }
   if (!request.open_existing()) return Error::kExists;
   proto::MutationReply reply;
@@ -53,7 +55,8 @@ MutationResult apply_create(const proto::CreateRequest& request, const LocalMuta
   Execution& execution = mutation.execution;
   PartitionState& state = mutation.state;
   const auto entry = execution.inspect_entry({ObjectId{request.directory()}, request.name()});
-  if (auto answer = check_name_is_free(request, entry)) return std::move(*answer);
+  if (auto answer = check_name_is_free(request, execution.get_plan(), entry))
+    return std::move(*answer);
   if (is_device(static_cast<ObjectType>(request.type())) && !is_root(execution.get_caller())) {
     return Error::kNotPermitted;
   }
@@ -72,7 +75,8 @@ MutationResult apply_create(const proto::CreateRequest& request, const LocalMuta
 MutationResult plan_remote_create(const proto::CreateRequest& request, Execution& execution,
                                   Timestamp time) {
   const auto entry = execution.inspect_entry({ObjectId{request.directory()}, request.name()});
-  if (auto answer = check_name_is_free(request, entry)) return std::move(*answer);
+  if (auto answer = check_name_is_free(request, execution.get_plan(), entry))
+    return std::move(*answer);
 
   Object directory = make_object(request, execution.get_caller(), *entry);
   const GroupId partition{execution.get_plan().directory_partition()};

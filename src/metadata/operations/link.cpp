@@ -9,6 +9,7 @@ MutationResult plan_link(const proto::LinkRequest& request, Execution& execution
   if (!entry) return entry.error();
   if (get_target(*entry)) return Error::kExists;
   if (!entry->is_writable()) return Error::kAccessDenied;
+  if (execution.get_plan().is_out_of_space()) return Error::kNoSpace;
 
   const auto added = execution.run_step(make_add_link_step(ObjectId{request.object()}, link));
   if (!added) return added.error();

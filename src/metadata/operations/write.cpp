@@ -19,6 +19,8 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
   std::uint64_t size = file->size;
   for (const proto::Extent& extent : request.extents()) {
     if (state.chunks.is_fenced(extent)) return Error::kChunkExpired;
+    const bool is_hole = extent.source_case() == proto::Extent::SOURCE_NOT_SET;
+    if (!is_hole && mutation.execution.get_plan().is_out_of_space()) return Error::kNoSpace;
     if (!request.keeps_size())
       size = std::max(size, base_offset + protocol::get_end_offset(extent));
   }

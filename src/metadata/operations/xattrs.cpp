@@ -46,7 +46,9 @@ MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
     return Error::kNoAttribute;
   }
   if (request.has_value()) {
-    if (!has_room(xattrs, request)) return Error::kNoSpace;
+    if (mutation.execution.get_plan().is_out_of_space() || !has_room(xattrs, request)) {
+      return Error::kNoSpace;
+    }
     xattrs.put(object->id, request.name(), request.value());
   } else {
     xattrs.erase(object->id, request.name());

@@ -1,0 +1,76 @@
+#include "server/guarded_disk.h"
+
+#include <utility>
+
+namespace tetherfs::server {
+namespace {
+
+class GuardedFile final : public runtime::File {
+ public:
+  GuardedFile(std::unique_ptr<runtime::File> file, AllocationGuard guard)
+      : file_(std::move(file)), guard_(std::move(guard)) {}
+
+  void write_at(std::uint64_t offset, std::string_view data) override {
+    guard_(data.size(), [&] { file_->write_at(offset, data); });
+  }
+
+  std::size_t read_at(std::uint64_t offset, std::span<char> buffer) override {
+    return file_->read_at(offset, buffer);
+  }
+  void sync() override { file_->sync(); }
+  void truncate(std::uint64_t size) override { file_->truncate(size); }
+  std::uint64_t get_size() override { return file_->get_size(); }
+
+ private:
+  std::unique_ptr<runtime::File> file_;
+  AllocationGuard guard_;
+};
+
+class GuardedDisk final : public runtime::Disk {
+ public:
+  GuardedDisk(runtime::Disk& disk, AllocationGuard guard, AllocationGuard subdirectory_guard)
+      : disk_(disk), guard_(std::move(guard)), subdirectory_guard_(std::move(subdirectory_guard)) {}
+
+  std::unique_ptr<runtime::File> open_file(const std::string& name) override {
+    std::unique_ptr<runtime::File> file;
+    guard_(0, [&] { file = disk_.open_file(name); });
+    return std::make_unique<GuardedFile>(std::move(file), guard_);
+  }
+
+  std::unique_ptr<runtime::Disk> open_subdirectory(const std::string& name) override {
+    std::unique_ptr<runtime::Disk> directory;
+    guard_(0, [&] { directory = disk_.open_subdirectory(name); });
+    auto guarded =
+        std::make_unique<GuardedDisk>(*directory, subdirectory_guard_, subdirectory_guard_);
+    guarded->owned_disk_ = std::move(directory);
+    return guarded;
+  }
+
+  void rename_file(const std::string& old_name, const std::string& new_name) override {
+    guard_(0, [&] { disk_.rename_file(old_name, new_name); });
+  }
+
+  std::unique_ptr<runtime::File> open_for_reading(const std::string& name) override {
+    return disk_.open_for_reading(name);
+  }
+  bool has_file(const std::string& name) override { return disk_.has_file(name); }
+  std::vector<std::string> list_files() override { return disk_.list_files(); }
+  void remove_file(const std::string& name) override { disk_.remove_file(name); }
+  void sync_directory() override { disk_.sync_directory(); }
+  std::string get_path(const std::string& name) const override { return disk_.get_path(name); }
+
+ private:
+  std::unique_ptr<runtime::Disk> owned_disk_;  // For a subdirectory.
+  runtime::Disk& disk_;
+  AllocationGuard guard_;
+  AllocationGuard subdirectory_guard_;
+};
+
+}  // namespace
+
+std::unique_ptr<runtime::Disk> make_guarded_disk(runtime::Disk& disk, AllocationGuard guard,
+                                                 AllocationGuard subdirectory_guard) {
+  return std::make_unique<GuardedDisk>(disk, std::move(guard), std::move(subdirectory_guard));
+}
+
+}  // namespace tetherfs::server

@@ -1,0 +1,125 @@
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include <gtest/gtest.h>
+
+#include "base/limits.h"
+#include "cluster/mount_fixture.h"
+#include "runtime/posix_disk.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Returns 0 or the first errno.
+int try_write_file(const fs::path& path, const std::string& content) {
+  const runtime::FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  if (!file.is_open()) return errno;
+  for (std::size_t offset = 0; offset < content.size();) {
+    const ssize_t count = ::write(file.get(), content.data() + offset, content.size() - offset);
+    if (count < 0) return errno;
+    offset += count;
+  }
+  return ::fsync(file.get()) == 0 ? 0 : errno;
+}
+
+std::string make_content(int index, std::size_t size) {
+  std::string content(size, static_cast<char>('a' + index % 26));
+  return content;
+}
+
+// Three servers share a small file system, which is mounted in the test's own mount namespace.
+class FullDiskTest : public MountTest {
+ protected:
+  FullDiskTest() : MountTest({"--orphan-grace-seconds", "1"}) {}
+
+  void SetUp() override {
+    if (::unshare(CLONE_NEWNS) != 0 ||
+        ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0 ||
+        ::mount("tmpfs", disk_.c_str(), "tmpfs", 0, "size=256m") != 0) {
+      GTEST_SKIP() << "this process cannot mount a tmpfs";
+    }
+    const fs::path temporary_path = fs::temp_directory_path();
+    ::setenv("TMPDIR", disk_.c_str(), 1);
+    MountTest::SetUp();
+    ::setenv("TMPDIR", temporary_path.c_str(), 1);
+  }
+
+  void TearDown() override {
+    mount_a.reset();
+    mount_b.reset();
+    cluster.reset();
+    ::umount2(disk_.c_str(), MNT_DETACH);
+  }
+
+  // Takes every free byte, as another program would.
+  void fill_disk() {
+    const auto file = runtime::open_path(disk_ / "filler", O_WRONLY | O_CREAT | O_APPEND);
+    const std::string block(kMebibyte, 'x');
+    while (::write(file.get(), block.data(), block.size()) > 0) {
+    }
+  }
+
+  TemporaryDirectory mountpoint_;
+  fs::path disk_ = mountpoint_.get_path();
+};
+
+TEST_F(FullDiskTest, WritesFailAndTheSpaceReturnsAfterDeletion) {
+  constexpr std::size_t kFileBytes = 3 * kMebibyte;
+  const fs::space_info empty = fs::space(a);
+  EXPECT_NEAR(empty.capacity, 256.0 * kMebibyte / 3, kMebibyte);
+
+  int file_count = 0;
+  int error = 0;
+  while (error == 0 && file_count < 1000) {
+    error = try_write_file(a / std::to_string(file_count), make_content(file_count, kFileBytes));
+    if (error == 0) ++file_count;
+  }
+  EXPECT_EQ(error, ENOSPC);
+  EXPECT_GT(file_count * kFileBytes, empty.available / 2);
+  EXPECT_TRUE(wait_until([&] { return fs::space(b).available < 2 * kFileBytes; }));
+
+  for (int server = 1; server <= 3; ++server) cluster->kill_server(server);
+  cluster->start();
+  for (int index = 0; index < file_count; ++index) {
+    EXPECT_TRUE(read_text_file(b / std::to_string(index)) == make_content(index, kFileBytes));
+    fs::remove(b / std::to_string(index));
+  }
+  EXPECT_TRUE(wait_until([&] { return fs::space(b).available > empty.available * 3 / 4; }));
+  EXPECT_EQ(try_write_file(a / "new", make_content(0, kFileBytes)), 0);
+}
+
+TEST_F(FullDiskTest, ReadsAndDeletionsWorkAfterAnotherProgramFillsTheDisk) {
+  constexpr int kFileCount = 300;
+  constexpr std::size_t kFileBytes = 20 * kKibibyte;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_EQ(try_write_file(a / std::to_string(index), make_content(index, kFileBytes)), 0);
+  }
+  fill_disk();
+  int probe_count = 0;
+  EXPECT_TRUE(wait_until(
+      [&] { return try_write_file(a / ("probe" + std::to_string(++probe_count)), "") == ENOSPC; }));
+
+  for (int index = 0; index < kFileCount; ++index) {
+    const fs::path path = b / std::to_string(index);
+    EXPECT_TRUE(read_text_file(path) == make_content(index, kFileBytes));
+    fill_disk();
+    if (index > 0) fs::remove(path);
+  }
+  fs::remove(disk_ / "filler");
+  EXPECT_TRUE(wait_until([&] { return try_write_file(a / "new", "content") == 0; }));
+  EXPECT_TRUE(read_text_file(b / "0") == make_content(0, kFileBytes));
+  cluster->wait_until_replicated();
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
