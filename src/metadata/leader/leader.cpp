@@ -3,6 +3,8 @@
 #include <chrono>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/error_table.h"
 #include "metadata/leader/coordinator.h"
 #include "metadata/leader/session_expiry.h"
@@ -90,6 +92,11 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
 
 Task<Result<void>> Leader::handle_mutation(const proto::Mutation& mutation,
                                            proto::Response& response) {
+  // A retry that ran beside its original would compete with it for the same locks.
+  const std::pair key(mutation.id().client(), mutation.id().sequence());
+  if (!running_mutations_.insert(key).second) co_return Error::kInterrupted;
+  const absl::Cleanup end_mutation = [&] { running_mutations_.erase(key); };
+
   ++term_.shard.counters.mutations;
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
   Coordinator coordinator(term_, attempts_, mutation, priority,

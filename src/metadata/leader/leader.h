@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "metadata/leader/attempt_registry.h"
 #include "metadata/leader/directory_placement.h"
 #include "metadata/leader/orphan_collector.h"
@@ -45,6 +47,7 @@ class Leader {
 
   LeaderTerm term_;
   AttemptRegistry attempts_;
+  absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> running_mutations_;
   PriorityTable priorities_;
   Participant participant_;
   OrphanCollector orphan_collector_;

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <cstdint>
 #include <set>
 
@@ -55,6 +56,18 @@ TEST_F(RetryTest, RetryKeepsItsPriorityIfItsStampIsInTheFuture) {
   ASSERT_TRUE(wait_for(pending));
   ASSERT_EQ(priority_times.size(), 1);
   EXPECT_LT(*priority_times.begin(), service_->get_time().time_since_epoch().count());
+}
+
+TEST_F(RetryTest, RetryStartsNoAttemptWhileItsOriginalRuns) {
+  const ObjectId directory = create(make_mkdir(kRootId, "directory", 1));
+  create(make_create(kRootId, "source"));
+  const proto::Request rename = make_rename(kRootId, "source", directory, "target");
+  delivered_requests_.clear();
+  const Call& original = start(rename);
+  const Call& retry = start(rename);
+  EXPECT_TRUE(wait_for(original));
+  EXPECT_TRUE(wait_for(retry));
+  EXPECT_EQ(std::ranges::count_if(delivered_requests_, &proto::Request::has_prepare), 1);
 }
 
 TEST_F(RetryTest, RequestOfAForgottenClientIsRefused) {
