@@ -1,0 +1,83 @@
+# The deterministic simulator
+
+## Problem
+
+The promises fail in interleavings that real processes reach rarely and never twice: a leader that dies
+between an intent and its commit, a duplicate that arrives after a failover, a power loss inside a sync.
+We need to run the production code through many of them and to replay any one.
+
+## Design
+
+- **One thread, virtual time.** Each event loop and executor is a queue that one scheduler drains after
+  a random latency. An iteration takes no time, so the latency is what forms batches.
+- **A partition holds frames back**, as TCP does, and delivers them after healing. Loss is a separate
+  fault. Dropping them would never produce the late messages that transactions must survive.
+- **A power loss inside a sync.** Disk calls are synchronous, so a callback cannot be stopped halfway.
+  The disk computes its crash image at the chosen sync and discards whatever the callback does later.
+- **A process per seed.** A failed `check()` ends only that seed, and the parent names it.
+- **Each seed draws its own configuration**, fault subset and operation mix. All three liveness bugs
+  below needed an unusual option value or a clock jump.
+- **Arguments come from an approximate copy of the tree** that is built from replies. Uniformly random
+  names would mostly miss. No check reads that copy.
+
+## Does it detect anything?
+
+A passing run proves little until a known defect fails it. Seeds with a violation, of the first 200:
+
+| Planted bug | Seeds |
+| --- | --- |
+| No ancestor validation | 200 |
+| No stored reply | 184 |
+| A read ignores an intent | 152 |
+| No generation check | 82 |
+| Acknowledgement before the sync | 22 |
+
+The last one took four tries:
+
+| Faults | Seeds with a violation |
+| --- | --- |
+| All servers lose power at one instant | 0 of 100 |
+| Plus slow disks, and each server loses power during a sync | 10 of 400 |
+| In its place every log stalls between a write and its sync, and rounds wait for a recovered cluster | 11 of 200 |
+| Plus a power loss that keeps nothing in half of the cases | 18 of 200 |
+
+The wrong guess was that more faults find more. The logs showed many faults striking a cluster that the
+previous one had stalled, with no operation in flight.
+
+We also removed one safeguard at a time, without committing it:
+
+| Removed | Before | Added to the simulator | After |
+| --- | --- | --- | --- |
+| The check of intent indexes in a decision | 30 of 100 failed | | |
+| The directory sync after a new log segment | 61 of 100 failed | | |
+| The read barrier | 0 of 100 | A leader resumes from a pause while isolated, and new clients try it first | 30 of 400 |
+| The confirmation of a resolved path | 0 of 100 | A path is resolved while its object, then its directory, moves | 11 of 400 |
+
+## Bugs found
+
+Each has a unit test. Seed numbers apply only to the commit before the fix.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A new directory kept the setuid and setgid bits of its mode | The server differed from Linux and the model | Mask them |
+| `chmod` of a symlink succeeded | The same | `kUnsupported` |
+| Seed 415: transactions on one directory stood still for 2 s without a fault | Prepares that waited for a lock filled the connection's request limit, so the holder's own second prepare got `kOverloaded` until its deadline. Wait-die orders locks, but the limit was a resource outside that order | Transaction messages are exempt from the limit |
+| Seed 46: seven renames did not finish in 30 s, with 36,469 restarts in the seed | Clients had seen a server clock 83 minutes ahead. The leader replaced their future stamps by the arrival time on every retry, so the oldest attempt was always the one about to time out | The leader remembers the first arrival: 1,755 restarts |
+| Seed 6861: no operation returned for 1.4 s without a fault | Each forwarding timeout made the client retry while the original still ran. About seven copies of each rename competed for the locks and the log | A leader runs one copy at a time and answers the others with `kInterrupted` |
+
+## Failures that were not bugs of the system
+
+- Seed 997 returned `kOutcomeUnknown` without a fault. Conflicting renames progressed steadily, but on an
+  overloaded log one outlasted the seed's 2 s session timeout, where a refusal is the contract. That rule
+  had caught seed 415 only because its session timeout was also 2 s. It now applies within the session
+  timeout, and every seed must also show no stall of 1.4 s, which is the check that caught seed 6861.
+- Seed 2490 exhausted the checker's 20 million steps. Two overwrites of unknown outcome had both been
+  applied, and nothing read the file for about 500 operations; with both in place the model gives the
+  bytes that were read. The workload now reads a file after such a write. The search can still be
+  undecided in principle, and that counts as a failure.
+
+## Cost
+
+10,000 seeds took 85 CPU minutes at `-O2` on a loaded machine, 0.51 s each. They ran 17.9 million
+operations, 200,000 faults, 1.06 million cross-partition commits, 393,000 elections and 142,000 snapshot
+installations, recycled 194,000 object numbers and tore 2,679 writes.
