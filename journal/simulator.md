@@ -55,7 +55,7 @@ We also removed one safeguard at a time, without committing it:
 
 ## Bugs found
 
-Each has a unit test. Seed numbers apply only to the commit before the fix.
+Each has a unit test. The seeds no longer reproduce them.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
