@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "metadata/apply.h"
 #include "metadata/leader/attempt_registry.h"
 #include "metadata/leader/directory_placement.h"
@@ -47,6 +49,7 @@ class Leader {
 
   LeaderTerm term_;
   AttemptRegistry attempts_;
+  absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> running_mutations_;
   PriorityTable priorities_;
   Participant participant_;
   OrphanCollector orphan_collector_;
