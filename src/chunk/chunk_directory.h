@@ -52,6 +52,11 @@ class ChunkDirectory {
     return run_removal(key, remove_temporary_file);
   }
 
+  // Makes the completed removals durable.
+  runtime::Future<std::monostate> sync_directory() {
+    return run_removal({}, [](runtime::Disk& disk, ChunkKey /*key*/) { disk.sync_directory(); });
+  }
+
   [[nodiscard]] std::string get_path(ChunkKey key) const {
     return disk_->get_path(get_chunk_file_name(key));
   }

@@ -16,6 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr runtime::Duration kDownloadTimeout = 10s;
+constexpr runtime::Duration kSnapshotPollInterval = 100ms;
 // After a failure, such as a full disk.
 constexpr runtime::Duration kMinBackoff = 10ms;
 constexpr runtime::Duration kMaxBackoff = 5s;
@@ -92,6 +93,9 @@ Task<Result<void>> ChunkFetcher::restore_chunk(ChunkKey key) {
 // block.
 Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
                                                        const proto::ChunkRecord& record) {
+  while (shard_.inbound_snapshots.get_transfer_count() > 0) {
+    co_await runtime::sleep_for(shard_.loop, kSnapshotPollInterval);
+  }
   co_await runtime::sleep_for(shard_.loop, reserve_bandwidth(shard_, record.length()));
   proto::ChunkReference reference;
   *reference.mutable_id() = make_chunk_id(group_, key);

@@ -75,8 +75,15 @@ bool ChunkGroup::is_valid(const proto::ChunkId& chunk, std::size_t length) const
 void ChunkGroup::fill_status(proto::ReplicaStatus& status) const {
   status.set_chunk_count(catalog_.get_chunk_count());
   status.set_chunk_bytes(catalog_.get_byte_count());
+  status.set_stored_bytes(status.stored_bytes() + catalog_.get_byte_count());
   status.set_missing_chunk_count(files_.get_missing_count());
   status.set_is_reconciling_chunks(files_.is_reconciling());
+}
+
+std::optional<raft::ChunkStatus> ChunkGroup::get_chunk_status() const {
+  return raft::ChunkStatus{
+      .complete_index = files_.holds_all_chunks() ? replica_.get_applied_index() : 0,
+      .missing_count = files_.get_missing_count()};
 }
 
 void ChunkGroup::load() {

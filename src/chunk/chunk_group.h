@@ -36,6 +36,8 @@ class ChunkGroup final : public replication::StateMachine {
   std::any apply(LogIndex index, std::string_view command) override;
   void on_leadership_gained(Term term) override { leader_.begin_term(term); }
   void on_leadership_lost() override { leader_.end_term(); }
+  [[nodiscard]] std::optional<raft::ChunkStatus> get_chunk_status() const override;
+  void set_writes_paused(bool is_paused) override { leader_.set_writes_paused(is_paused); }
 
  private:
   Task<Result<void>> store_chunk(proto::StoreChunkRequest& chunk);

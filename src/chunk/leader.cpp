@@ -15,6 +15,7 @@ namespace {
 
 // Every command carries the watermark, so a busy group needs no entry just for that.
 constexpr runtime::Duration kWatermarkDelay = std::chrono::milliseconds(200);
+constexpr runtime::Duration kOwnerCheckTimeout = std::chrono::seconds(1);
 constexpr runtime::Duration kMinCollectionInterval = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -30,12 +31,11 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
   if (write.data().empty() || write.data().size() > kMaxChunkBytes) {
     co_return Error::kInvalidArgument;
   }
-  // No partition would answer the collector for such a chunk.
-  const GroupId partition = get_partition(ObjectId{write.owner()});
-  if (!is_partition(partition) || !protocol::find_group(shard_.cluster_map, partition)) {
-    co_return Error::kStale;
+  if (const auto status = co_await check_owner(ObjectId{write.owner()}); !status) {
+    co_return status.error();
   }
   if (!replica_.get_leader_term()) co_return Error::kNotLeader;
+  if (are_writes_paused_) co_return Error::kUnavailable;
   auto reservation = shard_.write_budget.try_reserve(write.data().size());
   if (!reservation) co_return Error::kOverloaded;
 
@@ -50,6 +50,21 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
   }
   ++shard_.counters.chunks_written;
   co_return reference;
+}
+
+// Gives Error::kStale if no partition would answer the collector for a chunk of `owner`.
+Task<Result<void>> Leader::check_owner(ObjectId owner) {
+  const GroupId partition = get_partition(owner);
+  if (!is_partition(partition)) co_return Error::kStale;
+  if (protocol::find_group(shard_.cluster_map, partition) != nullptr) co_return {};
+  // The partition may be newer than the map.
+  proto::Request request;
+  request.set_group(to_underlying(partition));
+  request.mutable_get_load();
+  const Result<proto::Response> response = co_await shard_.caller.call(
+      std::move(request), shard_.loop.get_monotonic_time() + kOwnerCheckTimeout);
+  if (!response) co_return response.error();
+  co_return {};
 }
 
 Task<Result<void>> Leader::store_and_log(ChunkKey key, proto::WriteChunkRequest& write,

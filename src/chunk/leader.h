@@ -27,12 +27,15 @@ class Leader {
 
   void begin_term(Term term);
   void end_term() { collection_task_.cancel_all(); }
+  // While this is set, write_chunk gives Error::kUnavailable, and its caller tries another group.
+  void set_writes_paused(bool is_paused) { are_writes_paused_ = is_paused; }
 
   // Both give Error::kNotLeader unless the replica leads. write_chunk takes the data of `write`.
   Task<Result<proto::ChunkReference>> write_chunk(proto::WriteChunkRequest& write);
   Task<Result<void>> delete_chunks(const proto::DeleteChunksRequest& request);
 
  private:
+  Task<Result<void>> check_owner(ObjectId owner);
   Task<Result<void>> store_and_log(ChunkKey key, proto::WriteChunkRequest& write,
                                    MemoryBudget::Reservation reservation);
   // Returns whether the command added a chunk.
@@ -48,6 +51,7 @@ class Leader {
   const Catalog& catalog_;
   LocalFiles& files_;
   ChunkKey next_key_;
+  bool are_writes_paused_ = false;
   // The ids of the current term that are issued but neither proposed nor abandoned.
   absl::btree_set<ChunkKey> pending_keys_;
   runtime::TaskScope distributions_;

@@ -36,6 +36,10 @@ class LocalFiles {
   // The listed chunks that are known to have no intact file.
   [[nodiscard]] std::size_t get_missing_count() const { return fetcher_.get_missing_count(); }
   [[nodiscard]] bool is_reconciling() const { return reconciliation_.get_task_count() > 0; }
+  // True if every listed chunk is known to have a durable file.
+  [[nodiscard]] bool holds_all_chunks() const {
+    return !is_reconciling() && get_missing_count() == 0 && writes_.get_task_count() == 0;
+  }
 
  private:
   Task<Result<void>> write_file(SharedChunk chunk);

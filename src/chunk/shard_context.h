@@ -7,6 +7,7 @@
 #include "chunk/memory_budget.h"
 #include "chunk/options.h"
 #include "protocol/cluster.pb.h"
+#include "replication/transfer_limiter.h"
 #include "rpc/caller.h"
 #include "rpc/cluster_chunk_client.h"
 #include "runtime/disk.h"
@@ -43,6 +44,8 @@ struct ShardContext {
   rpc::ClusterChunkClient& chunk_client;
   const proto::ClusterMap& cluster_map;  // The owner may update it in place.
   ServiceOptions options;
+  // Fetches wait while the server receives snapshots, so that metadata is replicated first.
+  const replication::TransferLimiter& inbound_snapshots;
 
   MemoryBudget write_budget{options.max_write_bytes};
   MemoryBudget store_budget{options.max_store_bytes};

@@ -15,7 +15,8 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
       ConfigTable::load(path, {"file_system_id", "servers", "key_file", "authority_directory"});
   ClientConfig config{.file_system = FileSystemId{root.get_id("file_system_id")},
                       .key_file = root.get_path("key_file", path.stem() += ".key"),
-                      .authority_directory = root.get_path("authority_directory", "authority")};
+                      .authority_directory = root.get_path("authority_directory", "authority"),
+                      .source_path = std::filesystem::absolute(path)};
   for (const ConfigTable& server : root.get_tables("servers", {"id", "address"})) {
     const ServerId id{
         server.get_integer<std::uint32_t>("id", 1, std::numeric_limits<std::uint32_t>::max())};

@@ -18,6 +18,8 @@ struct ClientConfig {
   std::filesystem::path key_file;
   // The runtime::KeyAuthority of the cluster. Only commands that issue keys open it.
   std::filesystem::path authority_directory;
+  // The loaded file, if any. A client reads it again when no server that it knows answers.
+  std::filesystem::path source_path;
 };
 
 // Both throw a SetupError that names the file and the cause. Loading resolves relative paths

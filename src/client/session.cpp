@@ -1,10 +1,13 @@
 #include "client/session.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
+#include <vector>
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
@@ -15,13 +18,25 @@ namespace {
 
 constexpr std::chrono::milliseconds kMapPollInterval{5};
 
+std::vector<SeedServer> load_seeds(const ClientConfig& config) {
+  if (config.source_path.empty()) return config.servers;
+  try {
+    return load_client_config(config.source_path).servers;
+  } catch (const SetupError& error) {
+    spdlog::debug("cannot reload the config file: {}", error.what());
+    return config.servers;
+  }
+}
+
 rpc::RouterOptions make_router_options(const ClientConfig& config, const ClientOptions& options) {
-  if (!options.pinned_server) return {};
+  rpc::RouterOptions router_options{.load_seeds = std::bind_front(load_seeds, config)};
+  if (!options.pinned_server) return router_options;
   const ServerId server{*options.pinned_server};
   if (std::ranges::count(config.servers, server, &SeedServer::id) == 0) {
     throw SetupError(fmt::format("server {} is not in the config file", *options.pinned_server));
   }
-  return {.pinned_server = server};
+  router_options.pinned_server = server;
+  return router_options;
 }
 
 }  // namespace

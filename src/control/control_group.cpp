@@ -41,6 +41,7 @@ void ControlGroup::load() {
   if (const auto stored = replica_.get_store().get(kMapRow, kMapColumn)) {
     check(map_.emplace().ParseFromArray(stored->data(), static_cast<int>(stored->size())),
           "the stored cluster map is well formed");
+    on_map_changed_(*map_);
   }
 }
 
@@ -52,6 +53,7 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   if (!map_) {
     map_ = std::move(*decoded.mutable_seed_map());
     replica_.get_store().put(kMapRow, kMapColumn, map_->SerializeAsString());
+    on_map_changed_(*map_);
   }
   return {};
 }

@@ -79,6 +79,7 @@ class ShardService final : public Service {
                options,
                HybridClock(loop, options.max_clock_skew),
                EntryHistory(options.entry_history),
+               {},
                {}} {}
 
   std::unique_ptr<Partition> create_partition(replication::Replica& replica) override {

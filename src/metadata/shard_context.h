@@ -8,6 +8,7 @@
 #include "metadata/service.h"
 #include "metadata/state/lock.h"
 #include "protocol/conversions.h"
+#include "runtime/task_scope.h"
 
 namespace tetherfs::metadata {
 
@@ -63,6 +64,8 @@ struct ShardContext {
   HybridClock clock;
   EntryHistory entry_history;
   Counters counters;
+  // They outlast the term and the replica of the attempt.
+  runtime::TaskScope abort_deliveries;
 };
 
 [[nodiscard]] inline proto::Request make_request(GroupId partition) {

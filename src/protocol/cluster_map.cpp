@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/group_placement.h"
+
 namespace tetherfs::protocol {
 
 const proto::GroupPlacement* find_group(const proto::ClusterMap& map, GroupId group) {
@@ -22,7 +24,43 @@ std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& m
 }
 
 bool has_replica_on(const proto::GroupPlacement& group, ServerId server) {
-  return std::ranges::count(group.servers(), to_underlying(server)) != 0;
+  return find_replica_id(group, server).has_value();
+}
+
+const proto::ServerInfo* find_server(const proto::ClusterMap& map, ServerId server) {
+  const auto info = std::ranges::find(map.servers(), to_underlying(server), &proto::ServerInfo::id);
+  return info == map.servers().end() ? nullptr : &*info;
+}
+
+bool is_active(const proto::ClusterMap& map, ServerId server) {
+  const proto::ServerInfo* info = find_server(map, server);
+  return info != nullptr && info->state() == proto::ServerInfo::ACTIVE;
+}
+
+bool is_likely_leader(const proto::ClusterMap& map, GroupId group, ServerId server) {
+  const proto::GroupPlacement* placement = find_group(map, group);
+  return placement != nullptr && has_replica_on(*placement, server) && is_active(map, server);
+}
+
+std::vector<ServerId> list_hosts(const proto::ClusterMap& map, const proto::GroupPlacement& group) {
+  std::vector<ServerId> hosts;
+  std::ptrdiff_t active_count = 0;
+  const auto add_host = [&](ServerId server) {
+    if (std::ranges::count(hosts, server) != 0) return;
+    hosts.insert(is_active(map, server) ? hosts.begin() + active_count++ : hosts.end(), server);
+  };
+  for (const std::uint32_t server : group.servers()) add_host(ServerId{server});
+  for (const proto::ReplicaIdentity& replica : group.replicas()) {
+    add_host(ServerId{replica.server()});
+  }
+  return hosts;
+}
+
+ServerId get_next_host(const proto::ClusterMap& map, const proto::GroupPlacement& group,
+                       ServerId server) {
+  const std::vector<ServerId> hosts = list_hosts(map, group);
+  const auto host = std::ranges::find(hosts, server);
+  return hosts.end() - host > 1 ? *std::next(host) : hosts.front();
 }
 
 std::chrono::milliseconds get_lock_lease_period(const proto::FileSystemParameters& parameters) {

@@ -16,7 +16,26 @@ inline constexpr std::chrono::seconds kDefaultLockLeasePeriod{15};
 // Returns every group in ascending order: the partitions, the control group, the chunk groups.
 [[nodiscard]] std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& map);
 
+// True also for a server that a pending move adds or removes.
 [[nodiscard]] bool has_replica_on(const proto::GroupPlacement& group, ServerId server);
+
+// Returns null if `map` has no such server.
+[[nodiscard]] const proto::ServerInfo* find_server(const proto::ClusterMap& map, ServerId server);
+
+// False if `map` does not list `server`, or lists it in another state.
+[[nodiscard]] bool is_active(const proto::ClusterMap& map, ServerId server);
+
+// True if `server` is active and has a replica of `group`.
+[[nodiscard]] bool is_likely_leader(const proto::ClusterMap& map, GroupId group, ServerId server);
+
+// Returns the hosts of the replicas of `group` in the order in which to try them: the active
+// servers first, and otherwise in the order of preference for leadership.
+[[nodiscard]] std::vector<ServerId> list_hosts(const proto::ClusterMap& map,
+                                               const proto::GroupPlacement& group);
+
+// Returns the host after `server` in list_hosts, or the first one if there is none.
+[[nodiscard]] ServerId get_next_host(const proto::ClusterMap& map,
+                                     const proto::GroupPlacement& group, ServerId server);
 
 [[nodiscard]] std::chrono::milliseconds get_lock_lease_period(
     const proto::FileSystemParameters& parameters);

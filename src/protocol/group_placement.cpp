@@ -51,8 +51,7 @@ void start_move(proto::GroupPlacement& placement, const proto::GroupMove& move) 
   replica.set_replica_id(move.version());
 }
 
-bool is_move_complete(const proto::GroupPlacement& placement, const proto::ReplicaStatus& status) {
-  const proto::Membership& membership = status.membership();
+bool fulfills_move(const proto::GroupPlacement& placement, const proto::Membership& membership) {
   const auto has_placed_id = [&](std::uint32_t server) {
     return find_replica_id(placement, ServerId{server}) ==
            get_replica_id(membership, ServerId{server});
@@ -61,6 +60,10 @@ bool is_move_complete(const proto::GroupPlacement& placement, const proto::Repli
          membership.learners().empty() &&
          absl::c_is_permutation(membership.voters(), get_target_servers(placement)) &&
          absl::c_all_of(membership.voters(), has_placed_id);
+}
+
+bool is_move_complete(const proto::GroupPlacement& placement, const proto::ReplicaStatus& status) {
+  return fulfills_move(placement, status.membership());
 }
 
 void finish_move(proto::GroupPlacement& placement) {

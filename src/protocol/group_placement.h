@@ -23,6 +23,10 @@ namespace tetherfs::protocol {
 // remove_server is 0 or in `servers`, and its add_server is 0, remove_server or not in `servers`.
 void start_move(proto::GroupPlacement& placement, const proto::GroupMove& move);
 
+// True if `membership` is the result of the pending move.
+[[nodiscard]] bool fulfills_move(const proto::GroupPlacement& placement,
+                                 const proto::Membership& membership);
+
 // True if `status`, from any replica of the group and of any age, proves the pending move complete.
 [[nodiscard]] bool is_move_complete(const proto::GroupPlacement& placement,
                                     const proto::ReplicaStatus& status);

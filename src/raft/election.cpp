@@ -5,6 +5,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "protocol/group_placement.h"
 #include "raft/node.h"
 
 namespace tetherfs::raft {
@@ -25,16 +26,35 @@ std::uint32_t count_preceding_voters(const proto::Membership& membership, Server
 
 }  // namespace
 
+// The log may list an earlier replica of this server as a voter.
+bool Node::can_campaign() const {
+  const proto::Membership& membership = log_.get_membership();
+  return is_voter(membership, id_) && protocol::get_replica_id(membership, id_) == replica_id_;
+}
+
+void Node::set_yields_elections(bool yields_elections) {
+  if (std::exchange(yields_elections_, yields_elections) != yields_elections) {
+    election_ticks_ += get_yield_ticks();
+  }
+}
+
+// Exceeds the longest wait of a voter that does not yield.
+std::uint32_t Node::get_yield_ticks() const {
+  return yields_elections_ ? 2 * options_.election_timeout_ticks : 0;
+}
+
 void Node::suspect_peer(ServerId peer) {
   if (is_leader() || get_leader() != peer) return;
   become_follower(std::nullopt);
   election_ticks_ =
-      kCampaignSpacingTicks * count_preceding_voters(log_.get_membership(), id_, peer);
+      kCampaignSpacingTicks * count_preceding_voters(log_.get_membership(), id_, peer) +
+      get_yield_ticks();
   if (election_ticks_ == 0) campaign();
 }
 
 void Node::wait_for_other_election() {
-  election_ticks_ = options_.election_timeout_ticks + random_() % options_.election_timeout_ticks;
+  election_ticks_ = options_.election_timeout_ticks + random_() % options_.election_timeout_ticks +
+                    get_yield_ticks();
 }
 
 void Node::schedule_election_retry() {
@@ -53,7 +73,7 @@ void Node::tick_election() {
 }
 
 void Node::campaign() {
-  if (get_leader() || !is_voter(log_.get_membership(), id_)) return;
+  if (get_leader() || !can_campaign()) return;
   if (!std::holds_alternative<Candidate>(role_)) role_ = Candidate{};
   schedule_election_retry();
   request_votes(/*is_pre_vote=*/true);

@@ -53,9 +53,12 @@ void Node::handle_heartbeat_request(ServerId leader, const proto::HeartbeatReque
     commit_index_ = std::max(commit_index_, request.commit_index());
   }
   proto::RaftMessage message;
-  message.mutable_heartbeat_response()->set_commit_index(commit_index_);
-  message.mutable_heartbeat_response()->set_applied_index(applied_index_);
-  message.mutable_heartbeat_response()->set_read_round(request.read_round());
+  proto::HeartbeatResponse& response = *message.mutable_heartbeat_response();
+  response.set_commit_index(commit_index_);
+  response.set_applied_index(applied_index_);
+  response.set_read_round(request.read_round());
+  response.set_complete_index(chunk_status_.complete_index);
+  response.set_missing_chunk_count(chunk_status_.missing_count);
   send(leader, std::move(message));
 }
 

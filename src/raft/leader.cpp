@@ -178,6 +178,7 @@ void Node::handle_heartbeat_response(ServerId sender, const proto::HeartbeatResp
     return;
   progress->commit_index = std::max(progress->commit_index.value_or(0), response.commit_index());
   progress->applied_index = response.applied_index();
+  progress->chunks = {response.complete_index(), response.missing_chunk_count()};
   progress->read_round = std::max(progress->read_round, response.read_round());
 }
 

@@ -41,6 +41,7 @@ void Node::restart_replication(ServerId member) {
   if (progress == nullptr) return;
   progress->reset(Mode::kProbe, log_.get_last_index() + 1);
   progress->commit_index.reset();
+  progress->chunks = {};
 }
 
 void Node::replicate(ServerId member, Progress& progress, Output& output) {

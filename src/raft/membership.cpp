@@ -36,6 +36,11 @@ bool is_voter(const proto::Membership& membership, ServerId server) {
   return absl::c_linear_search(membership.voters(), to_underlying(server));
 }
 
+bool is_member(const proto::Membership& membership, ServerId server) {
+  return is_voter(membership, server) ||
+         absl::c_linear_search(membership.learners(), to_underlying(server));
+}
+
 bool is_valid(const proto::Membership& membership) {
   ServerList members = get_members(membership);
   if (membership.voters().empty() || members.size() > kMaxMemberCount) return false;

@@ -23,6 +23,7 @@ using ServerList = absl::InlinedVector<ServerId, 6>;
 [[nodiscard]] ServerList get_members(const proto::Membership& membership);
 
 [[nodiscard]] bool is_voter(const proto::Membership& membership, ServerId server);
+[[nodiscard]] bool is_member(const proto::Membership& membership, ServerId server);
 
 // True if there is a voter, and there are at most kMaxMemberCount members with distinct nonzero
 // ids.

@@ -7,6 +7,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/check.h"
+#include "protocol/group_placement.h"
 
 namespace tetherfs::raft {
 
@@ -14,14 +15,16 @@ namespace {
 
 bool is_request(const proto::RaftMessage& message) {
   return message.has_vote_request() || message.has_append_request() ||
-         message.has_heartbeat_request() || message.has_snapshot_chunk();
+         message.has_heartbeat_request() || message.has_snapshot_chunk() ||
+         message.has_timeout_now();
 }
 
 }  // namespace
 
 Node::Node(ServerId id, Options options, HardState hard_state, Log log, LogIndex commit_index,
-           std::uint64_t random_seed)
+           std::uint64_t random_seed, ReplicaId replica_id)
     : id_(id),
+      replica_id_(replica_id),
       options_(options),
       hard_state_(hard_state),
       log_(std::move(log)),
@@ -45,8 +48,30 @@ bool Node::is_reachable(ServerId peer) const {
   return peer == id_ || absl::c_linear_search(reachable_peers_, peer);
 }
 
+// A request may come from a member that this node's log does not list yet.
+bool Node::is_from_current_peer(ServerId sender, const proto::RaftMessage& message) const {
+  const proto::Membership& membership = log_.get_membership();
+  const auto is_from_member = [&] {
+    return is_member(membership, sender) &&
+           protocol::get_replica_id(membership, sender) == message.sender_replica_id();
+  };
+  if (!is_request(message)) return is_from_member();
+  if (message.receiver_replica_id() != replica_id_) return false;
+  return !message.has_vote_request() || get_leader().value_or(sender) == sender || is_from_member();
+}
+
+void Node::stamp_message(ServerId receiver, proto::RaftMessage& message) const {
+  message.set_term(get_term());
+  message.set_sender_replica_id(replica_id_);
+  if (is_request(message)) {
+    message.set_receiver_replica_id(protocol::get_replica_id(log_.get_membership(), receiver));
+  }
+}
+
 void Node::receive(ServerId sender, proto::RaftMessage message) {
-  if (accept_term(sender, message)) dispatch(sender, message);
+  if (is_from_current_peer(sender, message) && accept_term(sender, message)) {
+    dispatch(sender, message);
+  }
 }
 
 bool Node::accept_leader(ServerId sender, Term term) {
@@ -96,7 +121,7 @@ void Node::dispatch(ServerId sender, proto::RaftMessage& message) {
       handle_heartbeat_response(sender, message.heartbeat_response());
       break;
     case proto::RaftMessage::kTimeoutNow:
-      if (!is_leader() && is_voter(log_.get_membership(), id_)) start_election();
+      if (!is_leader() && can_campaign()) start_election();
       break;
     case proto::RaftMessage::kSnapshotChunk:
     case proto::RaftMessage::kSnapshotResponse:
@@ -115,7 +140,7 @@ void Node::tick() {
 
 bool Node::needs_tick() const {
   if (const auto* leader = std::get_if<Leader>(&role_)) return leader_needs_tick(*leader);
-  return !get_leader() && is_voter(log_.get_membership(), id_);
+  return !get_leader() && can_campaign();
 }
 
 void Node::set_reachable(ServerId peer, bool is_reachable) {
@@ -194,12 +219,12 @@ bool Node::has_unwritten_state() const {
 }
 
 void Node::send(ServerId receiver, proto::RaftMessage message) {
-  message.set_term(get_term());
+  stamp_message(receiver, message);
   outbox_.add({receiver, std::move(message)});
 }
 
 void Node::send_when_durable(ServerId receiver, proto::RaftMessage message) {
-  message.set_term(get_term());
+  stamp_message(receiver, message);
   outbox_.add_after_write(last_write_ + (has_unwritten_state() ? 1 : 0),
                           {receiver, std::move(message)});
 }

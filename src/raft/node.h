@@ -76,7 +76,7 @@ class Node {
   // `log` and `hard_state` are durable, and the entries up to `commit_index` are applied. All
   // peers start as unreachable.
   Node(ServerId id, Options options, HardState hard_state, Log log, LogIndex commit_index,
-       std::uint64_t random_seed);
+       std::uint64_t random_seed, ReplicaId replica_id = 0);
 
   [[nodiscard]] Term get_term() const { return hard_state_.term; }
   [[nodiscard]] bool is_leader() const { return std::holds_alternative<Leader>(role_); }
@@ -84,6 +84,12 @@ class Node {
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   [[nodiscard]] const Log& get_log() const { return log_; }
   [[nodiscard]] bool is_reachable(ServerId peer) const;
+
+  // False for a request to another replica of this server, for a response from a replica that is
+  // no member, and for the candidacy of such a replica while there is a leader.
+  [[nodiscard]] bool is_from_current_peer(ServerId sender, const proto::RaftMessage& message) const;
+  // Sets the term and the replica ids of `message`.
+  void stamp_message(ServerId receiver, proto::RaftMessage& message) const;
 
   // `message` satisfies is_well_formed. Snapshot messages are the driver's and are ignored.
   void receive(ServerId sender, proto::RaftMessage message);
@@ -93,6 +99,7 @@ class Node {
   // All writes up to `write` are durable.
   void on_write_durable(WriteId write);
   void set_applied_index(LogIndex index) { applied_index_ = index; }
+  void set_chunk_status(ChunkStatus status) { chunk_status_ = status; }
 
   // Sets whether messages pass in both directions. A leader sends nothing to an unreachable member,
   // and steps down once a majority is unreachable.
@@ -104,6 +111,8 @@ class Node {
 
   // Starts a pre-vote, if this node is a voter without a leader.
   void campaign();
+  // While this is set, the node campaigns only after the other voters have had time to win.
+  void set_yields_elections(bool yields_elections);
 
   // Returns the index of the new entry. Fails with Error::kNotLeader, or with Error::kOverloaded
   // at Options::max_uncommitted_bytes and during a leadership transfer.
@@ -179,6 +188,8 @@ class Node {
   void send_when_durable(ServerId receiver, proto::RaftMessage message);
 
   // election.cpp
+  [[nodiscard]] bool can_campaign() const;
+  [[nodiscard]] std::uint32_t get_yield_ticks() const;
   void tick_election();
   void wait_for_other_election();
   void schedule_election_retry();
@@ -220,17 +231,20 @@ class Node {
   void advance_commit_index(const Leader& leader);
 
   ServerId id_;
+  ReplicaId replica_id_;
   Options options_;
   HardState hard_state_;
   Log log_;
   LogIndex commit_index_;
   LogIndex applied_index_;
+  ChunkStatus chunk_status_;
   std::variant<Follower, Candidate, Leader> role_;
   ServerList reachable_peers_;
 
   // Counts down while there is no leader.
   std::uint32_t election_ticks_ = 0;
   std::uint32_t election_attempt_count_ = 0;
+  bool yields_elections_ = false;
   std::minstd_rand random_;
 
   bool is_hard_state_unwritten_ = false;

@@ -11,6 +11,13 @@ namespace tetherfs::raft {
 // Numbers a leader's rounds of heartbeats that confirm read barriers.
 using ReadRound = std::uint64_t;
 
+// The data that a chunk group's entries refer to, as far as one member holds it. The node only
+// carries it from the members to their leader.
+struct ChunkStatus {
+  LogIndex complete_index = 0;  // The member holds every chunk that is listed up to this index.
+  std::uint64_t missing_count = 0;
+};
+
 // What a leader knows about one other member.
 struct Progress {
   enum class Mode : std::uint8_t {
@@ -49,6 +56,7 @@ struct Progress {
   std::optional<LogIndex> commit_index;
   LogIndex applied_index = 0;  // As last reported. A restart lowers it.
   ReadRound read_round = 0;
+  ChunkStatus chunks;  // As last reported.
 };
 
 }  // namespace tetherfs::raft

@@ -20,6 +20,10 @@ struct Counters {
   std::uint64_t log_compactions = 0;
   std::uint64_t snapshots_sent = 0;
   std::uint64_t snapshots_installed = 0;
+  std::uint64_t snapshots_deferred = 0;
+  std::uint64_t snapshots_abandoned = 0;
+  std::uint64_t membership_changes = 0;
+  std::uint64_t replicas_deleted = 0;
   std::uint64_t peer_batches_sent = 0;
   std::uint64_t raft_messages_sent = 0;
 
@@ -36,6 +40,10 @@ struct Counters {
             {"log_compactions", log_compactions},
             {"snapshots_sent", snapshots_sent},
             {"snapshots_installed", snapshots_installed},
+            {"snapshots_deferred", snapshots_deferred},
+            {"snapshots_abandoned", snapshots_abandoned},
+            {"membership_changes", membership_changes},
+            {"replicas_deleted", replicas_deleted},
             {"peer_batches_sent", peer_batches_sent},
             {"raft_messages_sent", raft_messages_sent}};
   }

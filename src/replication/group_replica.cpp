@@ -4,9 +4,11 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "base/limits.h"
+#include "protocol/group_placement.h"
 #include "replication/stored_log.h"
 
 namespace tetherfs::replication {
@@ -16,26 +18,63 @@ namespace {
 // An append with such a command still fits in a frame with the rest of its batch.
 constexpr std::size_t kMaxCommandBytes = kMaxFrameBytes / 2;
 
+proto::Membership make_initial_membership(const proto::GroupPlacement& placement) {
+  proto::Membership membership;
+  *membership.mutable_voters() = placement.initial_servers();
+  if (!raft::is_valid(membership)) {
+    throw SetupError(fmt::format("group {} needs 1 to {} distinct nonzero server ids",
+                                 placement.group(), raft::kMaxMemberCount));
+  }
+  return membership;
+}
+
 }  // namespace
 
-GroupReplica::GroupReplica(ShardContext& shard, GroupId group,
-                           const proto::Membership& initial_membership, ServerId preferred_leader,
+GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
                            StateMachineFactory& create_state_machine)
     : shard_(shard),
-      group_(group),
-      preferred_leader_(preferred_leader),
-      initial_membership_(initial_membership),
-      store_(shard.store, group),
-      node_(recover_node(shard, group, store_, initial_membership)),
-      compactor_(get_parts()),
+      group_(GroupId{placement.group.group()}),
+      placement_(std::move(placement)),
+      replica_id_(protocol::find_replica_id(placement_.group, shard.server).value()),
+      initial_membership_(make_initial_membership(placement_.group)),
+      store_(shard.store, group_),
+      node_(recover_node(shard, group_, replica_id_, store_, initial_membership_)),
+      move_executor_(get_parts()),
+      leadership_policy_(get_parts()),
+      compactor_(get_parts(), snapshot_senders_),
       snapshot_receiver_(get_parts(), [this] {
         end_leadership();
         state_machine_->load();
       }) {
   state_machine_ = create_state_machine(*this);
   state_machine_->load();
-  track_members();
-  if (preferred_leader == shard.server) node_.campaign();
+  track_peers();
+  node_.set_yields_elections(!placement_.is_active(shard.server));
+  if (leadership_policy_.find_preferred_leader() == shard.server) node_.campaign();
+}
+
+void GroupReplica::close() {
+  end_leadership();
+  fetches_.cancel_all();
+  snapshot_senders_.clear();
+  snapshot_receiver_.cancel();
+  for (const ServerId peer : tracked_peers_) shard_.links.untrack_member(peer, group_);
+}
+
+void GroupReplica::set_placement(ReplicaPlacement placement) {
+  const std::optional<ServerId> preferred_leader = leadership_policy_.find_preferred_leader();
+  const ReplicaPlacement previous = std::exchange(placement_, std::move(placement));
+  if (leadership_policy_.find_preferred_leader() != preferred_leader) {
+    leadership_policy_.reset_in_sync_time();
+  }
+  node_.set_yields_elections(!placement_.is_active(shard_.server));
+  // The link to a server stays up when only its replica of this group is deleted.
+  for (const proto::ReplicaIdentity& replica : previous.group.replicas()) {
+    const ServerId server{replica.server()};
+    if (protocol::find_replica_id(placement_.group, server) != replica.replica_id()) {
+      node_.on_peer_restarted(server);
+    }
+  }
 }
 
 proto::Membership GroupReplica::get_applied_membership() const {
@@ -75,14 +114,34 @@ proto::ReplicaStatus GroupReplica::get_status() const {
   status.set_commit_index(node_.get_commit_index());
   status.set_applied_index(get_applied_index());
   status.set_is_serving(is_leading());
+  status.set_replica_id(replica_id_);
+  *status.mutable_membership() = get_applied_membership();
+  status.set_stored_bytes(store_.get_cell_bytes());
+  if (!is_leading()) return status;
   for (const ServerId member : raft::get_members(node_.get_log().get_membership())) {
-    if (is_leading() && node_.is_in_sync(member)) status.add_in_sync_servers(to_underlying(member));
+    if (node_.is_in_sync(member)) status.add_in_sync_servers(to_underlying(member));
+    if (member != shard_.server) add_member_progress(member, status);
   }
   return status;
 }
 
+void GroupReplica::add_member_progress(ServerId member, proto::ReplicaStatus& status) const {
+  const raft::Progress& progress = *node_.find_progress(member);
+  proto::MemberProgress& report = *status.add_members();
+  report.set_server(to_underlying(member));
+  report.set_is_reachable(node_.is_reachable(member));
+  report.set_match_index(progress.match_index);
+  report.set_missing_chunk_count(progress.chunks.missing_count);
+  if (const auto sender = snapshot_senders_.find(member); sender != snapshot_senders_.end()) {
+    report.set_snapshot_bytes(sender->second.get_sent_bytes());
+  }
+}
+
 void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
-  if (snapshot_receiver_.is_installing()) return;
+  if (snapshot_receiver_.is_installing() || !node_.is_from_current_peer(sender, message)) return;
+  if (message.has_heartbeat_request()) {
+    node_.set_chunk_status(state_machine_->get_chunk_status().value_or(raft::ChunkStatus{}));
+  }
   if (message.has_snapshot_chunk()) {
     snapshot_receiver_.handle_chunk(sender, message.term(),
                                     std::move(*message.mutable_snapshot_chunk()));
@@ -113,7 +172,7 @@ void GroupReplica::handle_link_event(ServerId peer, LinkEvent event) {
       node_.on_peer_restarted(peer);
       break;
   }
-  if (peer == preferred_leader_) preferred_leader_in_sync_time_ = {};
+  if (peer == leadership_policy_.find_preferred_leader()) leadership_policy_.reset_in_sync_time();
 }
 
 void GroupReplica::request_compaction(LogIndex index) {
@@ -126,16 +185,20 @@ void GroupReplica::tick() {
   for (auto& [member, transfer] : snapshot_senders_) {
     if (node_.needs_snapshot(member)) transfer.tick();
   }
+  snapshot_receiver_.tick();
   compactor_.tick();
-  tick_leadership_return();
+  if (!is_leading()) return;
+  move_executor_.tick(*state_machine_);
+  leadership_policy_.tick();
 }
 
 bool GroupReplica::needs_tick() const {
-  return node_.needs_tick() || compactor_.needs_tick() || can_return_leadership();
+  return node_.needs_tick() || compactor_.needs_tick() || snapshot_receiver_.needs_tick() ||
+         (is_leading() && (move_executor_.needs_tick() || leadership_policy_.needs_tick()));
 }
 
 std::optional<raft::WriteId> GroupReplica::write_output() {
-  track_members();
+  track_peers();
   raft::Output output = node_.take_output();
   for (raft::OutboundMessage& outbound : output.messages) {
     shard_.links.send(outbound.receiver, group_, std::move(outbound.message));
@@ -148,7 +211,7 @@ std::optional<raft::WriteId> GroupReplica::write_output() {
     snapshot_senders_.try_emplace(member, get_parts(), member);
   }
   if (!output.write) return std::nullopt;
-  encode_write(group_, *output.write, node_.get_log(), shard_.log_batch);
+  encode_write(group_, replica_id_, *output.write, node_.get_log(), shard_.log_batch);
   return output.write->id;
 }
 
@@ -182,17 +245,28 @@ bool GroupReplica::is_backlogged() const {
   return unapplied_bytes >= shard_.options.raft.max_uncommitted_bytes || shard_.log.is_backlogged();
 }
 
-void GroupReplica::track_members() {
-  const proto::Membership& membership = node_.get_log().get_membership();
-  if (absl::c_equal(membership.voters(), tracked_membership_.voters()) &&
-      absl::c_equal(membership.learners(), tracked_membership_.learners())) {
-    return;
+// Either the log or the placement may be behind, so the peers are those of both.
+void GroupReplica::track_peers() {
+  raft::ServerList peers = raft::get_members(node_.get_log().get_membership());
+  for (const proto::ReplicaIdentity& replica : placement_.group.replicas()) {
+    if (!absl::c_linear_search(peers, ServerId{replica.server()})) {
+      peers.push_back(ServerId{replica.server()});
+    }
   }
-  tracked_membership_ = membership;
-  for (const ServerId member : raft::get_members(membership)) {
-    if (member == shard_.server) continue;
-    shard_.links.track_member(member, group_);
-    node_.set_reachable(member, shard_.links.is_reachable(member, group_));
+  peers.erase(std::ranges::find(peers, shard_.server));
+  if (peers != tracked_peers_) set_tracked_peers(std::move(peers));
+}
+
+void GroupReplica::set_tracked_peers(raft::ServerList peers) {
+  for (const ServerId peer : peers) {
+    shard_.links.track_member(peer, group_);
+    node_.set_reachable(peer, shard_.links.is_reachable(peer, group_));
+  }
+  for (const ServerId peer : std::exchange(tracked_peers_, std::move(peers))) {
+    if (absl::c_linear_search(tracked_peers_, peer)) continue;
+    shard_.links.untrack_member(peer, group_);
+    node_.set_reachable(peer, false);
+    node_.suspect_peer(peer);
   }
 }
 
@@ -241,30 +315,13 @@ void GroupReplica::complete_barriers() {
 void GroupReplica::end_leadership() {
   if (!leader_term_) return;
   leader_term_.reset();
-  preferred_leader_in_sync_time_ = {};
+  move_executor_.resume_writes(*state_machine_);
   ++shard_.counters.leaderships_lost;
   state_machine_->on_leadership_lost();
   for (const Proposal& proposal : proposals_) proposal.result.set_value(Error::kInterrupted);
   for (const Barrier& barrier : barriers_) barrier.result.set_value(Error::kNotLeader);
   proposals_.clear();
   barriers_.clear();
-}
-
-bool GroupReplica::can_return_leadership() const {
-  return is_leading() && preferred_leader_ != shard_.server &&
-         node_.is_in_sync(preferred_leader_) &&
-         raft::is_voter(node_.get_log().get_membership(), preferred_leader_);
-}
-
-void GroupReplica::tick_leadership_return() {
-  if (!can_return_leadership()) {
-    preferred_leader_in_sync_time_ = {};
-    return;
-  }
-  preferred_leader_in_sync_time_ += shard_.options.tick_interval;
-  if (preferred_leader_in_sync_time_ < shard_.options.preferred_leader_delay) return;
-  preferred_leader_in_sync_time_ = {};
-  if (node_.transfer_leadership(preferred_leader_)) ++shard_.counters.leadership_transfers;
 }
 
 }  // namespace tetherfs::replication

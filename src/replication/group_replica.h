@@ -13,7 +13,9 @@
 #include "protocol/cluster.pb.h"
 #include "protocol/raft.pb.h"
 #include "raft/node.h"
+#include "replication/leadership_policy.h"
 #include "replication/log_compactor.h"
+#include "replication/move_executor.h"
 #include "replication/replica.h"
 #include "replication/shard_context.h"
 #include "replication/snapshot_receiver.h"
@@ -31,8 +33,9 @@ using StateMachineFactory = absl::AnyInvocable<std::unique_ptr<StateMachine>(Rep
 // calls write_output, then apply_committed_entries.
 class GroupReplica final : public Replica {
  public:
-  GroupReplica(ShardContext& shard, GroupId group, const proto::Membership& initial_membership,
-               ServerId preferred_leader, StateMachineFactory& create_state_machine);
+  // `placement` lists a replica for this server, and any data of the group on disk is that one's.
+  GroupReplica(ShardContext& shard, ReplicaPlacement placement,
+               StateMachineFactory& create_state_machine);
 
   [[nodiscard]] GroupId get_group() const override { return group_; }
   [[nodiscard]] storage::GroupStore& get_store() override { return store_; }
@@ -49,7 +52,11 @@ class GroupReplica final : public Replica {
   // Sets the fields that do not depend on the state machine.
   [[nodiscard]] proto::ReplicaStatus get_status() const;
 
+  // Ends the leadership and all activity. Afterwards only the methods of Replica may be called.
+  void close();
+
   // Events.
+  void set_placement(ReplicaPlacement placement);  // It lists the same replica for this server.
   void receive(ServerId sender, proto::RaftMessage message);
   void handle_link_event(ServerId peer, LinkEvent event);
   void on_write_durable(raft::WriteId write) { node_.on_write_durable(write); }
@@ -74,34 +81,36 @@ class GroupReplica final : public Replica {
     runtime::Promise<Result<void>> result;
   };
 
-  [[nodiscard]] ReplicaParts get_parts() { return {shard_, group_, node_, store_}; }
+  [[nodiscard]] ReplicaParts get_parts() { return {shard_, group_, node_, store_, placement_}; }
   [[nodiscard]] bool is_leading() const;
   [[nodiscard]] bool is_backlogged() const;
-  void track_members();
+  void track_peers();
+  void set_tracked_peers(raft::ServerList peers);
+  void add_member_progress(ServerId member, proto::ReplicaStatus& status) const;
   Task<void> fetch_entries(raft::Output::Fetch fetch);
   void apply_entry(LogIndex index);
   void complete_barriers();
   void end_leadership();
-  [[nodiscard]] bool can_return_leadership() const;
-  void tick_leadership_return();
 
   ShardContext& shard_;
   GroupId group_;
-  ServerId preferred_leader_;
+  ReplicaPlacement placement_;
+  ReplicaId replica_id_;
   proto::Membership initial_membership_;
   storage::GroupStore store_;
   raft::Node node_;
-  proto::Membership tracked_membership_;
+  raft::ServerList tracked_peers_;
 
   // The proposals and barriers belong to this term and are in order.
   std::optional<Term> leader_term_;
   std::deque<Proposal> proposals_;
   std::deque<Barrier> barriers_;
-  runtime::Duration preferred_leader_in_sync_time_{};
 
+  MoveExecutor move_executor_;
+  LeadershipPolicy leadership_policy_;
+  std::map<ServerId, SnapshotSender> snapshot_senders_;
   LogCompactor compactor_;
   SnapshotReceiver snapshot_receiver_;
-  std::map<ServerId, SnapshotSender> snapshot_senders_;
   runtime::TaskScope fetches_;
   std::unique_ptr<StateMachine> state_machine_;
 };

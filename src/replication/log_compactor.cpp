@@ -22,15 +22,19 @@ bool LogCompactor::needs_tick() const {
 }
 
 void LogCompactor::tick() {
+  const runtime::MonotonicTime now = replica_.shard.loop.get_monotonic_time();
+  extend_catch_up_period(now);
   if (!needs_tick()) return;
   if (replica_.store.get_durable_position().index < target_index_) {
     replica_.store.request_sync(target_index_);
     return;
   }
   if (is_needed_by_live_member(target_index_)) {
-    const runtime::MonotonicTime now = replica_.shard.loop.get_monotonic_time();
     if (!postponed_since_) postponed_since_ = now;
-    if (now - *postponed_since_ < replica_.shard.options.max_compaction_delay) return;
+    if (now - std::max(*postponed_since_, catch_up_end_time_) <
+        replica_.shard.options.max_compaction_delay) {
+      return;
+    }
   }
   postponed_since_.reset();
   replica_.shard.log_batch.compact_log(
@@ -39,13 +43,29 @@ void LogCompactor::tick() {
   ++replica_.shard.counters.log_compactions;
 }
 
+void LogCompactor::extend_catch_up_period(runtime::MonotonicTime now) {
+  const bool is_sending = std::ranges::any_of(snapshot_senders_, [](const auto& sender) {
+    return sender.second.find_accepted_index().has_value();
+  });
+  if (!is_sending) return;
+  catch_up_end_time_ = std::max(catch_up_end_time_, now) + 2 * replica_.shard.options.tick_interval;
+}
+
+// Returns the index after which a live `member` needs entries. One that waits for a snapshot needs
+// none yet.
+std::optional<LogIndex> LogCompactor::find_resume_index(ServerId member) const {
+  if (const auto sender = snapshot_senders_.find(member); sender != snapshot_senders_.end()) {
+    return sender->second.find_accepted_index();
+  }
+  const raft::Progress* progress = replica_.node.find_progress(member);
+  if (progress == nullptr || !replica_.node.is_reachable(member)) return std::nullopt;
+  return progress->match_index;
+}
+
 bool LogCompactor::is_needed_by_live_member(LogIndex index) const {
-  const raft::Node& node = replica_.node;
   return std::ranges::any_of(
-      raft::get_members(node.get_log().get_membership()), [&](ServerId member) {
-        const raft::Progress* progress = node.find_progress(member);
-        return progress != nullptr && node.is_reachable(member) && progress->match_index < index;
-      });
+      raft::get_members(replica_.node.get_log().get_membership()),
+      [&](ServerId member) { return find_resume_index(member).value_or(index) < index; });
 }
 
 }  // namespace tetherfs::replication

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "base/ids.h"
 #include "replication/replica_parts.h"
+#include "replication/snapshot_sender.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::replication {
@@ -11,7 +13,8 @@ namespace tetherfs::replication {
 // Discards a group's oldest entries once the store holds their effects durably.
 class LogCompactor {
  public:
-  explicit LogCompactor(ReplicaParts replica) : replica_(replica) {}
+  LogCompactor(ReplicaParts replica, const std::map<ServerId, SnapshotSender>& snapshot_senders)
+      : replica_(replica), snapshot_senders_(snapshot_senders) {}
 
   // Asks for the entries up to `index` to be discarded, as far as they are applied.
   void request_compaction(LogIndex index);
@@ -20,14 +23,20 @@ class LogCompactor {
   void enforce_retention();
 
   [[nodiscard]] bool needs_tick() const;
+  // Also call while a snapshot is being sent.
   void tick();
 
  private:
+  void extend_catch_up_period(runtime::MonotonicTime now);
+  [[nodiscard]] std::optional<LogIndex> find_resume_index(ServerId member) const;
   [[nodiscard]] bool is_needed_by_live_member(LogIndex index) const;
 
   ReplicaParts replica_;
+  const std::map<ServerId, SnapshotSender>& snapshot_senders_;
   LogIndex target_index_ = 0;
   std::optional<runtime::MonotonicTime> postponed_since_;
+  // Until then, the receiver of a snapshot may take the entries that were written during it.
+  runtime::MonotonicTime catch_up_end_time_ = runtime::MonotonicTime::min();
 };
 
 }  // namespace tetherfs::replication

@@ -29,6 +29,7 @@ struct ReplicationOptions {
   // if the write-ahead log exceeds its budget.
   std::uint64_t retained_entry_count = 100'000;
   // A leader postpones compaction for at most this long for a live member that needs the entries.
+  // A snapshot extends that by twice its own duration.
   runtime::Duration max_compaction_delay = std::chrono::minutes(1);
   // Entries per group and loop iteration, so that a replay does not delay liveness messages. Groups
   // that replay at the same time divide it among themselves.
@@ -36,6 +37,14 @@ struct ReplicationOptions {
 
   // Each transfer has one chunk in flight.
   std::size_t snapshot_chunk_bytes = 512 * kKibibyte;
+  // Both apply to a whole server, for sending and again for receiving.
+  std::uint32_t max_concurrent_snapshots = 4;
+  std::size_t snapshot_bytes_per_second = 128 * kMebibyte;
+  // Either side abandons a transfer that makes no progress for this long.
+  runtime::Duration snapshot_timeout = std::chrono::seconds(10);
+
+  // A chunk group refuses writes for at most this long at a time, so that its voters can change.
+  runtime::Duration max_write_pause = std::chrono::seconds(1);
 };
 
 }  // namespace tetherfs::replication

@@ -34,6 +34,17 @@ void PeerLinks::track_member(ServerId server, GroupId group) {
   if (peer.shard_count != 0) peer.links.try_emplace(get_shard(group, peer.shard_count));
 }
 
+void PeerLinks::untrack_member(ServerId server, GroupId group) {
+  Peer& peer = peers_.at(server);
+  peer.groups.erase(group);
+  std::erase_if(peer.links, [&](const auto& link) {
+    return std::ranges::none_of(peer.groups, [&](GroupId other) {
+      return get_shard(other, peer.shard_count) == link.first;
+    });
+  });
+  if (peer.groups.empty()) peers_.erase(server);
+}
+
 bool PeerLinks::carries_group(rpc::Endpoint endpoint, GroupId group) const {
   return find_endpoint(endpoint.server, group) == endpoint;
 }
@@ -132,10 +143,11 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
 
 std::optional<rpc::Endpoint> PeerLinks::find_endpoint(ServerId server, GroupId group) const {
   const auto peer = peers_.find(server);
-  if (peer == peers_.end() || peer->second.shard_count == 0) return std::nullopt;
-  const ShardIndex shard = get_shard(group, peer->second.shard_count);
-  if (!peer->second.links.contains(shard)) return std::nullopt;
-  return rpc::Endpoint{server, shard};
+  if (peer == peers_.end() || peer->second.shard_count == 0 ||
+      !peer->second.groups.contains(group)) {
+    return std::nullopt;
+  }
+  return rpc::Endpoint{server, get_shard(group, peer->second.shard_count)};
 }
 
 PeerLinks::Link* PeerLinks::find_link(rpc::Endpoint endpoint) {

@@ -37,7 +37,10 @@ class PeerLinks {
 
   // Maintains a link to the shard of `server` that hosts `group`.
   void track_member(ServerId server, GroupId group);
+  // Undoes track_member. A link ends, without an event, when it carries no group.
+  void untrack_member(ServerId server, GroupId group);
 
+  // True if `group` tracks the server of `endpoint` and is on that shard.
   [[nodiscard]] bool carries_group(rpc::Endpoint endpoint, GroupId group) const;
   [[nodiscard]] bool is_reachable(ServerId server, GroupId group) const;
   // True if any link to `server` is reachable.

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "protocol/raft.pb.h"
+#include "raft/progress.h"
 #include "storage/row_store.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
@@ -31,6 +32,11 @@ class StateMachine {
   // Follows each on_leadership_gained, before any entry of a later term is applied. Pending
   // proposals and barriers fail after this call.
   virtual void on_leadership_lost() = 0;
+
+  // Has a value for a group whose entries refer to chunks, which a new voter must hold.
+  [[nodiscard]] virtual std::optional<raft::ChunkStatus> get_chunk_status() const { return {}; }
+  // Asks the leader of such a group to accept no new chunks, so that its members can catch up.
+  virtual void set_writes_paused(bool /*is_paused*/) {}
 };
 
 // One member of a Raft group, as its state machine's service sees it.

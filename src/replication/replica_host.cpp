@@ -3,10 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include <fmt/format.h>
-
 #include "base/check.h"
-#include "raft/membership.h"
 #include "raft/validation.h"
 
 namespace tetherfs::replication {
@@ -14,7 +11,7 @@ namespace tetherfs::replication {
 ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
                          std::uint32_t shard_count, storage::WriteAheadLog& log,
                          storage::ShardStore& store, PeerTransport& transport,
-                         const ReplicationOptions& options,
+                         SnapshotLimiters& limiters, const ReplicationOptions& options,
                          StateMachineFactory create_state_machine)
     : endpoint_(endpoint),
       shard_count_(shard_count),
@@ -23,6 +20,7 @@ ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
              .server = endpoint.server,
              .log = log,
              .store = store,
+             .limiters = limiters,
              .options = options,
              .links = PeerLinks(transport, shard_.counters, loop.generate_random(),
                                 options.peer_timeout_ticks,
@@ -34,18 +32,28 @@ ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
   tick_timer_.start_after({}, [this] { tick(); });
 }
 
-void ReplicaHost::add_group(GroupId group, std::span<const ServerId> initial_voters,
-                            ServerId preferred_leader) {
-  if (slots_.contains(group)) return;
-  const proto::Membership membership = raft::make_membership(initial_voters);
-  check(get_shard(group, shard_count_) == endpoint_.shard, "the group belongs to this shard");
-  if (!raft::is_valid(membership)) {
-    throw SetupError(fmt::format("group {} needs 1 to {} distinct nonzero server ids",
-                                 to_underlying(group), raft::kMaxMemberCount));
+void ReplicaHost::place_replica(ReplicaPlacement placement) {
+  const GroupId group{placement.group.group()};
+  check(is_on_shard(group), "the group belongs to this shard");
+  if (GroupReplica* replica = find_replica(group)) {
+    replica->set_placement(std::move(placement));
+  } else {
+    slots_.emplace(group, Slot{std::make_unique<GroupReplica>(shard_, std::move(placement),
+                                                              create_state_machine_)});
   }
-  auto replica = std::make_unique<GroupReplica>(shard_, group, membership, preferred_leader,
-                                                create_state_machine_);
-  schedule_output(slots_.emplace(group, Slot{std::move(replica)}).first->second);
+  schedule_output(slots_.at(group));
+}
+
+std::unique_ptr<GroupReplica> ReplicaHost::close_replica(GroupId group) {
+  Slot* slot = find_slot(group);
+  if (slot == nullptr) return nullptr;
+  slot->replica->close();
+  // Its last records must precede the one that removes the group.
+  write_log_batch({});
+  for (auto* slots : {&scheduled_slots_, &ticking_slots_, &unapplied_slots_}) {
+    std::erase(*slots, slot);
+  }
+  return std::move(slots_.extract(group).mapped().replica);
 }
 
 GroupReplica* ReplicaHost::find_replica(GroupId group) {
@@ -132,10 +140,12 @@ void ReplicaHost::schedule_flush() {
 void ReplicaHost::flush() {
   is_flush_scheduled_ = false;
   const std::vector<Slot*> slots = std::exchange(scheduled_slots_, {});
-  SlotWrites writes;
+  GroupWrites writes;
   for (Slot* slot : slots) {
     slot->is_scheduled = false;
-    if (const auto write = slot->replica->write_output()) writes.emplace_back(slot, *write);
+    if (const auto write = slot->replica->write_output()) {
+      writes.emplace_back(slot->replica->get_group(), *write);
+    }
   }
   // The sync and the messages are under way while entries are applied.
   write_log_batch(std::move(writes));
@@ -160,10 +170,13 @@ void ReplicaHost::flush() {
   }
 }
 
-void ReplicaHost::write_log_batch(SlotWrites writes) {
+void ReplicaHost::write_log_batch(GroupWrites writes) {
   if (shard_.log_batch.is_empty()) return;
   shard_.log.write_batch(shard_.log_batch, shard_.loop, [this, writes = std::move(writes)] {
-    for (const auto& [slot, write] : writes) {
+    for (const auto& [group, write] : writes) {
+      // A successor of a closed replica opens only after a later batch is durable.
+      Slot* slot = find_slot(group);
+      if (slot == nullptr) continue;
       slot->replica->on_write_durable(write);
       schedule_output(*slot);
     }

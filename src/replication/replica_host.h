@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <span>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -34,17 +33,25 @@ class ReplicaHost {
   // The references must outlive the host, which takes over the drain callback of `store`.
   ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint, std::uint32_t shard_count,
               storage::WriteAheadLog& log, storage::ShardStore& store, PeerTransport& transport,
-              const ReplicationOptions& options, StateMachineFactory create_state_machine);
+              SnapshotLimiters& limiters, const ReplicationOptions& options,
+              StateMachineFactory create_state_machine);
   ReplicaHost(const ReplicaHost&) = delete;
   ReplicaHost& operator=(const ReplicaHost&) = delete;
 
-  // Opens the replica of `group`, which belongs to this shard, with whatever state the disk holds,
-  // and loads its state machine. Call it for each group after every start; a repeated call does
-  // nothing. `initial_voters` is the same on all members. Throws SetupError for unusable state.
-  void add_group(GroupId group, std::span<const ServerId> initial_voters,
-                 ServerId preferred_leader);
+  [[nodiscard]] bool is_on_shard(GroupId group) const {
+    return get_shard(group, shard_count_) == endpoint_.shard;
+  }
+  [[nodiscard]] ShardContext& get_context() { return shard_; }
 
-  // Returns null if `group` was not added. The replica lives as long as the host.
+  // These two are for the ReplicaManager, and must not be called from a state machine.
+
+  // Passes `placement` to the replica of its group. If that is not open, opens it with whatever
+  // state the disk holds and loads its state machine. Throws SetupError for unusable state.
+  void place_replica(ReplicaPlacement placement);
+  // Returns the closed replica, which writes and sends nothing more, or null if it was not open.
+  [[nodiscard]] std::unique_ptr<GroupReplica> close_replica(GroupId group);
+
+  // Returns null unless the replica is open.
   [[nodiscard]] GroupReplica* find_replica(GroupId group);
 
   // Returns false, with no effect, if `payload` is not a well-formed proto::PeerBatch.
@@ -67,7 +74,7 @@ class ReplicaHost {
     bool is_unapplied = false;
   };
 
-  using SlotWrites = std::vector<std::pair<Slot*, raft::WriteId>>;
+  using GroupWrites = std::vector<std::pair<GroupId, raft::WriteId>>;
 
   [[nodiscard]] Slot* find_slot(GroupId group);
   void handle_link_event(rpc::Endpoint endpoint, LinkEvent event);
@@ -75,7 +82,7 @@ class ReplicaHost {
   void schedule_output(Slot& slot);
   void schedule_flush();
   void flush();
-  void write_log_batch(SlotWrites writes);
+  void write_log_batch(GroupWrites writes);
   void resume_applying();
 
   rpc::Endpoint endpoint_;

@@ -6,6 +6,7 @@
 #include "replication/counters.h"
 #include "replication/options.h"
 #include "replication/peer_links.h"
+#include "replication/transfer_limiter.h"
 #include "runtime/event_loop.h"
 #include "storage/log_batch.h"
 #include "storage/shard_store.h"
@@ -19,6 +20,7 @@ struct ShardContext {
   ServerId server;
   storage::WriteAheadLog& log;
   storage::ShardStore& store;
+  SnapshotLimiters& limiters;
   const ReplicationOptions options;
   Counters counters;
   // The host writes and sends what these two have collected when it processes a replica's output.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/timer.h"
+
 namespace tetherfs::replication {
 
 SnapshotReceiver::SnapshotReceiver(ReplicaParts replica, runtime::Callback on_store_replaced)
@@ -15,12 +17,10 @@ void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotC
   if (replica_.node.commit_if_present(chunk.metadata())) {
     if (is_current()) {
       chunk_write_.cancel_all();
-      transfer_.reset();
+      abandon_transfer();
     }
-  } else if (!is_current() && chunk.sequence() == 0) {
-    chunk_write_.cancel_all();
-    replica_.store.begin_snapshot();
-    transfer_ = Transfer{transfer_id};
+  } else if (!is_current() && chunk.sequence() == 0 && !begin_transfer(sender, transfer_id)) {
+    return respond(sender, transfer_id, /*is_deferred=*/true);
   }
 
   if (!is_current() || chunk.sequence() != transfer_->next_sequence) {
@@ -30,16 +30,52 @@ void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotC
   }
 }
 
+void SnapshotReceiver::tick() {
+  if (!transfer_ || chunk_write_.get_task_count() > 0) return;
+  transfer_->idle_time += replica_.shard.options.tick_interval;
+  if (replica_.node.get_leader() != transfer_->sender ||
+      transfer_->idle_time >= replica_.shard.options.snapshot_timeout) {
+    abandon_transfer();
+  }
+}
+
+void SnapshotReceiver::cancel() {
+  chunk_write_.cancel_all();
+  transfer_.reset();
+}
+
+bool SnapshotReceiver::begin_transfer(ServerId sender, std::uint64_t transfer_id) {
+  chunk_write_.cancel_all();
+  if (transfer_) abandon_transfer();
+  TransferLimiter::Slot slot = replica_.shard.limiters.inbound.try_acquire_slot();
+  if (!slot) return false;
+  replica_.store.begin_snapshot();
+  transfer_ = Transfer{.id = transfer_id, .sender = sender, .slot = std::move(slot)};
+  return true;
+}
+
+void SnapshotReceiver::abandon_transfer() {
+  replica_.store.abandon_snapshot();
+  transfer_.reset();
+  ++replica_.shard.counters.snapshots_abandoned;
+}
+
 Task<void> SnapshotReceiver::store_chunk(ServerId sender, proto::SnapshotChunk chunk) {
+  runtime::EventLoop& loop = replica_.shard.loop;
+  co_await runtime::sleep_for(
+      loop, transfer_->slot->reserve_bandwidth(loop.get_monotonic_time(), chunk.data().size()));
   const Result<void> stored =
       co_await replica_.store.write_snapshot_chunk(std::move(*chunk.mutable_data()));
   ++transfer_->next_sequence;
+  transfer_->idle_time = {};
   // The node may have caught up, or lost its leader, during the write.
   if (stored && chunk.is_last() && replica_.node.get_leader() == sender &&
       !replica_.node.commit_if_present(chunk.metadata())) {
     co_await install_snapshot(chunk.metadata());
+    transfer_.reset();
+  } else if (!stored || chunk.is_last()) {
+    abandon_transfer();
   }
-  if (!stored || chunk.is_last()) transfer_.reset();
   respond(sender, chunk.transfer_id());
 }
 
@@ -55,14 +91,15 @@ Task<void> SnapshotReceiver::install_snapshot(const proto::SnapshotMetadata& met
   ++replica_.shard.counters.snapshots_installed;
 }
 
-void SnapshotReceiver::respond(ServerId sender, std::uint64_t transfer_id) {
+void SnapshotReceiver::respond(ServerId sender, std::uint64_t transfer_id, bool is_deferred) {
   proto::RaftMessage message;
   proto::SnapshotResponse& response = *message.mutable_snapshot_response();
   response.set_transfer_id(transfer_id);
   if (transfer_ && transfer_->id == transfer_id) {
     response.set_next_sequence(transfer_->next_sequence);
   } else {
-    response.set_is_ended(true);
+    response.set_is_deferred(is_deferred);
+    response.set_is_ended(!is_deferred);
   }
   replica_.send(sender, std::move(message));
 }

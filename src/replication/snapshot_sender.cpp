@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/timer.h"
+
 namespace tetherfs::replication {
 
 namespace {
@@ -13,44 +15,77 @@ constexpr std::uint64_t kMaxRetransmitTimeouts = 8;
 }  // namespace
 
 SnapshotSender::SnapshotSender(ReplicaParts replica, ServerId receiver)
-    : replica_(replica), receiver_(receiver), reader_(replica.store.create_snapshot_reader()) {
+    : replica_(replica), receiver_(receiver) {
+  try_start();
+}
+
+void SnapshotSender::try_start() {
+  slot_ = replica_.shard.limiters.outbound.try_acquire_slot();
+  if (!slot_) return;
+  reader_ = replica_.store.create_snapshot_reader();
   proto::SnapshotChunk& chunk = *message_.mutable_snapshot_chunk();
   chunk.set_transfer_id(replica_.shard.loop.generate_random());
   *chunk.mutable_metadata() =
       replica_.node.get_log().describe_prefix(reader_->get_position().index);
-  ++replica_.shard.counters.snapshots_sent;
-  chunk_read_.spawn(send_chunk(0));
+  send_new_chunk();
 }
 
 void SnapshotSender::handle_response(const proto::SnapshotResponse& response) {
   const proto::SnapshotChunk& chunk = message_.snapshot_chunk();
-  if (response.transfer_id() != chunk.transfer_id()) return;
+  if (!slot_ || response.transfer_id() != chunk.transfer_id()) return;
   if (response.is_ended()) {
     replica_.node.on_snapshot_ended(receiver_);
-  } else if (chunk_read_.get_task_count() == 0 && !chunk.is_last() &&
-             response.next_sequence() == chunk.sequence() + 1) {
-    chunk_read_.spawn(send_chunk(response.next_sequence()));
+  } else if (chunk_read_.get_task_count() > 0) {
+    return;
+  } else if (response.is_deferred() && chunk.sequence() == 0) {
+    slot_.reset();
+    reader_.reset();
+    waited_ticks_ = 0;
+    retry_ticks_ = 1 + replica_.shard.loop.generate_random() %
+                           replica_.shard.options.raft.election_timeout_ticks;
+    ++replica_.shard.counters.snapshots_deferred;
+  } else if (!chunk.is_last() && response.next_sequence() == chunk.sequence() + 1) {
+    if (chunk.sequence() == 0) ++replica_.shard.counters.snapshots_sent;
+    chunk_read_.spawn(read_next_chunk());
   }
 }
 
 void SnapshotSender::tick() {
-  if (chunk_read_.get_task_count() > 0 || ++waited_ticks_ < retransmit_ticks_) return;
-  waited_ticks_ = 0;
-  retransmit_ticks_ =
-      std::min(2 * retransmit_ticks_,
-               kMaxRetransmitTimeouts * replica_.shard.options.raft.election_timeout_ticks);
+  if (chunk_read_.get_task_count() > 0 || ++waited_ticks_ < retry_ticks_) return;
+  if (!slot_) return try_start();
+  const ReplicationOptions& options = replica_.shard.options;
+  if (options.tick_interval * static_cast<std::int64_t>(waited_ticks_) >=
+      options.snapshot_timeout) {
+    return replica_.node.on_snapshot_ended(receiver_);
+  }
+  retry_ticks_ +=
+      std::min(retry_ticks_, kMaxRetransmitTimeouts * options.raft.election_timeout_ticks);
   replica_.send(receiver_, message_);
 }
 
-Task<void> SnapshotSender::send_chunk(std::uint64_t sequence) {
+std::optional<LogIndex> SnapshotSender::find_accepted_index() const {
+  const bool is_accepted =
+      message_.snapshot_chunk().sequence() > 0 || chunk_read_.get_task_count() > 0;
+  return is_accepted ? std::optional(reader_->get_position().index) : std::nullopt;
+}
+
+Task<void> SnapshotSender::read_next_chunk() {
+  runtime::EventLoop& loop = replica_.shard.loop;
   storage::SnapshotChunk read =
       co_await reader_->read_chunk(replica_.shard.options.snapshot_chunk_bytes);
+  co_await runtime::sleep_for(
+      loop, slot_->reserve_bandwidth(loop.get_monotonic_time(), read.data.size()));
+  sent_bytes_ += read.data.size();
   proto::SnapshotChunk& chunk = *message_.mutable_snapshot_chunk();
-  chunk.set_sequence(sequence);
+  chunk.set_sequence(chunk.sequence() + 1);
   chunk.set_data(std::move(read.data));
   chunk.set_is_last(read.is_last);
+  send_new_chunk();
+}
+
+void SnapshotSender::send_new_chunk() {
   waited_ticks_ = 0;
-  retransmit_ticks_ = replica_.shard.options.raft.election_timeout_ticks;
+  retry_ticks_ = replica_.shard.options.raft.election_timeout_ticks;
   // A chunk claims leadership of the node's current term.
   if (replica_.node.needs_snapshot(receiver_)) replica_.send(receiver_, message_);
 }

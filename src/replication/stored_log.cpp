@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "base/big_endian.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::replication {
@@ -55,7 +56,18 @@ proto::Membership read_applied_membership(GroupId group, const storage::GroupSto
   return metadata.empty() ? initial_membership : decode_membership(group, metadata);
 }
 
-raft::Node recover_node(ShardContext& shard, GroupId group, const storage::GroupStore& store,
+std::string encode_replica_id(ReplicaId id) {
+  std::string extra;
+  append_big_endian(extra, id);
+  return extra;
+}
+
+ReplicaId decode_replica_id(const storage::HardState& hard_state) {
+  return hard_state.extra.size() < sizeof(ReplicaId) ? 0 : read_big_endian(hard_state.extra);
+}
+
+raft::Node recover_node(ShardContext& shard, GroupId group, ReplicaId replica_id,
+                        const storage::GroupStore& store,
                         const proto::Membership& initial_membership) {
   storage::RecoveredLog recovered = shard.log.take_recovered_log(group);
   const storage::LogPosition applied = store.get_applied_position();
@@ -80,16 +92,16 @@ raft::Node recover_node(ShardContext& shard, GroupId group, const storage::Group
   if (recovered.hard_state.vote != 0) {
     hard_state.vote = static_cast<ServerId>(recovered.hard_state.vote);
   }
-  return {shard.server,   shard.options.raft, hard_state,
-          std::move(log), applied.index,      shard.loop.generate_random()};
+  return {shard.server,  shard.options.raft,           hard_state, std::move(log),
+          applied.index, shard.loop.generate_random(), replica_id};
 }
 
-void encode_write(GroupId group, const raft::Output::Write& write, const raft::Log& log,
-                  storage::LogBatch& batch) {
+void encode_write(GroupId group, ReplicaId replica_id, const raft::Output::Write& write,
+                  const raft::Log& log, storage::LogBatch& batch) {
   if (write.hard_state) {
-    batch.set_hard_state(group,
-                         {.term = write.hard_state->term,
-                          .vote = to_underlying(write.hard_state->vote.value_or(ServerId{}))});
+    batch.set_hard_state(group, {.term = write.hard_state->term,
+                                 .vote = to_underlying(write.hard_state->vote.value_or(ServerId{})),
+                                 .extra = encode_replica_id(replica_id)});
   }
   if (!write.first_index) return;
   for (LogIndex index = *write.first_index; index <= log.get_last_index(); ++index) {

@@ -17,7 +17,8 @@ class Caller {
   //
   // A nonzero Response.error is returned as the Error. At the deadline the result is
   // Error::kOutcomeUnknown for a mutation that a server may have executed, otherwise
-  // Error::kUnavailable. A group that does not exist gives Error::kStale.
+  // Error::kUnavailable. A group gives Error::kStale only if the control group confirms that it
+  // does not exist.
   virtual Task<Result<proto::Response>> call(proto::Request request,
                                              runtime::MonotonicTime deadline) = 0;
 };

@@ -26,6 +26,7 @@ class Channel final : private runtime::ConnectionHandler {
   Task<Result<proto::Response>> call(proto::Request& request, runtime::MonotonicTime deadline);
   bool send_peer_batch(std::string_view payload);
   [[nodiscard]] std::size_t get_queued_bytes() const;
+  void fail_all_calls();
 
  private:
   struct PendingCall;
@@ -36,7 +37,6 @@ class Channel final : private runtime::ConnectionHandler {
   void finish_call(PendingCall& call, Result<proto::Response> result);
   void unregister_call(PendingCall& call);
   void fail_call(PendingCall& call);
-  void fail_all_calls();
 
   void on_frame(std::string_view frame) override;
   void on_partial_frame() override { monitor_.record_input(); }

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include <absl/container/flat_hash_set.h>
 
@@ -41,6 +43,20 @@ std::size_t compute_group_stride(const proto::ClusterMap& map) {
   return stride;
 }
 
+// Starts at an active server that `rotation` selects.
+std::vector<ServerId> order_for_reading(const proto::ClusterMap& map, GroupId group,
+                                        std::size_t rotation) {
+  std::vector<ServerId> hosts = protocol::list_hosts(map, *protocol::find_group(map, group));
+  const std::span active_hosts(
+      hosts.begin(), std::ranges::partition_point(
+                         hosts, [&](ServerId host) { return protocol::is_active(map, host); }));
+  if (!active_hosts.empty()) {
+    std::ranges::rotate(active_hosts, active_hosts.begin() + static_cast<std::ptrdiff_t>(
+                                                                 rotation % active_hosts.size()));
+  }
+  return hosts;
+}
+
 // Moves the bytes of `reply` to `data` and shortens `read` by them, unless they were damaged in
 // transit. Returns whether it did.
 bool accept_reply(proto::ReadChunkReply& reply, proto::ReadChunkRequest& read, std::string& data) {
@@ -62,14 +78,13 @@ bool accept_reply(proto::ReadChunkReply& reply, proto::ReadChunkRequest& read, s
 }  // namespace
 
 ClusterChunkClient::ClusterChunkClient(runtime::EventLoop& loop, runtime::Network& network,
-                                       Identity identity, const Router& router, PoolOptions options)
+                                       Identity identity, Router& router, PoolOptions options)
     : loop_(loop), router_(router), pool_(loop, network, identity, options) {}
 
 Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId owner,
                                                                     std::string data,
                                                                     MonotonicTime deadline) {
   if (data.empty() || data.size() > kMaxChunkBytes) co_return Error::kInvalidArgument;
-  const SharedClusterMap map = update_cluster_map();
   proto::Request request;
   proto::WriteChunkRequest& write = *request.mutable_write_chunk();
   write.set_owner(to_underlying(owner));
@@ -79,10 +94,11 @@ Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId own
   absl::flat_hash_set<std::uint32_t> full_groups;
   Backoff backoff(kMinBackoff, kMaxBackoff);
   Backoff overload_backoff(kMinOverloadBackoff, kMaxOverloadBackoff);
-  while (std::cmp_less(full_groups.size(), map->chunk_groups_size())) {
+  for (SharedClusterMap map = update_cluster_map();
+       std::cmp_less(full_groups.size(), map->chunk_groups_size()); map = update_cluster_map()) {
     const proto::GroupPlacement& group = choose_group(*map);
     if (full_groups.contains(group.group())) continue;
-    Result<proto::Response> response = co_await call_leader(group, request, deadline);
+    Result<proto::Response> response = co_await call_leader(*map, group, request, deadline);
     if (response) co_return std::move(*response->mutable_write_chunk());
     if (response.error() == Error::kStale) co_return Error::kStale;
     if (response.error() == Error::kNoSpace) {
@@ -102,20 +118,21 @@ const proto::GroupPlacement& ClusterChunkClient::choose_group(const proto::Clust
 
 // Makes one attempt. After a failure, the next one follows the leader hint or tries the next
 // replica.
-Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::GroupPlacement& group,
+Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::ClusterMap& map,
+                                                              const proto::GroupPlacement& group,
                                                               proto::Request& request,
                                                               MonotonicTime deadline) {
   const GroupId id{group.group()};
-  const auto& servers = group.servers();
-  const ServerId server = leaders_.try_emplace(id, ServerId{servers[0]}).first->second;
+  if (!leaders_.contains(id)) leaders_[id] = protocol::list_hosts(map, group).front();
+  const ServerId server = leaders_[id];
   request.set_group(group.group());
   Result<proto::Response> response = co_await call_replica(server, request, deadline);
   const bool is_leader_lost = response.has_error(Error::kNotLeader) ||
                               response.has_error(Error::kUnavailable) ||
                               response.has_error(Error::kInterrupted);
-  if (is_leader_lost && leaders_[id] == server) {
-    const auto index = std::ranges::find(servers, to_underlying(server)) - servers.begin();
-    leaders_[id] = ServerId{servers[static_cast<int>(index + 1) % servers.size()]};
+  if (const auto leader = leaders_.find(id);
+      is_leader_lost && leader != leaders_.end() && leader->second == server) {
+    leader->second = protocol::get_next_host(map, group, server);
   }
   co_return response;
 }
@@ -123,14 +140,15 @@ Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::Group
 Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference chunk,
                                                          std::uint32_t offset, std::uint32_t length,
                                                          MonotonicTime deadline) {
-  const SharedClusterMap map = update_cluster_map();
-  const GroupId id{chunk.id().group()};
-  const proto::GroupPlacement* group = protocol::find_group(*map, id);
-  if (group == nullptr || !is_chunk_group(id) || std::uint64_t{offset} + length > chunk.length()) {
+  const GroupId group{chunk.id().group()};
+  if (!is_chunk_group(group) || std::uint64_t{offset} + length > chunk.length()) {
     co_return Error::kInvalidArgument;
   }
+  if (const Result<void> status = co_await router_.confirm_group(group, deadline); !status) {
+    co_return status.has_error(Error::kStale) ? Error::kInvalidArgument : status.error();
+  }
   proto::Request request;
-  request.set_group(group->group());
+  request.set_group(to_underlying(group));
   proto::ReadChunkRequest& read = *request.mutable_read_chunk();
   *read.mutable_chunk() = chunk.id();
   read.set_offset(offset);
@@ -141,7 +159,7 @@ Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference c
   // One round can also end in kCorrupt if the chunk is deleted just after the leader has answered.
   bool was_corrupt = false;
   while (read.length() > 0) {
-    const Result<void> status = co_await read_from_replicas(*group, request, data, deadline);
+    const Result<void> status = co_await read_from_replicas(request, data, deadline);
     const bool is_corrupt = status.has_error(Error::kCorrupt);
     if (std::exchange(was_corrupt, is_corrupt) && is_corrupt) co_return Error::kCorrupt;
     if (status || is_corrupt) continue;
@@ -153,16 +171,15 @@ Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference c
 
 // Asks each replica in turn until one returns some of the requested bytes. Error::kCorrupt means
 // that none has the first of them, and that the leader listed the chunk.
-Task<Result<void>> ClusterChunkClient::read_from_replicas(const proto::GroupPlacement& group,
-                                                          proto::Request& request,
+Task<Result<void>> ClusterChunkClient::read_from_replicas(proto::Request& request,
                                                           std::string& data,
                                                           MonotonicTime deadline) {
-  const std::size_t replica_count = group.servers_size();
-  const std::size_t first_index = replica_offset_ + request.read_chunk().chunk().counter();
+  const SharedClusterMap map = update_cluster_map();
+  const std::vector<ServerId> hosts = order_for_reading(
+      *map, GroupId{request.group()}, replica_offset_ + request.read_chunk().chunk().counter());
   std::size_t defective_count = 0;
   bool is_listed = false;
-  for (std::size_t step = 0; step < replica_count; ++step) {
-    const ServerId server{group.servers(static_cast<int>((first_index + step) % replica_count))};
+  for (const ServerId server : hosts) {
     Result<proto::Response> response = co_await call_replica(server, request, deadline);
     if (response) {
       if (accept_reply(*response->mutable_read_chunk(), *request.mutable_read_chunk(), data)) {
@@ -175,7 +192,10 @@ Task<Result<void>> ClusterChunkClient::read_from_replicas(const proto::GroupPlac
     is_listed |= error == Error::kCorrupt;
     if (error == Error::kCorrupt || error == Error::kNotFound) ++defective_count;
   }
-  co_return is_listed&& defective_count == replica_count ? Error::kCorrupt : Error::kUnavailable;
+  // A newer map may list another replica.
+  const bool is_corrupt =
+      is_listed && defective_count == hosts.size() && newest_map_version_ <= map->version();
+  co_return is_corrupt ? Error::kCorrupt : Error::kUnavailable;
 }
 
 Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
@@ -191,7 +211,12 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
       current != endpoint && response && response->error() != 0) {
     response = co_await pool_.call(current, request, deadline);
   }
-  if (!response) co_return response;
+  if (!response) {
+    router_.request_map_refresh();
+    co_return response;
+  }
+  newest_map_version_ = std::max(newest_map_version_, response->map_version());
+  router_.observe_map_version(server, response->map_version());
   if (response->leader_hint() != 0) leaders_[group] = ServerId{response->leader_hint()};
   if (response->error() != 0) co_return decode_error(response->error());
   co_return response;
@@ -200,9 +225,10 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
 SharedClusterMap ClusterChunkClient::update_cluster_map() {
   if (cluster_map_ == router_.get_cluster_map()) return cluster_map_;
   cluster_map_ = router_.get_cluster_map();
-  for (const proto::ServerInfo& server : cluster_map_->servers()) {
-    pool_.set_address(ServerId{server.id()}, server.address());
-  }
+  pool_.set_servers(*cluster_map_);
+  absl::erase_if(leaders_, [&](const auto& leader) {
+    return !protocol::is_likely_leader(*cluster_map_, leader.first, leader.second);
+  });
   group_stride_ = compute_group_stride(*cluster_map_);
   group_index_ = static_cast<std::uint32_t>(loop_.generate_random());
   replica_offset_ = static_cast<std::uint32_t>(loop_.generate_random());

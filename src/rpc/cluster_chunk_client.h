@@ -25,10 +25,10 @@ inline constexpr PoolOptions kBulkPoolOptions{.silence_timeout = std::chrono::mi
 // pinned to a server. Any number of calls may run at once; the caller bounds their memory.
 class ClusterChunkClient final : public ChunkClient {
  public:
-  // `router` only supplies the cluster map, which must be loaded before the first call. The
+  // `router` only maintains the cluster map, which must be loaded before the first call. The
   // references must outlive the client. No Task of the client may resume after its destruction.
   ClusterChunkClient(runtime::EventLoop& loop, runtime::Network& network, Identity identity,
-                     const Router& router, PoolOptions options = kBulkPoolOptions);
+                     Router& router, PoolOptions options = kBulkPoolOptions);
 
   // Successive chunks go to groups with different leaders.
   Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::string data,
@@ -46,17 +46,19 @@ class ClusterChunkClient final : public ChunkClient {
  private:
   [[nodiscard]] SharedClusterMap update_cluster_map();
   [[nodiscard]] const proto::GroupPlacement& choose_group(const proto::ClusterMap& map);
-  Task<Result<proto::Response>> call_leader(const proto::GroupPlacement& group,
+  Task<Result<proto::Response>> call_leader(const proto::ClusterMap& map,
+                                            const proto::GroupPlacement& group,
                                             proto::Request& request,
                                             runtime::MonotonicTime deadline);
-  Task<Result<void>> read_from_replicas(const proto::GroupPlacement& group, proto::Request& request,
-                                        std::string& data, runtime::MonotonicTime deadline);
+  Task<Result<void>> read_from_replicas(proto::Request& request, std::string& data,
+                                        runtime::MonotonicTime deadline);
 
   runtime::EventLoop& loop_;
-  const Router& router_;
+  Router& router_;
   ConnectionPool pool_;
   SharedClusterMap cluster_map_;  // The map whose addresses `pool_` has.
   absl::flat_hash_map<GroupId, ServerId> leaders_;
+  std::uint64_t newest_map_version_ = 0;  // Of any response.
   std::size_t group_stride_ = 1;
   std::size_t group_index_ = 0;
   // Spreads the clients that read one chunk over its replicas.

@@ -1,5 +1,6 @@
 #include "rpc/connection_pool.h"
 
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -19,7 +20,28 @@ ConnectionPool::ConnectionPool(runtime::EventLoop& loop, runtime::Network& netwo
 ConnectionPool::~ConnectionPool() = default;
 
 void ConnectionPool::set_address(ServerId server, const std::string& address) {
+  const auto entry = servers_.find(server);
+  if (entry != servers_.end() && entry->second.address != address) remove_server(server);
   servers_[server].address = address;
+}
+
+void ConnectionPool::set_servers(const proto::ClusterMap& map) {
+  std::set<ServerId> removed_servers;
+  for (const auto& [id, server] : servers_) removed_servers.insert(id);
+  for (const proto::ServerInfo& server : map.servers()) {
+    set_address(ServerId{server.id()}, server.address());
+    removed_servers.erase(ServerId{server.id()});
+  }
+  for (const ServerId server : removed_servers) remove_server(server);
+}
+
+void ConnectionPool::remove_server(ServerId server) {
+  auto entry = channels_.lower_bound({.server = server});
+  while (entry != channels_.end() && entry->first.server == server) {
+    entry->second->fail_all_calls();
+    entry = channels_.erase(entry);
+  }
+  servers_.erase(server);
 }
 
 std::optional<std::uint32_t> ConnectionPool::get_shard_count(ServerId server) const {

@@ -56,9 +56,10 @@ class ConnectionPool {
   ConnectionPool& operator=(const ConnectionPool&) = delete;
   ~ConnectionPool();
 
-  // Sets the address for new connections to `server`. A Router does this for each server of its
-  // map. A server without an address is unavailable.
+  // A server without an address is unavailable. A change of address fails the calls to it.
   void set_address(ServerId server, const std::string& address);
+  // Sets the address of each server of `map`, and forgets all others. A Router does this.
+  void set_servers(const proto::ClusterMap& map);
 
   // Returns the count from the server's latest handshake. It may be out of date after a restart, so
   // a receiver must tolerate traffic for a group of another shard.
@@ -103,6 +104,7 @@ class ConnectionPool {
     bool is_unresponsive = false;
   };
 
+  void remove_server(ServerId server);
   // Returns null if the server has no address.
   Channel* find_or_create_channel(Endpoint endpoint);
 

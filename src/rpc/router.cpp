@@ -5,7 +5,6 @@
 
 #include <absl/algorithm/container.h>
 #include <absl/container/inlined_vector.h>
-#include <spdlog/spdlog.h>
 
 #include "base/error_table.h"
 #include "protocol/cluster_map.h"
@@ -72,19 +71,9 @@ struct Router::Attempt {
   std::optional<ServerId> server;  // Empty for the local handler.
 };
 
-SharedClusterMap make_seed_map(std::span<const SeedServer> seeds) {
-  auto cluster_map = std::make_shared<proto::ClusterMap>();
-  for (const SeedServer& seed : seeds) {
-    proto::ServerInfo& server = *cluster_map->add_servers();
-    server.set_id(to_underlying(seed.id));
-    server.set_address(seed.address);
-  }
-  return cluster_map;
-}
-
 Router::Router(runtime::EventLoop& loop, ConnectionPool& pool, SharedClusterMap cluster_map,
                RouterOptions options)
-    : loop_(loop), pool_(pool), options_(options) {
+    : loop_(loop), pool_(pool), options_(std::move(options)) {
   set_cluster_map(std::move(cluster_map));
 }
 
@@ -111,7 +100,8 @@ Task<Result<proto::Response>> Router::call_endpoint(Endpoint endpoint, proto::Re
 Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Request message,
                                                         MonotonicTime deadline) {
   if (route.target == Route::Target::kLeader && !protocol::find_group(*cluster_map_, route.group)) {
-    co_return Error::kStale;
+    const Result<void> status = co_await confirm_group(route.group, deadline);
+    if (!status) co_return status.error();
   }
   // Shared with local handlers, which may outlive this call.
   const auto request = std::make_shared<proto::Request>(std::move(message));
@@ -133,6 +123,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
       failure = Error::kIncompatible;
       break;
     }
+    if (options_.load_seeds && !route.round.is_overloaded) request_map_refresh();
     route.round = {};
     co_await runtime::sleep_for(loop_, std::min(backoff.draw_delay(loop_), deadline - now));
   }
@@ -179,8 +170,8 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
     if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
   }
   if (const proto::GroupPlacement* placement = protocol::find_group(*cluster_map_, route.group)) {
-    for (const std::uint32_t server : placement->servers()) {
-      if (const auto endpoint = find_untried_endpoint(route, ServerId{server})) return endpoint;
+    for (const ServerId server : protocol::list_hosts(*cluster_map_, *placement)) {
+      if (const auto endpoint = find_untried_endpoint(route, server)) return endpoint;
     }
   }
   // Another server may reach replicas that this host cannot.
@@ -194,10 +185,12 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
 
 std::optional<Endpoint> Router::choose_any_server(const Route& route) {
   const std::size_t server_count = cluster_map_->servers_size();
-  for (std::size_t step = 0; step < server_count; ++step) {
+  // The first pass takes only active servers.
+  for (std::size_t step = 0; step < 2 * server_count; ++step) {
     const std::size_t index = (any_server_index_ + step) % server_count;
-    const ServerId server{cluster_map_->servers(static_cast<int>(index)).id()};
-    if (const auto endpoint = find_untried_endpoint(route, server)) {
+    const proto::ServerInfo& server = cluster_map_->servers(static_cast<int>(index));
+    if (step < server_count && server.state() != proto::ServerInfo::ACTIVE) continue;
+    if (const auto endpoint = find_untried_endpoint(route, ServerId{server.id()})) {
       any_server_index_ = index;
       return endpoint;
     }
@@ -215,38 +208,13 @@ std::optional<Endpoint> Router::find_untried_endpoint(const Route& route, Server
 void Router::learn_from_response(const Route& route, std::optional<ServerId> server,
                                  const proto::Response& response) {
   observe_time(Timestamp(runtime::Duration(response.time())));
+  if (server && !response.has_cluster_map()) observe_map_version(*server, response.map_version());
   if (route.target != Route::Target::kLeader) return;
   if (response.leader_hint() != 0) {
     set_cached_leader(route.group, ServerId{response.leader_hint()});
   } else if (server && (response.error() == 0 ||
                         get_retry_class(decode_error(response.error())) == RetryClass::kFinal)) {
     set_cached_leader(route.group, *server);
-  }
-}
-
-Task<Result<void>> Router::refresh_cluster_map(MonotonicTime deadline) {
-  proto::Request request;
-  request.mutable_get_cluster_map();
-  Result<proto::Response> response = co_await call_any_server(std::move(request), deadline);
-  if (!response) co_return response.error();
-
-  proto::ClusterMap& fetched_map = *response->mutable_cluster_map();
-  if (fetched_map.servers().empty() || fetched_map.partitions().empty()) {
-    spdlog::error("a server returned a cluster map without servers or partitions");
-    co_return Error::kIncompatible;
-  }
-  if (fetched_map.version() > cluster_map_->version() || cluster_map_->partitions().empty()) {
-    set_cluster_map(std::make_shared<const proto::ClusterMap>(std::move(fetched_map)));
-  }
-  co_return {};
-}
-
-void Router::set_cluster_map(SharedClusterMap cluster_map) {
-  cluster_map_ = std::move(cluster_map);
-  // Spreads the clients that started from the same seed server.
-  any_server_index_ = static_cast<std::uint32_t>(loop_.generate_random());
-  for (const proto::ServerInfo& server : cluster_map_->servers()) {
-    pool_.set_address(ServerId{server.id()}, server.address());
   }
 }
 

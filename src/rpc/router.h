@@ -1,10 +1,12 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/any_invocable.h>
@@ -36,6 +38,12 @@ struct RouterOptions {
   // The delay between rounds of attempts doubles from the first to the second value, with jitter.
   runtime::Duration min_backoff = std::chrono::milliseconds(1);
   runtime::Duration max_backoff = std::chrono::milliseconds(25);
+
+  // For a long-lived client: returns the servers of its current config, which are asked when no
+  // server of the map answers. If this is set, the Router also asks for a newer map after each
+  // failed round of attempts, and at the following interval.
+  std::function<std::vector<SeedServer>()> load_seeds;
+  runtime::Duration map_poll_interval = std::chrono::seconds(30);
 };
 
 // Chooses the server for each request, and retries. Every call follows the contract of
@@ -50,6 +58,7 @@ class Router final : public Caller {
   // request.group(). `request` outlives the Task.
   using LocalHandler =
       absl::AnyInvocable<std::optional<Task<proto::Response>>(const proto::Request& request)>;
+  using MapHandler = absl::AnyInvocable<void(SharedClusterMap)>;
 
   // `loop` and `pool` must outlive the Router. No Task of the Router may resume after its
   // destruction, but a suspended one may be destroyed then.
@@ -70,6 +79,17 @@ class Router final : public Caller {
 
   // Fetches the map from any server, and adopts it if it is newer or the current map has no groups.
   Task<Result<void>> refresh_cluster_map(runtime::MonotonicTime deadline);
+  // The same with one attempt at `server`, which waits up to `wait_time` for a newer map.
+  Task<Result<void>> fetch_cluster_map(ServerId server, runtime::Duration wait_time = {});
+  // Succeeds once the map has `group`. Error::kStale means that the group did not exist at some
+  // time during the call, as the control group has confirmed. Otherwise Error::kUnavailable.
+  Task<Result<void>> confirm_group(GroupId group, runtime::MonotonicTime deadline);
+  // Each starts a paced refresh in the background; the first only if `version` is newer. The Router
+  // does so with each Response.map_version.
+  void observe_map_version(ServerId server, std::uint64_t version);
+  void request_map_refresh();
+  // `handler` runs with each map that the Router has fetched and adopted.
+  void set_map_handler(MapHandler handler) { map_handler_ = std::move(handler); }
   void set_cluster_map(SharedClusterMap cluster_map);
   [[nodiscard]] const SharedClusterMap& get_cluster_map() const { return cluster_map_; }
 
@@ -93,6 +113,11 @@ class Router final : public Caller {
   struct Route;
   struct Attempt;
 
+  struct MapSource {
+    ServerId server;
+    std::uint64_t version;
+  };
+
   Task<Result<proto::Response>> call_with_retries(Route route, proto::Request message,
                                                   runtime::MonotonicTime deadline);
   std::optional<Attempt> start_attempt(Route& route, const std::shared_ptr<proto::Request>& request,
@@ -107,6 +132,13 @@ class Router final : public Caller {
   void learn_from_response(const Route& route, std::optional<ServerId> server,
                            const proto::Response& response);
 
+  // router_map_updates.cpp
+  [[nodiscard]] proto::Request make_map_request() const;
+  Result<void> adopt_cluster_map(proto::Response& response);
+  Task<void> refresh_while_requested();
+  Task<void> refresh_from_seeds();
+  Task<void> poll_cluster_map();
+
   runtime::EventLoop& loop_;
   ConnectionPool& pool_;
   SharedClusterMap cluster_map_;
@@ -118,6 +150,12 @@ class Router final : public Caller {
   LocalHandler local_handler_;
   Timestamp observed_time_{};
   runtime::MonotonicTime observed_at_;
+
+  MapHandler map_handler_;
+  std::optional<MapSource> newer_map_;
+  bool is_map_refresh_requested_ = false;
+  runtime::TaskScope map_refresh_;
+  runtime::TaskScope map_poll_;
 };
 
 }  // namespace tetherfs::rpc

@@ -31,6 +31,9 @@ class InboundHandler {
   // `payload` is valid until the return. Returns false if it is malformed, which closes the
   // connection.
   [[nodiscard]] virtual bool handle_peer_batch(Endpoint sender, std::string_view payload) = 0;
+
+  // For Response.map_version.
+  [[nodiscard]] virtual std::uint64_t get_map_version() const { return 0; }
 };
 
 // The limits apply to each connection unless their names say otherwise.

@@ -144,6 +144,7 @@ void Session::send_result(std::uint64_t call_id, proto::Response& response) {
     return send_error(call_id, Error::kInterrupted);
   }
   response.set_call_id(call_id);
+  response.set_map_version(server_.handler_.get_map_version());
   if (!send_response(*connection_, response)) {
     spdlog::error("a response of {} bytes does not fit in a frame", response.ByteSizeLong());
     send_error(call_id, Error::kInvalidArgument);

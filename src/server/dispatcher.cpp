@@ -1,12 +1,16 @@
 #include "server/dispatcher.h"
 
-#include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "protocol/cluster_map.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::server {
 namespace {
+
+constexpr runtime::Duration kConfirmationTimeout = std::chrono::seconds(1);
+constexpr runtime::Duration kRemovalPollInterval = std::chrono::milliseconds(10);
 
 proto::Response make_error_response(Error error, std::optional<ServerId> leader = {}) {
   proto::Response response;
@@ -25,16 +29,34 @@ bool is_group_of_right_kind(const proto::Request& request) {
 }  // namespace
 
 void Dispatcher::add_group(const replication::Replica& replica, Handler handler) {
-  groups_.emplace(replica.get_group(), Group{&replica, std::move(handler)});
+  groups_.emplace(replica.get_group(), std::make_unique<Group>(&replica, std::move(handler)));
+}
+
+Task<void> Dispatcher::remove_group(GroupId group) {
+  const std::unique_ptr<Group> removed = std::move(groups_.extract(group).mapped());
+  while (removed->finished_count < removed->request_count) {
+    co_await runtime::sleep_for(loop_, kRemovalPollInterval);
+  }
+}
+
+Task<proto::Response> Dispatcher::track_request(GroupId group, Task<proto::Response> task) {
+  return run_request(*groups_.at(group), std::move(task));
+}
+
+Task<proto::Response> Dispatcher::run_request(Group& group, Task<proto::Response> task) {
+  ++group.request_count;
+  proto::Response response = co_await task;
+  ++group.finished_count;
+  co_return response;
 }
 
 std::optional<Task<proto::Response>> Dispatcher::handle_if_leader(const proto::Request& request) {
   const auto group = groups_.find(GroupId{request.group()});
-  if (group == groups_.end() || !group->second.replica->get_leader_term() ||
+  if (group == groups_.end() || !group->second->replica->get_leader_term() ||
       !is_group_of_right_kind(request)) {
     return std::nullopt;
   }
-  return group->second.handler(request);
+  return run_request(*group->second, group->second->handler(request));
 }
 
 Task<proto::Response> Dispatcher::dispatch_request(const proto::Request& request) {
@@ -46,21 +68,24 @@ Task<proto::Response> Dispatcher::dispatch_request(const proto::Request& request
 Task<proto::Response> Dispatcher::redirect_request(const proto::Request& request) {
   const ServerId self = identity_.endpoint.server;
   const GroupId group{request.group()};
-  const proto::GroupPlacement* placement = protocol::find_group(*router_.get_cluster_map(), group);
-  if (placement == nullptr || !is_group_of_right_kind(request)) {
-    co_return make_error_response(Error::kStale);
-  }
+  if (!is_group_of_right_kind(request)) co_return make_error_response(Error::kStale);
+  const Result<void> status =
+      co_await router_.confirm_group(group, loop_.get_monotonic_time() + kConfirmationTimeout);
+  if (!status) co_return make_error_response(status.error());
+  const proto::ClusterMap& map = *router_.get_cluster_map();
+  const proto::GroupPlacement& placement = *protocol::find_group(map, group);
 
   std::optional<ServerId> target;
   if (const auto hosted = groups_.find(group); hosted != groups_.end()) {
     // A replica that was just elected names itself before it serves.
-    std::optional<ServerId> leader = hosted->second.replica->get_leader();
+    std::optional<ServerId> leader = hosted->second->replica->get_leader();
     if (leader == self) leader.reset();
     if (request.no_forward()) co_return make_error_response(Error::kNotLeader, leader);
     target = leader;
   } else if (!request.no_forward()) {
-    target = router_.get_cached_leader(group).value_or(ServerId{placement->servers(0)});
-  } else if (protocol::has_replica_on(*placement, self) &&
+    target = router_.get_cached_leader(group);
+    if (!target) target = protocol::list_hosts(map, placement).front();
+  } else if (protocol::has_replica_on(placement, self) &&
              get_shard(group, identity_.shard_count) != identity_.endpoint.shard) {
     target = self;  // The sender did not know this server's shard count.
   }
@@ -85,6 +110,7 @@ Task<proto::Response> Dispatcher::forward_request(proto::Request request, Server
                                                                            : response.error());
   }
 
+  router_.observe_map_version(target, response->map_version());
   if (response->leader_hint() != 0) {
     router_.set_cached_leader(group, ServerId{response->leader_hint()});
   } else if (response->error() == to_underlying(Error::kNotLeader)) {
@@ -98,9 +124,9 @@ Task<proto::Response> Dispatcher::forward_request(proto::Request request, Server
 
 // Makes the replica after `target` the cached leader of `group`.
 void Dispatcher::skip_replica(GroupId group, ServerId target) {
-  const auto& servers = protocol::find_group(*router_.get_cluster_map(), group)->servers();
-  const auto index = std::ranges::find(servers, to_underlying(target)) - servers.begin();
-  router_.set_cached_leader(group, ServerId{servers[static_cast<int>(index + 1) % servers.size()]});
+  const proto::ClusterMap& map = *router_.get_cluster_map();
+  router_.set_cached_leader(
+      group, protocol::get_next_host(map, *protocol::find_group(map, group), target));
 }
 
 }  // namespace tetherfs::server

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include <absl/container/flat_hash_map.h>
@@ -31,6 +32,15 @@ class Dispatcher {
 
   // `handler` answers the requests for the group of `replica` while that leads.
   void add_group(const replication::Replica& replica, Handler handler);
+  // Dispatches no further request to `group`, and completes once those in progress have ended.
+  Task<void> remove_group(GroupId group);
+
+  // Runs `task`, which uses the state machine of the added `group`, as one of its requests. The
+  // result must be awaited at once.
+  Task<proto::Response> track_request(GroupId group, Task<proto::Response> task);
+  [[nodiscard]] std::uint64_t get_request_count(GroupId group) const {
+    return groups_.at(group)->request_count;
+  }
 
   // Returns nothing unless this shard leads the group of `request`.
   [[nodiscard]] std::optional<Task<proto::Response>> handle_if_leader(
@@ -47,8 +57,11 @@ class Dispatcher {
   struct Group {
     const replication::Replica* replica;
     Handler handler;
+    std::uint64_t request_count = 0;
+    std::uint64_t finished_count = 0;
   };
 
+  static Task<proto::Response> run_request(Group& group, Task<proto::Response> task);
   Task<proto::Response> redirect_request(const proto::Request& request);
   Task<proto::Response> forward_request(proto::Request request, ServerId target);
   void skip_replica(GroupId group, ServerId target);
@@ -58,7 +71,7 @@ class Dispatcher {
   rpc::Router& router_;
   rpc::ServerIdentity identity_;
   runtime::Duration forward_timeout_;
-  absl::flat_hash_map<GroupId, Group> groups_;
+  absl::flat_hash_map<GroupId, std::unique_ptr<Group>> groups_;
   std::uint64_t forwarded_count_ = 0;
 };
 

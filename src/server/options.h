@@ -26,8 +26,6 @@ struct ServerOptions {
 
   // A forwarded request that is unanswered for this long gets Error::kInterrupted.
   runtime::Duration forward_timeout = std::chrono::seconds(10);
-  // The mean interval at which a server asks the control group for a newer map.
-  runtime::Duration map_refresh_interval = std::chrono::seconds(10);
 };
 
 }  // namespace tetherfs::server

@@ -9,10 +9,10 @@
 #include "chunk/options.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/space.pb.h"
+#include "replication/transfer_limiter.h"
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
-#include "runtime/task_scope.h"
 #include "server/options.h"
 #include "storage/key_value_store.h"
 #include "storage/row_store.h"
@@ -50,9 +50,10 @@ struct ServerRuntime {
 // them runs; callbacks that are pending at its destruction must never run.
 class Server {
  public:
-  // Recovers the replicas that `cluster_map` places on server `id`. An empty disk and store start
-  // them as new, so the caller must rule out that earlier data was lost. Throws SetupError for
-  // damaged or incompatible data.
+  // `cluster_map` is the one in kClusterMapFileName, which the server replaces by each newer one.
+  // Recovers the replicas that it places on server `id`, and deletes any others. An empty disk and
+  // store start them as new, so the caller must rule out that earlier data was lost. Throws
+  // SetupError for damaged or incompatible data.
   Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& cluster_map,
          const ServerOptions& options);
   Server(const Server&) = delete;
@@ -72,14 +73,15 @@ class Server {
   [[nodiscard]] proto::ShardStatus get_shard_status(ShardIndex shard) const;
 
  private:
-  Task<void> refresh_cluster_map_periodically(runtime::Duration interval);
+  void adopt_cluster_map(std::shared_ptr<const proto::ClusterMap> cluster_map);
 
   ServerRuntime runtime_;
   std::unique_ptr<runtime::Disk> chunk_disk_;
   storage::WriteAheadLog log_;
   storage::StoreWriter store_writer_;
+  replication::SnapshotLimiters snapshot_limiters_;
+  std::uint64_t stored_map_version_;  // Used only on the log's executor.
   std::vector<std::unique_ptr<Shard>> shards_;
-  runtime::TaskScope tasks_;  // Runs on the loop of shard 0.
 };
 
 }  // namespace tetherfs::server

@@ -4,17 +4,14 @@
 #include <functional>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "base/check.h"
+#include "chunk/group_removal.h"
 #include "control/control_group.h"
-#include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::server {
 namespace {
-
-constexpr runtime::Duration kMapFetchTimeout = std::chrono::seconds(1);
 
 template <typename Service>
 Dispatcher::Handler make_handler(Service& service) {
@@ -35,12 +32,12 @@ metadata::ServiceOptions add_space_check(metadata::ServiceOptions options, Space
 }  // namespace
 
 Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
-             storage::WriteAheadLog& log, storage::StoreWriter& store_writer,
-             runtime::Disk& chunk_disk, rpc::SharedClusterMap cluster_map,
+             const SharedServices& shared, rpc::SharedClusterMap cluster_map,
              const ServerOptions& options)
     : runtime_(runtime),
       loop_(runtime.shards[identity.endpoint.shard].loop),
       identity_(identity),
+      shared_(shared),
       cluster_map_(*cluster_map),
       pool_(loop_, runtime.shards[identity.endpoint.shard].network,
             {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
@@ -56,41 +53,35 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       chunk_context_{.loop = loop_,
                      .server = identity.endpoint.server,
                      .shard_count = identity.shard_count,
-                     .disk = chunk_disk,
+                     .disk = shared.chunk_disk,
                      .executors = runtime.chunk_executors,
                      .caller = router_,
                      .chunk_client = chunk_client_,
                      .cluster_map = cluster_map_,
-                     .options = options.chunk},
-      store_(loop_, store_writer, options.store),
-      replicas_(loop_, identity.endpoint, identity.shard_count, log, store_, transport_,
-                options.replication, std::bind_front(&Shard::create_state_machine, this)),
+                     .options = options.chunk,
+                     .inbound_snapshots = shared.snapshot_limiters.inbound},
+      store_(loop_, shared.store_writer, options.store),
+      replicas_(loop_, identity.endpoint, identity.shard_count, shared.log, store_, transport_,
+                shared.snapshot_limiters, options.replication,
+                std::bind_front(&Shard::create_state_machine, this)),
+      replica_manager_(replicas_, *this, cluster_map_),
       rpc_server_(loop_, runtime.shards[identity.endpoint.shard].network, identity, *this,
                   options.rpc_server) {
   router_.set_local_handler(local_requests_,
                             std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
   pool_.set_close_handler(
       std::bind_front(&replication::ReplicaHost::on_connection_closed, &replicas_));
-  open_replicas();
-}
-
-void Shard::open_replicas() {
-  for (const proto::GroupPlacement* placement : protocol::list_groups(cluster_map_)) {
-    const GroupId group{placement->group()};
-    if (!protocol::has_replica_on(*placement, identity_.endpoint.server) ||
-        get_shard(group, identity_.shard_count) != identity_.endpoint.shard) {
-      continue;
-    }
-    std::vector<ServerId> voters;
-    for (const std::uint32_t server : placement->servers()) voters.push_back(ServerId{server});
-    replicas_.add_group(group, voters, voters.front());
+  router_.set_map_handler(shared.adopt_cluster_map);
+  if (identity.endpoint.shard == 0) {
+    map_watch_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
   }
 }
 
 std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
     replication::Replica& replica) {
   if (replica.get_group() == kControlGroup) {
-    auto control_group = std::make_unique<control::ControlGroup>(replica, cluster_map_);
+    auto control_group = std::make_unique<control::ControlGroup>(
+        replica, cluster_map_, std::bind_front(&Shard::offer_applied_map, this));
     dispatcher_.add_group(replica, make_handler(*control_group));
     return control_group;
   }
@@ -106,6 +97,24 @@ std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
   return partition;
 }
 
+Task<void> Shard::release_state_machine(GroupId group) {
+  partitions_.erase(group);
+  chunk_groups_.erase(group);
+  co_await dispatcher_.remove_group(group);
+}
+
+Task<void> Shard::remove_files(GroupId group) {
+  if (is_chunk_group(group)) co_await chunk::remove_group_files(chunk_context_, group);
+}
+
+// Goes through the loop, because a replica also loads a map while the server is being constructed.
+void Shard::offer_applied_map(const proto::ClusterMap& cluster_map) {
+  if (cluster_map.version() <= cluster_map_.version()) return;
+  loop_.post([this, map = std::make_shared<const proto::ClusterMap>(cluster_map)] {
+    shared_.adopt_cluster_map(map);
+  });
+}
+
 Task<proto::Response> Shard::handle_request(proto::Request& request) {
   ++request_count_;
   switch (request.body_case()) {
@@ -119,7 +128,7 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       // Never forwarded, which would put chunks on the connections that carry heartbeats.
       const auto group = chunk_groups_.find(GroupId{request.group()});
       if (group == chunk_groups_.end()) return answer_with_error(Error::kNotLeader);
-      return group->second->handle_bulk_request(request);
+      return dispatcher_.track_request(group->first, group->second->handle_bulk_request(request));
     }
     case proto::Request::kGetClusterMap:
       if (request.get_cluster_map().from_control_group()) break;
@@ -135,14 +144,14 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
 
 Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
   proto::Response response;
-  response.set_time(protocol::encode_time(metadata_->get_time()));
   if (request.has_get_cluster_map()) {
-    *response.mutable_cluster_map() = cluster_map_;
+    co_await map_waiters_.answer_request(request.get_cluster_map(), response);
   } else if (request.has_get_shard_status()) {
     *response.mutable_shard_status() = get_status();
   } else {
     response.set_error(to_underlying(Error::kUnsupported));
   }
+  response.set_time(protocol::encode_time(metadata_->get_time()));
   co_return response;
 }
 
@@ -150,27 +159,22 @@ bool Shard::handle_peer_batch(rpc::Endpoint sender, std::string_view payload) {
   return replicas_.deliver_batch(sender, payload);
 }
 
-Task<rpc::SharedClusterMap> Shard::fetch_newer_cluster_map() {
-  proto::Request request;
-  request.set_group(to_underlying(kControlGroup));
-  request.mutable_get_cluster_map()->set_from_control_group(true);
-  request.mutable_get_cluster_map()->set_known_version(cluster_map_.version());
-  Result<proto::Response> response =
-      co_await router_.call(std::move(request), loop_.get_monotonic_time() + kMapFetchTimeout);
-  if (!response || response->cluster_map().version() <= cluster_map_.version()) co_return nullptr;
-  co_return std::make_shared<const proto::ClusterMap>(std::move(*response->mutable_cluster_map()));
-}
-
 void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
   cluster_map_ = *cluster_map;
-  router_.set_cluster_map(std::move(cluster_map));
+  if (cluster_map->version() > router_.get_cluster_map()->version()) {
+    router_.set_cluster_map(std::move(cluster_map));
+  }
+  map_waiters_.wake_all();
+  replica_manager_.follow_cluster_map();
 }
 
 proto::ShardStatus Shard::get_status() const {
   proto::ShardStatus status;
   status.set_shard_count(identity_.shard_count);
   status.set_process_cpu_microseconds(runtime_.get_cpu_time() / std::chrono::microseconds(1));
+  status.set_map_version(cluster_map_.version());
   for (proto::ReplicaStatus& replica : replicas_.get_replica_statuses()) {
+    replica.set_request_count(dispatcher_.get_request_count(GroupId{replica.group()}));
     if (const auto partition = partitions_.find(GroupId{replica.group()});
         partition != partitions_.end()) {
       replica.set_object_count(partition->second->get_object_count());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string_view>
@@ -10,12 +11,14 @@
 #include "protocol/rpc.pb.h"
 #include "replication/pool_transport.h"
 #include "replication/replica_host.h"
+#include "replication/replica_manager.h"
 #include "rpc/cluster_chunk_client.h"
 #include "rpc/connection_pool.h"
 #include "rpc/router.h"
 #include "rpc/rpc_server.h"
 #include "runtime/task_scope.h"
 #include "server/dispatcher.h"
+#include "server/map_distribution.h"
 #include "server/options.h"
 #include "server/server.h"
 #include "server/space_tracker.h"
@@ -23,37 +26,49 @@
 
 namespace tetherfs::server {
 
+// What the shards of a server share. The referenced objects must outlive them.
+struct SharedServices {
+  storage::WriteAheadLog& log;
+  storage::StoreWriter& store_writer;
+  runtime::Disk& chunk_disk;
+  replication::SnapshotLimiters& snapshot_limiters;
+  // Stores a map that a shard has learned and passes it to every shard, if it is the newest.
+  std::function<void(rpc::SharedClusterMap)> adopt_cluster_map;
+};
+
 // Everything that runs on one event loop of a server: its connections, its replicas and their
 // services.
-class Shard final : public rpc::InboundHandler {
+class Shard final : public rpc::InboundHandler, private replication::ReplicaOwner {
  public:
-  // Opens the replicas that `cluster_map` places on this shard. The references, except `identity`
-  // and `options`, must outlive the shard.
+  // Opens the replicas that `cluster_map` places on this shard. `runtime` must outlive the shard.
   Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
-        storage::WriteAheadLog& log, storage::StoreWriter& store_writer, runtime::Disk& chunk_disk,
-        rpc::SharedClusterMap cluster_map, const ServerOptions& options);
+        const SharedServices& shared, rpc::SharedClusterMap cluster_map,
+        const ServerOptions& options);
 
   Task<proto::Response> handle_request(proto::Request& request) override;
   [[nodiscard]] bool handle_peer_batch(rpc::Endpoint sender, std::string_view payload) override;
+  [[nodiscard]] std::uint64_t get_map_version() const override { return cluster_map_.version(); }
 
-  // Asks the control group. Returns null if it has no newer map or does not answer.
-  Task<rpc::SharedClusterMap> fetch_newer_cluster_map();
-  // The map must place the same replicas on this shard as the current one.
+  // `cluster_map` is durable, and newer than that of the previous call.
   void set_cluster_map(rpc::SharedClusterMap cluster_map);
 
   [[nodiscard]] proto::ShardStatus get_status() const;
   [[nodiscard]] storage::GroupStore& get_store(GroupId group);
 
  private:
-  void open_replicas();
   [[nodiscard]] std::unique_ptr<replication::StateMachine> create_state_machine(
       replication::Replica& replica);
+  Task<void> release_state_machine(GroupId group) override;
+  Task<void> remove_files(GroupId group) override;
+  void offer_applied_map(const proto::ClusterMap& cluster_map);
   Task<proto::Response> answer_locally(const proto::Request& request);
 
   const ServerRuntime& runtime_;
   runtime::EventLoop& loop_;
   rpc::ServerIdentity identity_;
-  proto::ClusterMap cluster_map_;
+  SharedServices shared_;
+  proto::ClusterMap cluster_map_;  // The stored one. That of `router_` may be newer.
+  MapWaiters map_waiters_{loop_, cluster_map_};
   std::uint64_t request_count_ = 0;
 
   rpc::ConnectionPool pool_;
@@ -68,6 +83,8 @@ class Shard final : public rpc::InboundHandler {
   storage::ShardStore store_;
   replication::PoolTransport transport_{pool_};
   replication::ReplicaHost replicas_;
+  replication::ReplicaManager replica_manager_;
+  runtime::TaskScope map_watch_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.
   rpc::RpcServer rpc_server_;
 };

@@ -29,6 +29,21 @@ Mutation erase_generation(KeySpace keys) {
   return {Mutation::Type::kEraseRange, keys.get_first_key(), keys.get_end_key()};
 }
 
+// Returns an empty batch for an empty range, because a range tombstone slows later reads.
+WriteBatch erase_if_present(const KeyValueStore& store, const std::string& first_key,
+                            const std::string& end_key) {
+  WriteBatch batch;
+  store.scan(first_key, end_key, [&](std::string_view /*key*/, std::string_view /*value*/) {
+    batch.push_back({Mutation::Type::kEraseRange, first_key, end_key});
+    return false;
+  });
+  return batch;
+}
+
+std::uint64_t count_cell_bytes(std::string_view column, std::optional<std::string_view> value) {
+  return value ? kKeyPrefixBytes + column.size() + value->size() : 0;
+}
+
 }  // namespace
 
 GroupStore::GroupStore(ShardStore& shard, GroupId group)
@@ -36,7 +51,7 @@ GroupStore::GroupStore(ShardStore& shard, GroupId group)
       keys_{group, kFirstGeneration},
       cache_namespace_(shard.cache_.create_namespace()) {
   load_manifest();
-  discard_received_cells();
+  abandon_snapshot();
   check(shard_.groups_.emplace(group, this).second, "a group is opened only once");
 }
 
@@ -44,6 +59,19 @@ GroupStore::~GroupStore() {
   shard_.groups_.erase(keys_.group);
   shard_.unflushed_bytes_ -= changes_.get_byte_count();
   shard_.flushing_bytes_ -= flushing_bytes_;
+}
+
+Task<void> GroupStore::erase_group(ShardStore& shard, GroupId group) {
+  check(!shard.groups_.contains(group), "an erased group is not open");
+  const auto was_present = std::make_shared<bool>(false);
+  co_await shard.writer_.write(
+      shard.loop_, [was_present, group, &store = shard.writer_.get_store()] {
+        WriteBatch batch = erase_if_present(store, get_manifest_key(group),
+                                            get_manifest_key(GroupId{to_underlying(group) + 1}));
+        *was_present = !batch.empty();
+        return batch;
+      });
+  if (*was_present) co_await shard.writer_.sync(shard.loop_);
 }
 
 void GroupStore::load_manifest() {
@@ -61,6 +89,7 @@ void GroupStore::load_manifest() {
   applied_position_ = {manifest.applied_index(), manifest.applied_term()};
   flushed_position_ = durable_position_ = applied_position_;
   replica_metadata_ = manifest.replica_metadata();
+  cell_bytes_ = manifest.cell_bytes();
 }
 
 Mutation GroupStore::encode_manifest() const {
@@ -70,6 +99,7 @@ Mutation GroupStore::encode_manifest() const {
   manifest.set_applied_index(applied_position_.index);
   manifest.set_applied_term(applied_position_.term);
   manifest.set_replica_metadata(replica_metadata_);
+  manifest.set_cell_bytes(cell_bytes_);
   return {Mutation::Type::kPut, get_manifest_key(keys_.group), manifest.SerializeAsString()};
 }
 
@@ -120,7 +150,7 @@ void GroupStore::load_row(RowKey key, RowCache::Row& row, std::uint32_t limit_by
   if (row.is_complete() || row.get_exceeded_limit() >= limit_bytes) return;
   std::size_t byte_count = 0;
   scan_uncached({.row = key}, key, [&](CellKey cell, std::string_view value) {
-    byte_count += kKeyPrefixBytes + cell.column.size() + value.size();
+    byte_count += count_cell_bytes(cell.column, value);
     if (byte_count > limit_bytes) return false;
     shard_.cache_.set_cell(row, cell.column, std::string(value));
     return true;
@@ -144,8 +174,10 @@ std::optional<std::string_view> GroupStore::find_cell(RowCache::Row& row, CellKe
 void GroupStore::set_cell(CellKey key, std::optional<std::string> value) {
   is_applying_ = true;
   RowCache::Row& row = acquire_row(key.row);
-  const bool was_present = find_cell(row, key).has_value();
+  const std::optional<std::string_view> old_value = find_cell(row, key);
+  const bool was_present = old_value.has_value();
   if (!was_present && !value) return;
+  cell_bytes_ += count_cell_bytes(key.column, value) - count_cell_bytes(key.column, old_value);
 
   shard_.unflushed_bytes_ -= changes_.get_byte_count();
   changes_.set_cell(key, value, was_present);
@@ -260,33 +292,33 @@ std::unique_ptr<SnapshotReader> GroupStore::create_snapshot_reader() {
 }
 
 void GroupStore::begin_snapshot() {
+  abandon_snapshot();
   is_receiving_snapshot_ = true;
-  discard_received_cells();
 }
 
 // A snapshot is received into the next generation, which no manifest names before the commit.
-void GroupStore::discard_received_cells() {
+void GroupStore::abandon_snapshot() {
+  is_receiving_snapshot_ = false;
+  received_cell_bytes_ = 0;
   const KeyValueStore& store = shard_.writer_.get_store();
   std::ignore = shard_.writer_.write(shard_.loop_, [&store, keys = keys_.get_next_generation()] {
-    WriteBatch batch;
-    store.scan(keys.get_first_key(), keys.get_end_key(), [&](std::string_view, std::string_view) {
-      batch.push_back(erase_generation(keys));
-      return false;
-    });
-    return batch;
+    return erase_if_present(store, keys.get_first_key(), keys.get_end_key());
   });
 }
 
 Task<Result<void>> GroupStore::write_snapshot_chunk(std::string data) {
   check(is_receiving_snapshot_, "begin_snapshot precedes write_snapshot_chunk");
-  const auto is_valid = std::make_shared<bool>(false);
+  const auto byte_count = std::make_shared<std::optional<std::uint64_t>>();
   co_await shard_.writer_.write(
-      shard_.loop_, [is_valid, data = std::move(data), keys = keys_.get_next_generation()] {
+      shard_.loop_, [byte_count, data = std::move(data), keys = keys_.get_next_generation()] {
         std::optional<WriteBatch> batch = decode_snapshot_chunk(data, keys);
-        *is_valid = batch.has_value();
-        return std::move(batch).value_or(WriteBatch{});
+        if (!batch) return WriteBatch{};
+        *byte_count = 0;
+        for (const Mutation& cell : *batch) **byte_count += cell.key.size() + cell.operand.size();
+        return std::move(*batch);
       });
-  if (!*is_valid) co_return Error::kInvalidArgument;
+  if (!*byte_count) co_return Error::kInvalidArgument;
+  received_cell_bytes_ += **byte_count;
   co_return {};
 }
 
@@ -299,6 +331,7 @@ void GroupStore::commit_snapshot(LogPosition position, std::string replica_metad
 
   const KeySpace old_keys = std::exchange(keys_, keys_.get_next_generation());
   applied_position_ = position;
+  cell_bytes_ = received_cell_bytes_;
   replica_metadata_ = std::move(replica_metadata);
   flush_tasks_.spawn(
       write_with_manifest([old_keys] { return WriteBatch{erase_generation(old_keys)}; }));

@@ -31,11 +31,14 @@ namespace tetherfs::storage {
 class GroupStore final : public RowStore {
  public:
   // Opens the group's state, which is empty at position {0, 0} for a new group. Throws SetupError
-  // for a newer format. A group is opened at most once per StoreWriter.
+  // for a newer format. A group is opened again with the same StoreWriter only after erase_group.
   GroupStore(ShardStore& shard, GroupId group);
   GroupStore(const GroupStore&) = delete;
   GroupStore& operator=(const GroupStore&) = delete;
   ~GroupStore() override;
+
+  // Durably erases all state of `group`, which is not open.
+  static Task<void> erase_group(ShardStore& shard, GroupId group);
 
   [[nodiscard]] std::optional<std::string_view> get(RowKey row, std::string_view column) override;
   void put(RowKey row, std::string_view column, std::string value) override;
@@ -51,6 +54,9 @@ class GroupStore final : public RowStore {
   // Opaque and small, such as the membership. Setting it counts as a write.
   void set_replica_metadata(std::string metadata);
   [[nodiscard]] const std::string& get_replica_metadata() const { return replica_metadata_; }
+
+  // Returns the size of all keys and values.
+  [[nodiscard]] std::uint64_t get_cell_bytes() const { return cell_bytes_; }
 
   // The log may be compacted up to this position. Cheap enough to poll on every tick.
   [[nodiscard]] LogPosition get_durable_position();
@@ -68,6 +74,8 @@ class GroupStore final : public RowStore {
   // Starts receiving a snapshot and discards any unfinished one. Until commit_snapshot, the old
   // state stays in use and entries may still be applied to it.
   void begin_snapshot();
+  // Discards what has been received of an unfinished snapshot.
+  void abandon_snapshot();
 
   // Stores the next SnapshotChunk::data in the background, or returns Error::kInvalidArgument if it
   // is malformed. The chunk belongs to the snapshot that is being received when the Task starts.
@@ -104,12 +112,13 @@ class GroupStore final : public RowStore {
   void start_flush();
   Task<void> flush_changes(std::shared_ptr<const ChangeSet> changes);
   Task<void> write_with_manifest(absl::AnyInvocable<WriteBatch()> build_batch);
-  void discard_received_cells();
 
   ShardStore& shard_;
   KeySpace keys_;
   RowCache::Namespace cache_namespace_;
   std::string replica_metadata_;
+  std::uint64_t cell_bytes_ = 0;
+  std::uint64_t received_cell_bytes_ = 0;
   bool is_applying_ = false;
   bool is_receiving_snapshot_ = false;
 

@@ -32,6 +32,11 @@ std::vector<GroupId> WriteAheadLog::list_recovered_groups() const {
   return groups;
 }
 
+HardState WriteAheadLog::get_recovered_hard_state(GroupId group) const {
+  const std::scoped_lock lock(mutex_);
+  return recovered_logs_.at(group).hard_state;
+}
+
 RecoveredLog WriteAheadLog::take_recovered_log(GroupId group) {
   const std::scoped_lock lock(mutex_);
   auto node = recovered_logs_.extract(group);

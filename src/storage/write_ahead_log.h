@@ -49,6 +49,9 @@ class WriteAheadLog {
   // Returns, in ascending order, the recovered groups that have not been taken.
   [[nodiscard]] std::vector<GroupId> list_recovered_groups() const;
 
+  // `group` is one of list_recovered_groups.
+  [[nodiscard]] HardState get_recovered_hard_state(GroupId group) const;
+
   // Moves out what recovery found for `group`: the log of a new group if it found nothing.
   //
   // The store and the log become durable independently. If the store's applied position is not in

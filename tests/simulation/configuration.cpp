@@ -101,7 +101,6 @@ server::ServerOptions generate_server_options(Random& random) {
       vary_option(random, options.chunk.remaining_copy_timeout, {1ms});
   options.chunk.fetch_delay = vary_option(random, options.chunk.fetch_delay, {1ms});
   options.forward_timeout = vary_option(random, options.forward_timeout, {300ms});
-  options.map_refresh_interval = vary_option(random, options.map_refresh_interval, {1s});
   return options;
 }
 

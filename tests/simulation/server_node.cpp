@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/message_file.h"
+
 namespace tetherfs::simulation {
 
 namespace {
@@ -45,7 +47,11 @@ void ServerNode::ensure_running() {
   for (ShardIndex shard = 0; shard < options.loop_count; ++shard) {
     runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
   }
-  server_.emplace(std::move(runtime), get_id(), configuration_.cluster_map, configuration_.server);
+  proto::ClusterMap cluster_map = configuration_.cluster_map;
+  if (disk_.has_file(server::kClusterMapFileName)) {
+    server::read_message_file(disk_, server::kClusterMapFileName, cluster_map);
+  }
+  server_.emplace(std::move(runtime), get_id(), cluster_map, configuration_.server);
 }
 
 void ServerNode::crash(CrashKind kind) {

@@ -15,6 +15,21 @@ constexpr runtime::Duration kRetryDelay = std::chrono::milliseconds(10);
 constexpr runtime::Duration kForgetInterval = std::chrono::milliseconds(20);
 constexpr std::size_t kMaxForgetBatch = 4096;
 
+Task<Result<void>> send_decision(ShardContext& shard, proto::AttemptId attempt, GroupId participant,
+                                 proto::Decision decision) {
+  proto::Request request = make_request(participant);
+  *request.mutable_resolve()->mutable_attempt() = std::move(attempt);
+  *request.mutable_resolve()->mutable_decision() = std::move(decision);
+  const auto response = co_await shard.caller.call(std::move(request), shard.make_deadline());
+  if (!response) co_return response.error();
+  co_return {};
+}
+
+Task<void> deliver_abort(ShardContext& shard, proto::AttemptId attempt, GroupId participant) {
+  // If this fails, the participant inquires.
+  std::ignore = co_await send_decision(shard, std::move(attempt), participant, {});
+}
+
 }  // namespace
 
 void AttemptRegistry::start() {
@@ -37,7 +52,10 @@ void AttemptRegistry::end_attempt(const proto::Plan& plan,
     if (prepared.reply().intent_index() == 0) continue;
     aborted.insert(get_partition(ObjectId{prepared.step().object()}));
   }
-  if (!term_.state.intents.contains(attempt)) aborted.erase(term_.state.partition);
+  // After the term, a later leader may have logged an intent that this replica has not applied.
+  if (term_.is_active() && !term_.state.intents.contains(attempt)) {
+    aborted.erase(term_.state.partition);
+  }
   if (commit) {
     ++term_.shard.counters.cross_partition_commits;
     for (const auto& participant : commit->participants()) {
@@ -45,7 +63,9 @@ void AttemptRegistry::end_attempt(const proto::Plan& plan,
     }
     term_.spawn(deliver_commit(std::move(*commit)));
   }
-  for (const GroupId participant : aborted) term_.spawn(deliver_abort(plan.attempt(), participant));
+  for (const GroupId participant : aborted) {
+    term_.shard.abort_deliveries.spawn(deliver_abort(term_.shard, plan.attempt(), participant));
+  }
 }
 
 Task<Result<proto::InquireReply>> AttemptRegistry::handle_inquire(
@@ -65,26 +85,10 @@ Task<Result<proto::InquireReply>> AttemptRegistry::handle_inquire(
   co_return reply;
 }
 
-Task<Result<void>> AttemptRegistry::send_decision(proto::AttemptId attempt, GroupId participant,
-                                                  proto::Decision decision) {
-  proto::Request request = make_request(participant);
-  *request.mutable_resolve()->mutable_attempt() = std::move(attempt);
-  *request.mutable_resolve()->mutable_decision() = std::move(decision);
-  const auto response =
-      co_await term_.shard.caller.call(std::move(request), term_.shard.make_deadline());
-  if (!response) co_return response.error();
-  co_return {};
-}
-
-Task<void> AttemptRegistry::deliver_abort(proto::AttemptId attempt, GroupId participant) {
-  // If this fails, the participant inquires.
-  std::ignore = co_await send_decision(std::move(attempt), participant, {});
-}
-
 Task<void> AttemptRegistry::deliver_decision(const proto::AttemptId& attempt,
                                              const proto::CommitRecord::Participant& participant) {
-  while (
-      !co_await send_decision(attempt, GroupId{participant.partition()}, participant.decision())) {
+  while (!co_await send_decision(term_.shard, attempt, GroupId{participant.partition()},
+                                 participant.decision())) {
     co_await runtime::sleep_for(term_.shard.loop, kRetryDelay);
   }
 }

@@ -20,15 +20,13 @@ class AttemptRegistry {
   void start();
 
   [[nodiscard]] AttemptId begin_attempt();
-  // Call only when no commit of the plan's attempt is pending in the log. Tells its participants.
+  // Call only when no commit of the plan's attempt is pending in the log. Tells its participants,
+  // of an abort even after the term has ended.
   void end_attempt(const proto::Plan& plan, std::optional<proto::CommitRecord> commit);
 
   Task<Result<proto::InquireReply>> handle_inquire(const proto::InquireRequest& request);
 
  private:
-  Task<Result<void>> send_decision(proto::AttemptId attempt, GroupId participant,
-                                   proto::Decision decision);
-  Task<void> deliver_abort(proto::AttemptId attempt, GroupId participant);
   Task<void> deliver_decision(const proto::AttemptId& attempt,
                               const proto::CommitRecord::Participant& participant);
   Task<void> deliver_commit(proto::CommitRecord commit);

@@ -2,8 +2,12 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 #include <fmt/format.h>
+
+#include "protocol/group_placement.h"
+#include "replication/replica_manager.h"
 
 namespace tetherfs::replication {
 
@@ -59,23 +63,39 @@ class RecordingStateMachine final : public StateMachine {
   bool is_leading_ = false;
 };
 
+proto::ClusterMap make_initial_map(const ClusterOptions& options) {
+  proto::ClusterMap map;
+  map.set_version(1);
+  map.mutable_control_group()->set_group(to_underlying(kControlGroup));
+  for (std::uint32_t id = 1; id <= options.server_count; ++id) map.add_servers()->set_id(id);
+  for (std::uint32_t group = 0; group < options.group_count; ++group) {
+    std::vector<std::uint32_t> servers(options.server_count - options.spare_server_count);
+    std::iota(servers.begin(), servers.end(), 1);
+    proto::GroupPlacement& placement = *map.add_partitions();
+    placement = protocol::make_placement(GroupId{group}, servers);
+    placement.mutable_servers()->SwapElements(0, static_cast<int>(group % servers.size()));
+  }
+  return map;
+}
+
 }  // namespace
 
-class TestCluster::Shard final : public rpc::InboundHandler {
+class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwner {
  public:
   Shard(TestCluster& cluster, simulation::Process& process, rpc::Endpoint endpoint,
-        storage::WriteAheadLog& log, storage::StoreWriter& writer)
+        storage::WriteAheadLog& log, storage::StoreWriter& writer, SnapshotLimiters& limiters)
       : loop_(process.get_loop(endpoint.shard)),
         pool_(loop_, process.get_network(endpoint.shard), {.endpoint = endpoint}),
         transport_(pool_),
         store_(loop_, writer, cluster.options_.store),
-        host_(loop_, endpoint, process.get_loop_count(), log, store_, transport_,
+        host_(loop_, endpoint, process.get_loop_count(), log, store_, transport_, limiters,
               cluster.options_.replication,
               [&cluster, endpoint](Replica& replica) {
                 return std::make_unique<RecordingStateMachine>(
                     endpoint.server, replica, cluster.histories_[replica.get_group()],
                     cluster.violations_);
               }),
+        manager_(host_, *this, cluster.get_machine(endpoint.server).map),
         rpc_server_(loop_, process.get_network(endpoint.shard),
                     {.endpoint = endpoint, .shard_count = process.get_loop_count()}, *this) {
     for (const ServerId server : cluster.servers_) pool_.set_address(server, get_address(server));
@@ -91,13 +111,21 @@ class TestCluster::Shard final : public rpc::InboundHandler {
   }
 
   ReplicaHost& get_host() { return host_; }
+  ReplicaManager& get_manager() { return manager_; }
 
  private:
+  // Only proposals and barriers use a replica, and they end when it closes.
+  Task<void> release_state_machine(GroupId /*group*/) override {
+    co_await runtime::sleep_for(loop_, 1ms);
+  }
+  Task<void> remove_files(GroupId /*group*/) override { co_return; }
+
   runtime::EventLoop& loop_;
   rpc::ConnectionPool pool_;
   PoolTransport transport_;
   storage::ShardStore store_;
   ReplicaHost host_;
+  ReplicaManager manager_;
   rpc::RpcServer rpc_server_;
 };
 
@@ -108,9 +136,10 @@ struct TestCluster::Instance {
         log(cluster.get_machine(server).disk, log_executor, cluster.options_.log,
             process.get_loop().generate_random()),
         store_executor(process.create_executor()),
-        writer(cluster.get_machine(server).store, store_executor, process.create_executor()) {
+        writer(cluster.get_machine(server).store, store_executor, process.create_executor()),
+        limiters(cluster.options_.replication) {
     for (ShardIndex shard = 0; shard < shard_count; ++shard) {
-      shards.emplace_back(cluster, process, rpc::Endpoint{server, shard}, log, writer);
+      shards.emplace_back(cluster, process, rpc::Endpoint{server, shard}, log, writer, limiters);
     }
   }
 
@@ -121,6 +150,7 @@ struct TestCluster::Instance {
   storage::WriteAheadLog log;
   simulation::SimulatedExecutor& store_executor;
   storage::StoreWriter writer;
+  SnapshotLimiters limiters;
   std::deque<Shard> shards;
   runtime::TaskScope operations;
 };
@@ -150,7 +180,11 @@ TestCluster::TestCluster(const ClusterOptions& options)
     servers_.push_back(ServerId{id});
     machines_.emplace_back(simulation_.get_random());
   }
-  for (const ServerId server : servers_) start_server(server);
+  map_ = make_initial_map(options);
+  for (const ServerId server : servers_) {
+    get_machine(server).map = map_;
+    start_server(server);
+  }
 }
 
 TestCluster::~TestCluster() = default;
@@ -161,10 +195,61 @@ std::string TestCluster::get_address(ServerId server) {
 
 void TestCluster::start_server(ServerId server, std::uint32_t shard_count) {
   get_machine(server).instance = std::make_unique<Instance>(*this, server, shard_count);
-  for (std::uint32_t group = 0; group < options_.group_count; ++group) {
-    get_host(server, GroupId{group})
-        .add_group(GroupId{group}, servers_, servers_[group % servers_.size()]);
-  }
+}
+
+void TestCluster::deliver_map(ServerId server, const proto::ClusterMap& map) {
+  Machine& machine = get_machine(server);
+  if (map.version() <= machine.map.version()) return;
+  machine.map = map;
+  if (machine.instance == nullptr) return;
+  for (Shard& shard : machine.instance->shards) shard.get_manager().follow_cluster_map();
+}
+
+void TestCluster::deliver_map_to_all() {
+  for (const ServerId server : servers_) deliver_map(server, map_);
+}
+
+proto::GroupPlacement& TestCluster::get_placement(GroupId group) {
+  return *map_.mutable_partitions(static_cast<int>(to_underlying(group)));
+}
+
+void TestCluster::start_move(GroupId group, ServerId add_server, ServerId remove_server) {
+  map_.set_version(map_.version() + 1);
+  proto::GroupMove move;
+  move.set_version(map_.version());
+  move.set_add_server(to_underlying(add_server));
+  move.set_remove_server(to_underlying(remove_server));
+  protocol::start_move(get_placement(group), move);
+}
+
+bool TestCluster::try_finish_move(GroupId group) {
+  const bool is_complete = std::ranges::any_of(servers_, [&](ServerId server) {
+    return has_replica(server, group) &&
+           protocol::is_move_complete(get_placement(group),
+                                      get_replica(server, group).get_status());
+  });
+  if (!is_complete) return false;
+  map_.set_version(map_.version() + 1);
+  protocol::finish_move(get_placement(group));
+  return true;
+}
+
+void TestCluster::set_server_state(ServerId server, proto::ServerInfo::State state) {
+  map_.set_version(map_.version() + 1);
+  map_.mutable_servers(static_cast<int>(to_underlying(server)) - 1)->set_state(state);
+}
+
+bool TestCluster::has_replica(ServerId server, GroupId group) {
+  return is_running(server) && get_host(server, group).find_replica(group) != nullptr;
+}
+
+bool TestCluster::has_cells(ServerId server, GroupId group) {
+  bool is_found = false;
+  get_machine(server).store.scan(
+      storage::KeySpace{group, 1}.get_first_key(),
+      storage::KeySpace{GroupId{to_underlying(group) + 1}}.get_first_key(),
+      [&](std::string_view /*key*/, std::string_view /*value*/) { return !(is_found = true); });
+  return is_found;
 }
 
 void TestCluster::crash_server(ServerId server, simulation::CrashKind kind) {
@@ -206,7 +291,7 @@ std::optional<ServerId> TestCluster::find_leader(GroupId group) {
   const std::map<Term, ServerId>& leaders = histories_[group].leaders;
   if (leaders.empty()) return std::nullopt;
   const auto [term, server] = *leaders.rbegin();
-  if (!is_running(server) || get_replica(server, group).get_leader_term() != term) {
+  if (!has_replica(server, group) || get_replica(server, group).get_leader_term() != term) {
     return std::nullopt;
   }
   return server;
@@ -227,9 +312,11 @@ bool TestCluster::has_converged() {
     const std::optional<ServerId> leader = find_leader(group);
     if (!leader) return false;
     GroupReplica& expected = get_replica(*leader, group);
-    if (expected.get_status().in_sync_servers_size() != std::ssize(servers_)) return false;
-    return std::ranges::all_of(servers_, [&](ServerId server) {
-      if (!is_running(server)) return false;
+    const auto& members = get_placement(group).servers();
+    if (expected.get_status().in_sync_servers_size() != members.size()) return false;
+    return std::ranges::all_of(members, [&](std::uint32_t id) {
+      const ServerId server{id};
+      if (!has_replica(server, group)) return false;
       GroupReplica& replica = get_replica(server, group);
       return replica.get_leader() == leader &&
              replica.get_applied_index() == expected.get_status().last_index() &&

@@ -29,6 +29,7 @@ struct GroupHistory {
 struct ClusterOptions {
   std::uint64_t seed = 1;
   std::uint32_t server_count = 3;
+  std::uint32_t spare_server_count = 0;  // The last servers, which start without replicas.
   std::uint32_t group_count = 1;
   ReplicationOptions replication;
   storage::LogOptions log{.segment_bytes = 64 * kKibibyte};
@@ -38,8 +39,9 @@ struct ClusterOptions {
 // Options that force log reads, compaction, snapshots and backpressure after a few commands.
 [[nodiscard]] ClusterOptions make_tiny_options();
 
-// Simulated servers that all replicate every group, over the production RPC and storage layers. The
-// state machine stores each command and returns its index. Group g prefers server g % count + 1.
+// Simulated servers that, except for spares, start with a replica of every group, over the
+// production RPC and storage layers. The state machine stores each command and returns its index.
+// Group g prefers server g % count + 1.
 class TestCluster {
  public:
   explicit TestCluster(const ClusterOptions& options);
@@ -55,6 +57,22 @@ class TestCluster {
   void isolate_server(ServerId server);
   [[nodiscard]] bool is_running(ServerId server) const;
 
+  // These act as the control group. Each change makes a new version of its map, which a server
+  // knows only once it is delivered.
+  void start_move(GroupId group, ServerId add_server, ServerId remove_server);
+  // Returns false unless a replica shows the pending move to be complete.
+  bool try_finish_move(GroupId group);
+  void set_server_state(ServerId server, proto::ServerInfo::State state);
+  [[nodiscard]] const proto::ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] proto::GroupPlacement& get_placement(GroupId group = {});
+  // Replaces the server's stored map if `map` is newer, even if the server is down.
+  void deliver_map(ServerId server, const proto::ClusterMap& map);
+  void deliver_map_to_all();
+
+  [[nodiscard]] bool has_replica(ServerId server, GroupId group = {});
+  // True if the server's store has a cell of the group, applied or received.
+  [[nodiscard]] bool has_cells(ServerId server, GroupId group = {});
+
   // These require a running server.
   [[nodiscard]] simulation::Process& get_process(ServerId server);
   [[nodiscard]] simulation::SimulatedExecutor& get_log_executor(ServerId server);
@@ -65,7 +83,7 @@ class TestCluster {
   [[nodiscard]] std::optional<ServerId> find_leader(GroupId group = {});
   // Sums over the running servers.
   [[nodiscard]] std::uint64_t sum_counter(std::uint64_t Counters::* counter);
-  // True if all servers run, and have applied each leader's whole log to equal states.
+  // True if all placed servers run, and have applied each leader's whole log to equal states.
   [[nodiscard]] bool has_converged();
   // Descriptions of the broken safety properties.
   [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
@@ -89,6 +107,7 @@ class TestCluster {
 
     simulation::SimulatedDisk disk;
     simulation::SimulatedKeyValueStore store;
+    proto::ClusterMap map;
     std::unique_ptr<Instance> instance;
   };
 
@@ -99,6 +118,7 @@ class TestCluster {
   ClusterOptions options_;
   simulation::Simulation simulation_;
   std::vector<ServerId> servers_;
+  proto::ClusterMap map_;
   std::map<GroupId, GroupHistory> histories_;
   std::vector<std::string> violations_;
   std::uint64_t command_count_ = 0;

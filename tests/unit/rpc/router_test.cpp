@@ -209,6 +209,8 @@ TEST_F(RouterTest, BootstrapsFromAnyLiveSeedAndAdoptsOnlyNewerMaps) {
     EXPECT_EQ(router->get_cluster_map()->version(), expected);
   }
   get_handler(4).response.Clear();
+  EXPECT_THAT(simulation.run_task(router->refresh_cluster_map(make_deadline())), succeeds());
+  get_handler(4).response.mutable_cluster_map()->set_version(7);
   EXPECT_THAT(simulation.run_task(router->refresh_cluster_map(make_deadline())),
               fails_with(Error::kIncompatible));
 }

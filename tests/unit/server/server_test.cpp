@@ -211,8 +211,9 @@ TEST_F(ServerTest, ReplicasOfAPartitionHaveEqualDigests) {
 }
 
 TEST_F(ServerTest, ControlGroupKeepsItsSeedAcrossRestarts) {
-  restart_all_servers(make_map(9));
   proto::Request request = make_map_request(true);
+  ASSERT_EQ(call({kOutsideControlGroup, 1}, request).error(), 0);
+  restart_all_servers(make_map(9));
   EXPECT_EQ(call({kOutsideControlGroup, 1}, request).cluster_map().SerializeAsString(),
             make_map(2).SerializeAsString());
 

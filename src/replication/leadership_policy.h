@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/ids.h"
+#include "raft/membership.h"
+#include "replication/replica_parts.h"
+#include "runtime/event_loop.h"
+
+namespace tetherfs::replication {
+
+// Decides when a leader hands over, and to whom: at once if its server is not active or its move
+// is about to remove it, otherwise to the preferred leader once that has been in sync for a while.
+class LeadershipPolicy {
+ public:
+  explicit LeadershipPolicy(ReplicaParts replica) : replica_(replica) {}
+
+  // Returns the first server of the placement, unless it is not active or is being removed.
+  [[nodiscard]] std::optional<ServerId> find_preferred_leader() const;
+  // Restarts the period for which the preferred leader must be in sync.
+  void reset_in_sync_time() { in_sync_time_ = {}; }
+
+  // Both require that the replica leads.
+  [[nodiscard]] bool needs_tick() const;
+  void tick();
+
+ private:
+  [[nodiscard]] bool is_being_removed() const;
+  [[nodiscard]] bool must_leave() const;
+  [[nodiscard]] bool can_take_over(ServerId member) const;
+  [[nodiscard]] bool can_return_leadership() const;
+  [[nodiscard]] raft::ServerList list_successors() const;
+  void start_transfer(ServerId successor);
+
+  ReplicaParts replica_;
+  runtime::Duration in_sync_time_{};
+  // The transfers of `transfer_term_`, all of which have failed if this replica still leads it.
+  Term transfer_term_ = 0;
+  std::size_t transfer_count_ = 0;
+  runtime::MonotonicTime next_transfer_time_;
+};
+
+}  // namespace tetherfs::replication

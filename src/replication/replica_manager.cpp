@@ -1,0 +1,98 @@
+#include "replication/replica_manager.h"
+
+#include <tuple>
+#include <utility>
+#include <variant>
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "protocol/cluster_map.h"
+#include "protocol/group_placement.h"
+#include "replication/stored_log.h"
+#include "runtime/future.h"
+
+namespace tetherfs::replication {
+
+ReplicaManager::ReplicaManager(ReplicaHost& host, ReplicaOwner& owner,
+                               const proto::ClusterMap& cluster_map)
+    : host_(host), owner_(owner), cluster_map_(cluster_map) {
+  storage::WriteAheadLog& log = host_.get_context().log;
+  for (const GroupId group : log.list_recovered_groups()) {
+    if (!host_.is_on_shard(group)) continue;
+    const ReplicaId id = decode_replica_id(log.get_recovered_hard_state(group));
+    // The replica would be deleted although the group may depend on it.
+    if (id > cluster_map_.version() || protocol::find_group(cluster_map_, group) == nullptr) {
+      throw SetupError(
+          fmt::format("the replica of group {} is newer than the stored cluster map, version {}",
+                      to_underlying(group), cluster_map_.version()));
+    }
+    groups_[group].stored_id = id;
+  }
+  follow_cluster_map();
+}
+
+void ReplicaManager::follow_cluster_map() {
+  for (const proto::GroupPlacement* placement : protocol::list_groups(cluster_map_)) {
+    const GroupId group{placement->group()};
+    if (host_.is_on_shard(group)) follow_placement(group);
+  }
+}
+
+void ReplicaManager::follow_placement(GroupId group) {
+  const std::optional<ReplicaId> placed_id = find_placed_id(group);
+  GroupState& state = groups_[group];
+  if (state.is_changing) return;
+  // An initial member has no predecessor, and its id is that of an empty hard state.
+  if (placed_id == 0 && !state.stored_id) state.stored_id = 0;
+
+  if (state.stored_id != placed_id) {
+    changes_.spawn(replace_replica(group, placed_id));
+  } else if (placed_id) {
+    host_.place_replica(make_placement(group));
+  } else {
+    groups_.erase(group);
+  }
+}
+
+std::optional<ReplicaId> ReplicaManager::find_placed_id(GroupId group) const {
+  return protocol::find_replica_id(*protocol::find_group(cluster_map_, group),
+                                   host_.get_context().server);
+}
+
+ReplicaPlacement ReplicaManager::make_placement(GroupId group) const {
+  ReplicaPlacement placement{.group = *protocol::find_group(cluster_map_, group)};
+  for (const proto::ReplicaIdentity& replica : placement.group.replicas()) {
+    const ServerId server{replica.server()};
+    if (!protocol::is_active(cluster_map_, server)) placement.inactive_servers.push_back(server);
+  }
+  return placement;
+}
+
+Task<void> ReplicaManager::replace_replica(GroupId group, std::optional<ReplicaId> successor) {
+  ShardContext& shard = host_.get_context();
+  GroupState& state = groups_.at(group);
+  state.is_changing = true;
+  if (const std::unique_ptr<GroupReplica> replica = host_.close_replica(group)) {
+    co_await owner_.release_state_machine(group);
+  }
+  std::ignore = shard.log.take_recovered_log(group);
+  co_await owner_.remove_files(group);
+  co_await storage::GroupStore::erase_group(shard.store, group);
+
+  storage::LogBatch batch;
+  batch.remove_group(group);
+  if (successor) batch.set_hard_state(group, {.extra = encode_replica_id(*successor)});
+  const runtime::Promise<std::monostate> durable(shard.loop);
+  shard.log.write_batch(batch, shard.loop, [durable] { durable.set_value({}); });
+  co_await durable.get_future();
+
+  if (state.stored_id) {
+    ++shard.counters.replicas_deleted;
+    spdlog::info("deleted the replica of group {}", to_underlying(group));
+  }
+  state = {.stored_id = successor};
+  follow_placement(group);
+}
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include <absl/functional/any_invocable.h>
+
+#include "base/ids.h"
+#include "protocol/cluster.pb.h"
+#include "replication/replica_host.h"
+#include "runtime/task_scope.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::replication {
+
+// What the owner of a shard's state machines contributes to the deletion of a replica.
+class ReplicaOwner {
+ public:
+  virtual ~ReplicaOwner() = default;
+
+  // Stops dispatching requests to the state machine of `group`, and completes once none uses it.
+  virtual Task<void> release_state_machine(GroupId group) = 0;
+  // Durably removes what `group` keeps outside its log and store. It has no state machine.
+  virtual Task<void> remove_files(GroupId group) = 0;
+};
+
+// Creates and deletes the replicas of one shard as the cluster map changes.
+//
+// The hard state in the log names the replica that a group's data on this server belongs to. It is
+// written before any other data of an added replica, and removed after all of it:
+//
+// 1. The server stores the map that no longer lists the replica. That is the commit point.
+// 2. The replica stops, and its requests in progress end.
+// 3. Its files and its store are erased durably.
+// 4. One log record removes its entries and hard state, or replaces them by those of its successor.
+//
+// After a crash, the stored map and the hard state disagree until step 4, so steps 3 and 4 repeat.
+class ReplicaManager {
+ public:
+  // Opens the replicas that `cluster_map`, the server's stored one, places on the shard of `host`.
+  // The references must outlive the manager. The owner may update `cluster_map` in place. Throws
+  // SetupError for unusable state.
+  ReplicaManager(ReplicaHost& host, ReplicaOwner& owner, const proto::ClusterMap& cluster_map);
+
+  // Call after each update of the map, which must be durable and newer than the previous one.
+  void follow_cluster_map();
+
+ private:
+  struct GroupState {
+    std::optional<ReplicaId> stored_id;  // Of the replica that may have data on disk.
+    bool is_changing = false;
+  };
+
+  void follow_placement(GroupId group);
+  [[nodiscard]] std::optional<ReplicaId> find_placed_id(GroupId group) const;
+  [[nodiscard]] ReplicaPlacement make_placement(GroupId group) const;
+  Task<void> replace_replica(GroupId group, std::optional<ReplicaId> successor);
+
+  ReplicaHost& host_;
+  ReplicaOwner& owner_;
+  const proto::ClusterMap& cluster_map_;
+  std::map<GroupId, GroupState> groups_;
+  runtime::TaskScope changes_;
+};
+
+}  // namespace tetherfs::replication

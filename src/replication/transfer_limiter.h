@@ -1,0 +1,73 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include "replication/options.h"
+#include "runtime/event_loop.h"
+
+namespace tetherfs::replication {
+
+// Limits the number and the total rate of a server's snapshots in one direction. Thread-safe.
+class TransferLimiter {
+  struct SlotReleaser {
+    void operator()(TransferLimiter* limiter) const { limiter->release_slot(); }
+  };
+
+ public:
+  // Counts as one transfer until it is reset or destroyed.
+  using Slot = std::unique_ptr<TransferLimiter, SlotReleaser>;
+
+  explicit TransferLimiter(const ReplicationOptions& options)
+      : max_transfer_count_(options.max_concurrent_snapshots),
+        bytes_per_second_(options.snapshot_bytes_per_second) {}
+
+  // Returns null at the limit.
+  [[nodiscard]] Slot try_acquire_slot() {
+    const std::scoped_lock lock(mutex_);
+    if (transfer_count_ == max_transfer_count_) return nullptr;
+    ++transfer_count_;
+    return Slot(this);
+  }
+
+  [[nodiscard]] std::uint32_t get_transfer_count() const {
+    const std::scoped_lock lock(mutex_);
+    return transfer_count_;
+  }
+
+  // Returns how long `byte_count` bytes must wait for their turn.
+  [[nodiscard]] runtime::Duration reserve_bandwidth(runtime::MonotonicTime now,
+                                                    std::size_t byte_count) {
+    const std::scoped_lock lock(mutex_);
+    const runtime::MonotonicTime start_time = std::max(now, next_start_time_);
+    next_start_time_ =
+        start_time + std::chrono::nanoseconds(byte_count * std::nano::den / bytes_per_second_);
+    return start_time - now;
+  }
+
+ private:
+  void release_slot() {
+    const std::scoped_lock lock(mutex_);
+    --transfer_count_;
+  }
+
+  const std::uint32_t max_transfer_count_;
+  const std::size_t bytes_per_second_;
+  mutable std::mutex mutex_;
+  std::uint32_t transfer_count_ = 0;
+  runtime::MonotonicTime next_start_time_ = runtime::MonotonicTime::min();
+};
+
+// What all shards of a server share.
+struct SnapshotLimiters {
+  explicit SnapshotLimiters(const ReplicationOptions& options)
+      : outbound(options), inbound(options) {}
+
+  TransferLimiter outbound;
+  TransferLimiter inbound;
+};
+
+}  // namespace tetherfs::replication

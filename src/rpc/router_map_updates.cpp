@@ -1,0 +1,155 @@
+// The parts of Router that keep its cluster map current.
+#include <algorithm>
+#include <chrono>
+#include <tuple>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/cluster_map.h"
+#include "rpc/router.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+using runtime::MonotonicTime;
+
+constexpr runtime::Duration kFetchTimeout = std::chrono::seconds(1);
+// A refresh starts at a random time within this, so that all clients do not ask at once.
+constexpr runtime::Duration kRefreshJitter = std::chrono::milliseconds(50);
+constexpr runtime::Duration kMinRefreshInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+SharedClusterMap make_seed_map(std::span<const SeedServer> seeds) {
+  auto cluster_map = std::make_shared<proto::ClusterMap>();
+  for (const SeedServer& seed : seeds) {
+    proto::ServerInfo& server = *cluster_map->add_servers();
+    server.set_id(to_underlying(seed.id));
+    server.set_address(seed.address);
+  }
+  return cluster_map;
+}
+
+void Router::set_cluster_map(SharedClusterMap cluster_map) {
+  cluster_map_ = std::move(cluster_map);
+  // Spreads the clients that started from the same seed server.
+  any_server_index_ = static_cast<std::uint32_t>(loop_.generate_random());
+  pool_.set_servers(*cluster_map_);
+  absl::erase_if(leaders_, [&](const auto& leader) {
+    return !protocol::is_likely_leader(*cluster_map_, leader.first, leader.second);
+  });
+}
+
+proto::Request Router::make_map_request() const {
+  proto::Request request;
+  request.mutable_get_cluster_map()->set_known_version(cluster_map_->version());
+  return request;
+}
+
+Result<void> Router::adopt_cluster_map(proto::Response& response) {
+  const proto::ClusterMap& map = response.cluster_map();
+  const bool has_groups = !cluster_map_->partitions().empty();
+  if (has_groups && !response.has_cluster_map()) return {};
+  if (map.servers().empty() || map.partitions().empty()) {
+    spdlog::error("a server returned a cluster map without servers or partitions");
+    return Error::kIncompatible;
+  }
+  if (has_groups && map.version() <= cluster_map_->version()) return {};
+  set_cluster_map(
+      std::make_shared<const proto::ClusterMap>(std::move(*response.mutable_cluster_map())));
+  if (map_handler_) map_handler_(cluster_map_);
+  if (options_.load_seeds && !has_groups) map_poll_.spawn(poll_cluster_map());
+  return {};
+}
+
+Task<Result<void>> Router::refresh_cluster_map(MonotonicTime deadline) {
+  Result<proto::Response> response = co_await call_any_server(make_map_request(), deadline);
+  if (!response) co_return response.error();
+  co_return adopt_cluster_map(*response);
+}
+
+Task<Result<void>> Router::fetch_cluster_map(ServerId server, runtime::Duration wait_time) {
+  proto::Request request = make_map_request();
+  request.mutable_get_cluster_map()->set_wait_milliseconds(wait_time /
+                                                           std::chrono::milliseconds(1));
+  Result<proto::Response> response = co_await pool_.call(
+      {.server = server}, request, loop_.get_monotonic_time() + wait_time + kFetchTimeout);
+  if (!response || response->error() != 0) co_return Error::kUnavailable;
+  co_return adopt_cluster_map(*response);
+}
+
+Task<Result<void>> Router::confirm_group(GroupId group, MonotonicTime deadline) {
+  if (!is_partition(group) && !is_chunk_group(group) && group != kControlGroup) {
+    co_return Error::kStale;
+  }
+  while (protocol::find_group(*cluster_map_, group) == nullptr) {
+    const MonotonicTime now = loop_.get_monotonic_time();
+    if (now >= deadline) co_return Error::kUnavailable;
+    proto::Request request = make_map_request();
+    request.set_group(to_underlying(kControlGroup));
+    request.mutable_get_cluster_map()->set_from_control_group(true);
+    Result<proto::Response> response =
+        co_await call(std::move(request), std::min(deadline, now + kMinRefreshInterval));
+    if (response && adopt_cluster_map(*response)) {
+      if (protocol::find_group(*cluster_map_, group) == nullptr) co_return Error::kStale;
+    } else {
+      // Any server can prove that the group exists, also while the control group is down.
+      request_map_refresh();
+      co_await runtime::sleep_for(loop_, options_.max_backoff);
+    }
+  }
+  co_return {};
+}
+
+void Router::observe_map_version(ServerId server, std::uint64_t version) {
+  if (version <= cluster_map_->version()) return;
+  newer_map_ = {server, version};
+  if (map_refresh_.get_task_count() == 0) map_refresh_.spawn(refresh_while_requested());
+}
+
+void Router::request_map_refresh() {
+  is_map_refresh_requested_ = true;
+  if (map_refresh_.get_task_count() == 0) map_refresh_.spawn(refresh_while_requested());
+}
+
+Task<void> Router::refresh_while_requested() {
+  while (newer_map_ || is_map_refresh_requested_) {
+    co_await runtime::sleep_for(
+        loop_, runtime::Duration(loop_.generate_random() % kRefreshJitter.count()));
+    const std::optional<MapSource> source = std::exchange(newer_map_, std::nullopt);
+    if (source && source->version > cluster_map_->version()) {
+      std::ignore = co_await fetch_cluster_map(source->server);
+    }
+    if (std::exchange(is_map_refresh_requested_, false)) {
+      ++any_server_index_;  // The previous server may have an old map.
+      if (!co_await refresh_cluster_map(loop_.get_monotonic_time() + kFetchTimeout)) {
+        co_await refresh_from_seeds();
+      }
+    }
+    co_await runtime::sleep_for(loop_, kMinRefreshInterval);
+  }
+}
+
+Task<void> Router::refresh_from_seeds() {
+  if (!options_.load_seeds || options_.pinned_server) co_return;
+  for (const SeedServer& seed : options_.load_seeds()) {
+    const proto::ServerInfo* known = protocol::find_server(*cluster_map_, seed.id);
+    if (known != nullptr && known->address() == seed.address) continue;
+    pool_.set_address(seed.id, seed.address);
+    const Result<void> status = co_await fetch_cluster_map(seed.id);
+    pool_.set_servers(*cluster_map_);
+    if (status) co_return;
+  }
+}
+
+// An idle client would otherwise know only servers that have since been replaced.
+Task<void> Router::poll_cluster_map() {
+  while (true) {
+    co_await runtime::sleep_for(loop_, options_.map_poll_interval);
+    request_map_refresh();
+  }
+}
+
+}  // namespace tetherfs::rpc
