@@ -76,6 +76,7 @@ void print_json(const verify::FsckReport& report) {
                {"chunk_count", report.chunk_count},
                {"chunk_bytes", report.chunk_bytes},
                {"unreferenced_chunk_count", report.get_unreferenced_chunk_count()},
+               {"scan_count", report.scan_count},
                {"changed_count", report.changed_count},
                {"unavailable_groups", report.unavailable_groups},
                {"defects", Json::array()}};

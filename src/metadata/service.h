@@ -36,6 +36,8 @@ struct ServiceOptions {
   runtime::Duration max_clock_skew = std::chrono::minutes(1);
   // A part of a file is compacted once it has not been written for this long.
   runtime::Duration compaction_delay = std::chrono::seconds(5);
+  // Bounds the time for which one page of a scan occupies the event loop.
+  std::size_t max_scan_page_cells = 2048;
   EntryHistoryOptions entry_history;
   // While this returns true, the partition refuses mutations that would make it grow.
   std::function<bool(GroupId)> is_out_of_space = [](GroupId) { return false; };

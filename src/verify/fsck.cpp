@@ -51,6 +51,7 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
   });
   // Several extents may reference the same defective chunk.
   report.defects.erase(std::ranges::unique(report.defects).begin(), report.defects.end());
+  report.scan_count = reader.get_scan_count();
   report.unavailable_groups = reader.get_unavailable_groups();
   co_return report;
 }

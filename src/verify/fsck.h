@@ -64,6 +64,8 @@ struct FsckReport {
   std::uint64_t referenced_chunk_count = 0;
   // Objects whose records disagreed but which changed during the check, and so were not judged.
   std::uint64_t changed_count = 0;
+  // 1 if all records agreed, 2 if no object was suspect in the second scan, and otherwise more.
+  std::uint64_t scan_count = 0;
 
   std::vector<Defect> defects;
   // If any group is listed, the check is incomplete.

@@ -1,9 +1,11 @@
+#include <stdexcept>
 #include <string>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "base/limits.h"
 #include "cli/options.h"
 #include "cluster/cluster_access.h"
 #include "cluster/concurrent_load.h"
@@ -47,6 +49,7 @@ TEST(FsckCommandTest, CountsTheRecordsOfAnIdleTree) {
   const ObjectId second = create_top_directory(*client, "second", 2);
   const ObjectId file =
       get_value(client->create_file(first, "file", {.content = "abc"})).attributes.id;
+  get_value(client->write(file, kMebibyte, std::string(kMaxChunkBytes + 100000, 'x')));
   get_value(client->create_symlink(first, "symlink", "file"));
   get_value(client->create_file(first, "orphan"));
   get_value(client->unlink(first, "orphan"));
@@ -63,17 +66,38 @@ TEST(FsckCommandTest, CountsTheRecordsOfAnIdleTree) {
   EXPECT_EQ(report["directory_count"], 3);
   EXPECT_EQ(report["entry_count"], 4 + kLinkCount);
   EXPECT_EQ(report["orphan_count"], 1);
+  EXPECT_EQ(report["allocated_bytes"], kMaxChunkBytes + 100007);
+  EXPECT_GE(report["chunk_bytes"], kMaxChunkBytes + 100000);
+  EXPECT_EQ(report["chunk_count"].get<int>() - report["unreferenced_chunk_count"].get<int>(), 2);
   EXPECT_EQ(report["changed_count"], 0);
+  EXPECT_EQ(report["scan_count"], 1);
 }
 
-void expect_consistent_under_load(const TestCluster& cluster, const ConcurrentLoad& load) {
-  for (int round = 0; round < 3; ++round) {
+// Throws unless the tree is consistent.
+nlohmann::json get_consistent_report(const TestCluster& cluster) {
+  const CommandResult result = run_fsck(cluster, {"--json"});
+  if (result.exit_status != cli::kExitSuccess)
+    throw std::runtime_error(testing::PrintToString(result));
+  return nlohmann::json::parse(result.output);
+}
+
+// Only a run that saw records disagree could report a false defect, so several must need
+// `min_scan_count` scans. Such a run skips objects that change, so the last is without the load.
+void expect_consistent_under_load(const TestCluster& cluster, ConcurrentLoad& load,
+                                  int min_scan_count) {
+  int racing_run_count = 0;
+  const auto run_under_load = [&] {
     load.wait_for_progress();
     for (int run = 0; run < 10; ++run) {
-      const CommandResult result = run_fsck(cluster);
-      ASSERT_EQ(result.exit_status, cli::kExitSuccess) << result;
+      if (get_consistent_report(cluster)["scan_count"] >= min_scan_count) ++racing_run_count;
     }
-  }
+    return racing_run_count >= 5;
+  };
+  for (int round = 0; round < 2; ++round) run_under_load();
+  EXPECT_TRUE(wait_until(run_under_load)) << racing_run_count << " runs raced with a change";
+  load.wait_for_progress();
+  load.stop();
+  EXPECT_TRUE(wait_until([&] { return get_consistent_report(cluster)["scan_count"] == 1; }));
 }
 
 TEST(FsckCommandTest, ReportsNoFalseDefectDuringConflictingOperations) {
@@ -82,7 +106,8 @@ TEST(FsckCommandTest, ReportsNoFalseDefectDuringConflictingOperations) {
                              {.name_count = 8, .max_directory_count = 30, .max_entry_count = 120});
   ConcurrentLoad load(cluster);
   recorded_load.add_workers(load);
-  expect_consistent_under_load(cluster, load);
+  // One page holds each partition, so an object is rarely suspect in two scans.
+  expect_consistent_under_load(cluster, load, 2);
 }
 
 TEST(FsckCommandTest, ReportsNoFalseDefectWhileEntriesMoveBetweenPages) {
@@ -101,7 +126,31 @@ TEST(FsckCommandTest, ReportsNoFalseDefectWhileEntriesMoveBetweenPages) {
       if (step_index % 8 != 0) get_value(client.unlink(first, name));
     });
   }
-  expect_consistent_under_load(cluster, load);
+  expect_consistent_under_load(cluster, load, 3);
+}
+
+// Each file grows to more extents than a page holds, which one truncation cannot erase at once.
+// Each step also replaces a chunk.
+TEST(FsckCommandTest, ReportsNoFalseDefectWhileExtentsChangeBetweenPages) {
+  const TestCluster cluster(3, {"--orphan-grace-seconds", "1"});
+  const auto setup = create_client(cluster);
+  ConcurrentLoad load(cluster);
+  for (const char* name : {"first", "second"}) {
+    const Attributes attributes = get_value(setup->create_file(kRootId, name)).attributes;
+    load.add_worker([=](BlockingClient& client, std::uint64_t step_index) {
+      constexpr std::uint64_t kExtentCount = 3000;
+      constexpr std::uint64_t kExtentsPerStep = 125;
+      const std::uint64_t first_extent = step_index * kExtentsPerStep % kExtentCount;
+      if (first_extent == 0) get_value(client.set_attributes(attributes.id, {.size = 0}));
+      get_value(client.write(attributes.id, 0, std::string(2 * kMaxInlineBytes, 'x')));
+      BlockingFile file = client.open_file(attributes);
+      for (std::uint64_t index = 0; index < kExtentsPerStep; ++index) {
+        get_value(file.write(kMebibyte + 2 * (first_extent + index), "x"));
+      }
+      get_value(file.flush());
+    });
+  }
+  expect_consistent_under_load(cluster, load, 3);
 }
 
 TEST(FsckCommandTest, DistinguishesUnavailablePartitionsFromDefects) {

@@ -41,6 +41,7 @@ bool Cluster::is_converged() {
     const LogIndex index = replicas.front().status.applied_index();
     for (const auto& [node, status] : replicas) {
       if (status.applied_index() != index || status.last_index() != index) return false;
+      if (status.missing_chunk_count() > 0 || status.is_reconciling_chunks()) return false;
     }
   }
   return true;

@@ -25,7 +25,8 @@ class Cluster {
   // Throws SeedFailure if a running replica's digest differs from any digest that a call has seen
   // for the same group and applied index.
   void check_digests();
-  // Returns whether, in each group, all running replicas have applied the whole of the same log.
+  // Returns whether, in each group, all running replicas have applied the whole of the same log,
+  // and none knows of a chunk that it has yet to fetch or repair.
   [[nodiscard]] bool is_converged();
 
   // Returns one line per running replica.

@@ -93,6 +93,8 @@ server::ServerOptions generate_server_options(Random& random) {
   options.metadata.intent_timeout =
       vary_option(random, options.metadata.intent_timeout, {2ms, 20ms});
   options.metadata.compaction_delay = random.choose_value<Duration>({20ms, 200ms, 1s});
+  options.metadata.max_scan_page_cells =
+      vary_option(random, options.metadata.max_scan_page_cells, {2, 7});
   metadata::EntryHistoryOptions& history = options.metadata.entry_history;
   history.min_entry_count = random.choose_value<std::uint64_t>({0, 0, 2, history.min_entry_count});
   history.max_bytes = vary_option(random, history.max_bytes, {kKibibyte});

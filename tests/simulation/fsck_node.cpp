@@ -24,6 +24,7 @@ const verify::FsckReport& FsckNode::check_last_report() const {
 Task<void> FsckNode::run_check() {
   last_report_ =
       co_await verify::run_fsck(process_.get_loop(), router_, *router_.get_cluster_map());
+  if (last_report_.scan_count > 2) ++confirming_check_count_;
 }
 
 }  // namespace tetherfs::simulation

@@ -22,6 +22,7 @@ constexpr const char* kCoverageCounters[] = {
     "application.reads_after_rename",
     "application.reads_of_orphans_after_grace",
     "check.chunk_files_freed",
+    "check.fsck_runs_with_suspects",
     "fault.flipped_bits",
     "fault.suspended_lock_holders",
     "fault.suspended_writers",

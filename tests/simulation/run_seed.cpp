@@ -129,6 +129,7 @@ SeedResult run_seed(std::uint64_t seed, bool is_verbose) {
   count_operations(history, counters);
   counters.insert(testbed.workload.get_counters().begin(), testbed.workload.get_counters().end());
   testbed.cluster.add_counters(counters);
+  counters["check.fsck_runs_with_suspects"] += testbed.fsck.get_confirming_check_count();
   counters["history.recycled_numbers"] += testbed.workload.get_hints().get_recycled_count();
   counters["history.virtual_seconds"] += simulation.get_time() / 1s;
   return {outcome, simulation.get_trace_hash(), counters};

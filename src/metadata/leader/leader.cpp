@@ -166,7 +166,7 @@ Task<Result<void>> Leader::handle_scan(const proto::ScanRequest& request,
                                        proto::Response& response) {
   const auto status = co_await term_.wait_for_read_barrier();
   if (!status) co_return status;
-  auto page = scan_partition(request, term_.state);
+  auto page = scan_partition(request, term_.state, term_.shard.options.max_scan_page_cells);
   if (page) page->set_applied_index(term_.get_applied_index());
   co_return store_reply(std::move(page), *response.mutable_scan());
 }

@@ -17,6 +17,6 @@ Result<void> test_file_lock(const proto::TestFileLockRequest& request, View& vie
 Result<proto::ReadLinksReply> read_links(const proto::ReadLinksRequest& request, View& view);
 
 Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
-                                        const PartitionState& state);
+                                        const PartitionState& state, std::size_t max_cell_count);
 
 }  // namespace tetherfs::metadata

@@ -5,9 +5,6 @@
 namespace tetherfs::metadata {
 namespace {
 
-// Bounds the time for which one page occupies the event loop.
-constexpr std::size_t kMaxPageCells = 2048;
-
 // Adds the cells of the object table, in order, to a page.
 class PageBuilder {
  public:
@@ -83,7 +80,7 @@ class PageBuilder {
 }  // namespace
 
 Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
-                                        const PartitionState& state) {
+                                        const PartitionState& state, std::size_t max_cell_count) {
   // A cursor is the row number and the column of the next cell.
   NamedColumn start;
   if (!request.cursor().empty()) {
@@ -99,7 +96,7 @@ Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
   state.store.scan_table(
       {kObjectTable, start.number}, start.name,
       [&](std::uint64_t number, std::string_view column, std::string_view value) {
-        if (++cell_count > kMaxPageCells) {
+        if (++cell_count > max_cell_count) {
           page.set_next_cursor(make_column({}, {number, column}));
           return false;
         }

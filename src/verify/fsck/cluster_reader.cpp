@@ -27,6 +27,7 @@ bool is_absence(Error error) {
 }  // namespace
 
 Task<void> ClusterReader::scan_partitions(PageVisitor visitor, PageCheck check) {
+  ++scan_count_;
   co_await run_concurrently(partition_count_, [&](std::size_t partition) {
     return scan_partition(GroupId{static_cast<std::uint32_t>(partition)}, visitor, check);
   });

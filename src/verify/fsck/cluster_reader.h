@@ -36,6 +36,7 @@ class ClusterReader {
   // Visits each partition's pages in order, and the partitions concurrently. If `check` is set, a
   // partition's next page waits for it.
   Task<void> scan_partitions(PageVisitor visitor, PageCheck check = {});
+  [[nodiscard]] std::uint64_t get_scan_count() const { return scan_count_; }
 
   // Each result is empty if there is no such object, entry or directory. Orphans have attributes.
   Task<std::optional<Attributes>> get_attributes(ObjectId object);
@@ -67,6 +68,7 @@ class ClusterReader {
   std::uint32_t partition_count_;
   std::uint32_t chunk_group_count_;
   runtime::Duration request_timeout_;
+  std::uint64_t scan_count_ = 0;
   absl::btree_set<GroupId> unavailable_groups_;
 };
 
