@@ -55,7 +55,7 @@ The limit for writes is the disk, which takes three copies. Twelve parallel `dd`
 | The same | 1 | 137 | 10% | 493 | 42% |
 | The same | 64 | 447 | 50% | 919 | 91% |
 
-The first version looked disk-bound, but tmpfs gave only 408 MB/s: the client's core was the limit. Each frame was serialized
+The first version reached only 408 MB/s on tmpfs, so the client's core was the limit. Each frame was serialized
 into a temporary, appended to a string that was reallocated as it grew, and moved again as the socket drained it. In
 alternating runs the change alone took writes from 351 and 385 to 585 and 571 MB/s. That exceeds the estimate from `dd`, which
 shows how much the disk's speed varies here.

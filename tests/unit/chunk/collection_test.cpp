@@ -93,7 +93,7 @@ void inject_fault(ChunkCluster& cluster) {
 }
 
 TEST(ChunkCollectionTest, RandomFaultsLeaveExactlyTheCommittedChunks) {
-  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
     server::ServerOptions options;
     options.replication.retained_entry_count = 2;

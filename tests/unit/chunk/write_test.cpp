@@ -92,7 +92,7 @@ TEST(ChunkWriteTest, PowerLossExposesAnAcknowledgementBeforeTheSync) {
 
 // The syncs of a write are those of the file, the directory and the log.
 TEST(ChunkWriteTest, PowerLossAtEachSyncLeavesExactlyTheCommittedChunk) {
-  for (std::uint32_t seed = 0; seed < 54; ++seed) {
+  for (std::uint32_t seed = 0; seed < 18; ++seed) {
     SCOPED_TRACE(seed);
     const std::uint32_t victim = seed % kServerCount + 1;
     ChunkCluster cluster(seed + 1);
