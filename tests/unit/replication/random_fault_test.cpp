@@ -1,4 +1,10 @@
+#include <algorithm>
+#include <vector>
+
+#include <absl/algorithm/container.h>
+
 #include "cluster_fixture.h"
+#include "protocol/cluster_map.h"
 
 namespace tetherfs::replication {
 namespace {
@@ -51,7 +57,7 @@ void run_load(TestCluster& cluster, runtime::Duration duration) {
   while (simulation.get_time() < end_time) {
     const GroupId group{simulation.get_random().generate_below(kGroupCount)};
     for (const ServerId server : cluster.get_servers()) {
-      if (!cluster.is_running(server)) continue;
+      if (!cluster.has_replica(server, group)) continue;
       cluster.start_proposal(server, group);
       cluster.start_barrier(server, group);
     }
@@ -68,40 +74,119 @@ void heal_faults(TestCluster& cluster) {
   }
 }
 
-class RandomFaultTest : public ClusterTest, public testing::WithParamInterface<int> {};
-
-TEST_P(RandomFaultTest, StaysSafeAndRecovers) {
-  ClusterOptions options = make_tiny_options();
-  options.seed = GetParam();
-  options.server_count = GetParam() % 4 == 0 ? 5 : 3;
-  options.group_count = kGroupCount;
-  start_cluster(options);
-  if (GetParam() % 2 == 1) {
-    cluster->get_network().set_options(
-        {.loss_probability = 0.05, .duplication_probability = 0.05, .reordering_probability = 0.1});
+// Starts a move, in place of any pending one: a cancellation, or one that keeps 3 to 5 replicas.
+void start_random_move(TestCluster& cluster, GroupId group) {
+  simulation::Random& random = cluster.get_simulation().get_random();
+  const auto& members = cluster.get_placement(group).servers();
+  ServerId added = random.choose_element(cluster.get_servers());
+  ServerId removed{members[random.generate_between(0, members.size() - 1)]};
+  if (absl::c_linear_search(members, to_underlying(added))) {
+    added = {};
+    if (members.size() == 3) removed = {};
+  } else if (members.size() < 5 && random.generate_bool(0.3)) {
+    removed = {};
   }
-  simulation::Random& random = cluster->get_simulation().get_random();
-  for (int fault = 0; fault < 50; ++fault) {
-    inject_fault(*cluster);
-    const runtime::Duration duration = random.generate_duration({0ms, 400ms});
-    // Faults also hit idle groups, whose recovery no request drives.
+  cluster.start_move(group, added, removed);
+}
+
+// Changes the map, and gives some servers the newest version or an older one.
+void act_as_control_group(TestCluster& cluster, std::vector<proto::ClusterMap>& maps) {
+  simulation::Random& random = cluster.get_simulation().get_random();
+  const GroupId group{random.generate_below(kGroupCount)};
+  if (cluster.is_move_complete(group) && random.generate_bool(0.8)) {
+    cluster.finish_move(group);
+  } else if (!cluster.get_placement(group).has_move() || random.generate_bool(0.1)) {
+    start_random_move(cluster, group);
+  } else if (random.generate_bool(0.2)) {
+    cluster.set_server_state(
+        random.choose_element(cluster.get_servers()),
+        random.generate_bool(0.3) ? proto::ServerInfo::DRAINED : proto::ServerInfo::ACTIVE);
+  }
+  maps.push_back(cluster.get_map());
+  for (const ServerId server : cluster.get_servers()) {
+    const std::size_t age = random.generate_below(std::min<std::size_t>(maps.size(), 8));
+    if (random.generate_bool(0.5)) cluster.deliver_map(server, maps[maps.size() - 1 - age]);
+  }
+}
+
+class RandomFaultTest : public ClusterTest, public testing::WithParamInterface<int> {
+ protected:
+  void start_with_seed(std::uint32_t server_count, std::uint32_t spare_server_count) {
+    ClusterOptions options = make_tiny_options();
+    options.seed = GetParam();
+    options.server_count = server_count;
+    options.spare_server_count = spare_server_count;
+    options.group_count = kGroupCount;
+    start_cluster(options);
+    if (GetParam() % 2 == 1) {
+      cluster->get_network().set_options({.loss_probability = 0.05,
+                                          .duplication_probability = 0.05,
+                                          .reordering_probability = 0.1});
+    }
+  }
+
+  // Faults also hit idle groups, whose recovery no request drives.
+  void run_for_up_to(runtime::Duration max_duration) {
+    simulation::Random& random = cluster->get_simulation().get_random();
+    const runtime::Duration duration = random.generate_duration({0ms, max_duration});
     if (random.generate_bool(0.7)) {
       run_load(*cluster, duration);
     } else {
       run_for(duration);
     }
   }
-  heal_faults(*cluster);
-  expect_convergence();
-  for (std::uint32_t group = 0; group < kGroupCount; ++group) {
-    EXPECT_TRUE(cluster->commit_commands(1, GroupId{group}));
-  }
-  expect_convergence();
 
-  run_for(10s);
-  const std::uint64_t message_count = cluster->sum_counter(&Counters::raft_messages_sent);
-  run_for(1s);
-  EXPECT_EQ(cluster->sum_counter(&Counters::raft_messages_sent), message_count);
+  void expect_recovery() {
+    expect_convergence();
+    for (std::uint32_t group = 0; group < kGroupCount; ++group) {
+      EXPECT_TRUE(cluster->commit_commands(1, GroupId{group}));
+    }
+    expect_convergence();
+
+    run_for(10s);
+    const std::uint64_t message_count = cluster->sum_counter(&Counters::raft_messages_sent);
+    run_for(1s);
+    EXPECT_EQ(cluster->sum_counter(&Counters::raft_messages_sent), message_count);
+  }
+
+  void finish_all_moves() {
+    cluster->deliver_map_to_all();
+    for (const GroupId group : {GroupId{0}, GroupId{1}, GroupId{2}}) {
+      if (!cluster->get_placement(group).has_move()) continue;
+      ASSERT_TRUE(cluster->wait_until([&] { return cluster->is_move_complete(group); }));
+      cluster->finish_move(group);
+    }
+    cluster->deliver_map_to_all();
+  }
+};
+
+TEST_P(RandomFaultTest, StaysSafeAndRecovers) {
+  start_with_seed(GetParam() % 4 == 0 ? 5 : 3, 0);
+  for (int fault = 0; fault < 50; ++fault) {
+    inject_fault(*cluster);
+    run_for_up_to(400ms);
+  }
+  heal_faults(*cluster);
+  expect_recovery();
+}
+
+TEST_P(RandomFaultTest, StaysSafeAndRecoversWhileReplicasMove) {
+  start_with_seed(6, 3);
+  std::vector<proto::ClusterMap> maps;
+  for (int step = 0; step < 300; ++step) {
+    if (step % 3 == 0) inject_fault(*cluster);
+    act_as_control_group(*cluster, maps);
+    run_for_up_to(100ms);
+  }
+  heal_faults(*cluster);
+  finish_all_moves();
+  expect_recovery();
+  for (const GroupId group : {GroupId{0}, GroupId{1}, GroupId{2}}) {
+    for (const ServerId server : cluster->get_servers()) {
+      if (protocol::has_replica_on(cluster->get_placement(group), server)) continue;
+      EXPECT_FALSE(cluster->has_replica(server, group) || cluster->has_cells(server, group));
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range(0, 24));

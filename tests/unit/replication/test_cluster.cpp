@@ -222,16 +222,17 @@ void TestCluster::start_move(GroupId group, ServerId add_server, ServerId remove
   protocol::start_move(get_placement(group), move);
 }
 
-bool TestCluster::try_finish_move(GroupId group) {
-  const bool is_complete = std::ranges::any_of(servers_, [&](ServerId server) {
+bool TestCluster::is_move_complete(GroupId group) {
+  return std::ranges::any_of(servers_, [&](ServerId server) {
     return has_replica(server, group) &&
            protocol::is_move_complete(get_placement(group),
                                       get_replica(server, group).get_status());
   });
-  if (!is_complete) return false;
+}
+
+void TestCluster::finish_move(GroupId group) {
   map_.set_version(map_.version() + 1);
   protocol::finish_move(get_placement(group));
-  return true;
 }
 
 void TestCluster::set_server_state(ServerId server, proto::ServerInfo::State state) {

@@ -60,8 +60,8 @@ class TestCluster {
   // These act as the control group. Each change makes a new version of its map, which a server
   // knows only once it is delivered.
   void start_move(GroupId group, ServerId add_server, ServerId remove_server);
-  // Returns false unless a replica shows the pending move to be complete.
-  bool try_finish_move(GroupId group);
+  [[nodiscard]] bool is_move_complete(GroupId group);
+  void finish_move(GroupId group);
   void set_server_state(ServerId server, proto::ServerInfo::State state);
   [[nodiscard]] const proto::ClusterMap& get_map() const { return map_; }
   [[nodiscard]] proto::GroupPlacement& get_placement(GroupId group = {});
