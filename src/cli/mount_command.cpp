@@ -21,6 +21,7 @@ namespace {
 struct MountArguments {
   std::filesystem::path config_path;
   std::filesystem::path mountpoint;
+  mount::MountOptions options;
   bool is_foreground = false;
   std::uint32_t timeout_seconds = 10;
 };
@@ -51,7 +52,7 @@ int run_mount(const MountArguments& arguments) {
   }
   // A caller that reads an inherited pipe to its end would otherwise wait for the daemon.
   if (!arguments.is_foreground) closefrom(STDERR_FILENO + 1);
-  mount::Mount mount(mountpoint);
+  mount::Mount mount(mountpoint, arguments.options);
   if (!arguments.is_foreground) {
     if (fuse_daemonize(/*foreground=*/0) != 0) return kExitFailure;
     spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "tetherfs", LOG_PID, LOG_DAEMON));
@@ -69,6 +70,8 @@ void add_mount_command(CLI::App& app) {
   command.add_option("MOUNTPOINT", arguments->mountpoint, "An existing directory")->required();
   command.add_flag("--foreground", arguments->is_foreground,
                    "Run until unmounted, and log to standard error instead of syslog");
+  command.add_flag("--readdirplus", arguments->options.uses_readdirplus,
+                   "Give the kernel the attributes of listed entries");
   command
       .add_option("--timeout-seconds", arguments->timeout_seconds,
                   "How long to wait for the cluster before mounting")

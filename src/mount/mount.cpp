@@ -30,7 +30,7 @@ constexpr unsigned kMaxBackgroundUpcalls = 128;
 constexpr std::chrono::seconds kShutdownTimeout{30};
 constexpr std::chrono::seconds kUnlockTimeout{10};
 
-fuse_lowlevel_ops make_operations() {
+fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   fuse_lowlevel_ops operations{};
   // The writeback cache stays off, because the kernel would trust its own copy of each file's size.
   operations.init = [](void* /*user_data*/, fuse_conn_info* connection) {
@@ -47,17 +47,18 @@ fuse_lowlevel_ops make_operations() {
   add_lock_operations(operations);
   add_xattr_operations(operations);
   add_listing_operations(operations);
+  if (!mount_options.uses_readdirplus) operations.readdirplus = nullptr;
   return operations;
 }
 
-fuse_session* create_session(MountState** state) {
+fuse_session* create_session(MountState** state, const MountOptions& mount_options) {
   // ThreadTracker depends on default_permissions. See journal/mount.md.
   std::string options = "-ofsname=tetherfs,subtype=tetherfs,default_permissions";
   if (geteuid() == 0) options += ",allow_other";
   std::string program = "tetherfs";
   std::array argument_vector{program.data(), options.data()};
   fuse_args arguments{.argc = argument_vector.size(), .argv = argument_vector.data()};
-  const fuse_lowlevel_ops operations = make_operations();
+  const fuse_lowlevel_ops operations = make_operations(mount_options);
   fuse_session* session =
       fuse_session_new(&arguments, &operations, sizeof operations, static_cast<void*>(state));
   fuse_opt_free_args(&arguments);
@@ -98,7 +99,8 @@ fs::path validate_mountpoint(const fs::path& mountpoint) {
   return fs::canonical(mountpoint);
 }
 
-Mount::Mount(const fs::path& path) : session_(create_session(&state_), fuse_session_destroy) {
+Mount::Mount(const fs::path& path, const MountOptions& options)
+    : session_(create_session(&state_, options), fuse_session_destroy) {
   // libfuse prints the cause.
   if (fuse_session_mount(session_.get(), path.c_str()) != 0) {
     throw SetupError(fmt::format("cannot mount on {}", path.string()));

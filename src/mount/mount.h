@@ -11,6 +11,13 @@ namespace tetherfs::mount {
 
 struct MountState;
 
+struct MountOptions {
+  // Lets the kernel ask for attributes with a listing when it expects them to be used. That saves a
+  // lookup per entry only once the kernel may cache entries. With zero timeouts it only adds a
+  // request per upcall, so it is off. See journal/listings.md.
+  bool uses_readdirplus = false;
+};
+
 // Returns the absolute path of `mountpoint`. Throws SetupError if it is no directory or if FUSE is
 // unavailable.
 [[nodiscard]] std::filesystem::path validate_mountpoint(const std::filesystem::path& mountpoint);
@@ -21,7 +28,7 @@ class Mount {
  public:
   // `path` is a result of validate_mountpoint. Throws SetupError. A mount by root is open to all
   // users, and any other only to its user.
-  explicit Mount(const std::filesystem::path& path);
+  Mount(const std::filesystem::path& path, const MountOptions& options);
   Mount(const Mount&) = delete;
   Mount& operator=(const Mount&) = delete;
   // Unmounts, unless that has happened.

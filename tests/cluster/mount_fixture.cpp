@@ -28,6 +28,15 @@ fs::path create_mountpoint(const fs::path& path) {
   return fs::canonical(path);
 }
 
+Arguments make_mount_command(const TestCluster& cluster, const fs::path& path,
+                             const Arguments& options) {
+  Arguments arguments = {"mount", "--foreground", "--timeout-seconds",
+                         "60",    "--config",     cluster.get_client_config(),
+                         path};
+  arguments.insert(arguments.end(), options.begin(), options.end());
+  return make_tetherfs_command(arguments);
+}
+
 }  // namespace
 
 std::optional<std::string> find_fuse_error() {
@@ -56,10 +65,9 @@ Process start_watchdog(pid_t daemon, const fs::path& mountpoint) {
                   std::to_string(daemon), mountpoint});
 }
 
-TestMount::TestMount(const TestCluster& cluster, const std::string& name)
+TestMount::TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options)
     : path_(create_mountpoint(cluster.get_scratch_directory() / name)),
-      daemon_(make_tetherfs_command({"mount", "--foreground", "--timeout-seconds", "60", "--config",
-                                     cluster.get_client_config(), path_})),
+      daemon_(make_mount_command(cluster, path_, options)),
       watchdog_(start_watchdog(get_pid(), path_)) {
   const auto has_finished = [this] { return is_mounted(path_) || !is_process_running(get_pid()); };
   if (!wait_until(has_finished) || !is_mounted(path_)) {

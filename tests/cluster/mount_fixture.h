@@ -27,8 +27,9 @@ namespace tetherfs::cluster_test {
 // scratch directory.
 class TestMount {
  public:
-  // Returns when mounted. Throws std::runtime_error on failure.
-  TestMount(const TestCluster& cluster, const std::string& name);
+  // Passes `options` to `tetherfs mount`, and returns when mounted. Throws std::runtime_error on
+  // failure.
+  TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options = {});
   TestMount(const TestMount&) = delete;
   TestMount& operator=(const TestMount&) = delete;
   // Unmounts, and fails the test unless the daemon exits with status 0 or was killed on purpose.

@@ -1,0 +1,53 @@
+# File locks: the client and the mount
+
+## Problem
+
+Partitions replicate locks and expire them with a lease per client. The client has to turn that into
+POSIX behaviour although a request can time out, be interrupted, or be answered after the lease ended.
+Because the lease covers all of a client's locks in a partition, a lock that the client does not know
+about would be renewed for as long as it holds any other.
+
+## Unknown outcomes
+
+| Option | Result |
+| --- | --- |
+| Run the request in the caller's task, and unlock the range if it is cancelled | Wrong: the unlock also drops what the owner held before, and can overtake the request. Not built |
+| Drop the whole lease after an unknown outcome | Fences every other lock holder of the mount because one process got a signal. Not built |
+| One background task per file that has no deadline, and reverts a grant that its caller did not receive | Chosen |
+
+The revert only ever weakens bytes to their previous mode, so it cannot conflict. Waiting is a query that
+the leader holds for up to a second, followed by a new attempt. It leaves nothing to undo and nothing to
+rebuild after a failover, and the price is no fairness and no deadlock detection.
+
+## Fencing
+
+Writes carry the lease number of their file's locks, from the moment they are buffered, and the partition
+refuses another number. A stopped daemon therefore needs no clock: what it buffered fails when it resumes.
+Learning of the expiry from a renewal only makes `write` fail earlier.
+
+A lock request after an expiry starts a new lease, and would succeed. For SQLite that is an upgrade from a
+shared lock that is gone. The client compares the lease in the reply with the file's, takes the grant
+back, and refuses locks on that file until every holder has unlocked.
+
+## What the kernel tells the daemon
+
+- `fuse_setlk` in `fs/fuse/file.c` sends no unlock for a close, and turns `EINTR` into a restart. So `FLUSH`
+  must unlock, and a wait may be ended by any signal.
+- An OFD lock arrives like a process's lock, and only `RELEASE` ends it. Its owner is derived from the
+  address of the open file, which the kernel can reuse before the asynchronous `RELEASE` arrives. The daemon
+  remembers the descriptor of each owner's latest request, and `RELEASE` unlocks only owners that name it.
+  For `flock` the descriptor number is the owner, which never repeats.
+- `close` does not wait for `RELEASE`, and `FLUSH` does not say whether it is the last. Another mount can
+  therefore see a `flock` lock for one round trip after `close` returned. No fix was found.
+
+## Failures
+
+- Servers refused `renew_lease` as a server-to-server request, so every lock expired after one period. The
+  partition's own tests bypass that check. The first test of renewal through a real session found it.
+- At first every `close` of a locked file queued behind that file's running change. During an outage, a
+  process without locks would have waited for another's request. Now only owners that hold or await a lock queue.
+
+## Measurements
+
+An uncontended `flock` and unlock through a mount took 1.3 ms and 3.1 ms in two runs (medians of 500, three
+local servers, 32 cores at a load average above 50). Each is one log entry and one eviction of the page cache.
