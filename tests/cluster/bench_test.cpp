@@ -91,7 +91,7 @@ Task<void> list_root(bench::Backend& backend, bench::Listing& listing) {
   listing = bench::expect_listing(root, co_await backend.list_directory(root));
 }
 
-TEST(BenchLibraryTest, ListingOfSeveralPagesIsCompleteButNoSnapshot) {
+TEST(BenchLibraryTest, ListingOfSeveralPagesIsOneSnapshot) {
   const TestCluster cluster;
   const client::ClientConfig config = client::load_client_config(cluster.get_client_config());
   bench::ClientPool pool(bench::make_library_factory(config, {}), 2, 1);
@@ -102,9 +102,8 @@ TEST(BenchLibraryTest, ListingOfSeveralPagesIsCompleteButNoSnapshot) {
     return list_root(backend, listing);
   });
 
-  EXPECT_THAT(listing.pages,
-              testing::ElementsAre(testing::SizeIs(kMaxPageEntries), testing::SizeIs(10)));
-  EXPECT_FALSE(listing.is_snapshot);
+  EXPECT_THAT(listing.pages, testing::ElementsAre(testing::SizeIs(kMaxPageEntries + 10)));
+  EXPECT_TRUE(listing.is_snapshot);
 }
 
 TEST(BenchCommandTest, RejectsBadArguments) {
