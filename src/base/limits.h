@@ -6,7 +6,9 @@
 
 namespace tetherfs {
 
-inline constexpr std::uint32_t kProtocolVersion = 1;
+// A connection uses the highest version that is in the ranges of both sides.
+inline constexpr std::uint32_t kMinProtocolVersion = 1;
+inline constexpr std::uint32_t kMaxProtocolVersion = 1;
 
 inline constexpr std::size_t kKibibyte = 1024;
 inline constexpr std::size_t kMebibyte = 1024 * kKibibyte;

@@ -115,6 +115,7 @@ Task<Result<void>> Leader::delete_chunks(const proto::DeleteChunksRequest& reque
 
 Task<Result<bool>> Leader::propose(Term term, proto::ChunkCommand command) {
   *command.mutable_watermark() = make_chunk_id(replica_.get_group(), get_watermark());
+  command.DiscardUnknownFields();
   const Result<std::any> result = co_await replica_.propose(term, command.SerializeAsString());
   if (!result) co_return result.error();
   co_return std::any_cast<bool>(*result);

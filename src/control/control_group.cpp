@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/error_table.h"
+#include "control/map_update.h"
 
 namespace tetherfs::control {
 namespace {
@@ -14,6 +15,8 @@ constexpr std::string_view kMapColumn = "map";
 }  // namespace
 
 Task<proto::Response> ControlGroup::handle_request(const proto::Request& request) {
+  if (request.has_change_membership())
+    co_return co_await change_membership(request.change_membership());
   proto::Response response;
   const Result<void> status = co_await wait_for_current_map();
   response.set_error(encode_status(status));
@@ -23,17 +26,36 @@ Task<proto::Response> ControlGroup::handle_request(const proto::Request& request
   co_return response;
 }
 
+Task<proto::Response> ControlGroup::change_membership(const proto::MembershipRequest& request) {
+  Result<proto::MembershipReply> reply = Error::kNotLeader;
+  if (controller_) reply = co_await controller_->change_membership(request);
+  proto::Response response;
+  response.set_error(encode_status(reply));
+  if (reply) *response.mutable_change_membership() = std::move(*reply);
+  co_return response;
+}
+
 Task<Result<void>> ControlGroup::wait_for_current_map() {
   const Result<void> barrier = co_await replica_.wait_for_read_barrier();
   if (!barrier || map_) co_return barrier;
 
-  const std::optional<Term> term = replica_.get_leader_term();
-  if (!term) co_return Error::kNotLeader;
   proto::ControlCommand command;
   *command.mutable_seed_map() = seed_map_;
+  co_return co_await propose_command(std::move(command));
+}
+
+Task<Result<void>> ControlGroup::propose_command(proto::ControlCommand command) {
+  const std::optional<Term> term = replica_.get_leader_term();
+  if (!term) co_return Error::kNotLeader;
+  command.DiscardUnknownFields();
   const Result<std::any> applied = co_await replica_.propose(*term, command.SerializeAsString());
   if (!applied) co_return applied.error();
-  co_return Result<void>{};
+  co_return std::any_cast<Result<void>>(*applied);
+}
+
+void ControlGroup::on_leadership_lost() {
+  controller_->fail_requests();
+  controller_.reset();
 }
 
 void ControlGroup::load() {
@@ -48,14 +70,18 @@ void ControlGroup::load() {
 std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   proto::ControlCommand decoded;
   check(decoded.ParseFromArray(command.data(), static_cast<int>(command.size())) &&
-            decoded.has_seed_map(),
+            decoded.operation_case() != proto::ControlCommand::OPERATION_NOT_SET &&
+            (decoded.has_seed_map() || map_),
         "a committed control command is well formed");
-  if (!map_) {
+  Result<void> status;
+  if (decoded.has_update_map()) {
+    status = apply_map_update(decoded.update_map(), *map_);
+  } else if (!map_) {
     map_ = std::move(*decoded.mutable_seed_map());
-    replica_.get_store().put(kMapRow, kMapColumn, map_->SerializeAsString());
-    on_map_changed_(*map_);
   }
-  return {};
+  replica_.get_store().put(kMapRow, kMapColumn, map_->SerializeAsString());
+  on_map_changed_(*map_);
+  return status;
 }
 
 }  // namespace tetherfs::control

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "control/controller.h"
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
 
@@ -17,27 +18,40 @@ class ControlGroup final : public replication::StateMachine {
   using MapHandler = std::function<void(const proto::ClusterMap&)>;
 
   // `seed_map` is the server's own copy. It becomes the group's map if the group has none, in which
-  // case no version but the first can exist. Both references must outlive this object.
+  // case no version but the first can exist. The references must outlive this object.
   // `on_map_changed` runs with each map that the replica loads or applies.
-  ControlGroup(replication::Replica& replica, const proto::ClusterMap& seed_map,
-               MapHandler on_map_changed)
-      : replica_(replica), seed_map_(seed_map), on_map_changed_(std::move(on_map_changed)) {}
+  ControlGroup(const ShardContext& shard, replication::Replica& replica,
+               const proto::ClusterMap& seed_map, MapHandler on_map_changed)
+      : shard_(shard),
+        replica_(replica),
+        seed_map_(seed_map),
+        on_map_changed_(std::move(on_map_changed)) {}
 
-  // Answers a get_cluster_map request behind a read barrier, or returns Error::kNotLeader.
+  // Answers a request for the control group behind a read barrier, or returns Error::kNotLeader.
   Task<proto::Response> handle_request(const proto::Request& request);
+
+  // Returns the applied map, or the seed map while there is none.
+  [[nodiscard]] const proto::ClusterMap& get_map() const { return map_ ? *map_ : seed_map_; }
+  // Succeeds once get_map includes every change that was committed before the Task started.
+  Task<Result<void>> wait_for_current_map();
+  // Returns the result of applying `command`. For an outdated MapUpdate that is
+  // Error::kInterrupted.
+  Task<Result<void>> propose_command(proto::ControlCommand command);
 
   void load() override;
   std::any apply(LogIndex index, std::string_view command) override;
-  void on_leadership_gained(Term /*term*/) override {}
-  void on_leadership_lost() override {}
+  void on_leadership_gained(Term /*term*/) override { controller_.emplace(shard_, *this); }
+  void on_leadership_lost() override;
 
  private:
-  Task<Result<void>> wait_for_current_map();
+  Task<proto::Response> change_membership(const proto::MembershipRequest& request);
 
+  const ShardContext& shard_;
   replication::Replica& replica_;
   const proto::ClusterMap& seed_map_;
   MapHandler on_map_changed_;
   std::optional<proto::ClusterMap> map_;
+  std::optional<Controller> controller_;  // While this replica leads.
 };
 
 }  // namespace tetherfs::control

@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "protocol/features.h"
 #include "protocol/group_placement.h"
 #include "tetherfs/result.h"
 
@@ -152,6 +153,13 @@ proto::ClusterMap make_initial_map(std::span<const proto::ServerInfo> servers,
   proto::ClusterMap map;
   map.set_version(1);
   *map.mutable_parameters() = parameters;
+  map.set_feature_version(protocol::kMaxFeatureVersion);
+  proto::PlacementPolicy& policy = *map.mutable_policy();
+  policy.set_replica_count(replica_count);
+  policy.set_partitions_per_server(partition_count / static_cast<double>(servers.size()));
+  policy.set_lost_server_seconds(kDefaultLostServerSeconds);
+  for (const Member& member : ring) map.add_ring(member.server);
+  map.set_last_server_id(std::ranges::max(map.ring()));
   map.mutable_servers()->Add(servers.begin(), servers.end());
   place_groups(kRootPartition, partition_count, ring, group_size, *map.mutable_partitions());
   place_groups(kFirstChunkGroup, std::max<std::uint32_t>(partition_count, servers.size()), ring,

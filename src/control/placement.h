@@ -8,6 +8,8 @@
 namespace tetherfs::control {
 
 inline constexpr std::uint32_t kDefaultReplicaCount = 3;
+inline constexpr std::uint32_t kDefaultLostServerSeconds = 60;
+inline constexpr std::uint32_t kMaxLostServerSeconds = 100'000'000;
 inline constexpr std::uint32_t kMaxServerCount = 1000;
 
 // Returns a partition count at which each shard of each server is the preferred leader of some

@@ -15,6 +15,19 @@ const proto::GroupPlacement* find_group(const proto::ClusterMap& map, GroupId gr
   return std::cmp_less(index, groups.size()) ? &groups[static_cast<int>(index)] : nullptr;
 }
 
+proto::GroupPlacement* find_group(proto::ClusterMap& map, GroupId group) {
+  return const_cast<proto::GroupPlacement*>(find_group(std::as_const(map), group));
+}
+
+proto::ServerInfo* find_server(proto::ClusterMap& map, ServerId server) {
+  return const_cast<proto::ServerInfo*>(find_server(std::as_const(map), server));
+}
+
+bool is_server_removed(const proto::ClusterMap& map, ServerId server) {
+  return server != ServerId{} && to_underlying(server) <= map.last_server_id() &&
+         find_server(map, server) == nullptr;
+}
+
 std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& map) {
   std::vector<const proto::GroupPlacement*> groups(map.partitions().pointer_begin(),
                                                    map.partitions().pointer_end());

@@ -12,15 +12,19 @@ inline constexpr std::chrono::seconds kDefaultLockLeasePeriod{15};
 
 // Returns null if `map` has no such group.
 [[nodiscard]] const proto::GroupPlacement* find_group(const proto::ClusterMap& map, GroupId group);
+[[nodiscard]] proto::GroupPlacement* find_group(proto::ClusterMap& map, GroupId group);
+
+// Returns null if `map` has no such server.
+[[nodiscard]] const proto::ServerInfo* find_server(const proto::ClusterMap& map, ServerId server);
+[[nodiscard]] proto::ServerInfo* find_server(proto::ClusterMap& map, ServerId server);
+
+[[nodiscard]] bool is_server_removed(const proto::ClusterMap& map, ServerId server);
 
 // Returns every group in ascending order: the partitions, the control group, the chunk groups.
 [[nodiscard]] std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& map);
 
 // True also for a server that a pending move adds or removes.
 [[nodiscard]] bool has_replica_on(const proto::GroupPlacement& group, ServerId server);
-
-// Returns null if `map` has no such server.
-[[nodiscard]] const proto::ServerInfo* find_server(const proto::ClusterMap& map, ServerId server);
 
 // False if `map` does not list `server`, or lists it in another state.
 [[nodiscard]] bool is_active(const proto::ClusterMap& map, ServerId server);

@@ -1,5 +1,7 @@
 #include "rpc/handshake.h"
 
+#include <algorithm>
+
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
@@ -20,7 +22,8 @@ std::string describe_wrong_server(std::uint32_t actual_server, std::uint32_t exp
 proto::Envelope make_hello(const Identity& identity, ServerId expected_server) {
   proto::Envelope envelope;
   proto::Hello& hello = *envelope.mutable_hello();
-  hello.set_protocol_version(kProtocolVersion);
+  hello.set_min_protocol_version(kMinProtocolVersion);
+  hello.set_max_protocol_version(kMaxProtocolVersion);
   hello.set_file_system_id(identity.file_system_id);
   hello.set_expected_server(to_underlying(expected_server));
   if (identity.endpoint) {
@@ -35,9 +38,12 @@ proto::Envelope make_hello_reply(const ServerIdentity& identity, const proto::He
   proto::HelloReply& reply = *envelope.mutable_hello_reply();
   reply.set_server(to_underlying(identity.endpoint.server));
   reply.set_shard_count(identity.shard_count);
-  if (hello.protocol_version() != kProtocolVersion) {
-    reply.set_refusal(fmt::format("the server has protocol version {}, the sender has version {}",
-                                  kProtocolVersion, hello.protocol_version()));
+  reply.set_protocol_version(std::min(hello.max_protocol_version(), kMaxProtocolVersion));
+  if (reply.protocol_version() < std::max(hello.min_protocol_version(), kMinProtocolVersion)) {
+    reply.set_refusal(
+        fmt::format("the server has protocol versions {} to {}, the sender has versions {} to {}",
+                    kMinProtocolVersion, kMaxProtocolVersion, hello.min_protocol_version(),
+                    hello.max_protocol_version()));
   } else if (hello.file_system_id() != identity.file_system_id) {
     reply.set_refusal(
         fmt::format("the server has file system id {:016x}, the sender has id {:016x}",
@@ -52,6 +58,11 @@ std::string find_refusal(const proto::HelloReply& reply, ServerId expected_serve
   if (!reply.refusal().empty()) return absl::CEscape(reply.refusal().substr(0, kMaxRefusalBytes));
   if (ServerId{reply.server()} != expected_server) {
     return describe_wrong_server(reply.server(), to_underlying(expected_server));
+  }
+  if (reply.protocol_version() < kMinProtocolVersion ||
+      reply.protocol_version() > kMaxProtocolVersion) {
+    return fmt::format("the server chose protocol version {}; expected {} to {}",
+                       reply.protocol_version(), kMinProtocolVersion, kMaxProtocolVersion);
   }
   return reply.shard_count() == 0 ? "the server reports no shards" : "";
 }

@@ -17,8 +17,9 @@ constexpr std::size_t kBytesPerPong = 256 * kKibibyte;
 bool is_allowed_from_client(const proto::Request& request) {
   return request.has_mutation() || request.has_query() || request.has_resolve_paths() ||
          request.has_report_open() || request.has_get_space() || request.has_renew_lease() ||
-         request.has_scan() || request.has_lookup_chunks() || request.has_get_cluster_map() ||
-         request.has_get_shard_status() || request.has_write_chunk() || request.has_read_chunk() ||
+         request.has_scan() || request.has_change_membership() || request.has_lookup_chunks() ||
+         request.has_get_cluster_map() || request.has_get_shard_status() ||
+         request.has_write_chunk() || request.has_read_chunk() ||
          request.body_case() == proto::Request::BODY_NOT_SET;
 }
 

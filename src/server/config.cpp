@@ -48,7 +48,7 @@ void load_budgets(const ConfigTable& table, ServerConfig& config) {
 ServerConfig load_server_config(const std::filesystem::path& path) {
   const ConfigTable table = ConfigTable::load(
       path, {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
-             "cache_mebibytes", "wal_mebibytes", "log_level"});
+             "cache_mebibytes", "wal_mebibytes", "log_level", "feature_version"});
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
@@ -62,6 +62,9 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
       .shard_count = table.get_integer<std::uint32_t>("cores", 1, kMaxShardCount, cpu_count),
       .log_level = get_log_level(table),
   };
+  config.options.feature_version =
+      table.get_integer<std::uint32_t>("feature_version", protocol::kMinFeatureVersion,
+                                       protocol::kMaxFeatureVersion, protocol::kMaxFeatureVersion);
   load_budgets(table, config);
   return config;
 }

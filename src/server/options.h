@@ -3,7 +3,9 @@
 #include <chrono>
 
 #include "chunk/options.h"
+#include "control/options.h"
 #include "metadata/service.h"
+#include "protocol/features.h"
 #include "replication/options.h"
 #include "rpc/cluster_chunk_client.h"
 #include "rpc/connection_pool.h"
@@ -23,6 +25,10 @@ struct ServerOptions {
   replication::ReplicationOptions replication;
   metadata::ServiceOptions metadata;
   chunk::ServiceOptions chunk;
+  control::ControlOptions control;
+
+  // The server reports this version, so a lower value keeps newer features inactive.
+  std::uint32_t feature_version = protocol::kMaxFeatureVersion;
 
   // A forwarded request that is unanswered for this long gets Error::kInterrupted.
   runtime::Duration forward_timeout = std::chrono::seconds(10);

@@ -39,6 +39,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       identity_(identity),
       shared_(shared),
       cluster_map_(*cluster_map),
+      feature_version_(options.feature_version),
       pool_(loop_, runtime.shards[identity.endpoint.shard].network,
             {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
             options.pool),
@@ -60,6 +61,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                      .cluster_map = cluster_map_,
                      .options = options.chunk,
                      .inbound_snapshots = shared.snapshot_limiters.inbound},
+      control_context_{.loop = loop_, .pool = pool_, .options = options.control},
       store_(loop_, shared.store_writer, options.store),
       replicas_(loop_, identity.endpoint, identity.shard_count, shared.log, store_, transport_,
                 shared.snapshot_limiters, options.replication,
@@ -81,7 +83,7 @@ std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
     replication::Replica& replica) {
   if (replica.get_group() == kControlGroup) {
     auto control_group = std::make_unique<control::ControlGroup>(
-        replica, cluster_map_, std::bind_front(&Shard::offer_applied_map, this));
+        control_context_, replica, cluster_map_, std::bind_front(&Shard::offer_applied_map, this));
     dispatcher_.add_group(replica, make_handler(*control_group));
     return control_group;
   }
@@ -171,6 +173,8 @@ void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
 proto::ShardStatus Shard::get_status() const {
   proto::ShardStatus status;
   status.set_shard_count(identity_.shard_count);
+  status.set_start_id(start_id_);
+  status.set_feature_version(feature_version_);
   status.set_process_cpu_microseconds(runtime_.get_cpu_time() / std::chrono::microseconds(1));
   status.set_map_version(cluster_map_.version());
   for (proto::ReplicaStatus& replica : replicas_.get_replica_statuses()) {

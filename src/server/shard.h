@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "chunk/chunk_group.h"
+#include "control/controller.h"
 #include "metadata/service.h"
 #include "protocol/rpc.pb.h"
 #include "replication/pool_transport.h"
@@ -70,6 +71,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   proto::ClusterMap cluster_map_;  // The stored one. That of `router_` may be newer.
   MapWaiters map_waiters_{loop_, cluster_map_};
   std::uint64_t request_count_ = 0;
+  std::uint64_t start_id_ = loop_.generate_random();
+  std::uint32_t feature_version_;
 
   rpc::ConnectionPool pool_;
   rpc::Router router_;
@@ -80,6 +83,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   std::map<GroupId, const metadata::Partition*> partitions_;  // Owned by their replicas.
   chunk::ShardContext chunk_context_;
   std::map<GroupId, chunk::ChunkGroup*> chunk_groups_;  // Owned by their replicas.
+  control::ShardContext control_context_;
   storage::ShardStore store_;
   replication::PoolTransport transport_{pool_};
   replication::ReplicaHost replicas_;

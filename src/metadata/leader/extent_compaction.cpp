@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/extent.h"
+#include "protocol/features.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -190,7 +191,9 @@ Task<void> compact_extents_periodically(LeaderTerm& term) {
   while (true) {
     const LogIndex old_index = term.get_applied_index();
     co_await runtime::sleep_for(term.shard.loop, term.shard.options.compaction_delay);
-    co_await compact_marked_windows(term, old_index);
+    if (protocol::is_feature_active(term.shard.cluster_map, protocol::Feature::kExtentCompaction)) {
+      co_await compact_marked_windows(term, old_index);
+    }
   }
 }
 

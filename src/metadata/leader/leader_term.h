@@ -25,9 +25,11 @@ class LeaderTerm {
   [[nodiscard]] bool is_active() const { return is_active_; }
   [[nodiscard]] LogIndex get_applied_index() const { return replica_.get_applied_index(); }
 
-  // Stamps `command` with the current time and appends it in this term.
+  // Stamps `command` with the current time and appends it in this term. Fields of a newer client
+  // are dropped, because replicas of different releases would apply them differently.
   Task<Result<std::any>> propose(proto::PartitionCommand& command) {
     command.set_time(protocol::encode_time(shard.clock.get_time()));
+    command.DiscardUnknownFields();
     return replica_.propose(term_, command.SerializeAsString());
   }
 

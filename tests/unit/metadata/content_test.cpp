@@ -129,6 +129,30 @@ TEST_F(ContentTest, SmallAppendsBecomeOneChunk) {
   EXPECT_EQ(count_file_cells(), 3);  // The record, the extent and the chunk's use count.
 }
 
+TEST_F(ContentTest, CompactionWaitsForItsFeatureVersion) {
+  cluster_map_.set_feature_version(protocol::kMinFeatureVersion);
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_TRUE(send(make_write(index * kMaxInlineBytes, std::string(kMaxInlineBytes, 'a'))));
+  }
+  const LogIndex applied_index = replicas_[0].get_applied_index();
+  run_for(kSettleTime);
+  EXPECT_EQ(replicas_[0].get_applied_index(), applied_index);
+
+  cluster_map_.set_feature_version(protocol::kMaxFeatureVersion);
+  run_for(kSettleTime);
+  EXPECT_EQ(get_counter("windows_compacted"), 1);
+}
+
+TEST_F(ContentTest, UnknownFieldsOfARequestDoNotReachTheLog) {
+  const std::string marker = "a field of a newer client";
+  proto::Request request = make_write(0, "data");
+  proto::Extent& extent = *request.mutable_mutation()->mutable_write()->mutable_extents(0);
+  extent.GetReflection()->MutableUnknownFields(&extent)->AddLengthDelimited(1000, marker);
+  ASSERT_TRUE(send(request));
+  EXPECT_NE(replicas_[0].get_last_command().find("data"), std::string::npos);
+  EXPECT_EQ(replicas_[0].get_last_command().find(marker), std::string::npos);
+}
+
 TEST_F(ContentTest, WriteDuringCompactionIsKept) {
   for (int index = 0; index < 4; ++index) {
     ASSERT_TRUE(send(make_write(index * kMaxInlineBytes, std::string(kMaxInlineBytes, 'a'))));

@@ -70,6 +70,8 @@ class FakeReplica final : public replication::Replica {
     start(*state_machine_);
   }
 
+  const std::string& get_last_command() const { return last_command_; }
+
   GroupId get_group() const override { return group_; }
   MapRowStore& get_store() override { return store_; }
   LogIndex get_applied_index() const override { return applied_index_; }
@@ -79,6 +81,7 @@ class FakeReplica final : public replication::Replica {
 
   Task<Result<std::any>> propose(Term term, std::string command) override {
     if (term != term_) co_return Error::kNotLeader;
+    last_command_ = command;
     const runtime::Promise<Result<std::any>> applied(loop_);
     loop_.add_timer(loop_.get_monotonic_time() + kRoundTrip, [=, this] {
       if (term != term_) return applied.set_value(Error::kInterrupted);
@@ -100,6 +103,7 @@ class FakeReplica final : public replication::Replica {
   replication::StateMachine* state_machine_ = nullptr;
   Term term_ = 1;
   LogIndex applied_index_ = 0;
+  std::string last_command_;
 };
 
 }  // namespace tetherfs::metadata

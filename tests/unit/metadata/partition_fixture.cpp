@@ -9,6 +9,7 @@
 namespace tetherfs::metadata {
 
 PartitionTest::PartitionTest(unsigned object_number_bits) {
+  cluster_map_.set_feature_version(protocol::kMaxFeatureVersion);
   auto& parameters = *cluster_map_.mutable_parameters();
   parameters.set_object_number_bits(object_number_bits);
   parameters.set_orphan_grace_milliseconds(std::chrono::milliseconds(kOrphanGrace).count());

@@ -11,6 +11,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/service.h"
+#include "protocol/features.h"
 #include "simulation/runtime/process.h"
 #include "unit/metadata/fake_chunk_group.h"
 #include "unit/metadata/fake_replica.h"

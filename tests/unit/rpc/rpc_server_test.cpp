@@ -85,18 +85,32 @@ TEST_F(RpcServerTest, ConnectionWithoutHandshakeIsClosed) {
   EXPECT_TRUE(handler.requests.empty());
 }
 
+TEST_F(RpcServerTest, SenderWithAWiderRangeGetsTheHighestCommonProtocolVersion) {
+  const ScriptedHandler& handler = start_server(1);
+  const RawPeer peer(client.get_network());
+  proto::Envelope hello = make_hello(kClientIdentity, ServerId{1});
+  hello.mutable_hello()->set_max_protocol_version(kMaxProtocolVersion + 1);
+  send_envelope(*peer.connection, hello);
+  peer.send_call(1);
+  simulation.run_for(1s);
+  ASSERT_FALSE(peer.envelopes.empty());
+  EXPECT_EQ(peer.envelopes.front().hello_reply().protocol_version(), kMaxProtocolVersion);
+  EXPECT_EQ(handler.requests.size(), 1);
+}
+
 TEST_F(RpcServerTest, NewerProtocolVersionIsRefusedWithBothVersions) {
   const ScriptedHandler& handler = start_server(1);
   const RawPeer peer(client.get_network());
   proto::Envelope hello = make_hello(kClientIdentity, ServerId{1});
-  hello.mutable_hello()->set_protocol_version(kProtocolVersion + 1);
+  hello.mutable_hello()->set_min_protocol_version(kMaxProtocolVersion + 1);
+  hello.mutable_hello()->set_max_protocol_version(kMaxProtocolVersion + 2);
   send_envelope(*peer.connection, hello);
   peer.send_call(1);
   simulation.run_for(10s);
   ASSERT_EQ(peer.envelopes.size(), 1);
   EXPECT_THAT(peer.envelopes.front().hello_reply().refusal(),
-              HasSubstr(fmt::format("version {}, the sender has version {}", kProtocolVersion,
-                                    kProtocolVersion + 1)));
+              HasSubstr(fmt::format("to {}, the sender has versions {} to", kMaxProtocolVersion,
+                                    kMaxProtocolVersion + 1)));
   EXPECT_TRUE(peer.is_closed && handler.requests.empty());
 }
 

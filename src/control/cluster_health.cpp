@@ -1,0 +1,122 @@
+#include "control/cluster_health.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "base/error_table.h"
+#include "control/topology.h"
+#include "protocol/cluster_map.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::control {
+namespace {
+
+void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
+  total.set_map_version(std::min(shard.map_version(), total.map_version()));
+  total.mutable_replicas()->MergeFrom(shard.replicas());
+  for (const auto& [name, value] : shard.counters()) (*total.mutable_counters())[name] += value;
+}
+
+Task<Result<proto::ShardStatus>> query_shard(rpc::ConnectionPool& pool, rpc::Endpoint endpoint,
+                                             runtime::MonotonicTime deadline) {
+  proto::Request request;
+  request.mutable_get_shard_status();
+  Result<proto::Response> response = co_await pool.call(endpoint, request, deadline);
+  if (!response) co_return response.error();
+  if (response->error() != 0) co_return decode_error(response->error());
+  co_return std::move(*response->mutable_shard_status());
+}
+
+Task<ServerHealth> query_server(rpc::ConnectionPool& pool, proto::ServerInfo info,
+                                runtime::MonotonicTime deadline) {
+  const ServerId id{info.id()};
+  pool.set_address(id, info.address());
+  ServerHealth server{.info = std::move(info)};
+  for (ShardIndex shard = 0; shard == 0 || shard < server.status.shard_count(); ++shard) {
+    Result<proto::ShardStatus> status = co_await query_shard(pool, {id, shard}, deadline);
+    if (!status) co_return ServerHealth{.info = std::move(server.info), .error = status.error()};
+    if (shard == 0) {
+      server.status = std::move(*status);
+    } else {
+      merge_status(*status, server.status);
+    }
+  }
+  for (const proto::ReplicaStatus& replica : server.status.replicas()) {
+    server.leader_count += replica.is_serving() ? 1 : 0;
+    server.missing_chunk_count += replica.missing_chunk_count();
+  }
+  co_return server;
+}
+
+bool has_every_chunk(const proto::ReplicaStatus& replica) {
+  return replica.missing_chunk_count() == 0 && !replica.is_reconciling_chunks();
+}
+
+std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
+                                         std::span<const ServerHealth> servers) {
+  absl::flat_hash_map<std::uint32_t, const proto::ReplicaStatus*> leaders;
+  // By group and server.
+  absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, const proto::ReplicaStatus*>
+      replicas;
+  for (const ServerHealth& server : servers) {
+    for (const proto::ReplicaStatus& replica : server.status.replicas()) {
+      replicas[{replica.group(), server.info.id()}] = &replica;
+      if (!replica.is_serving()) continue;
+      const proto::ReplicaStatus*& leader = leaders[replica.group()];
+      if (leader == nullptr || replica.term() > leader->term()) leader = &replica;
+    }
+  }
+
+  const auto group_size = static_cast<int>(get_group_size(map));
+  std::vector<GroupHealth> groups;
+  for (const proto::GroupPlacement* placement : protocol::list_groups(map)) {
+    GroupHealth& group = groups.emplace_back(
+        GroupHealth{.placement = *placement,
+                    .required_replica_count = std::max(group_size, placement->servers_size())});
+    if (!leaders.contains(placement->group())) continue;
+    group.leader = *leaders[placement->group()];
+    for (const std::uint32_t server : group.leader->membership().voters()) {
+      const auto replica = replicas.find({placement->group(), server});
+      if (replica == replicas.end() ||
+          !absl::c_linear_search(group.leader->in_sync_servers(), server))
+        continue;
+      group.caught_up_servers.push_back(server);
+      if (has_every_chunk(*replica->second)) group.in_sync_servers.push_back(server);
+    }
+  }
+  return groups;
+}
+
+}  // namespace
+
+bool ClusterHealth::is_available() const {
+  return !groups.empty() && std::ranges::all_of(groups, &GroupHealth::is_available);
+}
+
+bool ClusterHealth::is_fully_replicated() const {
+  return !groups.empty() && std::ranges::all_of(groups, &GroupHealth::is_fully_replicated);
+}
+
+const ServerHealth* ClusterHealth::find_server(ServerId id) const {
+  const auto found = std::ranges::find(
+      servers, id, [](const ServerHealth& server) { return ServerId{server.info.id()}; });
+  return found == servers.end() ? nullptr : &*found;
+}
+
+Task<ClusterHealth> query_cluster_health(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
+                                         rpc::SharedClusterMap map,
+                                         runtime::MonotonicTime deadline) {
+  std::vector<Task<ServerHealth>> queries;
+  for (const proto::ServerInfo& server : map->servers())
+    queries.push_back(query_server(pool, server, deadline));
+  ClusterHealth health{.map = std::move(map)};
+  health.servers = co_await runtime::when_all(loop, std::move(queries));
+  if (health.map->version() != 0) health.groups = evaluate_groups(*health.map, health.servers);
+  co_return health;
+}
+
+}  // namespace tetherfs::control

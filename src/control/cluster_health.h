@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/cluster.pb.h"
+#include "rpc/connection_pool.h"
+#include "rpc/router.h"
+#include "runtime/event_loop.h"
+#include "tetherfs/result.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::control {
+
+struct ServerHealth {
+  proto::ServerInfo info;
+  std::optional<Error> error;  // Empty if every shard answered.
+  // The replicas of all shards, the sums of their counters, and the lowest map version.
+  proto::ShardStatus status;
+  std::uint32_t leader_count = 0;
+  std::uint64_t missing_chunk_count = 0;
+};
+
+struct GroupHealth {
+  proto::GroupPlacement placement;
+  int required_replica_count = 0;
+  // The status of the serving leader with the highest term.
+  std::optional<proto::ReplicaStatus> leader;
+  // The voters that the leader reports as caught up, of those whose servers answered.
+  std::vector<std::uint32_t> caught_up_servers;
+  // Those of them that also hold every chunk.
+  std::vector<std::uint32_t> in_sync_servers;
+
+  [[nodiscard]] bool is_available() const {
+    return leader && 2 * std::ssize(caught_up_servers) > leader->membership().voters_size();
+  }
+  [[nodiscard]] bool is_fully_replicated() const {
+    return std::ssize(in_sync_servers) >= required_replica_count;
+  }
+};
+
+struct ClusterHealth {
+  rpc::SharedClusterMap map;
+  std::vector<ServerHealth> servers;
+  // In ascending order. Empty if the map has version 0.
+  std::vector<GroupHealth> groups;
+
+  [[nodiscard]] bool is_available() const;
+  [[nodiscard]] bool is_fully_replicated() const;
+  // Returns null if the map has no such server.
+  [[nodiscard]] const ServerHealth* find_server(ServerId id) const;
+};
+
+// Asks every shard of every server of `map` once, the servers concurrently.
+Task<ClusterHealth> query_cluster_health(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
+                                         rpc::SharedClusterMap map,
+                                         runtime::MonotonicTime deadline);
+
+}  // namespace tetherfs::control

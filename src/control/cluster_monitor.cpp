@@ -1,0 +1,65 @@
+#include "control/cluster_monitor.h"
+
+#include <chrono>
+#include <utility>
+
+#include "protocol/cluster_map.h"
+#include "protocol/group_placement.h"
+
+namespace tetherfs::control {
+
+const ClusterObservation& ClusterMonitor::record_poll(const ClusterHealth& health,
+                                                      runtime::MonotonicTime now) {
+  const runtime::Duration elapsed = now - std::exchange(last_poll_time_, now).value_or(now);
+  for (const ServerHealth& server : health.servers) record_server(server, elapsed);
+  for (const GroupHealth& group : health.groups) record_group(group, now, elapsed);
+  return observation_;
+}
+
+void ClusterMonitor::record_server(const ServerHealth& health, runtime::Duration elapsed) {
+  const auto [entry, is_new] = observation_.servers.try_emplace(health.info.id());
+  ServerObservation& server = entry->second;
+  const bool is_reachable = !health.error;
+  const bool is_unchanged = !is_new && server.is_reachable == is_reachable;
+  server.duration = is_unchanged ? server.duration + elapsed : runtime::Duration::zero();
+  server.is_reachable = is_reachable;
+  if (!is_reachable) return;
+  server.start_id = health.status.start_id();
+  server.feature_version = health.status.feature_version();
+}
+
+void ClusterMonitor::record_group(const GroupHealth& health, runtime::MonotonicTime now,
+                                  runtime::Duration elapsed) {
+  const proto::GroupPlacement& placement = health.placement;
+  GroupObservation& group = observation_.groups[placement.group()];
+  GroupHistory& history = histories_[placement.group()];
+  const std::uint32_t old_preferred_leader =
+      std::exchange(history.preferred_leader, placement.servers(0));
+  // A move that replaced the preferred leader was no decision about load.
+  if (old_preferred_leader != placement.servers(0) &&
+      protocol::has_replica_on(placement, ServerId{old_preferred_leader})) {
+    history.next_leader_change_time = now + options_.leader_change_interval;
+  }
+  group.has_recent_leader_change = now < history.next_leader_change_time;
+
+  group.voters.clear();
+  group.caught_up_servers = health.caught_up_servers;
+  const std::uint32_t old_leader =
+      std::exchange(history.leader, health.leader ? health.leader->leader() : 0);
+  if (!health.leader) return;
+  const proto::ReplicaStatus& leader = *health.leader;
+  group.voters.assign(leader.membership().voters().begin(), leader.membership().voters().end());
+  group.stored_bytes = leader.stored_bytes();
+  if (protocol::is_move_complete(placement, leader))
+    group.completed_move_version = placement.move().version();
+
+  const std::uint64_t old_count = std::exchange(history.request_count, leader.request_count());
+  if (old_leader != history.leader || old_count > history.request_count) return;
+  using Seconds = std::chrono::duration<double>;
+  const double window_seconds = Seconds(options_.request_rate_window).count();
+  group.requests_per_second = (group.requests_per_second * window_seconds +
+                               static_cast<double>(history.request_count - old_count)) /
+                              (window_seconds + Seconds(elapsed).count());
+}
+
+}  // namespace tetherfs::control

@@ -1,0 +1,100 @@
+#include "control/controller.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "control/control_group.h"
+#include "control/map_update.h"
+#include "control/membership_change.h"
+#include "control/planner.h"
+#include "protocol/cluster_map.h"
+
+namespace tetherfs::control {
+namespace {
+
+constexpr std::size_t kMaxQueuedRequests = 64;
+
+}  // namespace
+
+Controller::Controller(const ShardContext& shard, ControlGroup& group)
+    : shard_(shard), group_(group), monitor_(shard.options), round_trigger_(shard.loop) {
+  tasks_.spawn(run_rounds());
+}
+
+runtime::Future<Result<proto::MembershipReply>> Controller::change_membership(
+    proto::MembershipRequest request) {
+  const runtime::Promise<Result<proto::MembershipReply>> promise(shard_.loop);
+  if (queued_requests_.size() < kMaxQueuedRequests) {
+    queued_requests_.push_back({.request = std::move(request), .promise = promise});
+    round_trigger_.set_value({});
+  } else {
+    promise.set_value(Error::kOverloaded);
+  }
+  return promise.get_future();
+}
+
+void Controller::fail_requests() {
+  for (const auto* requests : {&round_requests_, &queued_requests_}) {
+    for (const PendingRequest& pending : *requests) pending.promise.set_value(Error::kInterrupted);
+  }
+}
+
+Task<void> Controller::run_rounds() {
+  for (bool is_changing = true;;) {
+    co_await wait_for_next_round(is_changing);
+    round_trigger_ = runtime::Promise<std::monostate>(shard_.loop);
+    round_requests_ = std::exchange(queued_requests_, {});
+    const Result<bool> result = co_await run_round();
+    for (PendingRequest& pending : std::exchange(round_requests_, {})) {
+      if (result && pending.reply.refusal().empty())
+        *pending.reply.mutable_map() = group_.get_map();
+      pending.promise.set_value(result ? Result<proto::MembershipReply>(std::move(pending.reply))
+                                       : Error::kInterrupted);
+    }
+    is_changing = result.value_or(true);
+  }
+}
+
+Task<Result<bool>> Controller::run_round() {
+  if (const Result<void> barrier = co_await group_.wait_for_current_map(); !barrier)
+    co_return barrier.error();
+  const auto map = std::make_shared<const proto::ClusterMap>(group_.get_map());
+  const ClusterHealth health =
+      co_await query_cluster_health(shard_.loop, shard_.pool, map,
+                                    shard_.loop.get_monotonic_time() + shard_.options.poll_timeout);
+  const ClusterObservation& observation =
+      monitor_.record_poll(health, shard_.loop.get_monotonic_time());
+
+  proto::ClusterMap next = plan_next_map(*map, observation, shard_.options);
+  for (PendingRequest& pending : round_requests_) {
+    if (std::optional<Refusal> refusal =
+            apply_membership_change(next, observation, pending.request)) {
+      pending.reply.set_refusal(std::move(refusal->reason));
+      pending.reply.set_is_refusal_transient(refusal->is_transient);
+    }
+  }
+  std::optional<proto::MapUpdate> update = make_map_update(*map, std::move(next));
+  if (!update)
+    co_return std::ranges::any_of(protocol::list_groups(*map), &proto::GroupPlacement::has_move);
+
+  proto::ControlCommand command;
+  *command.mutable_update_map() = *update;
+  if (const Result<void> status = co_await group_.propose_command(std::move(command)); !status)
+    co_return status.error();
+  log_map_update(*map, *update);
+  co_return true;
+}
+
+Task<void> Controller::wait_for_next_round(bool is_changing) {
+  const ControlOptions& options = shard_.options;
+  const runtime::Duration interval =
+      is_changing ? options.busy_poll_interval : options.poll_interval;
+  runtime::Timer timer(shard_.loop);
+  timer.start_after(
+      std::max(interval, options.poll_interval_per_server * group_.get_map().servers_size()),
+      [this] { round_trigger_.set_value({}); });
+  co_await round_trigger_.get_future();
+}
+
+}  // namespace tetherfs::control

@@ -1,0 +1,197 @@
+#include "control/membership_change.h"
+
+#include <algorithm>
+#include <set>
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "base/ids.h"
+#include "control/placement.h"
+#include "control/topology.h"
+#include "protocol/cluster_map.h"
+#include "runtime/tcp_address.h"
+
+namespace tetherfs::control {
+namespace {
+
+using proto::ServerInfo;
+using Outcome = std::optional<Refusal>;
+
+constexpr std::size_t kMaxNameLength = 300;
+
+Outcome add_server(proto::ClusterMap& map, const ServerInfo& request) {
+  const std::optional<runtime::TcpAddress> address = runtime::parse_tcp_address(request.address());
+  if (!address || address->port == 0 ||
+      std::max(request.address().size(), request.failure_domain().size()) > kMaxNameLength) {
+    return Refusal{fmt::format("expected HOST:PORT and a failure domain of at most {} bytes each",
+                               kMaxNameLength)};
+  }
+  const auto existing = std::ranges::find(map.servers(), request.address(), &ServerInfo::address);
+  if (existing != map.servers().end()) {
+    if (existing->failure_domain() == request.failure_domain() &&
+        existing->state() != ServerInfo::REMOVING)
+      return std::nullopt;
+    return Refusal{fmt::format("server {} has the address {}", existing->id(), request.address())};
+  }
+  if (map.servers_size() >= static_cast<int>(kMaxServerCount)) {
+    return Refusal{fmt::format("the cluster has the maximum of {} servers", kMaxServerCount)};
+  }
+  map.set_last_server_id(map.last_server_id() + 1);
+  ServerInfo& server = *map.add_servers();
+  server.set_id(map.last_server_id());
+  server.set_address(request.address());
+  server.set_failure_domain(request.failure_domain());
+  server.set_state(ServerInfo::JOINING);
+  return std::nullopt;
+}
+
+// Returns why `group` cannot serve without `server`. A DRAINED server may stop at any time, so it
+// does not count.
+Outcome check_majority(const Topology& topology, std::uint32_t group,
+                       const GroupObservation& observed, std::uint32_t server) {
+  if (!observed.has_leader())
+    return Refusal{fmt::format("{} has no leader with a majority", describe_group(group)), true};
+  if (!absl::c_linear_search(observed.voters, server)) return std::nullopt;
+  if (observed.voters.size() == 1)
+    return Refusal{fmt::format("it holds the only copy of {}", describe_group(group))};
+
+  std::set<std::uint32_t> missing(observed.voters.begin(), observed.voters.end());
+  for (const std::uint32_t voter : observed.caught_up_servers) {
+    if (voter != server && topology.get_state(voter) != ServerInfo::DRAINED) missing.erase(voter);
+  }
+  if (2 * missing.size() < observed.voters.size()) return std::nullopt;
+  missing.erase(server);
+  if (missing.empty())
+    return Refusal{
+        fmt::format("{} has only 2 replicas and would lose its majority", describe_group(group))};
+  return Refusal{
+      fmt::format("{} would lose its majority, because server {} is down, drained or catching up",
+                  describe_group(group), fmt::join(missing, " and server ")),
+      true};
+}
+
+Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observation,
+                     ServerInfo& server) {
+  const Topology topology(map, observation);
+  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
+    if (!protocol::has_replica_on(*group, ServerId{server.id()})) continue;
+    if (Outcome refusal = check_majority(topology, group->group(),
+                                         observation.get_group(group->group()), server.id()))
+      return refusal;
+  }
+  // A server in any other state has no leaders to lose.
+  if (is_permanent(server)) {
+    server.set_state(ServerInfo::DRAINED);
+    server.set_drained_start_id(observation.get_server(server.id()).start_id);
+  }
+  return std::nullopt;
+}
+
+Outcome undrain_server(ServerInfo& server) {
+  // This also withdraws a removal that has not finished.
+  if (server.state() == ServerInfo::DRAINED || server.state() == ServerInfo::REMOVING) {
+    server.set_state(ServerInfo::ACTIVE);
+    server.clear_drained_start_id();
+  }
+  return std::nullopt;
+}
+
+// `map` has `server` as REMOVING.
+Outcome check_removal(const proto::ClusterMap& map, const ClusterObservation& observation,
+                      std::uint32_t server) {
+  const Topology topology(map, observation);
+  const std::uint32_t domain_count = count_failure_domains(map);
+  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
+    if (!absl::c_linear_search(group->servers(), server)) continue;
+    const ServerList others = exclude_server(group->servers(), server);
+    const bool has_spare_server = topology.has_spare_server(others);
+    if (!has_spare_server && domain_count < map.policy().replica_count()) {
+      return Refusal{
+          fmt::format("{} replicas need {} servers in distinct failure domains, but {} would "
+                      "remain; add a server first",
+                      map.policy().replica_count(), map.policy().replica_count(), domain_count)};
+    }
+
+    // A replica is copied before it is removed, so a complete group of any size loses nothing.
+    const GroupObservation& observed = observation.get_group(group->group());
+    if (others.empty() && !observed.has_leader()) {
+      return Refusal{fmt::format("it holds the only copy of {} and does not serve it",
+                                 describe_group(group->group())),
+                     true};
+    }
+    if (!observed.has_leader() || observed.caught_up_servers.size() < observed.voters.size()) {
+      if (Outcome refusal = check_majority(topology, group->group(), observed, server))
+        return refusal;
+    }
+    if (!has_spare_server) {
+      return Refusal{fmt::format("no active server that answers is in a failure domain that can "
+                                 "take its replica of {}",
+                                 describe_group(group->group())),
+                     true};
+    }
+  }
+  return std::nullopt;
+}
+
+Outcome remove_server(proto::ClusterMap& map, const ClusterObservation& observation,
+                      ServerInfo& server) {
+  const ServerInfo::State old_state = server.state();
+  if (old_state == ServerInfo::REMOVING) return std::nullopt;
+  if (old_state == ServerInfo::JOINING) {
+    auto& servers = *map.mutable_servers();
+    servers.erase(std::ranges::find(servers, server.id(), &ServerInfo::id));
+    return std::nullopt;
+  }
+  server.set_state(ServerInfo::REMOVING);
+  Outcome refusal = check_removal(map, observation, server.id());
+  if (refusal) server.set_state(old_state);
+  return refusal;
+}
+
+Outcome refuse_absent_server(const proto::ClusterMap& map, std::uint32_t id) {
+  return Refusal{protocol::is_server_removed(map, ServerId{id})
+                     ? fmt::format("server {} was removed", id)
+                     : fmt::format("there is no server {}", id)};
+}
+
+}  // namespace
+
+std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
+                                               const ClusterObservation& observation,
+                                               const proto::MembershipRequest& request) {
+  // At most one of these is set.
+  const std::uint32_t id =
+      request.remove_server() | request.drain_server() | request.undrain_server();
+  ServerInfo* server = protocol::find_server(map, ServerId{id});
+  switch (request.change_case()) {
+    case proto::MembershipRequest::kAddServer:
+      return add_server(map, request.add_server());
+    case proto::MembershipRequest::kRemoveServer:
+      if (protocol::is_server_removed(map, ServerId{id})) return std::nullopt;
+      return server == nullptr ? refuse_absent_server(map, id)
+                               : remove_server(map, observation, *server);
+    case proto::MembershipRequest::kDrainServer:
+      return server == nullptr ? refuse_absent_server(map, id)
+                               : drain_server(map, observation, *server);
+    case proto::MembershipRequest::kUndrainServer:
+      return server == nullptr ? refuse_absent_server(map, id) : undrain_server(*server);
+    case proto::MembershipRequest::kLostServerSeconds:
+      if (request.lost_server_seconds() == 0 ||
+          request.lost_server_seconds() > kMaxLostServerSeconds) {
+        return Refusal{fmt::format("lost_server_seconds is {}; expected 1 to {}",
+                                   request.lost_server_seconds(), kMaxLostServerSeconds)};
+      }
+      map.mutable_policy()->set_lost_server_seconds(request.lost_server_seconds());
+      return std::nullopt;
+    default:
+      return Refusal{"the control group's leader does not support this change"};
+  }
+}
+
+std::string describe_group(std::uint32_t group) {
+  if (GroupId{group} == kControlGroup) return "the control group";
+  return fmt::format("{} {}", is_partition(GroupId{group}) ? "partition" : "chunk group", group);
+}
+
+}  // namespace tetherfs::control

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/event_loop.h"
+
+namespace tetherfs::control {
+
+struct ServerObservation {
+  bool is_reachable = false;
+  runtime::Duration duration{};  // For how long is_reachable has had its value.
+  // From the server's latest answer.
+  std::uint64_t start_id = 0;
+  std::uint32_t feature_version = 0;
+};
+
+struct GroupObservation {
+  // From the leader. Both are empty if no leader answered.
+  std::vector<std::uint32_t> voters;
+  std::vector<std::uint32_t> caught_up_servers;  // The voters that also answered.
+
+  std::uint64_t completed_move_version = 0;
+  std::uint64_t stored_bytes = 0;
+  double requests_per_second = 0;
+  bool has_recent_leader_change = false;
+
+  [[nodiscard]] bool has_leader() const { return !voters.empty(); }
+};
+
+// What the control group's leader knows besides the map. Neither member may be iterated.
+struct ClusterObservation {
+  absl::flat_hash_map<std::uint32_t, ServerObservation> servers;
+  absl::flat_hash_map<std::uint32_t, GroupObservation> groups;
+
+  // Both return a default value for an id that was not observed.
+  [[nodiscard]] const ServerObservation& get_server(std::uint32_t id) const {
+    return find_or_default(servers, id);
+  }
+  [[nodiscard]] const GroupObservation& get_group(std::uint32_t id) const {
+    return find_or_default(groups, id);
+  }
+
+ private:
+  template <typename Value>
+  static const Value& find_or_default(const absl::flat_hash_map<std::uint32_t, Value>& values,
+                                      std::uint32_t id) {
+    static const Value default_value;
+    const auto found = values.find(id);
+    return found == values.end() ? default_value : found->second;
+  }
+};
+
+}  // namespace tetherfs::control

@@ -1,0 +1,86 @@
+#include "control/planner.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "control/load_table.h"
+#include "control/replica_planner.h"
+#include "control/server_states.h"
+#include "control/topology.h"
+#include "protocol/cluster_map.h"
+#include "protocol/group_placement.h"
+
+namespace tetherfs::control {
+namespace {
+
+// Added to the request rate of each group, so that leaders are balanced by count until a rate is
+// high enough to matter.
+constexpr double kBaseRequestsPerSecond = 1000;
+
+void finish_completed_moves(proto::ClusterMap& map, const ClusterObservation& observation) {
+  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
+    if (group->has_move() &&
+        group->move().version() == observation.get_group(group->group()).completed_move_version) {
+      protocol::finish_move(*protocol::find_group(map, GroupId{group->group()}));
+    }
+  }
+}
+
+// An unreachable server may still run an earlier release, so it blocks the rise. A JOINING server
+// does not: it has no replicas, and refuses to run with a map that it does not support.
+void raise_feature_version(proto::ClusterMap& map, const ClusterObservation& observation) {
+  std::uint32_t version = std::numeric_limits<std::uint32_t>::max();
+  for (const std::uint32_t id : map.ring()) {
+    const ServerObservation& server = observation.get_server(id);
+    version = std::min(version, server.is_reachable ? server.feature_version : 0);
+  }
+  map.set_feature_version(std::max(version, map.feature_version()));
+}
+
+void balance_leaders(google::protobuf::RepeatedPtrField<proto::GroupPlacement>& groups,
+                     const Topology& topology, const ClusterObservation& observation,
+                     const ControlOptions& options) {
+  const auto get_weight = [&](const proto::GroupPlacement& group) {
+    return kBaseRequestsPerSecond + observation.get_group(group.group()).requests_per_second;
+  };
+  LoadTable loads(topology);
+  // A server's leaders are about to change anyway while replicas move to or from it.
+  std::vector<bool> has_move(topology.get_id_limit());
+  for (const proto::GroupPlacement& group : groups) {
+    loads.add_load(group.servers(0), get_weight(group));
+    has_move[group.move().add_server()] = has_move[group.move().remove_server()] = true;
+  }
+  loads.set_tolerance(options.leader_load_tolerance);
+
+  for (proto::GroupPlacement& group : groups) {
+    const GroupObservation& observed = observation.get_group(group.group());
+    if (observed.has_recent_leader_change || !is_steady(group, topology, observed)) continue;
+    auto& servers = *group.mutable_servers();
+    const auto target = std::ranges::min_element(
+        servers, {}, [&](std::uint32_t server) { return loads.get_load(server); });
+    if (has_move[servers[0]] || has_move[*target] ||
+        !loads.is_transfer_worthwhile(servers[0], *target, get_weight(group)))
+      continue;
+    loads.transfer_load(servers[0], *target, get_weight(group));
+    std::iter_swap(servers.begin(), target);
+  }
+}
+
+}  // namespace
+
+proto::ClusterMap plan_next_map(const proto::ClusterMap& map, const ClusterObservation& observation,
+                                const ControlOptions& options) {
+  proto::ClusterMap next = map;
+  next.set_version(map.version() + 1);
+  finish_completed_moves(next, observation);
+  update_server_states(next, observation, options);
+  raise_feature_version(next, observation);
+
+  const Topology topology(next, observation);
+  plan_replicas(next, topology, observation, options);
+  balance_leaders(*next.mutable_partitions(), topology, observation, options);
+  balance_leaders(*next.mutable_chunk_groups(), topology, observation, options);
+  return next;
+}
+
+}  // namespace tetherfs::control

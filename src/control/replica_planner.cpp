@@ -1,0 +1,290 @@
+#include "control/replica_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "control/load_table.h"
+#include "protocol/group_placement.h"
+
+namespace tetherfs::control {
+namespace {
+
+using Placement = proto::GroupPlacement;
+using Placements = google::protobuf::RepeatedPtrField<Placement>;
+
+// Added to the size of each group, so that small groups, which will grow, are balanced by count.
+constexpr double kPartitionBaseBytes = 64.0 * kMebibyte;
+constexpr double kChunkGroupBaseBytes = 1024.0 * kMebibyte;
+
+// In a GroupMove: no server.
+constexpr std::uint32_t kNoServer = 0;
+
+// Plans the groups of one kind: either chunk groups, or the control group and the partitions.
+class KindPlanner {
+ public:
+  // `prior` is the planner of a kind whose moves go first, or null.
+  KindPlanner(const proto::ClusterMap& map, const Topology& topology,
+              const ClusterObservation& observation, const ControlOptions& options,
+              double base_bytes, const KindPlanner* prior)
+      : topology_(topology),
+        observation_(observation),
+        options_(options),
+        prior_(prior),
+        version_(map.version()),
+        group_size_(get_group_size(map)),
+        base_bytes_(base_bytes),
+        sizes_(topology),
+        incoming_counts_(topology.get_id_limit()),
+        outgoing_counts_(topology.get_id_limit()) {}
+
+  void repair_groups(std::vector<Placement*> groups) {
+    for (const Placement* group : groups) account_group(*group, 1);
+    std::erase_if(groups, [&](const Placement* group) { return !needs_repair(*group); });
+    std::ranges::sort(groups, {}, [&](const Placement* group) {
+      return std::tuple(GroupId{group->group()} != kControlGroup,
+                        observe(*group).caught_up_servers.size(), group->group());
+    });
+    for (Placement* group : groups) repair_group(*group);
+  }
+
+  // Each new group is led by a server that leads few. That server gets consecutive groups, which
+  // are balanced over its shards.
+  void add_groups(Placements& groups, GroupId first_group, int group_count) {
+    if (groups.size() >= group_count) return;
+    LoadTable leader_counts(topology_);
+    for (const Placement& group : groups) leader_counts.add_load(group.servers(0), 1);
+    std::vector<std::uint32_t> leaders;
+    for (int index = groups.size(); index < group_count; ++index) {
+      leaders.push_back(find_best_server(topology_.get_ring(), {}, leader_counts));
+      if (leaders.back() == kNoServer) return;
+      leader_counts.add_load(leaders.back(), 1);
+    }
+    std::ranges::sort(leaders);
+    for (const std::uint32_t leader : leaders) sizes_.add_load(leader, base_bytes_);
+
+    for (const std::uint32_t leader : leaders) {
+      ServerList members = {leader};
+      while (members.size() < group_size_) {
+        if (!topology_.has_spare_server(members)) return;
+        members.push_back(find_target(members));
+        sizes_.add_load(members.back(), base_bytes_);
+      }
+      groups.Add(
+          protocol::make_placement(GroupId{to_underlying(first_group) + groups.size()}, members));
+    }
+  }
+
+  void balance_groups(std::span<Placement* const> groups) {
+    sizes_.set_tolerance(options_.size_tolerance);
+    for (Placement* group : groups) {
+      if (is_steady(*group, topology_, observe(*group))) balance_group(*group);
+    }
+  }
+
+ private:
+  [[nodiscard]] const GroupObservation& observe(const Placement& group) const {
+    return observation_.get_group(group.group());
+  }
+
+  [[nodiscard]] double get_weight(const Placement& group) const {
+    return GroupId{group.group()} == kControlGroup
+               ? 0
+               : base_bytes_ + static_cast<double>(observe(group).stored_bytes);
+  }
+
+  // Adds `group`, as its move will leave it, `count` times to the loads and the move counts.
+  void account_group(const Placement& group, int count) {
+    for (const std::uint32_t server : protocol::get_target_servers(group)) {
+      sizes_.add_load(server, count * get_weight(group));
+    }
+    // A move that cannot make progress must not keep others from starting.
+    if (group.move().add_server() == kNoServer || !observe(group).has_leader() ||
+        has_dead_target(group))
+      return;
+    incoming_counts_[group.move().add_server()] += count;
+    outgoing_counts_[get_sender(group)] += count;
+  }
+
+  [[nodiscard]] std::uint32_t get_sender(const Placement& group) const {
+    const auto usable = std::ranges::find_if(
+        group.servers(), [&](std::uint32_t server) { return topology_.is_usable(server); });
+    return usable == group.servers().end() ? group.servers(0) : *usable;
+  }
+
+  [[nodiscard]] bool is_leaving(std::uint32_t server) const {
+    const proto::ServerInfo::State state = topology_.get_state(server);
+    return state == proto::ServerInfo::LOST || state == proto::ServerInfo::REMOVING;
+  }
+
+  [[nodiscard]] bool has_dead_target(const Placement& group) const {
+    const std::uint32_t target = group.move().add_server();
+    if (target == kNoServer) return false;
+    const ServerObservation& server = observation_.get_server(target);
+    return is_leaving(target) ||
+           (!server.is_reachable && server.duration >= options_.move_target_timeout);
+  }
+
+  // Returns a member that has to be replaced, an unreachable one if possible, or kNoServer.
+  [[nodiscard]] std::uint32_t find_leaving_member(const Placement& group) const {
+    std::uint32_t leaving = kNoServer;
+    for (const std::uint32_t server : group.servers()) {
+      if (is_leaving(server) &&
+          (leaving == kNoServer || !observation_.get_server(server).is_reachable))
+        leaving = server;
+    }
+    return leaving;
+  }
+
+  [[nodiscard]] bool needs_repair(const Placement& group) const {
+    if (!observe(group).has_leader()) return false;
+    const bool has_leaving_member = find_leaving_member(group) != kNoServer;
+    if (!group.has_move())
+      return has_leaving_member || std::cmp_less(group.servers_size(), group_size_);
+    return has_dead_target(group) ||
+           (has_leaving_member && !is_leaving(group.move().remove_server()));
+  }
+
+  void repair_group(Placement& group) {
+    std::uint32_t source = find_leaving_member(group);
+    const std::uint32_t old_source = group.move().remove_server();
+    // The old source may have left the group already, and only a reachable one can be added again.
+    const bool can_cancel =
+        old_source == kNoServer || observation_.get_server(old_source).is_reachable;
+    if (!can_cancel) {
+      if (!has_dead_target(group)) return;
+      source = old_source;
+    }
+
+    const ServerList others = exclude_server(group.servers(), source);
+    if (others.size() < std::max<std::size_t>(group_size_, group.servers_size()) &&
+        topology_.has_spare_server(others)) {
+      // Waiting for the best target keeps the repair balanced.
+      const std::uint32_t target = find_target(others);
+      if (has_capacity(group, target, 1)) return start_move(group, source, target);
+      sizes_.add_load(target, get_weight(group));
+    }
+    if (can_cancel && has_dead_target(group)) start_move(group, kNoServer, kNoServer);
+  }
+
+  // Moves the one replica that shortens the group's arc most, or else evens the loads most.
+  void balance_group(Placement& group) {
+    const double weight = get_weight(group);
+    const int old_excess = topology_.get_excess_span(group.servers(), group.servers(0));
+    std::optional<std::tuple<int, double, std::uint32_t, std::uint32_t>> best;
+    for (const std::uint32_t source : group.servers()) {
+      const ServerList others = exclude_server(group.servers(), source);
+      for (const std::uint32_t target :
+           topology_.get_neighbors(others.empty() ? source : others.front())) {
+        const bool evens_loads =
+            weight > 0 && sizes_.is_transfer_worthwhile(source, target, weight);
+        if ((!evens_loads && old_excess == 0) || target == source ||
+            !topology_.can_join(target, others))
+          continue;
+        const int excess = topology_.get_excess_span(others, target);
+        if (excess > old_excess || (excess == old_excess && !evens_loads)) continue;
+        const std::tuple candidate(excess, sizes_.get_load(target) - sizes_.get_load(source),
+                                   source, target);
+        if (!best || candidate < *best) best = candidate;
+      }
+    }
+    if (!best) return;
+    const auto [excess, load_difference, source, target] = *best;
+    if (has_capacity(group, target, 0.5)) start_move(group, source, target);
+  }
+
+  // Returns the candidate with the least excess span and then the least load, or kNoServer.
+  [[nodiscard]] std::uint32_t find_best_server(ServerSpan candidates, ServerSpan members,
+                                               const LoadTable& loads) const {
+    std::uint32_t best = kNoServer;
+    std::pair<int, double> best_cost;
+    for (const std::uint32_t server : candidates) {
+      if (!topology_.can_join(server, members)) continue;
+      const std::pair cost(topology_.get_excess_span(members, server), loads.get_load(server));
+      if (best == kNoServer || cost < best_cost)
+        std::tie(best, best_cost) = std::pair(server, cost);
+    }
+    return best;
+  }
+
+  // Requires Topology::has_spare_server.
+  [[nodiscard]] std::uint32_t find_target(ServerSpan members) const {
+    const std::uint32_t neighbor =
+        members.empty()
+            ? kNoServer
+            : find_best_server(topology_.get_neighbors(members.front()), members, sizes_);
+    return neighbor != kNoServer ? neighbor
+                                 : find_best_server(topology_.get_ring(), members, sizes_);
+  }
+
+  // True if a move of `group` to `target` stays within the fraction `share` of the limits.
+  [[nodiscard]] bool has_capacity(const Placement& group, std::uint32_t target,
+                                  double share) const {
+    return incoming_counts_[target] < share * options_.max_incoming_moves &&
+           outgoing_counts_[get_sender(group)] < share * options_.max_outgoing_moves &&
+           (prior_ == nullptr || prior_->incoming_counts_[target] == 0);
+  }
+
+  void start_move(Placement& group, std::uint32_t source, std::uint32_t target) {
+    proto::GroupMove move;
+    move.set_version(version_);
+    // The same server in both fields would discard its replica.
+    if (source != target) {
+      move.set_remove_server(source);
+      move.set_add_server(target);
+    }
+    account_group(group, -1);
+    protocol::start_move(group, move);
+    account_group(group, 1);
+  }
+
+  const Topology& topology_;
+  const ClusterObservation& observation_;
+  const ControlOptions& options_;
+  const KindPlanner* prior_;
+  std::uint64_t version_;
+  std::size_t group_size_;
+  double base_bytes_;
+  LoadTable sizes_;
+  // By server id.
+  std::vector<int> incoming_counts_;
+  std::vector<int> outgoing_counts_;
+};
+
+int get_partition_count(const proto::ClusterMap& map, std::int64_t server_count) {
+  const double count =
+      std::round(map.policy().partitions_per_server() * static_cast<double>(server_count));
+  return static_cast<int>(std::min<double>(count, kMaxPartitionCount));
+}
+
+}  // namespace
+
+void plan_replicas(proto::ClusterMap& map, const Topology& topology,
+                   const ClusterObservation& observation, const ControlOptions& options) {
+  std::vector<Placement*> metadata_groups(map.mutable_partitions()->pointer_begin(),
+                                          map.mutable_partitions()->pointer_end());
+  metadata_groups.push_back(map.mutable_control_group());
+  const std::vector<Placement*> chunk_groups(map.mutable_chunk_groups()->pointer_begin(),
+                                             map.mutable_chunk_groups()->pointer_end());
+
+  KindPlanner metadata(map, topology, observation, options, kPartitionBaseBytes, nullptr);
+  KindPlanner chunks(map, topology, observation, options, kChunkGroupBaseBytes, &metadata);
+  metadata.repair_groups(metadata_groups);
+  chunks.repair_groups(chunk_groups);
+
+  const auto server_count = std::ranges::count_if(map.servers(), is_permanent);
+  metadata.add_groups(*map.mutable_partitions(), kRootPartition,
+                      get_partition_count(map, server_count));
+  chunks.add_groups(*map.mutable_chunk_groups(), kFirstChunkGroup,
+                    std::max(map.partitions_size(), static_cast<int>(server_count)));
+
+  metadata.balance_groups(metadata_groups);
+  chunks.balance_groups(chunk_groups);
+}
+
+}  // namespace tetherfs::control

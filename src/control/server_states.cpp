@@ -1,0 +1,114 @@
+#include "control/server_states.h"
+
+#include <algorithm>
+#include <chrono>
+#include <vector>
+
+#include "control/topology.h"
+#include "protocol/cluster_map.h"
+
+namespace tetherfs::control {
+namespace {
+
+using proto::ServerInfo;
+
+// A drain announces maintenance, after which the server is expected back with its data.
+constexpr int kDrainedTimeoutFactor = 10;
+
+bool is_ready(const proto::ClusterMap& map, const ServerInfo& server,
+              const ServerObservation& observed, const ControlOptions& options) {
+  if (!observed.is_reachable || observed.feature_version < map.feature_version()) return false;
+  switch (server.state()) {
+    case ServerInfo::JOINING:
+      return true;
+    case ServerInfo::DRAINED:
+      return observed.start_id != server.drained_start_id();
+    case ServerInfo::LOST:
+      return observed.duration >= options.rejoin_delay;
+    default:
+      return false;
+  }
+}
+
+void activate_servers(proto::ClusterMap& map, const ClusterObservation& observation,
+                      const ControlOptions& options) {
+  for (ServerInfo& server : *map.mutable_servers()) {
+    if (!is_ready(map, server, observation.get_server(server.id()), options)) continue;
+    if (server.state() == ServerInfo::JOINING) insert_into_ring(map, server);
+    server.set_state(ServerInfo::ACTIVE);
+    server.clear_drained_start_id();
+  }
+}
+
+bool has_timed_out(const proto::ClusterMap& map, const ServerInfo& server,
+                   const ServerObservation& observed) {
+  const std::chrono::seconds timeout(map.policy().lost_server_seconds());
+  return is_permanent(server) && !observed.is_reachable &&
+         observed.duration >=
+             timeout * (server.state() == ServerInfo::DRAINED ? kDrainedTimeoutFactor : 1);
+}
+
+// Returns, by server id, whether the server has replicas of which none can be replaced.
+std::vector<bool> find_irreplaceable_servers(const proto::ClusterMap& map,
+                                             const ClusterObservation& observation) {
+  const Topology topology(map, observation);
+  std::vector<bool> is_irreplaceable(topology.get_id_limit());
+  std::vector<bool> has_replaceable_replica(topology.get_id_limit());
+  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
+    for (const std::uint32_t server : group->servers()) {
+      if (has_replaceable_replica[server]) continue;
+      has_replaceable_replica[server] =
+          observation.get_group(group->group()).has_leader() &&
+          topology.has_spare_server(exclude_server(group->servers(), server));
+      is_irreplaceable[server] = !has_replaceable_replica[server];
+    }
+  }
+  return is_irreplaceable;
+}
+
+void declare_lost_servers(proto::ClusterMap& map, const ClusterObservation& observation) {
+  int reachable_margin = 0;
+  std::vector<ServerInfo*> candidates;
+  for (ServerInfo& server : *map.mutable_servers()) {
+    const ServerObservation& observed = observation.get_server(server.id());
+    if (is_permanent(server)) reachable_margin += observed.is_reachable ? 1 : -1;
+    if (has_timed_out(map, server, observed)) candidates.push_back(&server);
+  }
+  if (candidates.empty() || reachable_margin <= 0) return;
+
+  const std::vector<bool> is_irreplaceable = find_irreplaceable_servers(map, observation);
+  for (ServerInfo* server : candidates) {
+    if (is_irreplaceable[server->id()]) continue;
+    server->set_state(ServerInfo::LOST);
+    server->clear_drained_start_id();
+  }
+}
+
+void erase_removed_servers(proto::ClusterMap& map) {
+  std::vector<bool> is_removed(map.last_server_id() + 1);
+  for (const ServerInfo& server : map.servers())
+    is_removed[server.id()] = server.state() == ServerInfo::REMOVING;
+  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
+    for (const proto::ReplicaIdentity& replica : group->replicas())
+      is_removed[replica.server()] = false;
+  }
+  auto& servers = *map.mutable_servers();
+  servers.erase(std::remove_if(servers.begin(), servers.end(),
+                               [&](const ServerInfo& server) { return is_removed[server.id()]; }),
+                servers.end());
+  auto& ring = *map.mutable_ring();
+  ring.erase(std::remove_if(ring.begin(), ring.end(),
+                            [&](std::uint32_t server) { return is_removed[server]; }),
+             ring.end());
+}
+
+}  // namespace
+
+void update_server_states(proto::ClusterMap& map, const ClusterObservation& observation,
+                          const ControlOptions& options) {
+  activate_servers(map, observation, options);
+  declare_lost_servers(map, observation);
+  erase_removed_servers(map);
+}
+
+}  // namespace tetherfs::control

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/cluster.pb.h"
+
+namespace tetherfs::protocol {
+
+// Whatever a server of an earlier release could not apply, such as a new command type or a new
+// field of a command. The value is the feature version that introduced it.
+enum class Feature : std::uint32_t {
+  kExtentCompaction = 2,  // ReplaceExtentsCommand and ClearWindowMarksCommand.
+};
+
+// The range of ClusterMap.feature_version that this release supports.
+inline constexpr std::uint32_t kMinFeatureVersion = 1;
+inline constexpr std::uint32_t kMaxFeatureVersion = 2;
+
+// A leader checks this before it proposes a command that needs `feature`. The result never changes
+// from true to false. Applying a command must not depend on it.
+[[nodiscard]] inline bool is_feature_active(const proto::ClusterMap& map, Feature feature) {
+  return map.feature_version() >= static_cast<std::uint32_t>(feature);
+}
+
+}  // namespace tetherfs::protocol

@@ -1,0 +1,108 @@
+#include "control/membership_change.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "protocol/cluster_map.h"
+#include "unit/control/model_cluster.h"
+
+namespace tetherfs::control {
+namespace {
+
+using namespace std::chrono_literals;
+using proto::ServerInfo;
+using testing::HasSubstr;
+
+TEST(DrainTest, RefusesToCostAGroupItsMajority) {
+  EXPECT_THAT(ModelCluster(1).drain_server(1), HasSubstr("the only copy of partition 0"));
+  EXPECT_THAT(ModelCluster(2).drain_server(1), HasSubstr("only 2 replicas"));
+
+  ModelCluster cluster(3);
+  cluster.stop_server(3);
+  EXPECT_THAT(cluster.drain_server(1), HasSubstr("because server 3 is down"));
+  cluster.start_server(3);
+  EXPECT_EQ(cluster.drain_server(1), "");
+  EXPECT_EQ(cluster.drain_server(1), "");
+  EXPECT_THAT(cluster.drain_server(2), HasSubstr("because server 1 is down, drained"));
+  EXPECT_EQ(cluster.undrain_server(1), "");
+  EXPECT_EQ(cluster.drain_server(2), "");
+}
+
+TEST(DrainTest, FiveReplicasAllowTwoDrainedServers) {
+  ModelCluster cluster(5, 5);
+  EXPECT_EQ(cluster.drain_server(1), "");
+  EXPECT_EQ(cluster.drain_server(2), "");
+  EXPECT_THAT(cluster.drain_server(3), HasSubstr("would lose its majority"));
+}
+
+TEST(DrainTest, LastsUntilTheServerRestartsAndMovesNothing) {
+  ModelCluster cluster(5);
+  ASSERT_EQ(cluster.drain_server(1), "");
+  cluster.run_until_steady();
+  cluster.stop_server(1);
+  cluster.run_round();
+  cluster.run_round(9min);
+  EXPECT_EQ(cluster.get_state(1), ServerInfo::DRAINED);
+  cluster.start_server(1);
+  cluster.run_until_steady();
+  EXPECT_EQ(cluster.get_state(1), ServerInfo::ACTIVE);
+  EXPECT_EQ(cluster.move_count + cluster.leader_change_count, 0);
+}
+
+TEST(RemovalTest, RefusesToLeaveTooFewFailureDomains) {
+  EXPECT_THAT(ModelCluster(3).remove_server(1), HasSubstr("but 2 would remain"));
+  ModelCluster cluster({"a", "b", "c", "c"});
+  EXPECT_THAT(cluster.remove_server(1), HasSubstr("but 2 would remain"));
+  EXPECT_EQ(cluster.remove_server(3), "");
+  EXPECT_THAT(cluster.remove_server(4), HasSubstr("but 2 would remain"));
+}
+
+TEST(RemovalTest, RefusesToLoseAMajorityButRemovesTheDeadServer) {
+  ModelCluster cluster(5);
+  cluster.stop_server(2);
+  EXPECT_THAT(cluster.remove_server(1), HasSubstr("because server 2 is down"));
+  EXPECT_EQ(cluster.remove_server(2), "");
+  cluster.run_until_steady();
+  EXPECT_TRUE(protocol::is_server_removed(cluster.get_map(), ServerId{2}));
+  EXPECT_EQ(cluster.remove_server(2), "");
+  EXPECT_EQ(cluster.drain_server(2), "server 2 was removed");
+  EXPECT_EQ(cluster.remove_server(6), "there is no server 6");
+  EXPECT_EQ(cluster.add_server(), 6);
+}
+
+TEST(RemovalTest, LastCopyIsMovedFromALiveServerAndNeverAbandoned) {
+  ModelCluster cluster(3, 1);
+  cluster.stop_server(1);
+  EXPECT_THAT(cluster.remove_server(1), HasSubstr("the only copy"));
+  EXPECT_EQ(cluster.remove_server(2), "");
+  cluster.run_until_steady();
+  EXPECT_TRUE(protocol::is_server_removed(cluster.get_map(), ServerId{2}));
+  EXPECT_EQ(cluster.get_state(1), ServerInfo::ACTIVE);
+}
+
+TEST(RemovalTest, UndrainWithdrawsIt) {
+  ModelCluster cluster(4);
+  ASSERT_EQ(cluster.remove_server(4), "");
+  cluster.run_round();
+  ASSERT_EQ(cluster.undrain_server(4), "");
+  cluster.run_until_steady();
+  EXPECT_NEAR(cluster.count_replicas(4), 48, 5);
+}
+
+TEST(AdditionTest, IsIdempotentAndValidated) {
+  ModelCluster cluster(3);
+  proto::MembershipRequest request;
+  request.mutable_add_server()->set_address("new:7700");
+  EXPECT_EQ(cluster.change_membership(request), "");
+  EXPECT_EQ(cluster.change_membership(request), "");
+  EXPECT_EQ(cluster.get_map().servers_size(), 4);
+
+  request.mutable_add_server()->set_failure_domain("rack");
+  EXPECT_EQ(cluster.change_membership(request), "server 4 has the address new:7700");
+  request.mutable_add_server()->set_address("new");
+  EXPECT_THAT(cluster.change_membership(request), HasSubstr("expected HOST:PORT"));
+  EXPECT_THAT(cluster.change_membership({}), HasSubstr("does not support"));
+}
+
+}  // namespace
+}  // namespace tetherfs::control
