@@ -13,10 +13,9 @@
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
 #include "cli/loopback_ports.h"
+#include "cli/membership.h"
 #include "cli/options.h"
 #include "runtime/posix_disk.h"
-#include "runtime/tcp_address.h"
-#include "server/config.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -34,14 +33,9 @@ std::vector<proto::ServerInfo> parse_servers(const std::vector<std::string>& add
   std::vector<proto::ServerInfo> servers;
   std::set<std::string> distinct_addresses;
   for (const std::string& text : addresses) {
-    const std::size_t separator_index = text.find('@');
-    proto::ServerInfo& server = servers.emplace_back();
+    proto::ServerInfo& server = servers.emplace_back(parse_server(text));
     server.set_id(servers.size());
-    server.set_address(text.substr(0, separator_index));
-    if (separator_index != std::string::npos)
-      server.set_failure_domain(text.substr(separator_index + 1));
-    const std::optional<runtime::TcpAddress> parsed = runtime::parse_tcp_address(server.address());
-    if (!parsed || parsed->port == 0 || !distinct_addresses.insert(server.address()).second) {
+    if (!distinct_addresses.insert(server.address()).second) {
       throw SetupError(fmt::format("--address: expected a distinct HOST:PORT, got \"{}\"", text));
     }
   }
@@ -79,8 +73,13 @@ int start_cluster(const ClusterArguments& arguments) {
                      arguments.format_options,
                      arguments.shard_count.value_or(get_default_shard_count(server_count)));
   }
-  const ClusterHealth health = start_servers(directory, arguments.shard_count,
-                                             std::chrono::seconds(arguments.timeout_seconds));
+  const std::chrono::seconds timeout(arguments.timeout_seconds);
+  ClusterHealth health = start_servers(directory, arguments.shard_count, timeout);
+  if (arguments.format_options.server_count > directory.list_servers().size()) {
+    health = add_servers(directory, *arguments.format_options.server_count, arguments.shard_count,
+                         timeout);
+  }
+  directory.update_client_configs(*health.map);
   for (const std::string& problem : describe_problems(health)) print_error("warning: " + problem);
   fmt::print("The cluster is serving. Servers: {}. Client config: {}\n", health.servers.size(),
              directory.get_client_config_path().string());
@@ -110,11 +109,7 @@ void add_format_options(CLI::App& command, ClusterArguments& arguments) {
         ->check(CLI::Range(option.minimum, option.maximum).description(""))
         ->type_name("N");
   }
-  command
-      .add_option("--cores", arguments.shard_count,
-                  "Event loops per server; may change at each start")
-      ->check(CLI::Range(1U, server::kMaxShardCount).description(""))
-      ->type_name("N");
+  add_cores_option(command, arguments.shard_count);
 }
 
 }  // namespace
@@ -125,6 +120,7 @@ void add_cluster_command(CLI::App& app) {
       *app.add_subcommand("cluster", "Format a cluster, or run one on this machine");
   command.require_subcommand(1);
   set_examples(command, {"tetherfs cluster start /tmp/cluster --servers 5 --cores 2",
+                         "tetherfs cluster start /tmp/cluster --servers 9",
                          "tetherfs cluster stop /tmp/cluster",
                          "tetherfs cluster format new --address a:7700@rack1 --address "
                          "b:7700@rack2 --address c:7700@rack3"});

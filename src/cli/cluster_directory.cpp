@@ -15,10 +15,10 @@
 #include "client/config.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
+#include "protocol/features.h"
 #include "runtime/key_authority.h"
 #include "runtime/posix_disk.h"
-#include "server/config.h"
-#include "server/data_directory.h"
+#include "server/message_file.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -44,6 +44,8 @@ FormatOptions apply_defaults(const FormatOptions& options, std::uint32_t server_
       .orphan_grace_seconds = options.orphan_grace_seconds.value_or(kDefaultOrphanGraceSeconds),
       .lock_lease_seconds =
           options.lock_lease_seconds.value_or(protocol::kDefaultLockLeasePeriod.count()),
+      .lost_server_seconds =
+          options.lost_server_seconds.value_or(control::kDefaultLostServerSeconds),
   };
 }
 
@@ -62,19 +64,19 @@ proto::FileSystemParameters generate_parameters(const FormatOptions& options) {
   return parameters;
 }
 
-// Makes a file that was just created durable, with its name.
-void sync_file(const fs::path& path) {
-  const std::unique_ptr<runtime::Disk> disk = runtime::open_posix_disk(path.parent_path());
-  disk->open_file(path.filename())->sync();
-  disk->sync_directory();
-}
-
 void write_options(const fs::path& path, const FormatOptions& options) {
   toml::table table;
   for (const FormatOption& option : kFormatOptions)
     table.insert(option.name, *(options.*option.member));
   write_config_file(path, table);
   sync_file(path);
+}
+
+std::vector<client::SeedServer> list_seeds(const proto::ClusterMap& map) {
+  std::vector<client::SeedServer> seeds;
+  for (const proto::ServerInfo& server : map.servers())
+    seeds.push_back({.id = ServerId{server.id()}, .address = server.address()});
+  return seeds;
 }
 
 fs::path get_key_path(fs::path config_path) { return config_path.replace_extension(".key"); }
@@ -86,24 +88,9 @@ void write_client_config(const fs::path& path, const proto::ClusterMap& map,
   client::ClientConfig config{.file_system = FileSystemId{map.parameters().file_system_id()},
                               .key_file = get_key_path(path).filename()};
   if (role == runtime::Role::kAdmin) config.authority_directory = kAuthorityDirectoryName;
-  for (const proto::ServerInfo& server : map.servers()) {
-    config.servers.push_back({.id = ServerId{server.id()}, .address = server.address()});
-  }
+  config.servers = list_seeds(map);
   client::write_client_config(path, config);
   sync_file(path);
-}
-
-void format_server(const ServerFiles& files, const proto::ClusterMap& map,
-                   std::optional<std::uint32_t> shard_count) {
-  server::format_data_directory(files.get_data_path(), files.server, map);
-  server::write_server_config(
-      files.get_config_path(),
-      {.file_system = FileSystemId{map.parameters().file_system_id()},
-       .server = files.server,
-       .listen_address = map.servers(static_cast<int>(files.server) - 1).address(),
-       .data_directory = files.get_data_path().filename()});
-  if (shard_count) server::set_configured_shard_count(files.get_config_path(), *shard_count);
-  sync_file(files.get_config_path());
 }
 
 }  // namespace
@@ -123,8 +110,11 @@ void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, Format
   if (is_formatted())
     throw SetupError(fmt::format("{}: the cluster is already formatted", path_.string()));
   options = apply_defaults(options, servers.size(), shard_count.value_or(kAssumedShardCount));
-  const proto::ClusterMap map = control::make_initial_map(
+  proto::ClusterMap map = control::make_initial_map(
       servers, *options.replica_count, *options.partition_count, generate_parameters(options));
+  map.mutable_policy()->set_lost_server_seconds(*options.lost_server_seconds);
+  // The servers may run an earlier release than this command. The version rises once they answer.
+  map.set_feature_version(protocol::kMinFeatureVersion);
 
   discard_interrupted_format();
   for (const fs::path& output : list_outputs(options)) {
@@ -136,9 +126,7 @@ void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, Format
   const auto authority = runtime::KeyAuthority::create(
       path_ / kAuthorityDirectoryName, FileSystemId{map.parameters().file_system_id()});
   for (const ServerFiles& files : list_servers(options)) {
-    format_server(files, map, shard_count);
-    authority.issue_key(files.get_key_path(),
-                        {.role = runtime::Role::kServer, .server = files.server});
+    format_server(files, map, authority, shard_count);
   }
   write_client_config(get_client_config_path(), map, authority, runtime::Role::kClient);
   write_client_config(get_admin_config_path(), map, authority, runtime::Role::kAdmin);
@@ -151,6 +139,7 @@ void ClusterDirectory::validate_options(const FormatOptions& requested) const {
   for (const FormatOption& option : kFormatOptions) {
     const std::optional<std::uint32_t> value = requested.*option.member;
     if (!value || value == stored.*option.member) continue;
+    if (option.member == &FormatOptions::server_count && value > stored.server_count) continue;
     throw SetupError(fmt::format(
         "{0}: --{1} {2} conflicts with --{1} {3}, with which the cluster was formatted",
         (path_ / kOptionsFileName).string(), option.name, *value, *(stored.*option.member)));
@@ -159,6 +148,43 @@ void ClusterDirectory::validate_options(const FormatOptions& requested) const {
 
 std::vector<ServerFiles> ClusterDirectory::list_servers() const {
   return list_servers(load_options(kOptionsFileName));
+}
+
+ServerFiles ClusterDirectory::get_server_files(ServerId server) const {
+  return {server, path_ / fmt::format("server-{}", to_underlying(server))};
+}
+
+void ClusterDirectory::set_server_count(std::uint32_t server_count) const {
+  FormatOptions options = load_options(kOptionsFileName);
+  options.server_count = server_count;
+  write_options(path_ / kOptionsFileName, options);
+}
+
+proto::ClusterMap ClusterDirectory::load_newest_map() const {
+  const FileSystemId file_system = client::load_client_config(get_admin_config_path()).file_system;
+  proto::ClusterMap newest;
+  for (const ServerFiles& files : list_servers()) {
+    if (!fs::exists(files.get_data_path() / server::kClusterMapFileName)) continue;
+    try {
+      proto::ClusterMap map;
+      server::read_message_file(*runtime::open_posix_disk(files.get_data_path()),
+                                server::kClusterMapFileName, map);
+      if (FileSystemId{map.parameters().file_system_id()} == file_system &&
+          map.version() > newest.version())
+        newest = std::move(map);
+    } catch (const SetupError&) {
+      continue;  // The server reports the damage when it starts.
+    }
+  }
+  return newest;
+}
+
+void ClusterDirectory::update_client_configs(const proto::ClusterMap& map) const {
+  for (const fs::path& path : {get_client_config_path(), get_admin_config_path()}) {
+    if (!fs::exists(path)) continue;
+    client::set_configured_servers(path, list_seeds(map));
+    sync_file(path);
+  }
 }
 
 FormatOptions ClusterDirectory::load_options(const char* file_name) const {
@@ -178,7 +204,7 @@ FormatOptions ClusterDirectory::load_options(const char* file_name) const {
 std::vector<ServerFiles> ClusterDirectory::list_servers(const FormatOptions& options) const {
   std::vector<ServerFiles> servers;
   for (std::uint32_t id = 1; id <= *options.server_count; ++id) {
-    servers.push_back({ServerId{id}, path_ / fmt::format("server-{}", id)});
+    servers.push_back(get_server_files(ServerId{id}));
   }
   return servers;
 }

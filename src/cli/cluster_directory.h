@@ -9,14 +9,14 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "cli/server_directory.h"
 #include "control/placement.h"
 #include "protocol/cluster.pb.h"
 #include "runtime/file_descriptor.h"
-#include "server/config.h"
 
 namespace tetherfs::cli {
 
-// Fixed when a cluster is formatted. An empty value means the stored or the default one.
+// Given when a cluster is formatted. An empty value means the stored or the default one.
 struct FormatOptions {
   std::optional<std::uint32_t> server_count;
   std::optional<std::uint32_t> replica_count;
@@ -24,6 +24,7 @@ struct FormatOptions {
   std::optional<std::uint32_t> object_number_bits;
   std::optional<std::uint32_t> orphan_grace_seconds;
   std::optional<std::uint32_t> lock_lease_seconds;
+  std::optional<std::uint32_t> lost_server_seconds;
 };
 
 // Describes a member of FormatOptions for the command line and for cluster.toml.
@@ -40,7 +41,7 @@ inline constexpr std::uint32_t kDefaultOrphanGraceSeconds = 300;
 
 inline constexpr auto kFormatOptions = std::to_array<FormatOption>({
     {&FormatOptions::server_count, "servers", 1, control::kMaxServerCount,
-     "Number of servers (default 3)"},
+     "Number of servers (default 3); a higher value later adds servers"},
     {&FormatOptions::replica_count, "replicas", 1, 5,
      "Replicas of each group, at most one per server (default 3)"},
     {&FormatOptions::partition_count, "partitions", 1, kMaxPartitionCount,
@@ -52,21 +53,9 @@ inline constexpr auto kFormatOptions = std::to_array<FormatOption>({
      "How long an unlinked file outlives its last descriptor (default 300)"},
     {&FormatOptions::lock_lease_seconds, "lock-lease-seconds", 1, 3600,
      "How long the file locks of a silent client are kept (default 15)"},
+    {&FormatOptions::lost_server_seconds, "lost-server-seconds", 1, control::kMaxLostServerSeconds,
+     "How long a server may be unreachable before its replicas are replaced (default 60)"},
 });
-
-// The files of one server within a ClusterDirectory.
-struct ServerFiles {
-  ServerId server{};
-  std::filesystem::path directory;
-
-  [[nodiscard]] std::filesystem::path get_config_path() const { return directory / "server.toml"; }
-  [[nodiscard]] std::filesystem::path get_data_path() const { return directory / "data"; }
-  [[nodiscard]] std::filesystem::path get_key_path() const {
-    return directory / server::kServerKeyFileName;
-  }
-  [[nodiscard]] std::filesystem::path get_log_path() const { return directory / "server.log"; }
-  [[nodiscard]] std::filesystem::path get_pid_path() const { return directory / "pid"; }
-};
 
 // The directory that `tetherfs cluster` manages. Every method throws SetupError or
 // std::system_error with the path and the cause.
@@ -83,10 +72,19 @@ class ClusterDirectory {
   void format(std::span<const proto::ServerInfo> servers, FormatOptions options,
               std::optional<std::uint32_t> shard_count) const;
 
-  // Throws if a value in `requested` differs from the stored one.
+  // Throws if a value in `requested` differs from the stored one, except for a higher server count.
   void validate_options(const FormatOptions& requested) const;
 
+  // Returns the servers from 1 to the server count, removed ones included.
   [[nodiscard]] std::vector<ServerFiles> list_servers() const;
+  [[nodiscard]] ServerFiles get_server_files(ServerId server) const;
+  void set_server_count(std::uint32_t server_count) const;
+
+  // Returns the newest intact map in any server's data directory, or an empty one.
+  [[nodiscard]] proto::ClusterMap load_newest_map() const;
+  // Makes the client config and the admin config list the servers of `map`.
+  void update_client_configs(const proto::ClusterMap& map) const;
+
   [[nodiscard]] std::filesystem::path get_client_config_path() const {
     return path_ / "client.toml";
   }

@@ -2,18 +2,16 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <set>
 #include <span>
+#include <thread>
 #include <utility>
 
 #include <fmt/format.h>
 
-#include "base/error_table.h"
-#include "protocol/cluster_map.h"
-#include "rpc/connection_pool.h"
-#include "runtime/asio_event_loop.h"
-#include "runtime/task_scope.h"
-#include "runtime/tcp_network.h"
+#include "cli/admin_connection.h"
+#include "cli/options.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::cli {
@@ -21,131 +19,56 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Longer than a client's, so that a busy server is not reported as down.
-constexpr rpc::PoolOptions kPoolOptions{.silence_timeout = 1s, .close_timeout = 5s};
 constexpr runtime::Duration kRequestTimeout = 5s;
+constexpr auto kPollInterval = 100ms;
+constexpr auto kProgressInterval = 1s;
 
-void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
-  total.set_shard_count(shard.shard_count());
-  total.set_process_cpu_microseconds(shard.process_cpu_microseconds());
-  total.mutable_replicas()->MergeFrom(shard.replicas());
-  for (const auto& [name, value] : shard.counters()) (*total.mutable_counters())[name] += value;
-}
-
-class HealthCollector {
- public:
-  explicit HealthCollector(const client::ClientConfig& config)
-      : pool_(loop_, network_, {.file_system_id = to_underlying(config.file_system)},
-              kPoolOptions) {
-    for (const client::SeedServer& seed : config.servers) {
-      proto::ServerInfo& server = *map_.add_servers();
-      server.set_id(to_underlying(seed.id));
-      server.set_address(seed.address);
-    }
-  }
-
-  // Returns the newest map of any seed server, and the status of each of its servers.
-  std::pair<proto::ClusterMap, std::vector<ServerHealth>> collect() && {
-    runtime::TaskScope scope;
-    loop_.post([&] { scope.spawn(query_all_servers()); });
-    loop_.run();
-    return {std::move(map_), std::move(servers_)};
-  }
-
- private:
-  Task<void> query_all_servers() {
-    std::vector<Task<void>> map_queries;
-    for (const proto::ServerInfo& seed : map_.servers()) {
-      pool_.set_address(ServerId{seed.id()}, seed.address());
-      map_queries.push_back(query_map(ServerId{seed.id()}));
-    }
-    co_await runtime::when_all(loop_, std::move(map_queries));
-
-    std::vector<Task<ServerHealth>> status_queries;
-    for (const proto::ServerInfo& server : map_.servers()) {
-      pool_.set_address(ServerId{server.id()}, server.address());
-      status_queries.push_back(query_server(server));
-    }
-    servers_ = co_await runtime::when_all(loop_, std::move(status_queries));
-    loop_.stop();
-  }
-
-  Task<void> query_map(ServerId server) {
-    proto::Request request;
-    request.mutable_get_cluster_map();
-    const Result<proto::Response> response = co_await call({server, 0}, request);
-    if (response.has_error(Error::kIncompatible)) incompatible_servers_.insert(server);
-    if (response && response->cluster_map().version() > map_.version()) {
-      map_ = response->cluster_map();
-    }
-  }
-
-  Task<ServerHealth> query_server(proto::ServerInfo info) {
-    const ServerId id{info.id()};
-    ServerHealth server{.info = std::move(info)};
-    proto::Request request;
-    request.mutable_get_shard_status();
-    for (ShardIndex shard = 0; shard == 0 || shard < server.status.shard_count(); ++shard) {
-      const Result<proto::Response> response = co_await call({id, shard}, request);
-      if (!response) {
-        server.error = incompatible_servers_.contains(id) ? Error::kIncompatible : response.error();
-        server.status.Clear();
-        break;
-      }
-      merge_status(response->shard_status(), server.status);
-    }
-    co_return server;
-  }
-
-  Task<Result<proto::Response>> call(rpc::Endpoint endpoint, proto::Request& request) {
-    Result<proto::Response> response =
-        co_await pool_.call(endpoint, request, loop_.get_monotonic_time() + kRequestTimeout);
-    if (response && response->error() != 0) co_return decode_error(response->error());
-    co_return response;
-  }
-
-  runtime::AsioEventLoop loop_;
-  runtime::TcpNetwork network_{loop_};
-  rpc::ConnectionPool pool_;
-  proto::ClusterMap map_;
-  std::set<ServerId> incompatible_servers_;
-  std::vector<ServerHealth> servers_;
+struct MapSearch {
+  rpc::SharedClusterMap newest_map;
+  std::set<ServerId> incompatible_servers;
 };
 
-bool has_every_chunk(const proto::ReplicaStatus& replica) {
-  return replica.missing_chunk_count() == 0 && !replica.is_reconciling_chunks();
+Task<void> query_map(AdminConnection& connection, const client::SeedServer& seed,
+                     MapSearch& search) {
+  connection.pool.set_address(seed.id, seed.address);
+  proto::Request request;
+  request.mutable_get_cluster_map();
+  Result<proto::Response> response = co_await connection.pool.call(
+      {seed.id, 0}, request, connection.loop.get_monotonic_time() + kRequestTimeout);
+  if (response.has_error(Error::kIncompatible)) search.incompatible_servers.insert(seed.id);
+  if (response && response->cluster_map().version() > search.newest_map->version()) {
+    search.newest_map =
+        std::make_shared<const proto::ClusterMap>(std::move(*response->mutable_cluster_map()));
+  }
 }
 
-std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
-                                         std::span<const ServerHealth> servers) {
-  std::map<std::uint32_t, const proto::ReplicaStatus*> leaders;
-  // By group and server.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, const proto::ReplicaStatus*> replicas;
-  for (const ServerHealth& server : servers) {
-    for (const proto::ReplicaStatus& replica : server.status.replicas()) {
-      replicas[{replica.group(), server.info.id()}] = &replica;
-      if (!replica.is_serving()) continue;
-      const proto::ReplicaStatus*& leader = leaders[replica.group()];
-      if (leader == nullptr || replica.term() > leader->term()) leader = &replica;
-    }
-  }
+Task<ClusterHealth> query_cluster(AdminConnection& connection, const client::ClientConfig& config) {
+  MapSearch search{.newest_map = rpc::make_seed_map(config.servers)};
+  std::vector<Task<void>> queries;
+  queries.reserve(config.servers.size());
+  for (const client::SeedServer& seed : config.servers)
+    queries.push_back(query_map(connection, seed, search));
+  co_await runtime::when_all(connection.loop, std::move(queries));
 
-  std::vector<GroupHealth> groups;
-  for (const proto::GroupPlacement* placement : protocol::list_groups(map)) {
-    GroupHealth& group = groups.emplace_back(GroupHealth{.placement = *placement});
-    if (!leaders.contains(placement->group())) continue;
-    group.leader = *leaders[placement->group()];
-    for (const std::uint32_t server : placement->servers()) {
-      const auto replica = replicas.find({placement->group(), server});
-      if (replica == replicas.end() ||
-          std::ranges::count(group.leader->in_sync_servers(), server) == 0) {
-        continue;
-      }
-      ++group.caught_up_count;
-      if (has_every_chunk(*replica->second)) group.in_sync_servers.push_back(server);
-    }
+  ClusterHealth health = co_await control::query_cluster_health(
+      connection.loop, connection.pool, search.newest_map,
+      connection.loop.get_monotonic_time() + kRequestTimeout);
+  for (ServerHealth& server : health.servers) {
+    if (server.error && search.incompatible_servers.contains(ServerId{server.info.id()}))
+      server.error = Error::kIncompatible;
   }
-  return groups;
+  co_return health;
+}
+
+const char* get_advice(const proto::ServerInfo& server) {
+  switch (server.state()) {
+    case proto::ServerInfo::JOINING:
+      return "; it was added, so start it or run remove-server";
+    case proto::ServerInfo::LOST:
+      return "; it is lost, so start it or run remove-server";
+    default:
+      return "";
+  }
 }
 
 std::string describe_problem(const GroupHealth& group) {
@@ -153,6 +76,10 @@ std::string describe_problem(const GroupHealth& group) {
   std::set<std::uint32_t> missing(group.placement.servers().begin(),
                                   group.placement.servers().end());
   for (const std::uint32_t server : group.in_sync_servers) missing.erase(server);
+  if (missing.empty()) {
+    return fmt::format("degraded: {} of {} replicas exist", group.placement.servers_size(),
+                       group.required_replica_count);
+  }
   return fmt::format("degraded: the replica on server {} is down or catching up",
                      fmt::join(missing, " and on server "));
 }
@@ -165,26 +92,9 @@ std::string describe_groups(std::span<const std::string> names) {
 
 }  // namespace
 
-bool ClusterHealth::is_available() const {
-  return !groups.empty() && std::ranges::all_of(groups, &GroupHealth::is_available);
-}
-
-bool ClusterHealth::is_fully_replicated() const {
-  return !groups.empty() && std::ranges::all_of(groups, &GroupHealth::is_fully_replicated);
-}
-
 ClusterHealth collect_cluster_health(const client::ClientConfig& config) {
-  auto [map, servers] = HealthCollector(config).collect();
-  ClusterHealth health{.map_version = map.version(), .servers = std::move(servers)};
-  for (ServerHealth& server : health.servers) {
-    server.leader_count =
-        std::ranges::count_if(server.status.replicas(), &proto::ReplicaStatus::is_serving);
-    for (const proto::ReplicaStatus& replica : server.status.replicas()) {
-      server.missing_chunk_count += replica.missing_chunk_count();
-    }
-  }
-  if (map.version() != 0) health.groups = evaluate_groups(map, health.servers);
-  return health;
+  AdminConnection connection(config);
+  return connection.run_task(query_cluster(connection, config));
 }
 
 std::vector<std::string> describe_problems(const ClusterHealth& health) {
@@ -196,10 +106,11 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
     }
     if (!server.error) continue;
     problems.push_back(fmt::format(
-        "server {} at {} {}", server.info.id(), server.info.address(),
+        "server {} at {} {}{}", server.info.id(), server.info.address(),
         server.error == Error::kIncompatible
             ? "has another file system id, server id or protocol version than the config expects"
-            : "does not answer"));
+            : "does not answer",
+        get_advice(server.info)));
   }
   if (health.groups.empty()) problems.emplace_back("no server supplied the cluster map");
 
@@ -215,6 +126,33 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
                                    problem, describe_groups(names)));
   }
   return problems;
+}
+
+std::size_t count_moves(const ClusterHealth& health) {
+  return std::ranges::count_if(health.groups,
+                               [](const GroupHealth& group) { return group.placement.has_move(); });
+}
+
+ClusterHealth wait_for_cluster(const client::ClientConfig& config, double timeout_seconds,
+                               const ProgressFunction& describe_progress) {
+  using Clock = std::chrono::steady_clock;
+  const Clock::time_point start_time = Clock::now();
+  Clock::time_point print_time = start_time;
+  std::string printed_progress;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    ClusterHealth health = collect_cluster_health(config);
+    const std::string progress = describe_progress(health);
+    if (progress.empty()) return health;
+    const Clock::time_point now = Clock::now();
+    if (now - start_time > std::chrono::duration<double>(timeout_seconds)) {
+      throw UnavailableError(
+          fmt::format("stopped waiting after {} s: {}", timeout_seconds, progress));
+    }
+    if (progress == printed_progress || now < print_time) continue;
+    fmt::print(stderr, "{}\n", progress);
+    printed_progress = progress;
+    print_time = now + kProgressInterval;
+  }
 }
 
 }  // namespace tetherfs::cli

@@ -9,6 +9,10 @@ void add_cluster_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_drain_command(CLI::App& app);  // Also adds its reverse, undrain.
+void add_add_server_command(CLI::App& app);
+void add_remove_server_command(CLI::App& app);
+void add_configure_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
 void add_fs_command(CLI::App& app);
 void add_bench_command(CLI::App& app);

@@ -9,8 +9,11 @@
 
 #include <fmt/format.h>
 
+#include "cli/loopback_ports.h"
+#include "cli/membership.h"
 #include "cli/server_process.h"
 #include "client/config.h"
+#include "protocol/cluster_map.h"
 #include "server/config.h"
 
 namespace tetherfs::cli {
@@ -42,7 +45,12 @@ ServerProcess spawn_server(const ServerFiles& files, std::optional<std::uint32_t
 class ClusterStarter {
  public:
   ClusterStarter(const ClusterDirectory& directory, std::optional<std::uint32_t> shard_count)
-      : servers_(directory.list_servers()), shard_count_(shard_count) {}
+      : servers_(directory.list_servers()), shard_count_(shard_count) {
+    const proto::ClusterMap map = directory.load_newest_map();
+    std::erase_if(servers_, [&](const ServerFiles& files) {
+      return protocol::is_server_removed(map, files.server);
+    });
+  }
 
   // Call repeatedly: a server that seemed to be running may have been exiting after a SIGKILL.
   void spawn_missing_servers() {
@@ -73,6 +81,15 @@ class ClusterStarter {
     });
     return std::ranges::none_of(health.servers, [&](const ServerHealth& server) {
       return server.error && spawned_.contains(ServerId{server.info.id()});
+    });
+  }
+
+  // Returns whether the control group has noticed that each spawned server runs.
+  [[nodiscard]] bool are_spawned_servers_active(const ClusterHealth& health) const {
+    return std::ranges::all_of(spawned_, [&](const auto& entry) {
+      const proto::ServerInfo* server = protocol::find_server(*health.map, entry.first);
+      return server != nullptr && (server->state() == proto::ServerInfo::ACTIVE ||
+                                   server->state() == proto::ServerInfo::REMOVING);
     });
   }
 
@@ -108,13 +125,43 @@ ClusterHealth start_servers(const ClusterDirectory& directory,
     if (have_all_started || now > deadline) starter.throw_if_failed();
     if (have_all_started && health.is_available()) {
       replication_deadline = std::min(replication_deadline, now + kReplicationTimeout);
-      if (health.is_fully_replicated() || now > replication_deadline) return health;
+      const bool is_healthy =
+          health.is_fully_replicated() && starter.are_spawned_servers_active(health);
+      if (is_healthy || now > replication_deadline) return health;
     }
     if (now > deadline) {
       throw SetupError(fmt::format("the cluster has not started within {} s:\n  {}",
                                    timeout.count(), fmt::join(describe_problems(health), "\n  ")));
     }
   }
+}
+
+ClusterHealth add_servers(const ClusterDirectory& directory, std::uint32_t server_count,
+                          std::optional<std::uint32_t> shard_count, std::chrono::seconds timeout) {
+  const client::ClientConfig config = client::load_client_config(directory.get_admin_config_path());
+  const auto timeout_seconds = static_cast<double>(timeout.count());
+  const proto::ClusterMap map = fetch_cluster_map(config, timeout_seconds);
+  const std::uint32_t new_shard_count = shard_count.value_or(
+      server::load_server_config(
+          directory.get_server_files(ServerId{map.servers(0).id()}).get_config_path())
+          .shard_count);
+  const auto old_count = static_cast<std::uint32_t>(directory.list_servers().size());
+  const PortReservation ports(server_count - old_count);  // Held until the servers listen.
+
+  for (std::uint32_t id = old_count + 1; id <= server_count; ++id) {
+    const ServerFiles files = directory.get_server_files(ServerId{id});
+    const proto::ServerInfo* known = protocol::find_server(map, files.server);
+    const proto::ServerInfo server =
+        known != nullptr ? *known : parse_server(ports.get_addresses()[id - old_count - 1]);
+    if (!protocol::is_server_removed(map, files.server) &&
+        join_cluster(config, server, files.directory, new_shard_count, timeout_seconds).server !=
+            files.server) {
+      throw SetupError(fmt::format("{}: another command added server {} meanwhile",
+                                   files.directory.string(), id));
+    }
+    directory.set_server_count(id);
+  }
+  return start_servers(directory, shard_count, timeout);
 }
 
 std::size_t stop_servers(const ClusterDirectory& directory) {

@@ -15,6 +15,10 @@ void add_commands(CLI::App& app) {
   add_server_command(app);
   add_mount_command(app);
   add_status_command(app);
+  add_drain_command(app);
+  add_add_server_command(app);
+  add_remove_server_command(app);
+  add_configure_command(app);
   add_handle_command(app);
   add_fs_command(app);
   add_bench_command(app);
@@ -33,6 +37,9 @@ int run_command_line(int argument_count, char** arguments) {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
+  } catch (const UnavailableError& error) {
+    print_error(error.what());
+    return kExitUnavailable;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kExitSuccess : kExitUsage;
   }

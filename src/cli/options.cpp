@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "server/config.h"
+
 namespace tetherfs::cli {
 
 void set_action(CLI::App& command, std::function<int()> action) {
@@ -30,9 +32,14 @@ void add_json_flag(CLI::App& command, bool& is_json) {
   command.add_flag("--json", is_json, "Print one JSON object");
 }
 
-void add_timeout_option(CLI::App& command, double& timeout_seconds) {
-  constexpr double kMaxTimeoutSeconds = 1e6;
-  command.add_option("--timeout-seconds", timeout_seconds, "How long to retry while unavailable")
+void add_cores_option(CLI::App& command, std::optional<std::uint32_t>& shard_count) {
+  command.add_option("--cores", shard_count, "Event loops per server; may change at each start")
+      ->check(CLI::Range(1U, server::kMaxShardCount).description(""))
+      ->type_name("N");
+}
+
+void add_timeout_option(CLI::App& command, double& timeout_seconds, std::string_view description) {
+  command.add_option("--timeout-seconds", timeout_seconds, std::string(description))
       ->check(CLI::Range(0.001, kMaxTimeoutSeconds).description(""))
       ->capture_default_str();
 }

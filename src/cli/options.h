@@ -1,8 +1,11 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <initializer_list>
+#include <optional>
+#include <stdexcept>
 #include <string_view>
 
 #include <CLI/CLI.hpp>
@@ -14,6 +17,14 @@ inline constexpr int kExitFailure = 1;
 inline constexpr int kExitUsage = 2;
 inline constexpr int kExitStale = 3;
 inline constexpr int kExitUnavailable = 4;
+
+inline constexpr double kMaxTimeoutSeconds = 1e6;
+
+// A timeout passed. Gives kExitUnavailable.
+class UnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 // Runs `action` if `command` is selected, after all arguments are parsed. Its result is the exit
 // status. An exception is printed as "tetherfs: <message>" and gives kExitFailure. The variables
@@ -30,7 +41,10 @@ void add_config_option(CLI::App& command, std::filesystem::path& config_path,
 void add_json_flag(CLI::App& command, bool& is_json);
 
 // Adds --timeout-seconds, whose default is the current value of `timeout_seconds`.
-void add_timeout_option(CLI::App& command, double& timeout_seconds);
+void add_timeout_option(CLI::App& command, double& timeout_seconds,
+                        std::string_view description = "How long to retry while unavailable");
+
+void add_cores_option(CLI::App& command, std::optional<std::uint32_t>& shard_count);
 
 // Prints "tetherfs: <message>" to standard error.
 void print_error(std::string_view message);

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -9,8 +10,10 @@
 #include "base/config_file.h"
 #include "cli/cluster_health.h"
 #include "cli/commands.h"
+#include "cli/membership.h"
 #include "cli/options.h"
 #include "client/config.h"
+#include "control/membership_change.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -20,22 +23,27 @@ using Json = nlohmann::ordered_json;
 struct StatusArguments {
   std::filesystem::path config_path;
   bool is_json = false;
+  bool should_wait = false;
+  double timeout_seconds = kMaxTimeoutSeconds;
 };
 
 // For a GroupHealth or a ClusterHealth.
-const char* get_state_name(const auto& health) {
+const char* get_health_name(const auto& health) {
   if (health.is_fully_replicated()) return "healthy";
   return health.is_available() ? "degraded" : "unavailable";
 }
 
-const char* get_state_name(const ServerHealth& server) { return server.error ? "down" : "up"; }
+const char* get_health_name(const ServerHealth& server) { return server.error ? "down" : "up"; }
 
 Json encode_server(const ServerHealth& server) {
   const auto& counters = server.status.counters();
   return {{"id", server.info.id()},
           {"address", server.info.address()},
           {"failure_domain", server.info.failure_domain()},
-          {"state", get_state_name(server)},
+          {"state", get_health_name(server)},
+          {"membership", get_state_name(server.info.state())},
+          {"feature_version", server.status.feature_version()},
+          {"map_version", server.status.map_version()},
           {"cores", server.status.shard_count()},
           {"replica_count", server.status.replicas_size()},
           {"leader_count", server.leader_count},
@@ -49,11 +57,46 @@ const char* get_kind_name(GroupId group) {
   return is_chunk_group(group) ? "chunk" : "control";
 }
 
+// Returns what the leader knows of the server that the move of `group` adds.
+proto::MemberProgress get_move_progress(const GroupHealth& group) {
+  if (!group.leader) return {};
+  const auto& members = group.leader->members();
+  const auto member = std::ranges::find(members, group.placement.move().add_server(),
+                                        &proto::MemberProgress::server);
+  return member == members.end() ? proto::MemberProgress() : *member;
+}
+
+Json encode_move(const GroupHealth& group) {
+  const auto encode_id = [](std::uint32_t id) { return id == 0 ? Json() : Json(id); };
+  const proto::MemberProgress progress = get_move_progress(group);
+  return {{"group", group.placement.group()},
+          {"remove_server", encode_id(group.placement.move().remove_server())},
+          {"add_server", encode_id(group.placement.move().add_server())},
+          {"stored_bytes", group.leader ? group.leader->stored_bytes() : 0},
+          {"snapshot_bytes", progress.snapshot_bytes()},
+          {"missing_chunk_count", progress.missing_chunk_count()}};
+}
+
+std::string describe_move(const GroupHealth& group) {
+  const proto::GroupMove& move = group.placement.move();
+  std::string text = control::describe_group(group.placement.group()) + ":";
+  if (move.remove_server() != 0) text += fmt::format(" from server {}", move.remove_server());
+  if (move.add_server() == 0) return text + " removing a replica";
+  const proto::MemberProgress progress = get_move_progress(group);
+  text += fmt::format(" to server {}, {} MiB", move.add_server(),
+                      (group.leader ? group.leader->stored_bytes() : 0) / kMebibyte);
+  if (progress.snapshot_bytes() != 0)
+    text += fmt::format(", {} MiB sent", progress.snapshot_bytes() / kMebibyte);
+  if (progress.missing_chunk_count() != 0)
+    text += fmt::format(", {} chunks left", progress.missing_chunk_count());
+  return text;
+}
+
 Json encode_group(const GroupHealth& group) {
   const GroupId id{group.placement.group()};
   Json json = {{"id", group.placement.group()},
                {"kind", get_kind_name(id)},
-               {"state", get_state_name(group)},
+               {"state", get_health_name(group)},
                {"servers", group.placement.servers()},
                {"in_sync_servers", group.in_sync_servers},
                {"leader", nullptr}};
@@ -72,34 +115,71 @@ Json encode_group(const GroupHealth& group) {
 }
 
 void print_json(const std::string& file_system_id, const ClusterHealth& health) {
-  Json json = {{"file_system_id", file_system_id}, {"map_version", health.map_version},
-               {"state", get_state_name(health)},  {"problems", describe_problems(health)},
-               {"servers", Json::array()},         {"groups", Json::array()}};
+  Json json = {{"file_system_id", file_system_id},
+               {"map_version", health.map->version()},
+               {"feature_version", health.map->feature_version()},
+               {"replica_count", health.map->policy().replica_count()},
+               {"lost_server_seconds", health.map->policy().lost_server_seconds()},
+               {"state", get_health_name(health)},
+               {"problems", describe_problems(health)},
+               {"servers", Json::array()},
+               {"groups", Json::array()},
+               {"moves", Json::array()}};
   for (const ServerHealth& server : health.servers)
     json["servers"].push_back(encode_server(server));
-  for (const GroupHealth& group : health.groups) json["groups"].push_back(encode_group(group));
+  for (const GroupHealth& group : health.groups) {
+    json["groups"].push_back(encode_group(group));
+    if (group.placement.has_move()) json["moves"].push_back(encode_move(group));
+  }
   fmt::print("{}\n", json.dump(2));
 }
 
 void print_text(const std::string& file_system_id, const ClusterHealth& health) {
-  constexpr const char* kRowFormat = "{:>6}  {:<21}  {:<5}  {:>5}  {:>8}  {:>7}\n";
-  fmt::print("File system {} is {}: {} of {} groups are fully replicated.\n\n", file_system_id,
-             get_state_name(health),
-             std::ranges::count_if(health.groups, &GroupHealth::is_fully_replicated),
-             health.groups.size());
-  fmt::print(kRowFormat, "SERVER", "ADDRESS", "STATE", "CORES", "REPLICAS", "LEADERS");
+  constexpr const char* kRowFormat =
+      "{:>6}  {:<21}  {:<8}  {:<5}  {:<10}  {:>8}  {:>5}  {:>8}  {:>7}\n";
+  fmt::print(
+      "File system {} is {}: {} of {} groups are fully replicated. Feature version {} is "
+      "active.\n\n",
+      file_system_id, get_health_name(health),
+      std::ranges::count_if(health.groups, &GroupHealth::is_fully_replicated), health.groups.size(),
+      health.map->feature_version());
+  fmt::print(kRowFormat, "SERVER", "ADDRESS", "DOMAIN", "STATE", "MEMBERSHIP", "FEATURES", "CORES",
+             "REPLICAS", "LEADERS");
   for (const ServerHealth& server : health.servers) {
-    fmt::print(kRowFormat, server.info.id(), server.info.address(), get_state_name(server),
-               server.status.shard_count(), server.status.replicas_size(), server.leader_count);
+    fmt::print(kRowFormat, server.info.id(), server.info.address(),
+               server.info.failure_domain().empty() ? "-" : server.info.failure_domain(),
+               get_health_name(server), get_state_name(server.info.state()),
+               server.status.feature_version(), server.status.shard_count(),
+               server.status.replicas_size(), server.leader_count);
+  }
+  if (count_moves(health) > 0) fmt::print("\nMoves in progress:\n");
+  for (const GroupHealth& group : health.groups) {
+    if (group.placement.has_move()) fmt::print("  {}\n", describe_move(group));
   }
   if (const std::vector<std::string> problems = describe_problems(health); !problems.empty()) {
     fmt::print("\nProblems:\n  {}\n", fmt::join(problems, "\n  "));
   }
 }
 
+std::string describe_progress(const ClusterHealth& health) {
+  const auto degraded_count =
+      std::ranges::count_if(health.groups, std::not_fn(&GroupHealth::is_fully_replicated));
+  const auto changing_count = std::ranges::count_if(health.servers, [](const ServerHealth& server) {
+    return server.info.state() == proto::ServerInfo::JOINING ||
+           server.info.state() == proto::ServerInfo::REMOVING;
+  });
+  if (health.groups.empty()) return "no server supplied the cluster map";
+  if (degraded_count == 0 && changing_count == 0 && count_moves(health) == 0) return "";
+  return fmt::format(
+      "{} groups lack a replica, {} moves are in progress, {} servers are joining or leaving",
+      degraded_count, count_moves(health), changing_count);
+}
+
 int print_status(const StatusArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
-  const ClusterHealth health = collect_cluster_health(config);
+  const ClusterHealth health =
+      arguments.should_wait ? wait_for_cluster(config, arguments.timeout_seconds, describe_progress)
+                            : collect_cluster_health(config);
   const std::string file_system_id = format_config_id(to_underlying(config.file_system));
   (arguments.is_json ? print_json : print_text)(file_system_id, health);
   return health.is_fully_replicated() ? kExitSuccess : kExitFailure;
@@ -113,6 +193,9 @@ void add_status_command(CLI::App& app) {
       "status", "Show servers and groups; exit status 0 only if every group is fully replicated");
   add_config_option(command, arguments->config_path);
   add_json_flag(command, arguments->is_json);
+  command.add_flag("--wait", arguments->should_wait,
+                   "First wait until every group is fully replicated and no replica is moving");
+  add_timeout_option(command, arguments->timeout_seconds, "How long --wait waits");
   set_examples(command, {"tetherfs status --config cluster/admin.toml",
                          "tetherfs status --config cluster/admin.toml --json | jq .problems"});
   set_action(command, [arguments] { return print_status(*arguments); });

@@ -9,6 +9,17 @@
 #include "base/config_file.h"
 
 namespace tetherfs::client {
+namespace {
+
+toml::array encode_servers(std::span<const SeedServer> servers) {
+  toml::array array;
+  for (const SeedServer& server : servers) {
+    array.push_back(toml::table{{"id", to_underlying(server.id)}, {"address", server.address}});
+  }
+  return array;
+}
+
+}  // namespace
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
   const ConfigTable root =
@@ -29,16 +40,22 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
 }
 
 void write_client_config(const std::filesystem::path& path, const ClientConfig& config) {
-  toml::array servers;
-  for (const SeedServer& server : config.servers) {
-    servers.push_back(toml::table{{"id", to_underlying(server.id)}, {"address", server.address}});
-  }
   toml::table table{{"file_system_id", format_config_id(to_underlying(config.file_system))},
-                    {"servers", std::move(servers)}};
+                    {"servers", encode_servers(config.servers)}};
   if (!config.key_file.empty()) table.insert("key_file", config.key_file.string());
   if (!config.authority_directory.empty()) {
     table.insert("authority_directory", config.authority_directory.string());
   }
+  write_config_file(path, table);
+}
+
+void set_configured_servers(const std::filesystem::path& path,
+                            std::span<const SeedServer> servers) {
+  (void)load_client_config(path);
+  toml::table table = toml::parse_file(path.string());
+  const toml::array array = encode_servers(servers);
+  if (*table.get_as<toml::array>("servers") == array) return;
+  table.insert_or_assign("servers", array);
   write_config_file(path, table);
 }
 

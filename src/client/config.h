@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <vector>
 
 #include "rpc/router.h"
@@ -22,9 +23,11 @@ struct ClientConfig {
   std::filesystem::path source_path;
 };
 
-// Both throw a SetupError that names the file and the cause. Loading resolves relative paths
+// These throw a SetupError that names the file and the cause. Loading resolves relative paths
 // against the directory of `path`, and writing omits empty ones.
 [[nodiscard]] ClientConfig load_client_config(const std::filesystem::path& path);
 void write_client_config(const std::filesystem::path& path, const ClientConfig& config);
+// Sets the key `servers` and keeps all other values.
+void set_configured_servers(const std::filesystem::path& path, std::span<const SeedServer> servers);
 
 }  // namespace tetherfs::client

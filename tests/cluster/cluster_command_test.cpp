@@ -64,11 +64,11 @@ TEST(ClusterCommandTest, SecondStartKeepsRunningServersAndStoredOptions) {
 }
 
 TEST(ClusterCommandTest, ConflictingFormatOptionsAreRefused) {
-  const TestCluster cluster(1, {"--object-number-bits", "12"});
-  EXPECT_THAT(run_start(cluster.get_directory(), {"--servers", "1", "--object-number-bits", "12"}),
+  const TestCluster cluster(2, {"--object-number-bits", "12"});
+  EXPECT_THAT(run_start(cluster.get_directory(), {"--servers", "2", "--object-number-bits", "12"}),
               has_exit_status(0));
-  EXPECT_THAT(run_start(cluster.get_directory(), {"--servers", "2"}),
-              has_failure(1, "cluster.toml: --servers 2 conflicts with --servers 1"));
+  EXPECT_THAT(run_start(cluster.get_directory(), {"--servers", "1"}),
+              has_failure(1, "cluster.toml: --servers 1 conflicts with --servers 2"));
   EXPECT_THAT(run_start(cluster.get_directory(), {"--object-number-bits", "13"}),
               has_failure(1, "conflicts"));
   EXPECT_THAT(run_start(cluster.get_directory(), {"--servers", "0"}), has_failure(2, "--servers"));

@@ -1,0 +1,67 @@
+#include <algorithm>
+#include <memory>
+#include <string>
+
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/membership.h"
+#include "cli/options.h"
+#include "protocol/cluster_map.h"
+
+namespace tetherfs::cli {
+namespace {
+
+std::string describe_removal_progress(const ClusterHealth& health, ServerId server,
+                                      std::uint64_t map_version) {
+  const proto::ServerInfo* info = protocol::find_server(*health.map, server);
+  if (health.map->version() < map_version || info == nullptr) {
+    return describe_map_distribution(health, std::max(map_version, health.map->version()));
+  }
+  if (info->state() != proto::ServerInfo::REMOVING) {
+    throw SetupError(fmt::format("the removal of server {} was withdrawn", info->id()));
+  }
+  int replica_count = 0;
+  std::uint64_t byte_count = 0;
+  for (const GroupHealth& group : health.groups) {
+    if (!protocol::has_replica_on(group.placement, server)) continue;
+    ++replica_count;
+    byte_count += group.leader ? group.leader->stored_bytes() : 0;
+  }
+  return fmt::format("server {} has {} replicas with {} MiB left; {} moves are in progress",
+                     info->id(), replica_count, byte_count / kMebibyte, count_moves(health));
+}
+
+int remove_server(const MembershipArguments& arguments) {
+  const client::ClientConfig config = client::load_client_config(arguments.config_path);
+  proto::MembershipRequest request;
+  request.set_remove_server(arguments.server);
+  const std::uint64_t map_version =
+      change_membership(config, request, fmt::format("remove server {}", arguments.server),
+                        arguments.timeout_seconds)
+          .version();
+  const ClusterHealth health =
+      wait_for_cluster(config, arguments.timeout_seconds, [&](const ClusterHealth& current) {
+        return describe_removal_progress(current, ServerId{arguments.server}, map_version);
+      });
+  print_outcome(
+      arguments, *health.map,
+      fmt::format("Server {} is removed. Stop it and delete its directory.", arguments.server));
+  return kExitSuccess;
+}
+
+}  // namespace
+
+void add_remove_server_command(CLI::App& app) {
+  const auto arguments = std::make_shared<MembershipArguments>();
+  arguments->timeout_seconds = kMaxTimeoutSeconds;
+  CLI::App& command = *app.add_subcommand(
+      "remove-server",
+      "Move every replica off server I, which may be dead, and remove it from the cluster");
+  add_membership_options(command, *arguments);
+  add_server_argument(command, *arguments);
+  set_examples(command, {"tetherfs remove-server --config admin.toml 2"});
+  set_action(command, [arguments] { return remove_server(*arguments); });
+}
+
+}  // namespace tetherfs::cli
