@@ -2,7 +2,7 @@
 JOBS ?= $(shell nproc)
 
 CXX_FILES = $(shell find include src tests -name '*.cpp' -o -name '*.h')
-SHELL_FILES = .ci/run $(shell find scripts tests -name '*.sh')
+SHELL_FILES = .ci/run $(shell find examples scripts tests -name '*.sh')
 
 # The labels of the tests that run in each CMake preset.
 LABELS_release = unit|simulation|cluster

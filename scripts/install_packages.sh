@@ -14,7 +14,7 @@ case "${1:-}" in
   test)
     packages+=(
       binutils clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
-      shellcheck sqlite3
+      bwa git rsync samtools snakemake shellcheck sqlite3
     )
     ;;
   *)

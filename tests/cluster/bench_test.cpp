@@ -10,6 +10,7 @@
 #include "bench/checks.h"
 #include "bench/client_pool.h"
 #include "bench/library_backend.h"
+#include "cluster/build_paths.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/test_cluster.h"
 
@@ -25,7 +26,7 @@ CommandResult run_bench(const TestCluster& cluster, Arguments arguments,
   const std::filesystem::path log = cluster.get_scratch_directory() / "bench.log";
   write_text_file(log, "");
   arguments.insert(arguments.begin(),
-                   {"sh", "-c", R"(exec "$@" 2>"$0")", log, TETHERFS_BINARY, "bench", "--config",
+                   {"sh", "-c", R"(exec "$@" 2>"$0")", log, kTetherfsBinary, "bench", "--config",
                     cluster.get_client_config(), "--clients=8", "--files=300", "--json"});
   Process bench(arguments);
   EXPECT_TRUE(

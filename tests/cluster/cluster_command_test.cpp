@@ -11,6 +11,7 @@
 #include <gtest/gtest.h>
 
 #include "client/config.h"
+#include "cluster/build_paths.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
 #include "runtime/tcp_address.h"
@@ -29,7 +30,7 @@ CommandResult run_start(const fs::path& directory, const Arguments& options = {}
 
 TEST(ClusterCommandTest, StartFormatsThreeServersInARelativeDirectoryWithSpaces) {
   const TemporaryDirectory scratch;
-  ASSERT_THAT(run_command({"env", "--chdir", scratch.get_path(), TETHERFS_BINARY, "cluster",
+  ASSERT_THAT(run_command({"env", "--chdir", scratch.get_path(), kTetherfsBinary, "cluster",
                            "start", "./my cluster/"}),
               has_exit_status(0));
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
+#include "cluster/build_paths.h"
 #include "cluster/test_cluster.h"
 
 namespace tetherfs::cluster_test {
@@ -17,7 +18,7 @@ class FsCommandTest : public testing::Test {
     const std::string input_path = cluster.get_scratch_directory() / "input";
     write_text_file(input_path, input);
     arguments.insert(arguments.begin(),
-                     {"sh", "-c", R"(exec "$@" <"$0")", input_path, TETHERFS_BINARY, "fs"});
+                     {"sh", "-c", R"(exec "$@" <"$0")", input_path, kTetherfsBinary, "fs"});
     arguments.insert(arguments.end(), {"--config", cluster.get_client_config()});
     return run_command(arguments);
   }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/ids.h"
+#include "cluster/build_paths.h"
 #include "cluster/cluster_access.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
@@ -22,7 +23,7 @@ class MountClockSkewTest : public MountTest, public testing::WithParamInterface<
     if (IsSkipped()) return;
     cluster->kill_server(kSkewedServer);
     Arguments command = make_tetherfs_command({"cluster", "start", cluster->get_directory()});
-    command.insert(command.begin(), {"env", "LD_PRELOAD=" SKEWED_CLOCK_LIBRARY,
+    command.insert(command.begin(), {"env", make_preload_variable("skewed_clock"),
                                      fmt::format("CLOCK_SKEW_SECONDS={}", GetParam())});
     const CommandResult result = run_command(command);
     ASSERT_EQ(result.exit_status, 0) << result;

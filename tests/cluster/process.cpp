@@ -16,6 +16,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/build_paths.h"
+
 namespace tetherfs::cluster_test {
 namespace {
 
@@ -107,7 +109,7 @@ CommandResult run_command(const Arguments& arguments, std::chrono::seconds timeo
 }
 
 Arguments make_tetherfs_command(Arguments arguments) {
-  arguments.insert(arguments.begin(), TETHERFS_BINARY);
+  arguments.insert(arguments.begin(), kTetherfsBinary);
   return arguments;
 }
 

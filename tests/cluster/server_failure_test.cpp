@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster/build_paths.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
 
@@ -87,7 +88,7 @@ TEST(FailedSyncTest, StopsTheServerWithoutAcknowledgingTheOperation) {
   cluster.stop();
   const fs::path trigger = cluster.get_scratch_directory() / "trigger";
   Arguments command = make_server_command(cluster, 1);
-  command.insert(command.begin(), {"env", "LD_PRELOAD=" FAILING_SYNC_LIBRARY,
+  command.insert(command.begin(), {"env", make_preload_variable("failing_sync"),
                                    "FAILING_SYNC_TRIGGER=" + trigger.string()});
   Process server(command);
   get_value(create_client(cluster)->create_file(kRootId, "before"));

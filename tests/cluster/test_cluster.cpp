@@ -16,6 +16,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "cluster/build_paths.h"
+
 namespace tetherfs::cluster_test {
 namespace {
 
@@ -67,7 +69,7 @@ TemporaryDirectory::TemporaryDirectory() {
   const fs::path fifo_path = path_ / "cleanup";
   require(mkfifo(fifo_path.c_str(), 0600) == 0, "cannot create " + fifo_path.string());
   cleanup_pipe_ = open(fifo_path.c_str(), O_RDWR | O_CLOEXEC);
-  require_success(run_command({"sh", "-c", kCleanupScript, "cleanup", path, TETHERFS_BINARY}),
+  require_success(run_command({"sh", "-c", kCleanupScript, "cleanup", path, kTetherfsBinary}),
                   "starting the cleanup process");
 }
 

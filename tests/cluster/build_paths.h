@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+// Absolute paths that the build determines.
+namespace tetherfs::cluster_test {
+
+extern const char* const kTetherfsBinary;
+extern const char* const kExamplesDirectory;
+
+// Returns the argument of env(1) that loads the library built from preload/`name`.cpp.
+[[nodiscard]] std::string make_preload_variable(const std::string& name);
+
+}  // namespace tetherfs::cluster_test
