@@ -106,7 +106,7 @@ Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState>
   co_return {};
 }
 
-Task<Result<void>> FileTable::drain(const Call& call, ObjectId file) {
+Task<Result<void>> FileTable::drain(const Call& call, ObjectId file) const {
   const auto state = find(file);
   if (!state) co_return {};
   co_return co_await state->buffer.drain(call.deadline);

@@ -76,7 +76,7 @@ class FileTable {
   Task<Result<void>> write(const Call& call, std::shared_ptr<FileState> state, std::uint64_t offset,
                            std::string_view data);
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
-  Task<Result<void>> drain(const Call& call, ObjectId file);
+  Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
   // Stores the writes in external caches and buffers. Fails if any write to `file` was lost.
   Task<Result<void>> flush_for_publication(const Call& call, ObjectId file);

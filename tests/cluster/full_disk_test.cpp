@@ -12,6 +12,7 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
+#include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "runtime/posix_disk.h"
 
@@ -119,6 +120,26 @@ TEST_F(FullDiskTest, ReadsAndDeletionsWorkAfterAnotherProgramFillsTheDisk) {
   EXPECT_TRUE(wait_until([&] { return try_write_file(a / "new", "content") == 0; }));
   EXPECT_TRUE(read_text_file(b / "0") == make_content(0, kFileBytes));
   cluster->wait_until_replicated();
+}
+
+TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {
+  fs::create_directory(a / "staging");
+  fs::create_directory(a / "unrelated");
+  const FileDescriptor file = open_file(a / "staging/f", O_WRONLY | O_CREAT | O_CLOEXEC);
+  fill_disk();
+  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == ENOSPC; }));
+  EXPECT_EQ(try_write(file, make_content(0, kMebibyte)), 0);
+  EXPECT_EQ(get_errno(close(dup(file.get()))), ENOSPC);
+  fs::remove(disk_ / "filler");
+  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == 0; }));
+
+  EXPECT_EQ(get_errno(fsync(file.get())), ENOSPC);
+  EXPECT_EQ(try_rename(a / "staging/f", a / "final"), ENOSPC);
+  EXPECT_EQ(try_rename(a / "staging", a / "final"), ENOSPC);
+  EXPECT_EQ(try_stat(b / "final"), ENOENT);
+  EXPECT_EQ(try_rename(a / "unrelated", a / "moved"), 0);
+  EXPECT_EQ(get_errno(ftruncate(file.get(), 0)), 0);
+  EXPECT_EQ(try_rename(a / "staging", a / "final"), 0);
 }
 
 }  // namespace
