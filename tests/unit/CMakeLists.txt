@@ -14,3 +14,5 @@ endforeach()
 
 # Chunk groups are tested in whole simulated servers, because collection involves partitions.
 target_link_libraries(chunk_test PRIVATE tetherfs_server)
+# Membership changes are tested with the client library, which must follow them.
+target_link_libraries(server_test PRIVATE tetherfs_client)

@@ -1,5 +1,6 @@
 #include "rpc/router.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "unit/rpc/simulated_rpc.h"
@@ -209,10 +210,61 @@ TEST_F(RouterTest, BootstrapsFromAnyLiveSeedAndAdoptsOnlyNewerMaps) {
     EXPECT_EQ(router->get_cluster_map()->version(), expected);
   }
   get_handler(4).response.Clear();
-  EXPECT_THAT(simulation.run_task(router->refresh_cluster_map(make_deadline())), succeeds());
+  EXPECT_TRUE(simulation.run_task(router->refresh_cluster_map(make_deadline())));
   get_handler(4).response.mutable_cluster_map()->set_version(7);
   EXPECT_THAT(simulation.run_task(router->refresh_cluster_map(make_deadline())),
               fails_with(Error::kIncompatible));
+}
+
+TEST_F(RouterTest, GroupOutsideTheMapIsStaleOnlyIfTheControlGroupConfirmsIt) {
+  set_error_everywhere(Error::kNotLeader);
+  EXPECT_THAT(call_leader(make_query(GroupId{2})), fails_with(Error::kUnavailable));
+  set_error_everywhere(Error{});
+  EXPECT_THAT(call_leader(make_query(GroupId{2})), fails_with(Error::kStale));
+
+  proto::ClusterMap grown_map = *make_cluster_map(2);
+  grown_map.add_partitions()->add_servers(4);
+  for (auto& [id, server] : servers) *get_handler(id).response.mutable_cluster_map() = grown_map;
+  EXPECT_THAT(call_leader(make_query(GroupId{2})), succeeds());
+  EXPECT_TRUE(get_handler(4).requests.back().has_query());
+}
+
+TEST_F(RouterTest, NewerVersionInResponsesCausesPacedRefreshes) {
+  get_handler(1).map_version = 2;
+  for (const auto end_time = simulation.get_time() + 1s; simulation.get_time() < end_time;) {
+    ASSERT_THAT(call_leader(), succeeds());
+  }
+  EXPECT_THAT(std::ranges::count_if(get_handler(1).requests, &proto::Request::has_get_cluster_map),
+              testing::AllOf(testing::Ge(1), testing::Le(5)));
+
+  *get_handler(1).response.mutable_cluster_map() = *make_cluster_map(2);
+  simulation.run_for(1s);
+  EXPECT_EQ(router->get_cluster_map()->version(), 2);
+}
+
+TEST_F(RouterTest, AvoidsADrainedServerAndForgetsARemovedOne) {
+  ASSERT_THAT(call_leader(), succeeds());
+  auto map = std::make_shared<proto::ClusterMap>(*make_cluster_map(2));
+  map->mutable_servers(0)->set_state(proto::ServerInfo::DRAINED);
+  map->mutable_servers()->RemoveLast();
+  router->set_cluster_map(map);
+  ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_THAT(simulation.run_task(router->call_endpoint({ServerId{4}}, {}, make_deadline(1s))),
+              fails_with(Error::kUnavailable));
+  EXPECT_THAT(get_request_counts(), ElementsAre(1, 1, 0, 0));
+}
+
+TEST_F(RouterTest, ReloadsItsSeedsWhenEveryKnownServerIsGone) {
+  reset_router(
+      {.load_seeds = [] { return std::vector<SeedServer>{{ServerId{5}, get_address(5)}}; }});
+  servers.clear();
+  proto::ClusterMap& map = *start_server(5).response.mutable_cluster_map();
+  map.set_version(9);
+  map.add_servers()->set_id(5);
+  map.mutable_servers(0)->set_address(get_address(5));
+  map.add_partitions()->add_servers(5);
+  EXPECT_THAT(simulation.run_task(router->call(make_query(kRootPartition), make_deadline())),
+              succeeds());
 }
 
 TEST_F(RouterTest, CarriesTheHighestObservedTime) {

@@ -41,6 +41,8 @@ struct ScriptedHandler final : InboundHandler {
     return payload != "malformed";
   }
 
+  [[nodiscard]] std::uint64_t get_map_version() const override { return map_version; }
+
   void set_error(Error error, std::uint32_t leader_hint = 0) {
     response.set_error(to_underlying(error));
     response.set_leader_hint(leader_hint);
@@ -49,6 +51,7 @@ struct ScriptedHandler final : InboundHandler {
   runtime::EventLoop& loop;
   runtime::Duration delay{};
   proto::Response response;
+  std::uint64_t map_version = 0;
   std::vector<proto::Request> requests;
   std::size_t completed_count = 0;
   std::vector<std::pair<Endpoint, std::string>> peer_batches;

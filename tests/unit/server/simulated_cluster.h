@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/factory.h"
+#include "rpc/router.h"
+#include "server/server.h"
+#include "simulation/runtime/process.h"
+#include "simulation/runtime/simulated_disk.h"
+#include "simulation/runtime/simulated_key_value_store.h"
+#include "simulation/runtime/simulation.h"
+
+namespace tetherfs::server {
+
+// Whole simulated servers whose set changes. It starts with servers 1 to 3, and with 3 partitions
+// whose preferred leaders are those servers in order.
+class SimulatedCluster {
+ public:
+  static constexpr std::uint32_t kInitialServerCount = 3;
+
+  explicit SimulatedCluster(std::uint64_t seed = 1, const ServerOptions& options = {});
+  ~SimulatedCluster();
+
+  [[nodiscard]] simulation::Simulation& get_simulation() { return simulation_; }
+  [[nodiscard]] runtime::EventLoop& get_client_loop() { return client_.get_loop(); }
+  [[nodiscard]] static std::string get_address(std::uint32_t server);
+  // The client's config lists servers 1 to 3.
+  [[nodiscard]] std::unique_ptr<Client> create_client();
+
+  // Stops the server as a power loss does.
+  void stop_server(std::uint32_t server);
+  // The number of shards is random.
+  void restart_server(std::uint32_t server);
+  [[nodiscard]] std::vector<std::uint32_t> list_running_servers() const;
+
+  // Each repeats its request until the control group has accepted it.
+  std::uint32_t add_server();  // Also starts the server.
+  void remove_server(std::uint32_t server);
+  void drain_server(std::uint32_t server);
+
+  // Returns the newest map that a running server follows.
+  [[nodiscard]] proto::ClusterMap get_map();
+  // The remaining functions, except list_chunk_files, require a running server.
+  [[nodiscard]] std::uint64_t get_map_version(std::uint32_t server) const;
+  [[nodiscard]] std::vector<proto::ReplicaStatus> get_replicas(std::uint32_t server) const;
+  // Returns the sum over the shards.
+  [[nodiscard]] std::uint64_t get_counter(std::uint32_t server, const std::string& name) const;
+  [[nodiscard]] std::vector<std::string> list_chunk_files(std::uint32_t server, GroupId group);
+
+ private:
+  struct Machine {
+    explicit Machine(simulation::Random& random) : disk(random) {}
+
+    simulation::SimulatedDisk disk;
+    simulation::SimulatedKeyValueStore store;
+    std::optional<simulation::Process> process;
+    std::optional<Server> server;
+  };
+
+  void create_server(std::uint32_t server, const proto::ClusterMap& map);
+  proto::ClusterMap change_membership(const proto::MembershipRequest& change);
+
+  simulation::Simulation simulation_;
+  ServerOptions options_;
+  std::map<std::uint32_t, Machine> machines_;
+  simulation::Process client_{simulation_, "client:1"};
+  rpc::ConnectionPool admin_pool_{client_.get_loop(), client_.get_network(), {}};
+};
+
+}  // namespace tetherfs::server
