@@ -95,6 +95,9 @@ class ShardService final : public Service {
   }
 
   Timestamp get_time() override { return shard_.clock.get_time(); }
+  void set_clock_correction(runtime::Duration correction) override {
+    shard_.clock.set_correction(correction);
+  }
 
   std::map<std::string, std::uint64_t> get_counters() const override {
     const Counters& counters = shard_.counters;

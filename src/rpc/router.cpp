@@ -110,7 +110,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
 
   for (MonotonicTime now; (now = loop_.get_monotonic_time()) < deadline;) {
     request->set_observed_time(
-        std::max(request->observed_time(), observed_time_.time_since_epoch().count()));
+        std::max(request->observed_time(), causal_time_.time_since_epoch().count()));
     std::optional<Attempt> attempt = start_attempt(route, request, deadline);
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;
@@ -231,6 +231,10 @@ void Router::set_local_handler(runtime::TaskScope& scope, LocalHandler handler) 
 }
 
 void Router::observe_time(Timestamp time) {
+  // Servers ignore a time that is far ahead, so keeping it would hide every later one from them.
+  constexpr std::chrono::minutes kMaxLead(5);
+  if (time > causal_time_ || (time > Timestamp() && time < causal_time_ - kMaxLead))
+    causal_time_ = time;
   if (time <= observed_time_) return;
   observed_time_ = time;
   observed_at_ = loop_.get_monotonic_time();

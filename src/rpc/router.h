@@ -102,7 +102,7 @@ class Router final : public Caller {
   void set_local_handler(runtime::TaskScope& scope, LocalHandler handler);
 
   // Raises the observed time to `time`. The Router does so with each Response.time, and raises each
-  // Request.observed_time to the result.
+  // Request.observed_time to the highest time that no later one has shown to be minutes ahead.
   void observe_time(Timestamp time);
   [[nodiscard]] Timestamp get_observed_time() const { return observed_time_; }
   // Returns the observed time plus the monotonic time since it rose, or nothing before the first
@@ -148,6 +148,7 @@ class Router final : public Caller {
   std::size_t any_server_index_ = 0;
   runtime::TaskScope* local_scope_ = nullptr;
   LocalHandler local_handler_;
+  Timestamp causal_time_{};
   Timestamp observed_time_{};
   runtime::MonotonicTime observed_at_;
 

@@ -9,6 +9,7 @@
 #include "chunk/group_removal.h"
 #include "control/control_group.h"
 #include "protocol/conversions.h"
+#include "server/clock_correction.h"
 
 namespace tetherfs::server {
 namespace {
@@ -74,8 +75,11 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   pool_.set_close_handler(
       std::bind_front(&replication::ReplicaHost::on_connection_closed, &replicas_));
   router_.set_map_handler(shared.adopt_cluster_map);
+  tasks_.spawn(correct_clock_periodically(
+      loop_, router_, identity.endpoint.server, options.metadata.max_clock_skew / 4,
+      std::bind_front(&metadata::Service::set_clock_correction, metadata_.get())));
   if (identity.endpoint.shard == 0) {
-    map_watch_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
+    tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
   }
 }
 
@@ -136,6 +140,7 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       if (request.get_cluster_map().from_control_group()) break;
       [[fallthrough]];
     case proto::Request::kGetShardStatus:
+    case proto::Request::kGetWallTime:
     case proto::Request::BODY_NOT_SET:
       return answer_locally(request);
     default:
@@ -150,6 +155,8 @@ Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
     co_await map_waiters_.answer_request(request.get_cluster_map(), response);
   } else if (request.has_get_shard_status()) {
     *response.mutable_shard_status() = get_status();
+  } else if (request.has_get_wall_time()) {
+    response.set_wall_time(protocol::encode_time(loop_.get_wall_time()));
   } else {
     response.set_error(to_underlying(Error::kUnsupported));
   }

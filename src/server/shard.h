@@ -88,7 +88,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   replication::PoolTransport transport_{pool_};
   replication::ReplicaHost replicas_;
   replication::ReplicaManager replica_manager_;
-  runtime::TaskScope map_watch_;
+  runtime::TaskScope tasks_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.
   rpc::RpcServer rpc_server_;
 };

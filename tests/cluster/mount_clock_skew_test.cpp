@@ -51,36 +51,14 @@ class MountClockSkewTest : public MountTest, public testing::WithParamInterface<
   }
 };
 
-using MountSmallClockSkewTest = MountClockSkewTest;
-using MountLargeClockSkewTest = MountClockSkewTest;
-INSTANTIATE_TEST_SUITE_P(, MountSmallClockSkewTest, testing::Values(-30, 30));
-INSTANTIATE_TEST_SUITE_P(, MountLargeClockSkewTest, testing::Values(-7200, 7200));
+INSTANTIATE_TEST_SUITE_P(, MountClockSkewTest, testing::Values(-7200, -10, 10, 7200));
 
-TEST_P(MountSmallClockSkewTest, OutputIsNotOlderThanItsInput) {
+TEST_P(MountClockSkewTest, OutputIsNotOlderThanItsInput) {
   for (int pair = 0; pair < kDirectoryCount * kDirectoryCount; ++pair) {
     const auto [input_time, output_time] = run_job(pair / kDirectoryCount, pair % kDirectoryCount);
     EXPECT_GE(output_time, input_time) << pair;
+    EXPECT_LT(std::chrono::abs(output_time - fs::file_time_type::clock::now()), 10min) << pair;
   }
-}
-
-TEST_P(MountLargeClockSkewTest, WrongClockStampsOnlyThePartitionsThatItsServerLeads) {
-  const auto is_correct = [](fs::file_time_type time) {
-    return std::chrono::abs(time - fs::file_time_type::clock::now()) < 10min;
-  };
-  int wrong_time_count = 0;
-  for (int pair = 0; pair < kDirectoryCount * kDirectoryCount; ++pair) {
-    const int output_directory = pair % kDirectoryCount;
-    const int leader = find_leader(*cluster, output_directory);
-    const auto [input_time, output_time] = run_job(pair / kDirectoryCount, output_directory);
-    if (is_correct(input_time) == is_correct(output_time))
-      EXPECT_GE(output_time, input_time) << pair;
-    if (is_correct(output_time)) continue;
-    ++wrong_time_count;
-    EXPECT_THAT((std::array{leader, find_leader(*cluster, output_directory)}),
-                testing::Contains(kSkewedServer))
-        << pair;
-  }
-  EXPECT_GT(wrong_time_count, 0);
 }
 
 }  // namespace

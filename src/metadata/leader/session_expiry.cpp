@@ -23,7 +23,7 @@ Task<void> expire_sessions_periodically(LeaderTerm& term) {
     while (next_client) {
       proto::PartitionCommand command;
       auto& expiry = *command.mutable_expire_sessions();
-      expiry.set_cutoff_time(protocol::encode_time(shard.loop.get_wall_time() - timeout));
+      expiry.set_cutoff_time(protocol::encode_time(shard.clock.get_wall_time() - timeout));
       next_client = term.state.sessions.find_idle_clients(*next_client, expiry);
       if (!expiry.clients().empty() && co_await term.propose(command)) {
         shard.counters.sessions_expired += expiry.clients().size();

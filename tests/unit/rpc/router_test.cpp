@@ -283,6 +283,14 @@ TEST_F(RouterTest, CarriesTheHighestObservedTime) {
   EXPECT_EQ(router->estimate_server_time(), Timestamp::max());
 }
 
+TEST_F(RouterTest, StopsCarryingTheTimeOfAWrongClock) {
+  router->observe_time(Timestamp(2h));
+  get_handler(1).response.set_time(500);
+  ASSERT_THAT(call_leader(), succeeds());
+  ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_EQ(get_handler(1).requests.back().observed_time(), 500);
+}
+
 TEST_F(RouterTest, LocalHandlerAnswersUntilItLosesLeadership) {
   use_local_handler();
   EXPECT_THAT(call_leader(), succeeds());

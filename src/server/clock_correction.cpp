@@ -1,0 +1,85 @@
+#include "server/clock_correction.h"
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/conversions.h"
+#include "runtime/timer.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::server {
+namespace {
+
+using runtime::Duration;
+
+constexpr int kSampledServerCount = 4;
+constexpr std::size_t kMinClockCount = 3;
+constexpr Duration kRequestTimeout = std::chrono::milliseconds(500);
+constexpr Duration kInterval = std::chrono::seconds(2);
+
+// Returns the clock of `server` minus the local one.
+Task<std::optional<Duration>> measure_offset(runtime::EventLoop& loop, rpc::Router& router,
+                                             ServerId server) {
+  proto::Request request;
+  request.mutable_get_wall_time();
+  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kRequestTimeout;
+  const auto response = co_await router.call_endpoint({server, 0}, std::move(request), deadline);
+  // A response that waited while this process was paused is too old.
+  if (!response || loop.get_monotonic_time() > deadline) co_return std::nullopt;
+  co_return protocol::decode_time(response->wall_time()) - loop.get_wall_time();
+}
+
+// Returns the servers that follow `server` in the map, cyclically.
+std::vector<ServerId> choose_servers(const proto::ClusterMap& map, ServerId server) {
+  std::vector<ServerId> servers;
+  for (const proto::ServerInfo& other : map.servers()) {
+    if (ServerId{other.id()} != server) servers.push_back(ServerId{other.id()});
+  }
+  std::ranges::rotate(servers,
+                      std::ranges::find_if(servers, [&](ServerId id) { return id > server; }));
+  servers.resize(std::min<std::size_t>(servers.size(), kSampledServerCount));
+  return servers;
+}
+
+Task<std::optional<Duration>> measure_median_offset(runtime::EventLoop& loop, rpc::Router& router,
+                                                    ServerId server) {
+  std::vector<Task<std::optional<Duration>>> measurements;
+  for (const ServerId other : choose_servers(*router.get_cluster_map(), server)) {
+    measurements.push_back(measure_offset(loop, router, other));
+  }
+  std::vector<Duration> offsets = {Duration::zero()};
+  for (const auto& offset : co_await runtime::when_all(loop, std::move(measurements))) {
+    if (offset) offsets.push_back(*offset);
+  }
+  if (offsets.size() < kMinClockCount) co_return std::nullopt;
+  std::ranges::sort(offsets);
+  // Of two middle values, the one nearer to the local clock.
+  co_return std::clamp(Duration::zero(), offsets[(offsets.size() - 1) / 2],
+                       offsets[offsets.size() / 2]);
+}
+
+}  // namespace
+
+Task<void> correct_clock_periodically(runtime::EventLoop& loop, rpc::Router& router,
+                                      ServerId server, Duration tolerance,
+                                      std::function<void(Duration)> set_correction) {
+  bool was_wrong = false;
+  for (Duration delay{};; delay = kInterval) {
+    co_await runtime::sleep_for(loop, delay);
+    const auto offset = co_await measure_median_offset(loop, router, server);
+    if (!offset) continue;
+    const bool is_wrong = std::chrono::abs(*offset) > tolerance;
+    if (!std::exchange(was_wrong, is_wrong) && is_wrong) {
+      spdlog::warn("correcting timestamps by {} s to agree with the clocks of other servers",
+                   *offset / std::chrono::seconds(1));
+    }
+    set_correction(is_wrong ? *offset : Duration::zero());
+  }
+}
+
+}  // namespace tetherfs::server
