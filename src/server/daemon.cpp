@@ -14,6 +14,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/config_file.h"
+#include "protocol/cluster_map.h"
 #include "runtime/asio_event_loop.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
@@ -152,6 +153,11 @@ void run_daemon(const ServerConfig& config) {
   const sigset_t termination_signals = block_termination_signals();
 
   DataDirectory directory(config.data_directory, config.file_system, config.server);
+  if (protocol::is_server_removed(directory.get_cluster_map(), config.server)) {
+    throw SetupError(fmt::format(
+        "{}: server {} was removed from the cluster; use add-server to give this machine a new id",
+        config.path.string(), to_underlying(config.server)));
+  }
   DiskReserve reserve(config.data_directory);
   const std::unique_ptr<runtime::Disk> disk = reserve.wrap_disk(directory.get_disk());
   storage::RocksDbOptions store_options = config.rocksdb;

@@ -2,12 +2,24 @@
 
 #include <utility>
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "server/message_file.h"
 #include "server/shard.h"
 
 namespace tetherfs::server {
+namespace {
+
+void validate_feature_version(const proto::ClusterMap& map, std::uint32_t supported_version) {
+  if (map.feature_version() <= supported_version) return;
+  throw SetupError(
+      fmt::format("the cluster uses feature version {}, but this server supports only version {}; "
+                  "run a later release, or raise feature_version in its config",
+                  map.feature_version(), supported_version));
+}
+
+}  // namespace
 
 Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& cluster_map,
                const ServerOptions& options)
@@ -17,7 +29,9 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
            runtime_.shards.front().loop.generate_random()),
       store_writer_(runtime_.store, runtime_.store_write_executor, runtime_.store_sync_executor),
       snapshot_limiters_(options.replication),
-      stored_map_version_(cluster_map.version()) {
+      stored_map_version_(cluster_map.version()),
+      feature_version_(options.feature_version) {
+  validate_feature_version(cluster_map, feature_version_);
   const SharedServices shared{log_, store_writer_, *chunk_disk_, snapshot_limiters_,
                               std::bind_front(&Server::adopt_cluster_map, this)};
   const auto shared_map = std::make_shared<const proto::ClusterMap>(cluster_map);
@@ -61,6 +75,7 @@ void Server::adopt_cluster_map(rpc::SharedClusterMap cluster_map) {
     stored_map_version_ = map->version();
     spdlog::info("adopting version {} of the cluster map", map->version());
     write_message_file(runtime_.disk, kClusterMapFileName, *map);
+    validate_feature_version(*map, feature_version_);
     for (ShardIndex index = 0; index < shards_.size(); ++index) {
       runtime_.shards[index].loop.post(
           [&shard = *shards_[index], map] { shard.set_cluster_map(map); });

@@ -81,6 +81,7 @@ class Server {
   storage::StoreWriter store_writer_;
   replication::SnapshotLimiters snapshot_limiters_;
   std::uint64_t stored_map_version_;  // Used only on the log's executor.
+  std::uint32_t feature_version_;
   std::vector<std::unique_ptr<Shard>> shards_;
 };
 
