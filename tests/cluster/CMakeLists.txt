@@ -1,8 +1,8 @@
 # Tests on real processes. Each test has its own directory and ports, so they can run in parallel.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(cluster_test ${sources})
-target_link_libraries(cluster_test PRIVATE tetherfs_bench tetherfs_conflict_workload GTest::gmock
-                      GTest::gtest_main)
+target_link_libraries(cluster_test PRIVATE tetherfs_bench tetherfs_server tetherfs_conflict_workload
+                      GTest::gmock GTest::gtest_main)
 set_property(SOURCE build_paths.cpp PROPERTY COMPILE_DEFINITIONS
              TETHERFS_BINARY="$<TARGET_FILE:tetherfs>"
              EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples"

@@ -91,7 +91,8 @@ TestCluster::TestCluster(int server_count, const Arguments& options) : server_co
 TestCluster::~TestCluster() {
   run_tetherfs({"cluster", "stop", get_directory()});
   constexpr std::size_t kTailBytes = 4096;
-  for (int server = 1; server <= server_count_; ++server) {
+  for (int server = 1; fs::exists(get_server_directory(server)) || server <= server_count_;
+       ++server) {
     const std::string log = read_text_file(get_server_directory(server) / "server.log");
     for (const char* marker : {"fatal: ", "terminate called", "Sanitizer"}) {
       const std::size_t index = log.find(marker);
