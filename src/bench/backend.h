@@ -12,8 +12,7 @@
 
 #include <tl/expected.hpp>
 
-#include "runtime/event_loop.h"
-#include "runtime/network.h"
+#include "runtime/asio_event_loop.h"
 #include "tetherfs/task.h"
 #include "tetherfs/types.h"
 
@@ -104,7 +103,7 @@ class Backend {
 
 // Returns a new backend. Consecutive values of `index` reach the file system by different routes
 // where there are several.
-using BackendFactory = std::function<std::unique_ptr<Backend>(
-    runtime::EventLoop& loop, runtime::Network& network, std::size_t index)>;
+using BackendFactory =
+    std::function<std::unique_ptr<Backend>(runtime::AsioEventLoop& loop, std::size_t index)>;
 
 }  // namespace tetherfs::bench

@@ -11,7 +11,6 @@
 #include "bench/checks.h"
 #include "runtime/asio_event_loop.h"
 #include "runtime/task_scope.h"
-#include "runtime/tcp_network.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::bench {
@@ -69,7 +68,6 @@ struct ClientPool::LoopThread {
   }
 
   runtime::AsioEventLoop loop;
-  runtime::TcpNetwork network{loop};
   runtime::TaskScope scope;
 };
 
@@ -81,8 +79,8 @@ ClientPool::ClientPool(const BackendFactory& create_backend, std::size_t client_
     LoopThread& thread = threads_[thread_index];
     clients_.push_back({.index = index,
                         .thread_index = thread_index,
-                        .backend = create_backend(thread.loop, thread.network, index),
-                        .observer = create_backend(thread.loop, thread.network, index + 1),
+                        .backend = create_backend(thread.loop, index),
+                        .observer = create_backend(thread.loop, index + 1),
                         .loop = thread.loop});
   }
   for (LoopThread& thread : threads_) thread.loop.start("bench");

@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "bench/checks.h"
 #include "client/factory.h"
+#include "runtime/tcp_network.h"
 
 namespace tetherfs::bench {
 namespace {
@@ -43,8 +44,10 @@ Status to_status(const Attributes& attributes) {
 
 class LibraryBackend final : public Backend {
  public:
-  LibraryBackend(std::unique_ptr<Client> client, const LibraryOptions& options)
-      : client_(std::move(client)),
+  LibraryBackend(runtime::AsioEventLoop& loop, std::shared_ptr<runtime::TlsContext> key,
+                 const client::ClientConfig& config, const LibraryOptions& options)
+      : network_(loop, std::move(key)),
+        client_(client::create_client(loop, network_, config)),
         context_{.credentials = {.uid = geteuid(), .gid = getegid()}, .timeout = options.timeout},
         uses_paths_(options.uses_paths) {}
 
@@ -161,6 +164,7 @@ class LibraryBackend final : public Backend {
     co_return co_await client_->lookup_entry(context_, directory, location.name);
   }
 
+  runtime::TcpNetwork network_;
   std::unique_ptr<Client> client_;
   Context context_;
   bool uses_paths_;
@@ -169,9 +173,10 @@ class LibraryBackend final : public Backend {
 }  // namespace
 
 BackendFactory make_library_factory(client::ClientConfig config, LibraryOptions options) {
-  return [config = std::move(config), options](runtime::EventLoop& loop, runtime::Network& network,
-                                               std::size_t /*index*/) {
-    return std::make_unique<LibraryBackend>(client::create_client(loop, network, config), options);
+  auto key = client::load_key(config);
+  return [config = std::move(config), key, options](runtime::AsioEventLoop& loop,
+                                                    std::size_t /*index*/) {
+    return std::make_unique<LibraryBackend>(loop, key, config, options);
   };
 }
 

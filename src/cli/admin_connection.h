@@ -16,7 +16,8 @@ namespace tetherfs::cli {
 class AdminConnection {
  public:
   explicit AdminConnection(const client::ClientConfig& config)
-      : pool(loop, network, {.file_system_id = to_underlying(config.file_system)}, kPoolOptions) {}
+      : network(loop, client::load_key(config)),
+        pool(loop, network, {.file_system_id = to_underlying(config.file_system)}, kPoolOptions) {}
 
   // Call at most once.
   template <typename T>
@@ -29,7 +30,7 @@ class AdminConnection {
   }
 
   runtime::AsioEventLoop loop;
-  runtime::TcpNetwork network{loop};
+  runtime::TcpNetwork network;
   rpc::ConnectionPool pool;
 
  private:

@@ -108,7 +108,7 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
     problems.push_back(fmt::format(
         "server {} at {} {}{}", server.info.id(), server.info.address(),
         server.error == Error::kIncompatible
-            ? "has another file system id, server id or protocol version than the config expects"
+            ? "refused the key, or has another file system id, server id or protocol version"
             : "does not answer",
         get_advice(server.info)));
   }

@@ -16,6 +16,7 @@ void add_configure_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
 void add_fs_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
+void add_key_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 
 }  // namespace tetherfs::cli

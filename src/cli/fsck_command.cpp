@@ -48,8 +48,13 @@ Result<verify::FsckReport> check_cluster(const FsckArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
   const verify::FsckOptions options{.request_timeout = std::chrono::ceil<runtime::Duration>(
                                         std::chrono::duration<double>(arguments.timeout_seconds))};
+  const std::shared_ptr<runtime::TlsContext> key = client::load_key(config);
+  if (key->get_principal().squashes_root) {
+    throw SetupError(
+        fmt::format("{}: fsck needs a key that does not squash root", config.key_file.string()));
+  }
   runtime::AsioEventLoop loop;
-  runtime::TcpNetwork network(loop);
+  runtime::TcpNetwork network(loop, key);
   rpc::ConnectionPool pool(loop, network, {.file_system_id = to_underlying(config.file_system)});
   rpc::Router router(loop, pool, rpc::make_seed_map(config.servers));
   Result<verify::FsckReport> report;

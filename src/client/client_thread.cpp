@@ -8,16 +8,18 @@
 namespace tetherfs {
 
 struct ClientThread::State {
+  State(const client::ClientConfig& config, const ClientOptions& options)
+      : network(loop, client::load_key(config)),
+        client(client::create_client(loop, network, config, options)) {}
+
   runtime::AsioEventLoop loop;
-  runtime::TcpNetwork network{loop};
+  runtime::TcpNetwork network;
   std::unique_ptr<Client> client;
   runtime::TaskScope scope;
 };
 
 ClientThread::ClientThread(const std::filesystem::path& config_path, const ClientOptions& options)
-    : state_(std::make_unique<State>()) {
-  state_->client = client::create_client(state_->loop, state_->network,
-                                         client::load_client_config(config_path), options);
+    : state_(std::make_unique<State>(client::load_client_config(config_path), options)) {
   state_->loop.start("tetherfs-client");
 }
 

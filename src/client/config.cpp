@@ -59,4 +59,13 @@ void set_configured_servers(const std::filesystem::path& path,
   write_config_file(path, table);
 }
 
+std::shared_ptr<runtime::TlsContext> load_key(const ClientConfig& config) {
+  auto context = std::make_shared<runtime::TlsContext>(config.key_file, config.file_system);
+  const runtime::Role role = context->get_principal().role;
+  if (role == runtime::Role::kClient || role == runtime::Role::kAdmin) return context;
+  throw SetupError(fmt::format("{}: expected a client or admin key, got {}",
+                               config.key_file.string(),
+                               runtime::describe_principal(context->get_principal())));
+}
+
 }  // namespace tetherfs::client

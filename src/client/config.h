@@ -1,10 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "rpc/router.h"
+#include "runtime/tls_context.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::client {
@@ -29,5 +31,9 @@ struct ClientConfig {
 void write_client_config(const std::filesystem::path& path, const ClientConfig& config);
 // Sets the key `servers` and keeps all other values.
 void set_configured_servers(const std::filesystem::path& path, std::span<const SeedServer> servers);
+
+// Loads config.key_file for a runtime::TcpNetwork. Throws a SetupError that names the file and the
+// cause unless it is a private client or admin key of config.file_system.
+[[nodiscard]] std::shared_ptr<runtime::TlsContext> load_key(const ClientConfig& config);
 
 }  // namespace tetherfs::client

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/error_table.h"
 #include "control/map_update.h"
+#include "control/trust_policy.h"
 
 namespace tetherfs::control {
 namespace {
@@ -18,7 +19,12 @@ Task<proto::Response> ControlGroup::handle_request(const proto::Request& request
   if (request.has_change_membership())
     co_return co_await change_membership(request.change_membership());
   proto::Response response;
-  const Result<void> status = co_await wait_for_current_map();
+  Result<void> status = co_await wait_for_current_map();
+  if (status && request.has_add_trust_policy()) {
+    proto::ControlCommand command;
+    *command.mutable_add_trust_policy() = request.add_trust_policy();
+    status = co_await propose_command(std::move(command));
+  }
   response.set_error(encode_status(status));
   if (status && map_->version() > request.get_cluster_map().known_version()) {
     *response.mutable_cluster_map() = *map_;
@@ -76,6 +82,8 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   Result<void> status;
   if (decoded.has_update_map()) {
     status = apply_map_update(decoded.update_map(), *map_);
+  } else if (decoded.has_add_trust_policy()) {
+    status = add_trust_policy(decoded.add_trust_policy(), *map_);
   } else if (!map_) {
     map_ = std::move(*decoded.mutable_seed_map());
   }

@@ -111,7 +111,7 @@ Mount::~Mount() { fuse_session_unmount(session_.get()); }
 
 void Mount::serve(const client::ClientConfig& config) {
   runtime::AsioEventLoop loop;
-  runtime::TcpNetwork network(loop);
+  runtime::TcpNetwork network(loop, client::load_key(config));
   const std::unique_ptr<Client> client = client::create_client(loop, network, config);
   MountState state{loop, *client, {loop, *session_}};
   state_ = &state;

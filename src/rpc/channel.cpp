@@ -163,15 +163,8 @@ void Channel::on_frame(std::string_view frame) {
 }
 
 void Channel::complete_handshake(const proto::HelloReply& reply) {
-  if (const std::string refusal = find_refusal(reply, endpoint_.server); !refusal.empty()) {
-    if (refusal != refusal_) {
-      spdlog::error("cannot use server {} at {}: {}", to_underlying(endpoint_.server),
-                    server_.address, refusal);
-    }
-    while (!calls_.empty()) finish_call(*calls_.begin()->second, Error::kIncompatible);
-    refusal_ = refusal;
-    return close_connection();
-  }
+  const std::string refusal = find_refusal(reply, connection_->get_peer(), endpoint_.server);
+  if (!refusal.empty()) return handle_refusal(refusal);
 
   is_established_ = true;
   refusal_.clear();
@@ -182,7 +175,20 @@ void Channel::complete_handshake(const proto::HelloReply& reply) {
   if (pool_.connect_handler_) pool_.connect_handler_(endpoint_);
 }
 
+void Channel::handle_refusal(const std::string& refusal) {
+  if (refusal != refusal_) {
+    spdlog::error("cannot use server {} at {}: {}", to_underlying(endpoint_.server),
+                  server_.address, refusal);
+  }
+  while (!calls_.empty()) finish_call(*calls_.begin()->second, Error::kIncompatible);
+  refusal_ = refusal;
+  close_connection();
+}
+
 void Channel::on_close() {
+  // Error::kIncompatible means "not delivered", which is certain only before the handshake.
+  const std::string refusal = connection_->get_refusal();
+  if (!is_established_ && !refusal.empty()) return handle_refusal(refusal);
   refusal_.clear();
   close_connection();
 }

@@ -42,6 +42,7 @@ class Channel final : private runtime::ConnectionHandler {
   void on_partial_frame() override { monitor_.record_input(); }
   void on_close() override;
   void complete_handshake(const proto::HelloReply& reply);
+  void handle_refusal(const std::string& refusal);
   void close_connection();
   void check_connection();
   void send_ping();

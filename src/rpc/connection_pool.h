@@ -61,6 +61,9 @@ class ConnectionPool {
   // Sets the address of each server of `map`, and forgets all others. A Router does this.
   void set_servers(const proto::ClusterMap& map);
 
+  // Applies to the pool's network, and so also to its other users.
+  void add_trust_policy(const runtime::TrustPolicy& policy) { network_.add_trust_policy(policy); }
+
   // Returns the count from the server's latest handshake. It may be out of date after a restart, so
   // a receiver must tolerate traffic for a group of another shard.
   [[nodiscard]] std::optional<std::uint32_t> get_shard_count(ServerId server) const;
@@ -75,7 +78,7 @@ class ConnectionPool {
   // which also apply at `deadline`:
   //   kUnavailable      the request was certainly not delivered;
   //   kInterrupted      the request may have been delivered;
-  //   kIncompatible     the server refused the handshake, and the cause was logged;
+  //   kIncompatible     either side refused the handshake, and the cause was logged;
   //   kInvalidArgument  the request does not fit in a frame.
   Task<Result<proto::Response>> call(Endpoint endpoint, proto::Request& request,
                                      runtime::MonotonicTime deadline);

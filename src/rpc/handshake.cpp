@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/limits.h"
+#include "runtime/certificate.h"
 
 namespace tetherfs::rpc {
 namespace {
@@ -33,7 +34,8 @@ proto::Envelope make_hello(const Identity& identity, ServerId expected_server) {
   return envelope;
 }
 
-proto::Envelope make_hello_reply(const ServerIdentity& identity, const proto::Hello& hello) {
+proto::Envelope make_hello_reply(const ServerIdentity& identity, const runtime::Principal& sender,
+                                 const proto::Hello& hello) {
   proto::Envelope envelope;
   proto::HelloReply& reply = *envelope.mutable_hello_reply();
   reply.set_server(to_underlying(identity.endpoint.server));
@@ -50,14 +52,18 @@ proto::Envelope make_hello_reply(const ServerIdentity& identity, const proto::He
                     identity.file_system_id, hello.file_system_id()));
   } else if (hello.expected_server() != reply.server()) {
     reply.set_refusal(describe_wrong_server(reply.server(), hello.expected_server()));
+  } else if (ServerId{hello.sender_server()} != sender.server) {
+    reply.set_refusal(fmt::format("the sender states server id {}, but has {}",
+                                  hello.sender_server(), runtime::describe_principal(sender)));
   }
   return envelope;
 }
 
-std::string find_refusal(const proto::HelloReply& reply, ServerId expected_server) {
+std::string find_refusal(const proto::HelloReply& reply, const runtime::Principal& peer,
+                         ServerId expected_server) {
   if (!reply.refusal().empty()) return absl::CEscape(reply.refusal().substr(0, kMaxRefusalBytes));
-  if (ServerId{reply.server()} != expected_server) {
-    return describe_wrong_server(reply.server(), to_underlying(expected_server));
+  if (peer.server != expected_server) {
+    return describe_wrong_server(to_underlying(peer.server), to_underlying(expected_server));
   }
   if (reply.protocol_version() < kMinProtocolVersion ||
       reply.protocol_version() > kMaxProtocolVersion) {

@@ -20,6 +20,15 @@ constexpr runtime::Duration kFetchTimeout = std::chrono::seconds(1);
 constexpr runtime::Duration kRefreshJitter = std::chrono::milliseconds(50);
 constexpr runtime::Duration kMinRefreshInterval = std::chrono::milliseconds(200);
 
+runtime::TrustPolicy decode_trust_policy(const proto::TrustPolicy& message) {
+  runtime::TrustPolicy policy{
+      .authorities = {message.authorities().begin(), message.authorities().end()}};
+  for (const std::uint64_t id : message.revoked_keys()) {
+    policy.revoked_keys.push_back(runtime::KeyId{id});
+  }
+  return policy;
+}
+
 }  // namespace
 
 SharedClusterMap make_seed_map(std::span<const SeedServer> seeds) {
@@ -37,6 +46,7 @@ void Router::set_cluster_map(SharedClusterMap cluster_map) {
   // Spreads the clients that started from the same seed server.
   any_server_index_ = static_cast<std::uint32_t>(loop_.generate_random());
   pool_.set_servers(*cluster_map_);
+  pool_.add_trust_policy(decode_trust_policy(cluster_map_->trust_policy()));
   absl::erase_if(leaders_, [&](const auto& leader) {
     return !protocol::is_likely_leader(*cluster_map_, leader.first, leader.second);
   });

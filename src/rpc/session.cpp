@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "rpc/authorization.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
 
@@ -12,16 +13,6 @@ namespace {
 
 // A ping may be queued behind bulk data, so this much input is answered like a ping.
 constexpr std::size_t kBytesPerPong = 256 * kKibibyte;
-
-// The handler rejects a request without a body itself.
-bool is_allowed_from_client(const proto::Request& request) {
-  return request.has_mutation() || request.has_query() || request.has_resolve_paths() ||
-         request.has_report_open() || request.has_get_space() || request.has_renew_lease() ||
-         request.has_scan() || request.has_change_membership() || request.has_lookup_chunks() ||
-         request.has_get_cluster_map() || request.has_get_shard_status() ||
-         request.has_write_chunk() || request.has_read_chunk() ||
-         request.body_case() == proto::Request::BODY_NOT_SET;
-}
 
 // The sender may hold locks for which the connection's active requests wait, so a refusal could
 // deadlock. The requests that the sender has admitted bound the number of these.
@@ -37,6 +28,7 @@ Session::Session(RpcServer& server, std::uint64_t id,
     : server_(server),
       id_(id),
       connection_(std::move(connection)),
+      peer_(connection_->get_peer()),
       handshake_timer_(server.loop_),
       pause_timer_(server.loop_) {
   handshake_timer_.start_after(server_.options_.handshake_timeout, [this] { on_close(); });
@@ -95,7 +87,7 @@ bool Session::process_frame(std::string_view frame) {
 }
 
 void Session::answer_hello(const proto::Hello& hello) {
-  const proto::Envelope reply = make_hello_reply(server_.identity_, hello);
+  const proto::Envelope reply = make_hello_reply(server_.identity_, peer_, hello);
   send_envelope(*connection_, reply);
   if (const std::string& refusal = reply.hello_reply().refusal(); !refusal.empty()) {
     state_ = State::kRefused;
@@ -120,9 +112,8 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
     return;
   }
   highest_call_id_ = call_id;
-  if (!sender_ && !is_allowed_from_client(request)) {
-    return send_error(call_id, Error::kNotPermitted);
-  }
+  if (!is_authorized(peer_, request)) return send_error(call_id, Error::kNotPermitted);
+  if (peer_.squashes_root) squash_root(request);
   if (!has_capacity_for(request)) return send_error(call_id, Error::kOverloaded);
   server_.requests_.spawn(run_request(shared_from_this(), std::move(request), frame_bytes));
 }

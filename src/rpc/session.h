@@ -45,6 +45,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   RpcServer& server_;
   std::uint64_t id_;
   std::unique_ptr<runtime::Connection> connection_;  // Null once closed.
+  runtime::Principal peer_;
   State state_ = State::kAwaitingHello;
   std::optional<Endpoint> sender_;  // Empty for a client.
   runtime::Timer handshake_timer_;

@@ -10,6 +10,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/ids.h"
+#include "runtime/key_identity.h"
 
 namespace tetherfs::runtime {
 
@@ -48,6 +49,12 @@ class Connection {
   [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
   // While paused, no frame is delivered and the peer eventually blocks.
   virtual void set_receive_paused(bool is_paused) = 0;
+
+  // Returns what the peer has proved to be. Valid from the accept handler or the first on_frame on.
+  // No frame is sent to or received from a peer that has not authenticated.
+  [[nodiscard]] virtual Principal get_peer() const = 0;
+  // After on_close: why either side refused the other's key, or "" if that was not the cause.
+  [[nodiscard]] virtual std::string get_refusal() const = 0;
 };
 
 using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;
@@ -64,6 +71,9 @@ class Network {
 
   // Sets the receiver of the inbound connections that are addressed to this event loop.
   virtual void set_accept_handler(AcceptHandler handler) = 0;
+
+  // Adds `policy` to the earlier ones, and closes the connections of revoked peers.
+  virtual void add_trust_policy(const TrustPolicy& policy) = 0;
 };
 
 }  // namespace tetherfs::runtime

@@ -20,8 +20,9 @@ class WireInteger {
 
 inline constexpr std::array<char, 4> kPreambleMagic = {'T', 'T', 'F', 'S'};
 
-// Says what follows the preamble. In version 1, each frame is a WireInteger length and its bytes.
-inline constexpr std::uint32_t kTransportVersion = 1;
+// Says what follows the preamble. In version 2 it is TLS 1.3, within which each frame is a
+// WireInteger length and its bytes.
+inline constexpr std::uint32_t kTransportVersion = 2;
 
 // The first bytes of a connection, from the side that opened it.
 struct Preamble {

@@ -6,14 +6,12 @@
 #include <cstring>
 #include <utility>
 
-#include <absl/container/btree_map.h>
-#include <asio/read.hpp>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "runtime/admission_queue.h"
 #include "runtime/tcp_address.h"
-#include "runtime/tcp_format.h"
 #include "runtime/tcp_stream.h"
 #include "runtime/timer.h"
 #include "tetherfs/result.h"
@@ -50,16 +48,6 @@ tcp::acceptor open_acceptor(asio::io_context& io_context, const std::string& add
   return acceptor;
 }
 
-// An accepted connection whose preamble has not arrived.
-struct PendingConnection {
-  explicit PendingConnection(AsioEventLoop& loop)
-      : socket(loop.get_io_context().get_executor()), timeout(loop) {}
-
-  TcpSocket socket;
-  Timer timeout;
-  Preamble preamble;
-};
-
 }  // namespace
 
 // Pending operations share its ownership, so it outlives the TcpListener.
@@ -67,11 +55,9 @@ class TcpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
  public:
   Acceptor(AsioEventLoop& loop, const std::string& address, std::vector<TcpNetwork*> shards,
            ListenerOptions options)
-      : loop_(loop),
-        acceptor_(open_acceptor(loop.get_io_context(), address)),
+      : acceptor_(open_acceptor(loop.get_io_context(), address)),
         port_(acceptor_.local_endpoint().port()),
-        shards_(std::move(shards)),
-        options_(options),
+        admission_queue_(std::make_shared<AdmissionQueue>(loop, std::move(shards), options)),
         retry_timer_(loop) {}
 
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
@@ -86,7 +72,7 @@ class TcpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
   void close() {
     acceptor_ = tcp::acceptor(acceptor_.get_executor());
     retry_timer_.cancel();
-    while (!pending_.empty()) discard(pending_.begin()->first);
+    admission_queue_->close();
   }
 
  private:
@@ -96,7 +82,7 @@ class TcpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
       FileDescriptor descriptor(
           ::accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (descriptor.is_open()) {
-        read_preamble(std::move(descriptor));
+        admission_queue_->add_connection(std::move(descriptor));
       } else if (errno == EAGAIN) {
         is_failure_logged_ = false;
         break;
@@ -114,51 +100,11 @@ class TcpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
     retry_timer_.start_after(kAcceptRetryDelay, [this] { accept_connections(); });
   }
 
-  void read_preamble(FileDescriptor descriptor) {
-    auto connection = std::make_shared<PendingConnection>(loop_);
-    if (assign_descriptor(connection->socket, std::move(descriptor))) return;
-
-    const std::uint64_t id = ++last_id_;
-    pending_.emplace(id, connection);
-    connection->timeout.start_after(options_.preamble_timeout, [this, id] { discard(id); });
-    asio::async_read(
-        connection->socket, asio::buffer(&connection->preamble, sizeof(Preamble)),
-        [self = shared_from_this(), connection, id](std::error_code error, std::size_t /*size*/) {
-          if (!error && connection->socket.is_open()) self->pass_to_shard(*connection);
-          self->discard(id);
-        });
-    if (pending_.size() > options_.max_pending_connections) discard(pending_.begin()->first);
-  }
-
-  void pass_to_shard(PendingConnection& connection) {
-    const Preamble& preamble = connection.preamble;
-    if (preamble.magic != kPreambleMagic) return;
-    if (preamble.transport_version.get() != kTransportVersion) {
-      spdlog::warn("refused a connection with transport version {}: this server has version {}",
-                   preamble.transport_version.get(), kTransportVersion);
-      return;
-    }
-    TcpNetwork& network = *shards_[preamble.shard.get() % shards_.size()];
-    network.adopt_socket(FileDescriptor(connection.socket.release()));
-  }
-
-  void discard(std::uint64_t id) {
-    const auto node = pending_.extract(id);
-    if (!node) return;
-    PendingConnection& connection = *node.mapped();
-    connection.timeout.cancel();
-    connection.socket = TcpSocket(connection.socket.get_executor());
-  }
-
-  AsioEventLoop& loop_;
   tcp::acceptor acceptor_;
   std::uint16_t port_;
-  std::vector<TcpNetwork*> shards_;
-  ListenerOptions options_;
+  std::shared_ptr<AdmissionQueue> admission_queue_;
   Timer retry_timer_;
   bool is_failure_logged_ = false;
-  std::uint64_t last_id_ = 0;
-  absl::btree_map<std::uint64_t, std::shared_ptr<PendingConnection>> pending_;
 };
 
 TcpListener::TcpListener(AsioEventLoop& loop, const std::string& address,

@@ -12,20 +12,24 @@
 
 namespace tetherfs::runtime {
 
+// The bounds on connections that have not authenticated. Above a count the oldest is closed, so
+// idle connections cannot keep a new one out.
 struct ListenerOptions {
-  // A connection that has not sent its preamble within this time is closed.
-  Duration preamble_timeout = std::chrono::seconds(5);
-  // Above this number of connections without a preamble, the oldest is closed.
+  Duration authentication_timeout = std::chrono::seconds(5);
+  // Connections whose TLS handshake has not begun. Each holds about 3 KiB.
   std::size_t max_pending_connections = 4096;
+  // Connections within the TLS handshake.
+  std::size_t max_handshakes = 1024;
 };
 
-// A server's only port. Reads each connection's preamble on `loop`, which may also be a shard's
-// loop, and passes the socket to the shard that the preamble names. Destroy it on `loop`, or after
+// A server's only port. Authenticates each connection, with I/O on `loop`, which may also be a
+// shard's loop, and passes it to the shard that its preamble names. Destroy it on `loop`, or after
 // `loop` has finished.
 class TcpListener {
  public:
   // Binds `address` and listens. Port 0 selects a free port. Throws SetupError with the address and
   // the cause. shards[i] is the network of shard i, and must outlive the loops' last callbacks.
+  // The shards share one TlsContext.
   TcpListener(AsioEventLoop& loop, const std::string& address, std::vector<TcpNetwork*> shards,
               ListenerOptions options = {});
   TcpListener(const TcpListener&) = delete;

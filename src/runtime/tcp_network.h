@@ -1,7 +1,11 @@
 #pragma once
 
+#include <cstddef>
 #include <memory>
 #include <string>
+#include <utility>
+
+#include <absl/container/flat_hash_set.h>
 
 #include "runtime/asio_event_loop.h"
 #include "runtime/file_descriptor.h"
@@ -9,25 +13,40 @@
 
 namespace tetherfs::runtime {
 
-// The real network of one event loop. Destroy it and its connections on the loop, or after the loop
-// has finished, and before the loop itself. An address is "host:port" or "[IPv6 address]:port".
+class TcpStream;
+class TlsContext;
+class TlsSession;
+
+// The real network of one event loop: TLS over TCP. Destroy its connections and then it, on the
+// loop or after the loop has finished, and before the loop itself. An address is "host:port" or
+// "[IPv6 address]:port".
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(AsioEventLoop& loop) : loop_(loop) {}
+  // The networks of a process may share `tls_context`.
+  TcpNetwork(AsioEventLoop& loop, std::shared_ptr<TlsContext> tls_context)
+      : loop_(loop), tls_context_(std::move(tls_context)) {}
 
   // An address that is malformed or cannot be resolved is reported through on_close.
   [[nodiscard]] std::unique_ptr<Connection> connect(const std::string& address,
                                                     ShardIndex shard) override;
   // Inbound connections are closed while `handler` is empty.
   void set_accept_handler(AcceptHandler handler) override;
+  void add_trust_policy(const TrustPolicy& policy) override;
 
-  // Thread-safe. Passes the accepted socket `descriptor`, whose preamble has been read, to the
+  // Thread-safe. Passes the accepted socket `descriptor`, whose `session` is established, to the
   // accept handler on this network's loop.
-  void adopt_socket(FileDescriptor descriptor);
+  void adopt_socket(FileDescriptor descriptor, std::unique_ptr<TlsSession> session);
+
+  [[nodiscard]] const std::shared_ptr<TlsContext>& get_tls_context() const { return tls_context_; }
 
  private:
+  class TcpConnection;
+
   AsioEventLoop& loop_;
+  std::shared_ptr<TlsContext> tls_context_;
   AcceptHandler accept_handler_;
+  absl::flat_hash_set<TcpStream*> streams_;
+  std::size_t revoked_count_ = 0;  // When streams_ was last checked.
 };
 
 }  // namespace tetherfs::runtime

@@ -14,6 +14,7 @@
 #include "runtime/network.h"
 #include "runtime/receive_buffer.h"
 #include "runtime/send_buffer.h"
+#include "runtime/tls_session.h"
 
 namespace tetherfs::runtime {
 
@@ -36,33 +37,42 @@ template <typename Socket>
 // the Connection that exposes it.
 class TcpStream : public std::enable_shared_from_this<TcpStream> {
  public:
-  explicit TcpStream(AsioEventLoop& loop);
+  TcpStream(AsioEventLoop& loop, std::unique_ptr<TlsSession> session);
 
-  // Call one of these, once.
+  // Call one of these, once: connect with an opener's new session, adopt with an established one.
   void connect(const std::string& address, ShardIndex shard);
   void adopt(FileDescriptor descriptor);
 
   // As in Connection.
   void start(ConnectionHandler& handler);
   void send_in_place(std::size_t size, FrameWriter write_frame);
-  [[nodiscard]] std::size_t get_queued_bytes() const { return output_.get_size(); }
+  [[nodiscard]] std::size_t get_queued_bytes() const;
   void set_receive_paused(bool is_paused);
+  [[nodiscard]] Principal get_peer() const;
+  [[nodiscard]] const std::string& get_refusal() const { return session_->get_refusal(); }
+
+  void fail_if_revoked();
 
   // Closes the socket without a further callback.
   void close();
 
  private:
-  enum class State : std::uint8_t { kConnecting, kOpen, kClosed };
+  enum class State : std::uint8_t { kConnecting, kHandshaking, kOpen, kClosed };
 
   void connect_to_next(std::vector<asio::ip::tcp::endpoint> candidates);
   void begin_transfer();
   void schedule_receive();
   void receive();
+  void advance_handshake();
+  [[nodiscard]] bool deliver_frames();
+  void read_input(std::size_t capacity);
+  void encrypt_slice();
   void flush();
   void fail(std::string_view cause);
 
   AsioEventLoop& loop_;
   TcpSocket socket_;
+  std::unique_ptr<TlsSession> session_;
   State state_ = State::kConnecting;
   ConnectionHandler* handler_ = nullptr;
 
@@ -70,8 +80,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   bool is_read_pending_ = false;
   bool is_receive_paused_ = false;
 
-  SendBuffer output_;
-  bool is_flush_pending_ = true;  // Also while connecting, since begin_transfer flushes.
+  SendBuffer output_;  // Plaintext. It is encrypted as the socket accepts ciphertext.
+  bool is_flush_pending_ = false;
 };
 
 }  // namespace tetherfs::runtime

@@ -19,6 +19,7 @@
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
 #include "runtime/thread_executor.h"
+#include "runtime/tls_context.h"
 #include "server/data_directory.h"
 #include "server/disk_reserve.h"
 #include "server/server.h"
@@ -60,6 +61,15 @@ runtime::Duration get_process_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+std::shared_ptr<runtime::TlsContext> load_key(const ServerConfig& config) {
+  auto context = std::make_shared<runtime::TlsContext>(config.key_file, config.file_system);
+  const runtime::Principal expected{.role = runtime::Role::kServer, .server = config.server};
+  if (context->get_principal() == expected) return context;
+  throw SetupError(fmt::format("{}: expected {}, got {}", config.key_file.string(),
+                               runtime::describe_principal(expected),
+                               runtime::describe_principal(context->get_principal())));
+}
+
 // Threads for blocking work.
 class ExecutorPool {
  public:
@@ -83,10 +93,12 @@ class ExecutorPool {
 // The event loops and executors of a server, and its listening socket.
 class Threads {
  public:
-  explicit Threads(const ServerConfig& config) : shards_(config.shard_count) {
+  explicit Threads(const ServerConfig& config) {
+    const std::shared_ptr<runtime::TlsContext> key = load_key(config);
     std::vector<runtime::TcpNetwork*> networks;
-    networks.reserve(shards_.size());
-    for (ShardThread& shard : shards_) networks.push_back(&shard.network);
+    networks.reserve(config.shard_count);
+    while (shards_.size() < config.shard_count)
+      networks.push_back(&shards_.emplace_back(key).network);
     try {
       listener_ = std::make_unique<runtime::TcpListener>(shards_.front().loop,
                                                          config.listen_address, networks);
@@ -131,8 +143,11 @@ class Threads {
 
  private:
   struct ShardThread {
+    explicit ShardThread(std::shared_ptr<runtime::TlsContext> key)
+        : network(loop, std::move(key)) {}
+
     runtime::AsioEventLoop loop;
-    runtime::TcpNetwork network{loop};
+    runtime::TcpNetwork network;
   };
 
   std::deque<ShardThread> shards_;

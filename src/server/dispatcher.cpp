@@ -22,8 +22,9 @@ proto::Response make_error_response(Error error, std::optional<ServerId> leader 
 // An ObjectId that was never issued can name the control group as its partition.
 bool is_group_of_right_kind(const proto::Request& request) {
   const GroupId group{request.group()};
-  return (request.has_get_cluster_map() || request.has_change_membership()) ==
-             (group == kControlGroup) &&
+  const bool is_for_control = request.has_get_cluster_map() || request.has_add_trust_policy() ||
+                              request.has_change_membership();
+  return is_for_control == (group == kControlGroup) &&
          (request.has_delete_chunks() || request.has_lookup_chunks()) == is_chunk_group(group);
 }
 

@@ -33,6 +33,20 @@ int find_leader(const TestCluster& cluster, int partition) {
   return leader;
 }
 
+std::shared_ptr<runtime::TlsContext> load_client_key(const TestCluster& cluster) {
+  return client::load_key(client::load_client_config(cluster.get_client_config()));
+}
+
+std::shared_ptr<runtime::TlsContext> load_key(const TestCluster& cluster,
+                                              const std::filesystem::path& key_path) {
+  return std::make_shared<runtime::TlsContext>(
+      key_path, client::load_client_config(cluster.get_client_config()).file_system);
+}
+
+std::filesystem::path get_server_key_path(const TestCluster& cluster, int server) {
+  return cluster.get_server_directory(server) / "server.key";
+}
+
 Arguments make_server_command(const TestCluster& cluster, int server) {
   return make_tetherfs_command(
       {"server", "--config", cluster.get_server_directory(server) / "server.toml"});

@@ -13,6 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/test_cluster.h"
+#include "runtime/tls_context.h"
 #include "tetherfs/blocking_client.h"
 
 namespace tetherfs::cluster_test {
@@ -49,6 +50,11 @@ ObjectId create_top_directory(BlockingClient& client, const std::string& name,
 [[nodiscard]] nlohmann::json get_status(const TestCluster& cluster);
 // Waits until `partition` has a leader, and returns it.
 [[nodiscard]] int find_leader(const TestCluster& cluster, int partition);
+
+[[nodiscard]] std::shared_ptr<runtime::TlsContext> load_client_key(const TestCluster& cluster);
+[[nodiscard]] std::shared_ptr<runtime::TlsContext> load_key(const TestCluster& cluster,
+                                                            const std::filesystem::path& key_path);
+[[nodiscard]] std::filesystem::path get_server_key_path(const TestCluster& cluster, int server);
 
 // Returns the command line that runs `server` in the foreground.
 [[nodiscard]] Arguments make_server_command(const TestCluster& cluster, int server);

@@ -152,7 +152,7 @@ TEST(ClusterCommandTest, StartReportsTheErrorOfAServerWhosePortIsInUse) {
   const TestCluster cluster;
   cluster.kill_server(2);
   runtime::AsioEventLoop loop;
-  runtime::TcpNetwork network(loop);
+  runtime::TcpNetwork network(loop, load_client_key(cluster));
   const runtime::TcpListener listener(loop, get_address(cluster, 2), {&network});
   EXPECT_THAT(
       run_start(cluster.get_directory()),

@@ -60,17 +60,23 @@ class ClusterProxy::Relay {
 
 ClusterProxy::ClusterProxy(const TestCluster& cluster) {
   cluster.stop();
+  add_outbound_network(load_client_key(cluster));
+  add_outbound_network(load_key(cluster, cluster.get_directory() / "admin.key"));
   for (int server = 1; server <= cluster.get_server_count(); ++server) {
     const std::string address = get_address(cluster, server);
     const std::string real_address = "127.0.0.2" + address.substr(address.rfind(':'));
     set_config_value(cluster, server, "listen_address", fmt::format("'{}'", real_address));
 
+    const auto key = load_key(cluster, get_server_key_path(cluster, server));
+    add_outbound_network(key);
     std::vector<runtime::TcpNetwork*> shards;
     for (ShardIndex shard = 0; shard < kMaxShardCount; ++shard) {
-      runtime::TcpNetwork& network = networks_.emplace_back(loop_);
-      network.set_accept_handler([=, this, &network](std::unique_ptr<runtime::Connection> inbound) {
-        relays_.emplace_back(*this, server, std::move(inbound),
-                             network.connect(real_address, shard));
+      runtime::TcpNetwork& network = networks_.emplace_back(loop_, key);
+      network.set_accept_handler([=, this](std::unique_ptr<runtime::Connection> inbound) {
+        const runtime::Principal opener = inbound->get_peer();
+        relays_.emplace_back(
+            *this, server, std::move(inbound),
+            outbound_networks_.at({opener.role, opener.server}).connect(real_address, shard));
       });
       shards.push_back(&network);
     }
@@ -82,6 +88,11 @@ ClusterProxy::ClusterProxy(const TestCluster& cluster) {
 ClusterProxy::~ClusterProxy() {
   loop_.stop();
   loop_.join();
+}
+
+void ClusterProxy::add_outbound_network(const std::shared_ptr<runtime::TlsContext>& key) {
+  const runtime::Principal& principal = key->get_principal();
+  outbound_networks_.try_emplace({principal.role, principal.server}, loop_, key);
 }
 
 void ClusterProxy::discard_frames(Filter filter) {

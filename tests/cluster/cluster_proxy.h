@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -15,6 +16,7 @@
 namespace tetherfs::cluster_test {
 
 // Relays all TCP traffic of a cluster, and silently discards the frames that a filter selects.
+// It ends TLS on both sides with the cluster's own keys.
 class ClusterProxy {
  public:
   struct Frame {
@@ -39,12 +41,15 @@ class ClusterProxy {
  private:
   class Relay;
 
+  void add_outbound_network(const std::shared_ptr<runtime::TlsContext>& key);
   [[nodiscard]] bool is_discarded(const Frame& frame);
 
   std::mutex mutex_;  // Guards `filter_`.
   Filter filter_;
   runtime::AsioEventLoop loop_;
   std::list<runtime::TcpNetwork> networks_;  // One per server and shard.
+  // By the role and server id of the opener.
+  std::map<std::pair<runtime::Role, ServerId>, runtime::TcpNetwork> outbound_networks_;
   std::list<runtime::TcpListener> listeners_;
   std::list<Relay> relays_;
 };

@@ -24,7 +24,7 @@ simulation::Configuration make_configuration(const simulation::WorkloadOptions& 
 }  // namespace
 
 RecordedLoad::RecordedLoad(const TestCluster& cluster, const simulation::WorkloadOptions& options)
-    : workload_(random_, make_configuration(options)) {
+    : network_(loop_, load_client_key(cluster)), workload_(random_, make_configuration(options)) {
   const client::ClientConfig config = client::load_client_config(cluster.get_client_config());
   for (int server = kAnyServer; server <= cluster.get_server_count(); ++server) {
     ClientOptions client_options;

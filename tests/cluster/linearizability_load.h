@@ -43,7 +43,7 @@ class RecordedLoad {
   Task<void> run_scenario_on_loop(Client& client, std::promise<void> finished);
 
   runtime::AsioEventLoop loop_;
-  runtime::TcpNetwork network_{loop_};
+  runtime::TcpNetwork network_;
   simulation::Random random_{1};
   simulation::Workload workload_;
   verify::HistoryRecorder recorder_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/config.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
 
@@ -65,11 +66,11 @@ TEST(StatusCommandTest, JsonListsServersGroupsAndCounters) {
 
 TEST(StatusCommandTest, NamesAServerOfAnotherFileSystem) {
   const TestCluster cluster(1);
+  const TestCluster other_cluster(1);
   const std::filesystem::path config = cluster.get_scratch_directory() / "foreign.toml";
-  write_text_file(
-      config,
-      fmt::format("file_system_id = '0123456789abcdef'\n[[servers]]\nid = 1\naddress = '{}'\n",
-                  get_address(cluster, 1)));
+  client::ClientConfig foreign = client::load_client_config(other_cluster.get_client_config());
+  foreign.servers.front().address = get_address(cluster, 1);
+  client::write_client_config(config, foreign);
 
   const CommandResult result = run_tetherfs({"status", "--json", "--config", config});
   EXPECT_EQ(result.exit_status, 1);

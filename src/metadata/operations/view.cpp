@@ -36,7 +36,8 @@ Result<Object> View::read_file(ObjectId id, Via via, std::uint32_t access_mask) 
   if (!file) return file;
   if (file->is_directory()) return Error::kIsDirectory;
   if (file->type != ObjectType::kFile) return Error::kInvalidArgument;
-  if (via == Via::kHandle && !has_access(caller_, *file, access_mask)) return Error::kAccessDenied;
+  const bool is_checked = via == Via::kHandle || (caller_.is_root_squashed() && file->uid == 0);
+  if (is_checked && !has_access(caller_, *file, access_mask)) return Error::kAccessDenied;
   return file;
 }
 

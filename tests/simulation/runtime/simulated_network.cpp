@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <optional>
 
 #include "base/check.h"
@@ -59,7 +60,8 @@ class SimulatedNetwork::SimulatedConnection final : public runtime::Connection {
   void send_in_place(std::size_t size, runtime::FrameWriter write_frame) override {
     std::string frame(size, '\0');
     write_frame(frame);
-    if (socket_->state == Socket::State::kOpen) network_.send_frame(get_peer(socket_), frame);
+    if (socket_->state != Socket::State::kOpen) return;
+    network_.send_frame(SimulatedNetwork::get_peer(socket_), frame);
   }
 
   [[nodiscard]] std::size_t get_queued_bytes() const override {
@@ -69,6 +71,12 @@ class SimulatedNetwork::SimulatedConnection final : public runtime::Connection {
   void set_receive_paused(bool is_paused) override {
     if (std::exchange(socket_->is_receive_paused, is_paused)) network_.post_delivery(socket_);
   }
+
+  [[nodiscard]] runtime::Principal get_peer() const override {
+    return network_.get_principal(socket_->peer->address);
+  }
+
+  [[nodiscard]] std::string get_refusal() const override { return {}; }
 
  private:
   SimulatedNetwork& network_;
@@ -129,6 +137,16 @@ void SimulatedNetwork::remove_host(const std::string& address, CrashKind kind) {
 
 SimulatedNetwork::SocketPointer SimulatedNetwork::get_peer(const SocketPointer& socket) {
   return {socket, socket->peer};
+}
+
+runtime::Principal SimulatedNetwork::get_principal(const std::string& address) const {
+  constexpr std::string_view kServerPrefix = "server-";
+  if (const auto entry = principals_.find(address); entry != principals_.end())
+    return entry->second;
+  if (!address.starts_with(kServerPrefix)) return {};
+  std::uint32_t server = 0;
+  std::from_chars(address.data() + kServerPrefix.size(), address.data() + address.size(), server);
+  return {.role = runtime::Role::kServer, .server = ServerId{server}};
 }
 
 std::unique_ptr<runtime::Connection> SimulatedNetwork::connect_socket(NetworkEndpoint& source,

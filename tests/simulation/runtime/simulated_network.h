@@ -44,6 +44,8 @@ class NetworkEndpoint final : public runtime::Network {
   void set_accept_handler(runtime::AcceptHandler handler) override {
     accept_handler_ = std::move(handler);
   }
+  // Simulated hosts have no keys to revoke.
+  void add_trust_policy(const runtime::TrustPolicy& /*policy*/) override {}
 
  private:
   friend class SimulatedNetwork;
@@ -54,7 +56,8 @@ class NetworkEndpoint final : public runtime::Network {
   runtime::AcceptHandler accept_handler_;
 };
 
-// All connections between simulated hosts. Faults are off by default.
+// All connections between simulated hosts. Faults are off by default. There is no cryptography: a
+// host whose address begins with "server-N" authenticates as server N, and any other as a client.
 class SimulatedNetwork {
  public:
   explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -76,6 +79,11 @@ class SimulatedNetwork {
   void silence_connections(const std::string& address, double probability = 1);
   void reset_silenced_connections();
 
+  // Overrides what the host at `address` authenticates as.
+  void set_principal(const std::string& address, const runtime::Principal& principal) {
+    principals_[address] = principal;
+  }
+
   // For Process. Inbound connections go to `endpoints`, in shard order, until remove_host.
   void add_host(const std::string& address, std::vector<NetworkEndpoint*> endpoints);
   void remove_host(const std::string& address, CrashKind kind);
@@ -88,6 +96,7 @@ class SimulatedNetwork {
 
   static SocketPointer get_peer(const SocketPointer& socket);
 
+  [[nodiscard]] runtime::Principal get_principal(const std::string& address) const;
   std::unique_ptr<runtime::Connection> connect_socket(NetworkEndpoint& source,
                                                       const std::string& address, ShardIndex shard);
   void open_socket(const SocketPointer& socket, NetworkEndpoint& endpoint);
@@ -112,6 +121,7 @@ class SimulatedNetwork {
   NetworkOptions options_;
   std::uint64_t socket_count_ = 0;
   std::map<std::string, std::vector<NetworkEndpoint*>> hosts_;
+  std::map<std::string, runtime::Principal> principals_;
   std::set<std::string> powered_off_hosts_;
   std::map<std::string, std::set<std::string>> blocked_targets_by_source_;
   std::map<std::uint64_t, SocketPointer> open_sockets_;

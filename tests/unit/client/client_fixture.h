@@ -14,7 +14,7 @@
 namespace tetherfs::client {
 
 inline constexpr FileSystemId kFileSystem{0xabcd};
-inline constexpr const char* kAddress = "server:1";
+inline constexpr const char* kAddress = "server-1:1";
 inline constexpr std::chrono::seconds kOrphanGrace{30};
 inline constexpr Timestamp kServerEpoch{std::chrono::hours(100'000)};
 

@@ -8,6 +8,7 @@
 #include "rpc/rpc_server.h"
 #include "runtime/tcp_listener.h"
 #include "unit/runtime/loop_runner.h"
+#include "unit/runtime/test_keys.h"
 
 namespace tetherfs::rpc {
 namespace {
@@ -17,8 +18,9 @@ constexpr std::uint32_t kShardCount = 2;
 
 // Answers with a time that identifies the shard and the request's group.
 struct ThreadedShard final : InboundHandler {
-  explicit ThreadedShard(ShardIndex shard_index)
+  ThreadedShard(ShardIndex shard_index, std::shared_ptr<runtime::TlsContext> key)
       : index(shard_index),
+        network(loop, std::move(key)),
         server(loop, network, {kFileSystemId, {ServerId{1}, index}, kShardCount}, *this) {}
 
   Task<proto::Response> handle_request(proto::Request& request) override {
@@ -33,13 +35,15 @@ struct ThreadedShard final : InboundHandler {
 
   ShardIndex index;
   runtime::AsioEventLoop loop;
-  runtime::TcpNetwork network{loop};
+  runtime::TcpNetwork network;
   RpcServer server;
 };
 
 struct ThreadedServer {
-  explicit ThreadedServer(const std::string& address)
-      : listener(first.loop, address, {&first.network, &second.network}) {
+  ThreadedServer(const std::string& address, const std::shared_ptr<runtime::TlsContext>& key)
+      : first(0, key),
+        second(1, key),
+        listener(first.loop, address, {&first.network, &second.network}) {
     first.loop.start("shard-0");
     second.loop.start("shard-1");
   }
@@ -51,8 +55,8 @@ struct ThreadedServer {
     }
   }
 
-  ThreadedShard first{0};
-  ThreadedShard second{1};
+  ThreadedShard first;
+  ThreadedShard second;
   runtime::TcpListener listener;
 };
 
@@ -66,11 +70,13 @@ Task<void> check_call(Router& router, std::uint32_t group) {
 }
 
 TEST(LoopbackTest, ConcurrentCallsGetTheirOwnAnswersAcrossServerRestarts) {
-  auto server = std::make_unique<ThreadedServer>("127.0.0.1:0");
+  runtime::TestKeys keys;
+  const auto server_key = keys.create_context(runtime::kFirstServer);
+  auto server = std::make_unique<ThreadedServer>("127.0.0.1:0", server_key);
   const std::vector<SeedServer> seeds = {
       {ServerId{1}, fmt::format("127.0.0.1:{}", server->listener.get_port())}};
   runtime::AsioEventLoop loop;
-  runtime::TcpNetwork network(loop);
+  runtime::TcpNetwork network(loop, keys.create_context());
   ConnectionPool pool(loop, network, {kFileSystemId, {}});
   Router router(loop, pool, make_seed_map(seeds));
 
@@ -80,7 +86,7 @@ TEST(LoopbackTest, ConcurrentCallsGetTheirOwnAnswersAcrossServerRestarts) {
     while (calls.get_task_count() < 2000) calls.spawn(check_call(router, ++call_count));
     ASSERT_TRUE(run_until(loop, [&] { return calls.get_task_count() < 2000; }));
     server.reset();
-    server = std::make_unique<ThreadedServer>(seeds.front().address);
+    server = std::make_unique<ThreadedServer>(seeds.front().address, server_key);
   }
   EXPECT_TRUE(run_until(loop, [&] { return calls.get_task_count() == 0; }));
 }

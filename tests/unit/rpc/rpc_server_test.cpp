@@ -62,6 +62,7 @@ TEST_F(RpcServerTest, BadMessageClosesOnlyItsConnection) {
       {kClientIdentity, encode_peer_batch("from a client")},
       {kServerIdentity, encode_peer_batch("malformed")}};
   for (const auto& [identity, frame] : cases) {
+    authenticate_as(identity);
     const RawPeer peer(client.get_network());
     peer.send_hello(identity);
     peer.connection->send(frame);

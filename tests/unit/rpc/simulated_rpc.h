@@ -91,7 +91,18 @@ class SimulatedRpcTest : public testing::Test {
     return servers.try_emplace(id, simulation, id, options).first->second.handlers.front();
   }
 
+  void authenticate_as(const runtime::Principal& principal) {
+    simulation.get_network().set_principal(client.get_address(), principal);
+  }
+
+  void authenticate_as(const Identity& identity) {
+    authenticate_as(identity.endpoint ? runtime::Principal{.role = runtime::Role::kServer,
+                                                           .server = identity.endpoint->server}
+                                      : runtime::Principal{});
+  }
+
   void reset_pool(Identity identity, PoolOptions options = {}) {
+    authenticate_as(identity);
     pool = std::make_unique<ConnectionPool>(loop, client.get_network(), identity, options);
     for (const auto& [id, server] : servers) pool->set_address(ServerId{id}, get_address(id));
   }

@@ -21,8 +21,10 @@
 #include "runtime/tcp_address.h"
 #include "runtime/tcp_format.h"
 #include "runtime/tcp_listener.h"
+#include "runtime/tls_session.h"
 #include "tetherfs/result.h"
 #include "unit/runtime/loop_runner.h"
+#include "unit/runtime/test_keys.h"
 
 namespace tetherfs::runtime {
 namespace {
@@ -53,6 +55,21 @@ struct Peer final : ConnectionHandler {
   int close_count = 0;
   std::function<void()> after_frame;
 };
+
+template <typename T>
+void write_object(tcp::socket& socket, const T& object) {
+  asio::write(socket, asio::buffer(&object, sizeof object));
+}
+
+void write_output(tcp::socket& socket, TlsSession& session) {
+  session.consume_output(asio::write(socket, asio::buffer(session.get_output())));
+}
+
+template <typename T>
+void write_encrypted(tcp::socket& socket, TlsSession& session, const T& object) {
+  session.encrypt({reinterpret_cast<const char*>(&object), sizeof object});
+  write_output(socket, session);
+}
 
 class TcpNetworkTest : public testing::Test {
  protected:
@@ -90,6 +107,26 @@ class TcpNetworkTest : public testing::Test {
     return socket;
   }
 
+  // Sends the preamble and the first handshake message, and waits for the answer.
+  std::unique_ptr<TlsSession> start_handshake(tcp::socket& socket) {
+    auto session =
+        std::make_unique<TlsSession>(network.get_tls_context(), TlsSession::Side::kOpener);
+    write_object(socket, Preamble());
+    session->advance_handshake();
+    write_output(socket, *session);
+    EXPECT_TRUE(run_until(loop, [&] { return socket.available() > 0; }));
+    return session;
+  }
+
+  std::unique_ptr<TlsSession> authenticate_socket(tcp::socket& socket) {
+    std::unique_ptr<TlsSession> session = start_handshake(socket);
+    const std::span<char> space = session->prepare_input(kMaxHandshakeBytes);
+    session->commit_input(socket.read_some(asio::buffer(space.data(), space.size())));
+    session->advance_handshake();
+    write_output(socket, *session);
+    return session;
+  }
+
   bool wait_for_close(tcp::socket& socket) {
     return run_until(loop, [&] {
       std::error_code error;
@@ -100,17 +137,14 @@ class TcpNetworkTest : public testing::Test {
   }
 
   AsioEventLoop loop;
-  TcpNetwork network{loop};
-  std::array<TcpNetwork, 2> shards{TcpNetwork(loop), TcpNetwork(loop)};
+  TestKeys keys;
+  std::shared_ptr<TlsContext> server_key = keys.create_context(kFirstServer);
+  TcpNetwork network{loop, keys.create_context()};
+  std::array<TcpNetwork, 2> shards{TcpNetwork(loop, server_key), TcpNetwork(loop, server_key)};
   std::deque<Peer> accepted;
   std::optional<TcpListener> listener;
   std::string address;
 };
-
-template <typename T>
-void write_object(tcp::socket& socket, const T& object) {
-  asio::write(socket, asio::buffer(&object, sizeof object));
-}
 
 std::set<int> list_inheritable_descriptors() {
   std::set<int> descriptors;
@@ -134,12 +168,12 @@ TEST_F(TcpNetworkTest, CarriesFramesOfEverySizeInBothDirections) {
 
 TEST_F(TcpNetworkTest, ReportsProgressWithinAFrame) {
   tcp::socket socket = connect_raw_socket();
-  write_object(socket, Preamble{.shard = WireInteger(0)});
-  write_object(socket, WireInteger(100));
+  const std::unique_ptr<TlsSession> session = authenticate_socket(socket);
+  write_encrypted(socket, *session, WireInteger(100));
   const Peer& server = wait_for_accept();
   for (int count = 1; count <= 3; ++count) {
     ASSERT_TRUE(run_until(loop, [&] { return server.partial_frame_count >= count; }));
-    write_object(socket, 'x');
+    write_encrypted(socket, *session, 'x');
   }
   EXPECT_TRUE(server.frames.empty());
 }
@@ -211,8 +245,8 @@ TEST_F(TcpNetworkTest, OversizedLengthClosesOnlyItsConnection) {
   Peer client(network.connect(address, 0));
   const Peer& healthy = wait_for_accept(0);
   tcp::socket socket = connect_raw_socket();
-  write_object(socket, Preamble());
-  write_object(socket, WireInteger(kMaxFrameBytes + 1));
+  const std::unique_ptr<TlsSession> session = authenticate_socket(socket);
+  write_encrypted(socket, *session, WireInteger(kMaxFrameBytes + 1));
   EXPECT_TRUE(wait_for_close(wait_for_accept(1)));
   EXPECT_TRUE(wait_for_close(socket));
   client.connection->send("frame");
@@ -230,31 +264,66 @@ TEST_F(TcpNetworkTest, WrongMagicOrVersionIsNotAccepted) {
 }
 
 TEST_F(TcpNetworkTest, IncompletePreambleTimesOut) {
-  start_listener({.preamble_timeout = 20ms});
+  start_listener({.authentication_timeout = 20ms});
   tcp::socket socket = connect_raw_socket();
   write_object(socket, kPreambleMagic);
   EXPECT_TRUE(wait_for_close(socket));
 }
 
 TEST_F(TcpNetworkTest, OldestConnectionWithoutPreambleIsEvicted) {
-  start_listener({.preamble_timeout = 1h, .max_pending_connections = 1});
+  start_listener({.authentication_timeout = 1h, .max_pending_connections = 1});
   tcp::socket oldest = connect_raw_socket();
   tcp::socket newest = connect_raw_socket();
   EXPECT_TRUE(wait_for_close(oldest));
-  write_object(newest, Preamble());
+  authenticate_socket(newest);
   wait_for_accept();
+}
+
+TEST_F(TcpNetworkTest, OldestUnfinishedHandshakeIsEvicted) {
+  start_listener({.authentication_timeout = 1h, .max_handshakes = 1});
+  tcp::socket oldest = connect_raw_socket();
+  start_handshake(oldest);
+  const Peer client(network.connect(address, 0));
+  EXPECT_TRUE(wait_for_close(oldest));
+  wait_for_accept();
+}
+
+TEST_F(TcpNetworkTest, OversizedHandshakeIsClosedBeforeItIsComplete) {
+  start_listener({.authentication_timeout = 1h});
+  tcp::socket socket = connect_raw_socket();
+  write_object(socket, Preamble());
+  // The header of a handshake record of 16 KiB.
+  write_object(socket, std::array<char, 5>{22, 3, 1, 0x40, 0});
+  write_object(socket, std::array<char, kMaxHandshakeBytes>{});
+  EXPECT_TRUE(wait_for_close(socket));
+}
+
+TEST_F(TcpNetworkTest, RevocationClosesOnlyTheConnectionsOfThatKey) {
+  TcpNetwork other_network(loop, keys.create_context({.squashes_root = true}));
+  const Peer revoked(network.connect(address, 0));
+  EXPECT_EQ(wait_for_accept(0).connection->get_peer(), Principal());
+  Peer other(other_network.connect(address, 0));
+  EXPECT_TRUE(wait_for_accept(1).connection->get_peer().squashes_root);
+
+  const KeyId id = load_key_file(network.get_tls_context()->get_key_path()).certificate.get_id();
+  shards[0].add_trust_policy({.revoked_keys = {id}});
+  EXPECT_TRUE(wait_for_close(revoked));
+  const Peer retry(network.connect(address, 0));
+  EXPECT_TRUE(wait_for_close(retry));
+  EXPECT_THAT(retry.connection->get_refusal(), HasSubstr("has been revoked"));
+  other.connection->send("frame");
+  EXPECT_TRUE(wait_for_frames(accepted.at(1), 1));
 }
 
 TEST_F(TcpNetworkTest, ListenerRecoversFromDescriptorExhaustion) {
   tcp::socket socket = connect_raw_socket();
-  write_object(socket, Preamble());
   rlimit original{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original), 0);
   const rlimit exhausted{.rlim_cur = 0, .rlim_max = original.rlim_max};
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
   run_for(loop, 50ms);
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original), 0);
-  EXPECT_TRUE(accepted.empty());
+  authenticate_socket(socket);
   wait_for_accept();
 }
 

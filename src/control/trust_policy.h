@@ -1,0 +1,17 @@
+#pragma once
+
+#include "protocol/cluster.pb.h"
+#include "tetherfs/result.h"
+
+namespace tetherfs::control {
+
+// These bound the size of the map, which every client fetches.
+inline constexpr int kMaxAuthorityCount = 64;
+inline constexpr int kMaxRevokedKeyCount = 16384;
+
+// Adds what is new in `addition` to the trust policy of `map`, and then raises its version. Changes
+// nothing on an error: Error::kNoSpace above a limit, Error::kInvalidArgument for an oversized
+// certificate. Deterministic and idempotent.
+Result<void> add_trust_policy(const proto::TrustPolicy& addition, proto::ClusterMap& map);
+
+}  // namespace tetherfs::control

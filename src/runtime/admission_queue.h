@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <asio/thread_pool.hpp>
+
+#include "runtime/tcp_listener.h"
+
+namespace tetherfs::runtime {
+
+// The accepted connections of a TcpListener that have not authenticated yet. It reads the preamble,
+// performs the TLS handshake and passes the connection to its shard.
+//
+// Its I/O runs on `loop`, and its cryptography on threads of its own. Those serve handshakes that
+// have begun first, and otherwise the newest connection: under overload, the opener of an old one
+// has probably given up. Pending operations share its ownership.
+class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
+ public:
+  AdmissionQueue(AsioEventLoop& loop, std::vector<TcpNetwork*> shards, ListenerOptions options);
+
+  void add_connection(FileDescriptor descriptor);
+  // Closes all connections and waits for the threads.
+  void close();
+
+ private:
+  struct Candidate;
+  using CandidatePointer = std::shared_ptr<Candidate>;
+  using Id = std::uint64_t;  // Rises with the time of arrival.
+
+  void read_preamble(const CandidatePointer& candidate);
+  void read_handshake_input(const CandidatePointer& candidate);
+  void start_handshake_steps();
+  void finish_handshake_step(const CandidatePointer& candidate);
+  void log_refusal(Candidate& candidate, const std::string& cause);
+  void discard(Id id);
+
+  AsioEventLoop& loop_;
+  std::vector<TcpNetwork*> shards_;
+  ListenerOptions options_;
+  std::size_t idle_thread_count_;
+  asio::thread_pool threads_;
+
+  Id last_id_ = 0;
+  absl::btree_map<Id, CandidatePointer> candidates_;
+  absl::btree_set<Id> unstarted_ids_;  // These have no TLS state yet.
+  absl::btree_set<Id> started_ids_;
+  // The candidates that have input and wait for a thread, by (has started, id).
+  absl::btree_set<std::pair<bool, Id>> runnable_;
+  MonotonicTime next_log_time_ = MonotonicTime::min();
+};
+
+}  // namespace tetherfs::runtime

@@ -1,0 +1,76 @@
+#include "rpc/authorization.h"
+
+#include <set>
+#include <string>
+
+#include <gmock/gmock.h>
+
+namespace tetherfs::rpc {
+namespace {
+
+using google::protobuf::Descriptor;
+using google::protobuf::FieldDescriptor;
+using runtime::Principal;
+using runtime::Role;
+using testing::UnorderedElementsAre;
+
+// Returns the request types that `sender` may send and `lesser_sender` may not.
+std::set<std::string> list_requests(const Principal& sender,
+                                    const std::optional<Principal>& lesser_sender = {}) {
+  std::set<std::string> names;
+  const auto& body = *proto::Request::descriptor()->FindOneofByName("body");
+  for (int index = 0; index < body.field_count(); ++index) {
+    proto::Request request;
+    proto::Request::GetReflection()->MutableMessage(&request, body.field(index));
+    if (is_authorized(sender, request) &&
+        !(lesser_sender && is_authorized(*lesser_sender, request))) {
+      names.insert(body.field(index)->name());
+    }
+  }
+  return names;
+}
+
+bool contains_credentials(const Descriptor& root) {
+  std::set<const Descriptor*> visited;
+  for (std::vector<const Descriptor*> pending = {&root}; !pending.empty();) {
+    const Descriptor* type = pending.back();
+    pending.pop_back();
+    if (type == nullptr || !visited.insert(type).second) continue;
+    for (int index = 0; index < type->field_count(); ++index)
+      pending.push_back(type->field(index)->message_type());
+  }
+  return visited.contains(proto::Credentials::descriptor());
+}
+
+constexpr Principal kSquashedClient{.squashes_root = true};
+constexpr Principal kClient;
+constexpr Principal kAdmin{.role = Role::kAdmin};
+
+TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
+  EXPECT_THAT(list_requests(kSquashedClient),
+              UnorderedElementsAre("mutation", "query", "resolve_paths", "report_open",
+                                   "renew_lease", "get_space", "write_chunk", "read_chunk",
+                                   "get_cluster_map", "get_shard_status"));
+  EXPECT_THAT(list_requests(kClient, kSquashedClient),
+              UnorderedElementsAre("scan", "lookup_chunks"));
+  EXPECT_THAT(list_requests(kAdmin, kClient),
+              UnorderedElementsAre("add_trust_policy", "change_membership"));
+  EXPECT_THAT(list_requests({.role = Role::kServer}, kAdmin),
+              testing::IsSupersetOf({"prepare", "resolve", "inquire", "read_links", "fence_chunks",
+                                     "delete_chunks", "store_chunk"}));
+}
+
+TEST(AuthorizationTest, EveryRequestWithCredentialsIsSquashedEvenIfItOmitsThem) {
+  for (const std::string& name : list_requests(kSquashedClient)) {
+    const FieldDescriptor* field = proto::Request::descriptor()->FindFieldByName(name);
+    proto::Request request;
+    proto::Request::GetReflection()->MutableMessage(&request, field);
+    squash_root(request);
+    EXPECT_EQ(request.ShortDebugString().find("uid: 65534 gid: 65534") != std::string::npos,
+              contains_credentials(*field->message_type()))
+        << name;
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::rpc

@@ -1,0 +1,101 @@
+#include "runtime/tls_session.h"
+
+#include <algorithm>
+#include <string>
+
+#include <gmock/gmock.h>
+
+#include "unit/runtime/test_keys.h"
+
+namespace tetherfs::runtime {
+namespace {
+
+using Side = TlsSession::Side;
+using State = TlsSession::State;
+using testing::HasSubstr;
+
+void transfer_bytes(std::string_view bytes, TlsSession& receiver) {
+  std::ranges::copy(bytes, receiver.prepare_input(bytes.size()).begin());
+  receiver.commit_input(bytes.size());
+}
+
+void transfer_output(TlsSession& sender, TlsSession& receiver) {
+  transfer_bytes(sender.get_output(), receiver);
+  sender.consume_output(sender.get_output().size());
+}
+
+void run_handshake(TlsSession& opener, TlsSession& acceptor) {
+  opener.advance_handshake();
+  transfer_output(opener, acceptor);
+  acceptor.advance_handshake();
+  transfer_output(acceptor, opener);
+  opener.advance_handshake();
+  transfer_output(opener, acceptor);
+  acceptor.advance_handshake();
+}
+
+std::string decrypt_all(TlsSession& session) {
+  std::string plaintext(kMebibyte, '\0');
+  plaintext.resize(session.decrypt(plaintext));
+  return plaintext;
+}
+
+class TlsSessionTest : public testing::Test {
+ protected:
+  TestKeys keys;
+  std::shared_ptr<TlsContext> server_key = keys.create_context(kFirstServer);
+  TlsSession acceptor{server_key, Side::kAcceptor};
+};
+
+TEST_F(TlsSessionTest, CiphertextHidesThePlaintextAndDetectsAChange) {
+  TlsSession opener(keys.create_context(), Side::kOpener);
+  run_handshake(opener, acceptor);
+  opener.encrypt("confidential");
+  std::string ciphertext(opener.get_output());
+  EXPECT_THAT(ciphertext, testing::Not(HasSubstr("confidential")));
+  ciphertext[8] ^= 1;
+  transfer_bytes(ciphertext, acceptor);
+  EXPECT_EQ(decrypt_all(acceptor), "");
+  EXPECT_EQ(acceptor.get_state(), State::kFailed);
+}
+
+TEST_F(TlsSessionTest, DataSurvivesChangesOfTheTrafficKey) {
+  TlsSession opener(keys.create_context(), Side::kOpener, /*records_per_traffic_key=*/2);
+  run_handshake(opener, acceptor);
+  std::vector<std::size_t> sizes;
+  for (char letter = 'a'; letter < 'h'; ++letter) {
+    opener.encrypt({&letter, 1});
+    sizes.push_back(opener.get_output().size());
+    transfer_output(opener, acceptor);
+    EXPECT_EQ(decrypt_all(acceptor), std::string(1, letter));
+  }
+  EXPECT_GT(sizes[2], sizes[1]);  // It includes a KeyUpdate message.
+  EXPECT_EQ(sizes[3], sizes[1]);
+}
+
+TEST_F(TlsSessionTest, ClientKeyCannotSignKeys) {
+  const Key client = load_key_file(keys.issue_key({}));
+  Key signed_by_client = generate_key(client, {.role = Role::kAdmin});
+  server_key->add_trust_policy({.authorities = {client.certificate.encode_pem()}});
+  EXPECT_EQ(server_key->verify_certificate(signed_by_client.certificate),
+            TlsContext::Verdict::kUnknownAuthority);
+}
+
+TEST_F(TlsSessionTest, IssuerNameAloneIsNotTrusted) {
+  Key authority = generate_authority_key(kTestFileSystem);
+  authority.certificate = keys.authority.get_signing_key().certificate;
+  EXPECT_EQ(server_key->verify_certificate(generate_key(authority, {}).certificate),
+            TlsContext::Verdict::kUnknownAuthority);
+}
+
+TEST_F(TlsSessionTest, RevokingAnAuthorityRevokesItsKeys) {
+  server_key->add_trust_policy(
+      {.revoked_keys = {keys.authority.get_signing_key().certificate.get_id()}});
+  TlsSession opener(keys.create_context(), Side::kOpener);
+  run_handshake(opener, acceptor);
+  EXPECT_EQ(acceptor.get_state(), State::kFailed);
+  EXPECT_THAT(acceptor.get_refusal(), HasSubstr("has been revoked"));
+}
+
+}  // namespace
+}  // namespace tetherfs::runtime
