@@ -28,7 +28,7 @@ class KeyFileTest : public testing::Test {
 TEST_F(KeyFileTest, EveryKeyFileIsPrivateToItsOwner) {
   const fs::path issued = cluster_.get_scratch_directory() / "issued.key";
   ASSERT_THAT(run_command({"sh", "-c", R"(umask 0 && "$0" key issue --config "$1" "$2")",
-                           TETHERFS_BINARY, cluster_.get_admin_config(), issued}),
+                           make_tetherfs_command({}).front(), cluster_.get_admin_config(), issued}),
               has_exit_status(0));
   for (const fs::path& path :
        {client_key_, server_key_, issued, cluster_.get_directory() / "admin.key",

@@ -143,6 +143,7 @@ runtime::Principal SimulatedNetwork::get_principal(const std::string& address) c
   constexpr std::string_view kServerPrefix = "server-";
   if (const auto entry = principals_.find(address); entry != principals_.end())
     return entry->second;
+  if (address.starts_with("admin")) return {.role = runtime::Role::kAdmin};
   if (!address.starts_with(kServerPrefix)) return {};
   std::uint32_t server = 0;
   std::from_chars(address.data() + kServerPrefix.size(), address.data() + address.size(), server);

@@ -57,7 +57,8 @@ class NetworkEndpoint final : public runtime::Network {
 };
 
 // All connections between simulated hosts. Faults are off by default. There is no cryptography: a
-// host whose address begins with "server-N" authenticates as server N, and any other as a client.
+// host whose address begins with "server-N" authenticates as server N, one that begins with
+// "admin" as an admin, and any other as a client.
 class SimulatedNetwork {
  public:
   explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}

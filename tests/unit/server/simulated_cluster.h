@@ -68,7 +68,7 @@ class SimulatedCluster {
   simulation::Simulation simulation_;
   ServerOptions options_;
   std::map<std::uint32_t, Machine> machines_;
-  simulation::Process client_{simulation_, "client:1"};
+  simulation::Process client_{simulation_, "admin:1"};
   rpc::ConnectionPool admin_pool_{client_.get_loop(), client_.get_network(), {}};
 };
 
