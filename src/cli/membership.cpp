@@ -33,6 +33,8 @@ Task<Result<proto::Response>> route_request(AdminConnection& connection,
   co_return co_await router.call(std::move(request), deadline);
 }
 
+}  // namespace
+
 proto::Response call_control_group(const client::ClientConfig& config, proto::Request request,
                                    double timeout_seconds) {
   // An election takes far less, and a long wait for the change itself may follow.
@@ -43,15 +45,15 @@ proto::Response call_control_group(const client::ClientConfig& config, proto::Re
       connection.run_task(route_request(connection, config, std::move(request),
                                         std::chrono::duration_cast<runtime::Duration>(timeout)));
   if (response) return std::move(*response);
-  if (response.has_error(Error::kNotPermitted))
-    throw SetupError("this command needs the admin key; use admin.toml");
-  if (response.has_error(Error::kIncompatible))
-    throw SetupError(std::string(get_message(response.error())));
+  if (response.has_error(Error::kNotPermitted)) {
+    throw SetupError(fmt::format("{}: this command needs an admin key", config.key_file.string()));
+  }
+  if (!response.has_error(Error::kUnavailable) && !response.has_error(Error::kOutcomeUnknown)) {
+    throw SetupError(fmt::format("the control group failed: {}", get_message(response.error())));
+  }
   throw UnavailableError(
       fmt::format("no majority of the control group answered within {} s", timeout.count()));
 }
-
-}  // namespace
 
 void add_membership_options(CLI::App& command, MembershipArguments& arguments) {
   add_config_option(command, arguments.config_path, "Admin config file");

@@ -10,7 +10,7 @@
 #include "base/ids.h"
 #include "cli/cluster_health.h"
 #include "client/config.h"
-#include "protocol/membership.pb.h"
+#include "protocol/rpc.pb.h"
 
 namespace tetherfs::cli {
 
@@ -38,6 +38,10 @@ void print_outcome(const MembershipArguments& arguments, const proto::ClusterMap
 [[nodiscard]] proto::ServerInfo parse_server(const std::string& text);
 
 // The following throw UnavailableError if the control group does not answer in time.
+
+// Throws SetupError for any other error.
+proto::Response call_control_group(const client::ClientConfig& config, proto::Request request,
+                                   double timeout_seconds);
 
 [[nodiscard]] proto::ClusterMap fetch_cluster_map(const client::ClientConfig& config,
                                                   double timeout_seconds);

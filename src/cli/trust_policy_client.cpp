@@ -6,21 +6,14 @@
 
 #include <fmt/core.h>
 
-#include "cli/admin_connection.h"
 #include "cli/cluster_health.h"
+#include "cli/membership.h"
 #include "cli/options.h"
 
 namespace tetherfs::cli {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{100};
-
-Task<Result<proto::Response>> call_leader(rpc::Router& router, proto::Request request,
-                                          runtime::MonotonicTime deadline) {
-  const Result<void> status = co_await router.refresh_cluster_map(deadline);
-  if (!status) co_return status.error();
-  co_return co_await router.call(std::move(request), deadline);
-}
 
 }  // namespace
 
@@ -50,16 +43,8 @@ void TrustPolicyClient::revoke_key(runtime::KeyId key) const {
 }
 
 proto::ClusterMap TrustPolicyClient::call_control_group(proto::Request request) const {
-  request.set_group(to_underlying(kControlGroup));
-  AdminConnection connection(config_);
-  rpc::Router router(connection.loop, connection.pool, rpc::make_seed_map(config_.servers));
-  Result<proto::Response> response = connection.run_task(
-      call_leader(router, std::move(request), connection.loop.get_monotonic_time() + timeout_));
-  if (response) return std::move(*response->mutable_cluster_map());
-  if (response.has_error(Error::kNotPermitted)) {
-    throw SetupError(fmt::format("{}: this command needs an admin key", config_.key_file.string()));
-  }
-  throw SetupError(fmt::format("the control group failed: {}", get_message(response.error())));
+  const double timeout_seconds = std::chrono::duration<double>(timeout_).count();
+  return cli::call_control_group(config_, std::move(request), timeout_seconds).cluster_map();
 }
 
 void TrustPolicyClient::wait_for_servers(std::uint64_t map_version) const {

@@ -116,6 +116,8 @@ INSTANTIATE_TEST_SUITE_P(Undrain, RollingRestartTest, testing::Bool());
 
 TEST(MembershipTest, DrainKeepsAMajorityAndIsReversible) {
   const TestCluster cluster(3, {"--partitions=3"});
+  EXPECT_THAT(run_tetherfs({"drain", "--config", cluster.get_client_config(), "1"}),
+              has_failure(1, "needs an admin key"));
   EXPECT_THAT(run_admin_command(cluster, {"drain", "4"}), has_failure(1, "there is no server 4"));
   for (int repetition = 0; repetition < 2; ++repetition) {
     EXPECT_THAT(run_admin_command(cluster, {"drain", "--json", "1"}).output,
