@@ -129,25 +129,25 @@ TEST(FsckCommandTest, ReportsNoFalseDefectWhileEntriesMoveBetweenPages) {
   expect_consistent_under_load(cluster, load, 3);
 }
 
-// Each file grows to more extents than a page holds, which one truncation cannot erase at once.
-// Each step also replaces a chunk.
+// Each file has more extents than a page holds. Its end gains inline extents and chunks, and then
+// loses more of them than one command erases.
 TEST(FsckCommandTest, ReportsNoFalseDefectWhileExtentsChangeBetweenPages) {
+  constexpr std::uint64_t kBaseSize = 5000;
+  constexpr std::uint64_t kStepsPerTruncation = 300;
   const TestCluster cluster(3, {"--orphan-grace-seconds", "1"});
   const auto setup = create_client(cluster);
   ConcurrentLoad load(cluster);
-  for (const char* name : {"first", "second"}) {
+  for (const char* name : {"first", "second", "third"}) {
     const Attributes attributes = get_value(setup->create_file(kRootId, name)).attributes;
-    load.add_worker([=](BlockingClient& client, std::uint64_t step_index) {
-      constexpr std::uint64_t kExtentCount = 3000;
-      constexpr std::uint64_t kExtentsPerStep = 125;
-      const std::uint64_t first_extent = step_index * kExtentsPerStep % kExtentCount;
-      if (first_extent == 0) get_value(client.set_attributes(attributes.id, {.size = 0}));
-      get_value(client.write(attributes.id, 0, std::string(2 * kMaxInlineBytes, 'x')));
-      BlockingFile file = client.open_file(attributes);
-      for (std::uint64_t index = 0; index < kExtentsPerStep; ++index) {
-        get_value(file.write(kMebibyte + 2 * (first_extent + index), "x"));
-      }
-      get_value(file.flush());
+    BlockingFile file = setup->open_file(attributes);
+    for (std::uint64_t offset = 0; offset < kBaseSize; offset += 2)
+      get_value(file.write(offset, "x"));
+    get_value(file.flush());
+    load.add_worker([=, id = attributes.id](BlockingClient& client, std::uint64_t step_index) {
+      const std::uint64_t position = (step_index + 1) % kStepsPerTruncation;
+      if (position == 0) get_value(client.set_attributes(id, {.size = kBaseSize}));
+      const std::string data(position % 8 == 0 ? kMaxInlineBytes + 1 : 1, 'x');
+      get_value(client.write(id, kBaseSize + position * kMebibyte, data));
     });
   }
   expect_consistent_under_load(cluster, load, 3);
