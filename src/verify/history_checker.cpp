@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include "verify/history_format.h"
+#include "verify/model/rules.h"
 #include "verify/operation_traits.h"
 #include "verify/search/explanation.h"
 #include "verify/search/linearization.h"
@@ -23,6 +24,31 @@ bool is_interrupted_lock_change(const Operation& operation) {
           operation.result.has_error(Error::kLockLost));
 }
 
+// Returns the lock that `operation` asked for, if it was refused.
+std::optional<HeldLock> get_refused_lock(const Operation& operation) {
+  if (!operation.result.has_error(Error::kWouldBlock)) return std::nullopt;
+  return std::visit(
+      [&operation](const auto& call) -> std::optional<HeldLock> {
+        if constexpr (requires { call.owner; })
+          return HeldLock{operation.client, call.owner, call.range};
+        return std::nullopt;
+      },
+      operation.call);
+}
+
+// Before set_lock is refused, an attempt whose reply was lost may have held the lock until its
+// lease expired. A refusal that such an attempt could have caused shows nothing about the state.
+bool may_be_blocked_by_refused_request(const Operation& operation, const History& history) {
+  const std::optional<HeldLock> request = get_refused_lock(operation);
+  return request && std::ranges::any_of(history, [&](const Operation& other) {
+           const std::optional<HeldLock> lock = get_refused_lock(other);
+           return lock && is_mutation(other.call) && other.invoked_at < operation.returned_at &&
+                  operation.invoked_at < other.returned_at &&
+                  get_argument_ids(other.call) == get_argument_ids(operation.call) &&
+                  rules::blocks_request(*lock, *request);
+         });
+}
+
 // Drops the operations that neither changed nor observed anything.
 History select_significant_operations(const History& history, const CheckOptions& options) {
   History selected;
@@ -32,6 +58,8 @@ History select_significant_operations(const History& history, const CheckOptions
                             is_interrupted_lock_change(operation) ||
                             (is_unavailable && options.unavailable_is_unknown);
     if (is_unknown ? !is_mutation(operation.call) : is_unavailable) continue;
+    if (options.allow_lock_expiry && may_be_blocked_by_refused_request(operation, history))
+      continue;
     selected.push_back(operation);
     if (is_unknown) selected.back().result = Error::kOutcomeUnknown;
   }

@@ -18,13 +18,6 @@ bool is_owned(const HeldLock& lock, const HeldLock& request) {
   return lock.client == request.client && lock.owner == request.owner;
 }
 
-bool conflicts(const HeldLock& lock, const HeldLock& request) {
-  const auto [weaker, stronger] = std::minmax(lock.range.mode, request.range.mode);
-  return lock.state != LockState::kExpired && !is_owned(lock, request) &&
-         lock.owner.kind == request.owner.kind && overlaps(lock.range, request.range) &&
-         weaker != LockMode::kUnlocked && stronger == LockMode::kExclusive;
-}
-
 template <typename LockCall>
 HeldLock make_request(const Step& step, const LockCall& call) {
   return {.client = step.origin.client,
@@ -46,7 +39,7 @@ const Object* require_lockable(Step& step, ObjectId id, const LockRange& range) 
 bool expire_conflicts(Step& step, std::vector<HeldLock>& locks, const HeldLock& request) {
   bool has_expired = false;
   for (const HeldLock& lock : locks) {
-    if (!conflicts(lock, request)) continue;
+    if (!blocks_request(lock, request)) continue;
     step.errors.allow_if(true, Error::kWouldBlock);
     if (lock.state == LockState::kTransient) continue;
     step.errors.require_if(!step.allows_lock_expiry, Error::kWouldBlock);
@@ -81,6 +74,13 @@ void weaken_locks(std::vector<HeldLock>& locks, const HeldLock& request, LockMod
 }
 
 }  // namespace
+
+bool blocks_request(const HeldLock& lock, const HeldLock& request) {
+  const auto [weaker, stronger] = std::minmax(lock.range.mode, request.range.mode);
+  return lock.state != LockState::kExpired && !is_owned(lock, request) &&
+         lock.owner.kind == request.owner.kind && overlaps(lock.range, request.range) &&
+         weaker != LockMode::kUnlocked && stronger == LockMode::kExclusive;
+}
 
 void check_lock_fence(Step& step, ObjectId id, bool changes_content) {
   const Object* file = step.tree.find_object(id);

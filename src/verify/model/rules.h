@@ -83,6 +83,7 @@ const Object* require_child(Step& step, ObjectId directory, const std::string& n
 void require_access(Step& step, const Object& object, std::uint32_t access_mask);
 void require_regular_file(Step& step, const Object& object);
 void require_content_access(Step& step, const Object& file, Via via, std::uint32_t access_mask);
+[[nodiscard]] bool blocks_request(const HeldLock& lock, const HeldLock& request);
 // A client with a lock on `id` may get Error::kLockLost. If that lock is known to have expired, a
 // call that `changes_content` must.
 void check_lock_fence(Step& step, ObjectId id, bool changes_content);

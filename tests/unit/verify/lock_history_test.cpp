@@ -83,6 +83,18 @@ TEST_F(LockHistoryTest, ClientWithoutALockIsNeverFenced) {
   EXPECT_FALSE(is_linearizable_with_expiry());
 }
 
+TEST_F(LockHistoryTest, RefusedRequestMayBlockOthersOnlyWhileItRunsAndIfLocksExpire) {
+  const std::size_t refused =
+      recorder_.record_invocation(1, {}, calls::SetLock{kFile, {}, kExclusive});
+  add_lock(2, kShared, Error::kWouldBlock);
+  add_lock(2, kShared);
+  recorder_.record_return(refused, Error::kWouldBlock);
+  EXPECT_TRUE(is_linearizable_with_expiry());
+  EXPECT_FALSE(is_linearizable());
+  add_lock(3, kShared, Error::kWouldBlock);
+  EXPECT_FALSE(is_linearizable_with_expiry());
+}
+
 TEST_F(LockHistoryTest, RequestThatTimedOutMayBlockOthersButGuardsNothing) {
   add_lock(1, kExclusive, Error::kUnavailable);
   add_lock(2, kExclusive, Error::kWouldBlock);
