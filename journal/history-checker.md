@@ -91,3 +91,16 @@ The first cluster test waited for ten runs that skipped a changed object, and ti
 is scanned too quickly for one object to look wrong in two scans. Its replacement moves entries in a
 directory of several pages (4 of 30 runs skipped an object), and a mock covers confirmation
 deterministically.
+
+That replacement passed even if no scan met a change. The report now counts its scans, and each load
+test needs five runs whose records disagreed, then a single-scan run at rest.
+
+### File data
+
+| Question | Rejected, not built | Chosen |
+| --- | --- | --- |
+| Is each referenced chunk listed? | Scan the chunk groups into the buckets. Every uncollected chunk would cost two more scans, and a chunk's length cannot cancel against several slices of it | Look up the chunks of each page in batches. A miss counts only if the file still references the chunk afterwards, so even a busy file is judged |
+| Compaction between two pages keeps the change time | A content version in the object's record, which compaction would have to write | An extent's log index is above the applied index of the page that held its object. Trimming shows in the allocated bytes |
+
+Without that comparison of indexes the mock reports a false defect. The simulator did not in 30 seeds,
+even with pages of 2 cells, so the mock is its test.
