@@ -50,7 +50,7 @@ void Content::resize(std::uint64_t size) {
   size_ = size;
 }
 
-void Content::replace_range(Segment replacement) {
+void Content::replace_range(const Segment& replacement) {
   std::vector<Segment> segments;
   segments.reserve(segments_.size() + 2);
   for (const auto& [begin_offset, end_offset, source] : segments_) {

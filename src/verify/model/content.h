@@ -46,7 +46,7 @@ class Content {
   };
 
   // A null `source` leaves a hole.
-  void replace_range(Segment replacement);
+  void replace_range(const Segment& replacement);
 
   std::vector<Segment> segments_;  // Disjoint and in order.
   std::uint64_t size_ = 0;
