@@ -77,6 +77,25 @@ struct Failure {
 template <typename T>
 using Answer = tl::expected<T, Failure>;
 
+// A new file that is written from start to end. Destroying it closes it without a check.
+class SequentialWriter {
+ public:
+  virtual ~SequentialWriter() = default;
+
+  virtual Task<Answer<void>> write(std::string data) = 0;
+  // Makes all writes durable.
+  virtual Task<Answer<void>> sync() = 0;
+};
+
+// A file that is read from start to end.
+class SequentialReader {
+ public:
+  virtual ~SequentialReader() = default;
+
+  // Returns fewer than `length` bytes only at the end of the file.
+  virtual Task<Answer<std::string>> read(std::uint32_t length) = 0;
+};
+
 // The calls that workloads make, as one client of some file system. Symbolic links are never
 // followed. A Task is awaited on the backend's event loop, and its arguments outlive it.
 class Backend {
@@ -87,7 +106,11 @@ class Backend {
   virtual Task<Answer<FileData>> read_file(const Location& location) = 0;
   virtual Task<Answer<std::string>> read_symlink(const Location& location) = 0;
   virtual Task<Answer<Listing>> list_directory(const Directory& directory) = 0;
+  // The reader starts with none of the file in this client's cache.
+  virtual Task<Answer<std::unique_ptr<SequentialReader>>> open_reader(const Location& location) = 0;
 
+  // Creates a file exclusively.
+  virtual Task<Answer<std::unique_ptr<SequentialWriter>>> open_writer(const Location& location) = 0;
   virtual Task<Answer<ObjectId>> write_file(const Location& location, const std::string& content,
                                             WriteOptions options) = 0;
   virtual Task<Answer<ObjectId>> create_directory(const Location& location) = 0;

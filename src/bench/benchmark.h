@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -25,13 +26,25 @@ struct BenchmarkOptions {
   std::function<void(const std::string& directory)> on_preloaded;
 };
 
+// File data that all clients together moved in one direction.
+struct Transfer {
+  std::uint64_t byte_count = 0;
+  runtime::Duration duration{};
+};
+
+struct Bandwidth {
+  Transfer write;
+  Transfer read;
+};
+
 struct BenchmarkResult {
   std::string directory;
   Statistics statistics;
   std::optional<std::chrono::microseconds> server_cpu_time;
+  std::optional<Bandwidth> bandwidth;
 };
 
-// Preloads a new top-level directory, which it leaves in place, and measures the workload there.
+// Preloads a new top-level directory and measures the workload there.
 // Throws SetupError if the preload fails.
 [[nodiscard]] BenchmarkResult run_benchmark(const BenchmarkOptions& options);
 

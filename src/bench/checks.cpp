@@ -62,11 +62,12 @@ void expect_status(const Location& location, const Status& actual, const Status&
   }
 }
 
-void expect_content(const Location& location, std::string_view actual, std::string_view expected) {
+void expect_content(const Location& location, std::string_view actual, std::string_view expected,
+                    std::uint64_t offset) {
   if (actual == expected) return;
-  expect_field(location, "content length", actual.size(), expected.size());
+  expect_field(location, "content length", offset + actual.size(), offset + expected.size());
   throw Violation(location.get_path(), "content differs at offset {}",
-                  std::ranges::mismatch(actual, expected).in1 - actual.begin());
+                  offset + (std::ranges::mismatch(actual, expected).in1 - actual.begin()));
 }
 
 Task<void> create_checked_directory(Backend& backend, Location location, Directory& directory) {

@@ -40,7 +40,9 @@ void expect_id(const Location& location, ObjectId actual, ObjectId expected);
 void expect_entry_id(const Directory& directory, const DirectoryEntry& entry, ObjectId expected);
 // Compares the fields that POSIX defines for the type.
 void expect_status(const Location& location, const Status& actual, const Status& expected);
-void expect_content(const Location& location, std::string_view actual, std::string_view expected);
+// `actual` was read at `offset`.
+void expect_content(const Location& location, std::string_view actual, std::string_view expected,
+                    std::uint64_t offset = 0);
 
 // Creates the directory `location` and stores its id and path in `directory`.
 Task<void> create_checked_directory(Backend& backend, Location location, Directory& directory);

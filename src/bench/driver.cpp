@@ -1,5 +1,7 @@
 #include "bench/driver.h"
 
+#include <utility>
+
 #include <fmt/format.h>
 
 #include "bench/checks.h"
@@ -14,6 +16,25 @@ runtime::Duration get_scheduled_start(std::uint64_t sequence, double rate) {
   return std::chrono::round<runtime::Duration>(Seconds(static_cast<double>(sequence) / rate));
 }
 
+// Returns whether the client may continue.
+Task<bool> run_operation(runtime::EventLoop& loop, Operation operation, OperationTimes times,
+                         const ClientSchedule& share, Statistics& statistics) {
+  try {
+    co_await operation.task;
+    times.finished = loop.get_monotonic_time() - share.start_time;
+    statistics.record_operation(operation.name, operation.rename, times);
+    statistics.byte_count += operation.byte_count;
+    co_return true;
+  } catch (const Violation& violation) {
+    times.finished = loop.get_monotonic_time() - share.start_time;
+    statistics.record_violation(
+        fmt::format("client {} at {:.3f} s: {} {}", share.client_index,
+                    Seconds(times.started).count(), operation.name, violation.what()),
+        times);
+    co_return !operation.is_mutation;
+  }
+}
+
 }  // namespace
 
 Task<void> drive_client(runtime::EventLoop& loop, WorkloadClient& client, ClientSchedule share,
@@ -21,11 +42,12 @@ Task<void> drive_client(runtime::EventLoop& loop, WorkloadClient& client, Client
   const Schedule& schedule = share.schedule;
   const auto get_elapsed = [&] { return loop.get_monotonic_time() - share.start_time; };
 
-  for (std::uint64_t sequence = share.client_index; sequence < schedule.operation_limit;
+  for (std::uint64_t sequence = share.client_index;
+       sequence < schedule.operation_limit && !client.is_finished();
        sequence += share.client_count) {
     OperationTimes times{.started = get_elapsed()};
     times.scheduled = schedule.rate ? get_scheduled_start(sequence, *schedule.rate) : times.started;
-    if (times.scheduled >= schedule.duration) co_return;
+    if (times.scheduled >= schedule.duration) break;
     if (times.started >= schedule.duration) {
       statistics.record_unstarted(times.started - times.scheduled);
       continue;
@@ -35,19 +57,14 @@ Task<void> drive_client(runtime::EventLoop& loop, WorkloadClient& client, Client
       times.started = get_elapsed();
     }
 
-    Operation operation = client.generate_operation(times.started);
-    try {
-      co_await operation.task;
-      times.finished = get_elapsed();
-      statistics.record_operation(operation.name, operation.rename, times);
-    } catch (const Violation& violation) {
-      times.finished = get_elapsed();
-      statistics.record_violation(
-          fmt::format("client {} at {:.3f} s: {} {}", share.client_index,
-                      Seconds(times.started).count(), operation.name, violation.what()),
-          times);
-      if (operation.is_mutation) co_return;
-    }
+    const bool may_continue = co_await run_operation(loop, client.generate_operation(times.started),
+                                                     times, share, statistics);
+    if (!may_continue) co_return;
+  }
+  if (std::optional<Operation> operation = client.generate_final_operation()) {
+    const runtime::Duration elapsed = get_elapsed();
+    co_await run_operation(loop, std::move(*operation), {.scheduled = elapsed, .started = elapsed},
+                           share, statistics);
   }
 }
 

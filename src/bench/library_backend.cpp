@@ -42,6 +42,31 @@ Status to_status(const Attributes& attributes) {
           .size = attributes.size};
 }
 
+class LibraryFile final : public SequentialWriter, public SequentialReader {
+ public:
+  LibraryFile(Client& client, Context context, const Attributes& file)
+      : context_(std::move(context)), file_(client.open_file(file, std::nullopt)) {}
+
+  Task<Answer<void>> write(std::string data) override {
+    const std::uint64_t offset = std::exchange(offset_, offset_ + data.size());
+    co_return to_answer(co_await file_->write(context_, offset, std::move(data)));
+  }
+
+  Task<Answer<void>> sync() override { co_return to_answer(co_await file_->flush(context_)); }
+
+  Task<Answer<std::string>> read(std::uint32_t length) override {
+    auto data = co_await file_->read(context_, offset_, length);
+    if (!data) co_return get_failure(data);
+    offset_ += data->size();
+    co_return std::move(*data);
+  }
+
+ private:
+  Context context_;
+  std::unique_ptr<File> file_;
+  std::uint64_t offset_ = 0;
+};
+
 class LibraryBackend final : public Backend {
  public:
   LibraryBackend(runtime::AsioEventLoop& loop, std::shared_ptr<runtime::TlsContext> key,
@@ -85,15 +110,33 @@ class LibraryBackend final : public Backend {
     co_return listing;
   }
 
+  Task<Answer<std::unique_ptr<SequentialReader>>> open_reader(const Location& location) override {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    const auto file = co_await client_->lookup(context_, directory, location.name);
+    if (!file) co_return get_failure(file);
+    co_return std::make_unique<LibraryFile>(*client_, context_, *file);
+  }
+
+  Task<Answer<std::unique_ptr<SequentialWriter>>> open_writer(const Location& location) override {
+    const ObjectId directory = co_await resolve_directory(*location.directory);
+    const auto file =
+        co_await client_->create_file(context_, directory, location.name, {.mode = kFileMode});
+    if (!file) co_return get_failure(file);
+    co_return std::make_unique<LibraryFile>(*client_, context_, file->attributes);
+  }
+
   // Every write of the library is durable, so options.is_synced changes nothing.
   Task<Answer<ObjectId>> write_file(const Location& location, const std::string& content,
                                     WriteOptions options) override {
     const ObjectId directory = co_await resolve_directory(*location.directory);
-    const auto file = co_await client_->create_file(
-        context_, directory, location.name,
-        {.mode = kFileMode, .content = content, .exclusive = options.is_exclusive});
+    const bool is_inline = content.size() <= kMaxInlineBytes;
+    CreateOptions create_options{.mode = kFileMode, .exclusive = options.is_exclusive};
+    if (is_inline) create_options.content = content;
+    const auto file = co_await client_->create_file(context_, directory, location.name,
+                                                    std::move(create_options));
     if (!file) co_return get_failure(file);
     const ObjectId id = file->attributes.id;
+    if (!is_inline) co_return co_await write_buffered(file->attributes, content);
     if (file->created || content.empty()) co_return id;
     co_return to_id(co_await client_->write(context_, id, 0, content, Via::kHandle));
   }
@@ -143,6 +186,13 @@ class LibraryBackend final : public Backend {
   }
 
  private:
+  Task<Answer<ObjectId>> write_buffered(const Attributes& attributes, const std::string& content) {
+    LibraryFile file(*client_, context_, attributes);
+    Answer<void> answer = co_await file.write(content);
+    if (answer) answer = co_await file.sync();
+    co_return answer.map([&] { return attributes.id; });
+  }
+
   // Throws instead of returning a Failure, so that a lost directory never passes for an expected
   // ENOENT of a name in it.
   Task<ObjectId> resolve_directory(const Directory& directory) {

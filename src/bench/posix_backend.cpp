@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "runtime/file_descriptor.h"
 
 namespace tetherfs::bench {
 namespace {
@@ -51,11 +52,15 @@ Answer<Status> stat_descriptor(int descriptor) {
   return to_status(fstat(descriptor, &status), status);
 }
 
+int open_path(const std::string& path, int flags) {
+  return open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, kFileMode);
+}
+
 // Opens `path`, calls `use_descriptor` and closes it. A failure of close replaces a success.
 template <typename Function>
 auto with_open_file(const std::string& path, int flags, Function use_descriptor)
     -> decltype(use_descriptor(0)) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, kFileMode);
+  const int descriptor = open_path(path, flags);
   if (descriptor < 0) return get_last_failure();
   auto answer = use_descriptor(descriptor);
   if (close(descriptor) < 0 && answer) return get_last_failure();
@@ -77,11 +82,18 @@ Answer<FileData> read_content(int descriptor) {
   return file;
 }
 
-Answer<ObjectId> write_content(int descriptor, std::string_view content, bool is_synced) {
+Answer<void> write_all(int descriptor, std::string_view content) {
   while (!content.empty()) {
     const ssize_t byte_count = write(descriptor, content.data(), content.size());
     if (byte_count < 0) return get_last_failure();
     content.remove_prefix(byte_count);
+  }
+  return {};
+}
+
+Answer<ObjectId> write_content(int descriptor, std::string_view content, bool is_synced) {
+  if (const auto answer = write_all(descriptor, content); !answer) {
+    return tl::unexpected(answer.error());
   }
   if (is_synced && fsync(descriptor) < 0) return get_last_failure();
   return stat_descriptor(descriptor).map(&Status::id);
@@ -122,6 +134,28 @@ bool is_on_tetherfs(const std::string& path) {
   return false;
 }
 
+class PosixFile final : public SequentialWriter, public SequentialReader {
+ public:
+  explicit PosixFile(int descriptor) : descriptor_(descriptor) {}
+
+  Task<Answer<void>> write(std::string data) override {
+    co_return write_all(descriptor_.get(), data);
+  }
+
+  Task<Answer<void>> sync() override { co_return to_answer(fsync(descriptor_.get())); }
+
+  Task<Answer<std::string>> read(std::uint32_t length) override {
+    std::string data(length, '\0');
+    const ssize_t byte_count = ::read(descriptor_.get(), data.data(), data.size());
+    if (byte_count < 0) co_return get_last_failure();
+    data.resize(byte_count);
+    co_return data;
+  }
+
+ private:
+  runtime::FileDescriptor descriptor_;
+};
+
 class PosixBackend final : public Backend {
  public:
   explicit PosixBackend(std::string mount_point) : mount_point_(std::move(mount_point)) {}
@@ -146,6 +180,20 @@ class PosixBackend final : public Backend {
         with_open_file(mount_point_ + directory.path, O_RDONLY | O_DIRECTORY, read_pages);
     if (listing && has_snapshot_listings_) listing->mark_as_snapshot();
     co_return listing;
+  }
+
+  Task<Answer<std::unique_ptr<SequentialReader>>> open_reader(const Location& location) override {
+    const int descriptor = open_path(get_path(location), O_RDONLY);
+    if (descriptor < 0) co_return get_last_failure();
+    // With only one mount, the page cache may still hold what the writer wrote.
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+    co_return std::make_unique<PosixFile>(descriptor);
+  }
+
+  Task<Answer<std::unique_ptr<SequentialWriter>>> open_writer(const Location& location) override {
+    const int descriptor = open_path(get_path(location), O_WRONLY | O_CREAT | O_EXCL);
+    if (descriptor < 0) co_return get_last_failure();
+    co_return std::make_unique<PosixFile>(descriptor);
   }
 
   Task<Answer<ObjectId>> write_file(const Location& location, const std::string& content,

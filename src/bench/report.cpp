@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/escape.h"
+
 namespace tetherfs::bench {
 namespace {
 
@@ -26,8 +28,21 @@ double get_rate(std::uint64_t count, runtime::Duration duration) {
   return get_ratio(count, to_seconds(duration));
 }
 
+double get_megabytes_per_second(const Transfer& transfer) {
+  return get_rate(transfer.byte_count, transfer.duration) / 1e6;
+}
+
 double get_cpu_microseconds_per_operation(const BenchmarkResult& result) {
   return get_ratio(result.server_cpu_time->count(), result.statistics.operation_count);
+}
+
+// A description may quote a name that is not UTF-8.
+Json format_violations(const Statistics& statistics) {
+  Json descriptions = Json::array();
+  for (const std::string& description : statistics.violation_descriptions) {
+    descriptions.push_back(escape_name(description));
+  }
+  return descriptions;
 }
 
 Json format_timeline(const Statistics& statistics) {
@@ -63,19 +78,24 @@ std::string format_json_report(const BenchmarkOptions& options, const BenchmarkR
       {"max_ms", to_milliseconds(statistics.latencies.get_max())},
       {"longest_stall_ms", to_milliseconds(statistics.longest_stall)},
       {"violations", statistics.violation_count},
-      {"violation_descriptions", statistics.violation_descriptions},
+      {"violation_descriptions", format_violations(statistics)},
       {"operations_by_name", statistics.counts_by_name},
       {"cross_directory_rename_share", get_ratio(renames.cross_directory, renames.total)},
       {"directory_rename_share", get_ratio(renames.directory, renames.total)},
       {"replacing_rename_share", get_ratio(renames.replacing, renames.total)},
   };
+  if (result.bandwidth) {
+    report["written_bytes"] = result.bandwidth->write.byte_count;
+    report["read_bytes"] = result.bandwidth->read.byte_count;
+    report["write_mb_per_s"] = get_megabytes_per_second(result.bandwidth->write);
+    report["read_mb_per_s"] = get_megabytes_per_second(result.bandwidth->read);
+  }
   if (result.server_cpu_time) {
     report["cross_partition_rename_share"] = get_ratio(renames.cross_partition, renames.total);
     report["server_cpu_us_per_op"] = get_cpu_microseconds_per_operation(result);
   }
   if (!statistics.timeline.empty()) report["timeline"] = format_timeline(statistics);
-  // A description may quote a name that is not UTF-8.
-  return report.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
+  return report.dump(2) + '\n';
 }
 
 std::string format_text_report(const BenchmarkResult& result) {
@@ -91,6 +111,11 @@ std::string format_text_report(const BenchmarkResult& result) {
       to_milliseconds(latencies.get_quantile(0.5)), to_milliseconds(latencies.get_quantile(0.99)),
       to_milliseconds(latencies.get_max()), to_milliseconds(statistics.longest_stall),
       statistics.operation_count, to_seconds(statistics.elapsed), statistics.violation_count);
+  if (result.bandwidth) {
+    report += fmt::format("bandwidth      write {:.0f} MB/s, read {:.0f} MB/s\n",
+                          get_megabytes_per_second(result.bandwidth->write),
+                          get_megabytes_per_second(result.bandwidth->read));
+  }
   if (statistics.unstarted_count > 0) {
     report += fmt::format("never started  {} scheduled operations\n", statistics.unstarted_count);
   }

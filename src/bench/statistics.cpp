@@ -68,6 +68,7 @@ void Statistics::record_violation(std::string description, const OperationTimes&
 void Statistics::merge(const Statistics& other) {
   operation_count += other.operation_count;
   unstarted_count += other.unstarted_count;
+  byte_count += other.byte_count;
   for (const auto& [name, count] : other.counts_by_name) counts_by_name[name] += count;
   add_renames(renames, other.renames);
   latencies.merge(other.latencies);

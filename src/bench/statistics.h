@@ -52,6 +52,7 @@ struct Statistics {
 
   std::uint64_t operation_count = 0;
   std::uint64_t unstarted_count = 0;
+  std::uint64_t byte_count = 0;
   absl::btree_map<std::string_view, std::uint64_t> counts_by_name;
   RenameCounts renames;
   LatencyHistogram latencies;         // From the scheduled start. Includes unstarted operations.

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "bench/mix/mix.h"
 #include "bench/publish/publish.h"
+#include "bench/stream/stream.h"
 
 namespace tetherfs::bench {
 namespace {
@@ -18,6 +19,7 @@ constexpr std::size_t kClientsPerProject = 50;
 constexpr auto kWorkloadTypes = std::to_array<WorkloadType>({
     {"mix", create_mix_workload},
     {"publish", create_publish_workload},
+    {"stream", create_stream_workload, 4, kMaxFileBytes},
 });
 
 }  // namespace

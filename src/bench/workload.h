@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/limits.h"
 #include "bench/backend.h"
 #include "bench/client_pool.h"
 
@@ -29,6 +30,7 @@ struct Operation {
   // After a violation in a mutation the expected state is unknown, so the client stops.
   bool is_mutation = false;
   std::optional<RenameTraits> rename = std::nullopt;
+  std::uint64_t byte_count = 0;  // File data that counts toward a bandwidth.
 };
 
 // The generator and the expected state of one client. It has one operation in flight.
@@ -41,6 +43,10 @@ class WorkloadClient {
   // The caller awaits the result before it calls again. `elapsed` is the time since the start of
   // the measurement.
   virtual Operation generate_operation(runtime::Duration elapsed) = 0;
+  // Returns whether generate_operation has nothing left.
+  [[nodiscard]] virtual bool is_finished() const { return false; }
+  // Returns an operation that is measured after the client's last one, however its schedule ended.
+  virtual std::optional<Operation> generate_final_operation() { return std::nullopt; }
 };
 
 // The state that the clients of one run share.
@@ -52,6 +58,13 @@ class Workload {
   virtual void preload(ClientPool& pool, const Directory& root) = 0;
   // Called after preload. The workload and `context` outlive the result.
   [[nodiscard]] virtual std::unique_ptr<WorkloadClient> create_client(ClientContext& context) = 0;
+  // A workload that measures bandwidth returns a client for each context. These start when all
+  // clients of create_client have ended, and run without a schedule until they are finished.
+  [[nodiscard]] virtual std::unique_ptr<WorkloadClient> create_reader(ClientContext& /*context*/) {
+    return nullptr;
+  }
+  // Runs after the measurement, with the location of `root`. Throws Violation.
+  virtual Task<void> clean_up(Backend& /*backend*/, const Location& /*root*/) { co_return; }
 };
 
 struct WorkloadOptions {
@@ -70,6 +83,8 @@ struct WorkloadOptions {
 struct WorkloadType {
   std::string_view name;
   std::unique_ptr<Workload> (*create)(const WorkloadOptions& options);
+  std::size_t default_client_count = WorkloadOptions().client_count;
+  std::size_t max_content_bytes = kMaxReadFileBytes;
 };
 
 // Returns every registered workload.

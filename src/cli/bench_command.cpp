@@ -13,6 +13,7 @@
 
 #include <fmt/format.h>
 
+#include "base/escape.h"
 #include "base/limits.h"
 #include "bench/benchmark.h"
 #include "bench/library_backend.h"
@@ -20,7 +21,6 @@
 #include "bench/report.h"
 #include "cli/cluster_health.h"
 #include "cli/commands.h"
-#include "cli/escape.h"
 #include "cli/options.h"
 
 namespace tetherfs::cli {
@@ -31,6 +31,7 @@ struct BenchArguments {
   std::optional<std::filesystem::path> config_path;
   std::vector<std::filesystem::path> mount_points;
   bench::WorkloadOptions workload{.seed = std::random_device()()};
+  std::optional<std::size_t> client_count;
   bench::Schedule schedule;
   double seconds = 10;
   double timeout_seconds = 60;
@@ -76,6 +77,8 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
       .schedule = arguments.schedule,
       .thread_count = arguments.thread_count,
       .timeline_interval = std::chrono::milliseconds(arguments.timeline_milliseconds)};
+  options.workload.client_count =
+      arguments.client_count.value_or(options.workload_type.default_client_count);
   options.schedule.duration = to_duration(arguments.seconds);
   options.on_preloaded = [&arguments](const std::string& directory) {
     fmt::print(stderr, "Measuring {} in {} with seed {}\n", arguments.workload_name, directory,
@@ -90,7 +93,7 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
   }
   if (!arguments.mount_points.empty()) {
     options.create_backend = bench::make_posix_factory(arguments.mount_points);
-    options.thread_count = arguments.workload.client_count;
+    options.thread_count = options.workload.client_count;
   }
   return options;
 }
@@ -107,6 +110,12 @@ int run_bench(const BenchArguments& arguments) {
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
 
   const bench::BenchmarkOptions options = make_options(arguments);
+  if (const std::size_t limit = options.workload_type.max_content_bytes;
+      options.workload.content_bytes > limit) {
+    print_error(
+        fmt::format("--content-bytes: {} allows at most {}", arguments.workload_name, limit));
+    return kExitUsage;
+  }
   const bench::BenchmarkResult result = bench::run_benchmark(options);
   fmt::print("{}", arguments.is_json ? bench::format_json_report(options, result)
                                      : bench::format_text_report(result));
@@ -126,9 +135,8 @@ CLI::Option* add_number_option(CLI::App& command, const char* name, Value& value
 
 void add_load_options(CLI::App& command, BenchArguments& arguments) {
   bench::WorkloadOptions& workload = arguments.workload;
-  add_number_option(command, "--clients", workload.client_count, 1, 1e5,
-                    "Clients, each with one operation in flight")
-      ->capture_default_str();
+  add_number_option(command, "--clients", arguments.client_count, 1, 1e5,
+                    "Clients, each with one operation in flight; default 64, or 4 for stream");
   add_number_option(command, "--seconds", arguments.seconds, 0.001, 1e7,
                     "Duration of the measurement")
       ->capture_default_str();
@@ -138,8 +146,9 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
                     "Start this many operations per second, instead of one per answer");
   add_number_option(command, "--files", workload.file_count, 1, 1e10, "Files that mix preloads")
       ->capture_default_str();
-  add_number_option(command, "--content-bytes", workload.content_bytes, 0, kMaxInlineBytes,
-                    "Size of a new file: at most 512 for mix and 4096 for publish by default");
+  add_number_option(
+      command, "--content-bytes", workload.content_bytes, 0, kMaxFileBytes,
+      "Size of a new file; default at most 512 for mix, 4096 for publish, 512 MiB for stream");
   command
       .add_option("--seed", workload.seed, "Seed of the tree and the operations; default random")
       ->check(CLI::NonNegativeNumber)
@@ -187,7 +196,8 @@ void add_bench_command(CLI::App& app) {
   add_json_flag(command, arguments->is_json);
   set_examples(command, {"tetherfs bench mix --config client.toml --clients 256 --files 1000000",
                          "tetherfs bench mix --config client.toml --rate 50000 --timeline-ms 100",
-                         "tetherfs bench publish --mount /mnt/a --mount /mnt/b --json"});
+                         "tetherfs bench publish --mount /mnt/a --mount /mnt/b --json",
+                         "tetherfs bench stream --mount /mnt/a --mount /mnt/b --clients 8"});
   set_action(command, [arguments] { return run_bench(*arguments); });
 }
 

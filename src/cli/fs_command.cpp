@@ -1,23 +1,28 @@
 #include <algorithm>
+#include <cerrno>
+#include <cstdio>
 #include <filesystem>
 #include <iostream>
 #include <memory>
 #include <stdexcept>
 #include <string>
+#include <system_error>
 #include <type_traits>
 #include <vector>
 
 #include <fmt/format.h>
 
+#include "base/escape.h"
 #include "base/limits.h"
 #include "cli/commands.h"
-#include "cli/escape.h"
 #include "cli/options.h"
 #include "cli/process_credentials.h"
 #include "tetherfs/blocking_client.h"
 
 namespace tetherfs::cli {
 namespace {
+
+constexpr std::uint32_t kBlockBytes = kMebibyte;
 
 struct FsArguments {
   std::filesystem::path config_path;
@@ -50,17 +55,45 @@ void create_directory(BlockingClient& client, const FsArguments& arguments) {
   get_value(arguments.path, client.create_directory(parent, name));
 }
 
+// Returns fewer than `length` bytes only at the end of standard input.
+std::string read_input(std::size_t length) {
+  std::string data(length, '\0');
+  data.resize(std::fread(data.data(), 1, data.size(), stdin));
+  if (std::ferror(stdin) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot read standard input");
+  }
+  return data;
+}
+
 void create_file(BlockingClient& client, const FsArguments& arguments) {
-  // One byte more than the limit is enough for the server to refuse the file.
-  std::string content(kMaxInlineBytes + 1, '\0');
-  content.resize(std::cin.read(content.data(), std::ssize(content)).gcount());
-  const auto [parent, name] = resolve_parent(client, arguments.path);
-  get_value(arguments.path, client.create_file(parent, name, {.content = std::move(content)}));
+  const std::string& path = arguments.path;
+  const auto [parent, name] = resolve_parent(client, path);
+  const Attributes attributes =
+      get_value(path, client.create_file(parent, name, {.content = read_input(kMaxInlineBytes)}))
+          .attributes;
+  BlockingFile file = client.open_file(attributes);
+  for (std::uint64_t offset = attributes.size; std::feof(stdin) == 0; offset += kBlockBytes) {
+    get_value(path, file.write(offset, read_input(kBlockBytes)));
+  }
+  get_value(path, file.flush());
 }
 
 void print_file(BlockingClient& client, const FsArguments& arguments) {
-  const auto [parent, name] = resolve_parent(client, arguments.path);
-  fmt::print("{}", get_value(arguments.path, client.read_file(parent, name)).data);
+  const std::string& path = arguments.path;
+  const auto [parent, name] = resolve_parent(client, path);
+  const ObjectId id = get_value(path, client.lookup_entry(parent, name)).id;
+  const Attributes attributes = get_value(path, client.check_access(id, kAccessRead));
+  if (attributes.type != ObjectType::kFile) {
+    throw std::runtime_error(fmt::format("{}: not a regular file", escape_name(path)));
+  }
+  BlockingFile file = client.open_file(attributes);
+  for (std::uint64_t offset = 0;; offset += kBlockBytes) {
+    const std::string block = get_value(path, file.read(offset, kBlockBytes));
+    if (!std::cout.write(block.data(), std::ssize(block)).flush()) {
+      throw std::system_error(errno, std::generic_category(), "cannot write standard output");
+    }
+    if (block.size() < kBlockBytes) return;
+  }
 }
 
 void list_directory(BlockingClient& client, const FsArguments& arguments) {

@@ -7,8 +7,8 @@
 
 #include <fmt/format.h>
 
+#include "base/escape.h"
 #include "cli/commands.h"
-#include "cli/escape.h"
 #include "cli/options.h"
 #include "tetherfs/blocking_client.h"
 #include "tetherfs/handle.h"

@@ -70,6 +70,17 @@ TEST(BenchLibraryTest, PublishIsCorrectThroughKills) {
   expect_correct_runs_through_kills(TestCluster(), {"publish", "--threads=2"});
 }
 
+TEST(BenchLibraryTest, PublishesFilesOfSeveralChunks) {
+  expect_correct_run(
+      run_bench(TestCluster(),
+                {"publish", "--threads=2", "--content-bytes=5000000", "--operations=24"}, [] {}));
+}
+
+TEST(BenchLibraryTest, StreamIsCorrectThroughKills) {
+  expect_correct_runs_through_kills(TestCluster(),
+                                    {"stream", "--threads=2", "--content-bytes=9000000"});
+}
+
 TEST(BenchLibraryTest, FailsWithADescriptionWhenTheClusterStops) {
   const TestCluster cluster;
 
@@ -108,11 +119,13 @@ TEST(BenchLibraryTest, ListingOfSeveralPagesIsOneSnapshot) {
 }
 
 TEST(BenchCommandTest, RejectsBadArguments) {
-  for (const Arguments& arguments : {Arguments{"bench", "mix"},
-                                     {"bench", "unknown", "--config", "client.toml"},
-                                     {"bench", "mix", "--config", "client.toml", "--clients=0"},
-                                     {"bench", "mix", "--config", "client.toml", "--rate=0"},
-                                     {"bench", "mix", "--mount", "missing-directory"}}) {
+  for (const Arguments& arguments :
+       {Arguments{"bench", "mix"},
+        {"bench", "unknown", "--config", "client.toml"},
+        {"bench", "mix", "--config", "client.toml", "--clients=0"},
+        {"bench", "mix", "--config", "client.toml", "--rate=0"},
+        {"bench", "publish", "--mount", ".", "--content-bytes=2000000000"},
+        {"bench", "mix", "--mount", "missing-directory"}}) {
     const CommandResult result = run_tetherfs(arguments);
     EXPECT_EQ(result.exit_status, 2) << result;
   }
@@ -126,6 +139,12 @@ TEST_F(BenchMountTest, MixIsCorrectThroughKills) {
 
 TEST_F(BenchMountTest, PublishIsCorrectThroughKills) {
   expect_correct_runs_through_kills(*cluster, {"publish", "--mount", a, "--mount", b});
+}
+
+TEST_F(BenchMountTest, StreamIsCorrectThroughKillsAndLeavesNoFile) {
+  expect_correct_runs_through_kills(
+      *cluster, {"stream", "--mount", a, "--mount", b, "--content-bytes=9000000"});
+  EXPECT_TRUE(std::filesystem::is_empty(b));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "cluster/build_paths.h"
+#include "cluster/random_bytes.h"
 #include "cluster/test_cluster.h"
 
 namespace tetherfs::cluster_test {
@@ -42,12 +43,19 @@ TEST_F(FsCommandTest, PublishesListsAndRemovesFiles) {
   EXPECT_EQ(run_fs({"ls", "/"}).output, "");
 }
 
-TEST_F(FsCommandTest, RefusesAnOversizedFileInsteadOfTruncatingIt) {
-  const CommandResult result = run_fs({"put", "/big"}, std::string(2 * kMaxInlineBytes, 'x'));
+TEST_F(FsCommandTest, CopiesFilesOfAnySize) {
+  for (const std::size_t size : {std::size_t{0}, kMaxInlineBytes, kMaxInlineBytes + 1, kMebibyte,
+                                 kMaxInlineBytes + kMebibyte, 2 * kMaxChunkBytes + 3}) {
+    const std::string content = make_random_bytes(size, size);
+    const std::string path = std::to_string(size);
+    ASSERT_EQ(run_fs({"put", path}, content).exit_status, 0);
+    EXPECT_TRUE(compare_bytes(run_fs({"cat", path}).output, content));
+  }
+}
 
-  EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.error_output, HasSubstr("/big: file too large"));
-  EXPECT_THAT(run_fs({"cat", "/big"}).error_output, HasSubstr("/big: no such file"));
+TEST_F(FsCommandTest, PrintsOnlyRegularFiles) {
+  ASSERT_EQ(run_fs({"mkdir", "/run"}).exit_status, 0);
+  EXPECT_THAT(run_fs({"cat", "/run"}).error_output, HasSubstr("/run: not a regular file"));
 }
 
 }  // namespace

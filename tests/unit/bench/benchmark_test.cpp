@@ -81,6 +81,45 @@ TEST(PublishTest, ReadsEveryResultAndRemovesOldOnes) {
   EXPECT_LE(count_entries(benchmark.directory), 2 + 4 * kClientCount);
 }
 
+TEST(StreamTest, WritesSyncsReadsAndRemovesEachFile) {
+  constexpr std::size_t kClientCount = 3;
+  constexpr std::size_t kFileBytes = 2 * kMebibyte + 3;
+  LocalBenchmark benchmark("stream", kClientCount, 1000);
+  benchmark.options.workload.content_bytes = kFileBytes;
+
+  const BenchmarkResult result = run_benchmark(benchmark.options);
+
+  const auto report = nlohmann::json::parse(format_json_report(benchmark.options, result));
+  EXPECT_THAT(result.statistics.violation_descriptions, IsEmpty());
+  EXPECT_EQ(report.at("written_bytes"), kClientCount * kFileBytes);
+  EXPECT_EQ(report.at("read_bytes"), kClientCount * kFileBytes);
+  EXPECT_EQ(report.at("operations_by_name").at("fsync"), kClientCount);
+  const double megabytes = kClientCount * kFileBytes / 1e6;
+  EXPECT_NEAR(megabytes / report.at("write_mb_per_s").get<double>() +
+                  megabytes / report.at("read_mb_per_s").get<double>(),
+              report.at("seconds"), 1e-6);
+  EXPECT_EQ(count_entries(benchmark.directory), 0);
+}
+
+TEST(StreamTest, SyncsAndReadsAFileThatTheScheduleCutShort) {
+  const LocalBenchmark benchmark("stream", 1, 3);
+
+  BenchmarkResult result = run_benchmark(benchmark.options);
+
+  EXPECT_THAT(result.statistics.violation_descriptions, IsEmpty());
+  EXPECT_EQ(result.statistics.counts_by_name["fsync"], 1);
+  EXPECT_EQ(result.bandwidth.value_or(Bandwidth{}).read.byte_count, 2 * kMebibyte);
+}
+
+TEST(StreamTest, ReadsThroughTheNextMount) {
+  LocalBenchmark benchmark("stream", 1, 2);
+  const LocalBenchmark other("stream", 1, 2);
+  benchmark.options.create_backend = make_posix_factory({benchmark.directory, other.directory});
+
+  EXPECT_THAT(run_benchmark(benchmark.options).statistics.violation_descriptions,
+              testing::ElementsAre(testing::HasSubstr("open /bench-stream-")));
+}
+
 TEST(BenchmarkTest, RepeatsWithTheSameSeedInANewDirectory) {
   const LocalBenchmark benchmark("mix", 2, 1000);
 
@@ -128,6 +167,7 @@ TEST(ReportTest, JsonHasRatesLatenciesAndServerFigures) {
   EXPECT_EQ(report.at("max_ms"), 100);
   EXPECT_EQ(report.at("longest_stall_ms"), 30);
   EXPECT_EQ(report.at("violations"), 1);
+  EXPECT_EQ(report.at("violation_descriptions").at(0), R"(name \xff)");
   EXPECT_EQ(report.at("cross_partition_rename_share"), 1);
   EXPECT_EQ(report.at("server_cpu_us_per_op"), 1500);
   EXPECT_EQ(report.at("timeline").at(1).at("max_ms"), 100);

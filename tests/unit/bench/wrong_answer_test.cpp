@@ -21,9 +21,27 @@ struct Fault {
   std::function<void(FileData&)> alter_file;
   std::function<void(std::string&)> alter_symlink;
   std::function<void(std::vector<DirectoryEntry>&)> alter_page;
+  std::function<void(std::string& block, int block_index)> alter_block;
   std::string_view skipped_call;  // Reports success and has no effect.
   bool renames_by_link = false;   // Leaves the source name.
   bool fails_rename = false;
+};
+
+class FaultyReader final : public SequentialReader {
+ public:
+  FaultyReader(std::unique_ptr<SequentialReader> reader, const Fault& fault)
+      : reader_(std::move(reader)), fault_(fault) {}
+
+  Task<Answer<std::string>> read(std::uint32_t length) override {
+    auto answer = co_await reader_->read(length);
+    if (answer && fault_.alter_block) fault_.alter_block(*answer, block_count_++);
+    co_return answer;
+  }
+
+ private:
+  std::unique_ptr<SequentialReader> reader_;
+  const Fault& fault_;
+  int block_count_ = 0;
 };
 
 class FaultyBackend final : public Backend {
@@ -50,6 +68,14 @@ class FaultyBackend final : public Backend {
     auto answer = co_await backend_->list_directory(directory);
     if (answer && fault_.alter_page) fault_.alter_page(answer->pages.front());
     co_return answer;
+  }
+  Task<Answer<std::unique_ptr<SequentialReader>>> open_reader(const Location& location) override {
+    auto answer = co_await backend_->open_reader(location);
+    if (!answer) co_return answer;
+    co_return std::make_unique<FaultyReader>(std::move(*answer), fault_);
+  }
+  Task<Answer<std::unique_ptr<SequentialWriter>>> open_writer(const Location& location) override {
+    return backend_->open_writer(location);
   }
   Task<Answer<ObjectId>> write_file(const Location& location, const std::string& content,
                                     WriteOptions options) override {
@@ -111,6 +137,7 @@ TEST_P(WrongAnswerTest, IsReportedAsViolation) {
     return std::make_unique<FaultyBackend>(factory(loop, index), GetParam().fault);
   };
   if (GetParam().workload == "publish") benchmark.options.schedule.operation_limit = 40;
+  if (GetParam().workload == "stream") benchmark.options.workload.content_bytes = 2 * kMebibyte;
 
   const Statistics statistics = run_benchmark(benchmark.options).statistics;
 
@@ -142,6 +169,22 @@ void repeat_entry(std::vector<DirectoryEntry>& page) { page.push_back(page.front
 void add_entry(std::vector<DirectoryEntry>& page) { page.push_back({.name = "task-7-1.out"}); }
 void change_entry_ids(std::vector<DirectoryEntry>& page) {
   for (DirectoryEntry& entry : page) entry.id = kRootId;
+}
+
+void flip_byte_of_second_block(std::string& block, int block_index) {
+  if (block_index == 1) block.at(5) ^= 1;
+}
+void truncate_second_block(std::string& block, int block_index) {
+  if (block_index == 1) block.clear();
+}
+void extend_file(std::string& block, int /*block_index*/) {
+  if (block.empty()) block = "x";
+}
+Fault repeat_first_block() {
+  return {.alter_block = [first = std::string()](std::string& block, int block_index) mutable {
+    if (block_index == 0) first = block;
+    block = first;
+  }};
 }
 
 std::vector<FaultCase> get_fault_cases() {
@@ -184,6 +227,17 @@ std::vector<FaultCase> get_fault_cases() {
       {"PublishEntryId", "publish", {.alter_page = change_entry_ids}, "expected id"},
       {"PublishLostRename", "publish", {.skipped_call = "rename"}, "expected success"},
       {"PublishLostUnlink", "publish", {.skipped_call = "unlink"}, "rename or removal"},
+      {"StreamContent",
+       "stream",
+       {.alter_block = flip_byte_of_second_block},
+       "differs at offset 1048581"},
+      {"StreamRepeatedBlock", "stream", repeat_first_block(), "content differs"},
+      {"StreamShortFile",
+       "stream",
+       {.alter_block = truncate_second_block},
+       "length 2097152, got 1048576"},
+      {"StreamLongFile", "stream", {.alter_block = extend_file}, "length 2097152, got 2097153"},
+      {"StreamLostUnlink", "stream", {.skipped_call = "unlink"}, "cleanup /bench-stream-"},
   };
 }
 

@@ -1,4 +1,4 @@
-#include "cli/escape.h"
+#include "base/escape.h"
 
 #include <algorithm>
 #include <cwchar>
@@ -7,7 +7,7 @@
 
 #include <fmt/format.h>
 
-namespace tetherfs::cli {
+namespace tetherfs {
 namespace {
 
 // Returns the size of the printable character at the start of `text`, or 0 if there is none.
@@ -45,4 +45,4 @@ std::string escape_name(std::string_view name) {
   return escaped;
 }
 
-}  // namespace tetherfs::cli
+}  // namespace tetherfs
