@@ -15,6 +15,7 @@ namespace {
 constexpr std::size_t kDefaultCacheMebibytes = 1024;
 constexpr std::size_t kMaxMebibytes = std::size_t{1} << 24;
 constexpr std::size_t kSegmentsPerLogBudget = 8;
+constexpr int kMaxDuplicateDelayMilliseconds = 1000;
 
 spdlog::level::level_enum get_log_level(const ConfigTable& table) {
   if (!table.has_key("log_level")) return ServerConfig{}.log_level;
@@ -46,9 +47,10 @@ void load_budgets(const ConfigTable& table, ServerConfig& config) {
 }  // namespace
 
 ServerConfig load_server_config(const std::filesystem::path& path) {
-  const ConfigTable table = ConfigTable::load(
-      path, {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
-             "cache_mebibytes", "wal_mebibytes", "log_level", "feature_version"});
+  const ConfigTable table =
+      ConfigTable::load(path, {"file_system_id", "server_id", "listen_address", "data_directory",
+                               "key_file", "cores", "cache_mebibytes", "wal_mebibytes", "log_level",
+                               "feature_version", "test_duplicate_delay_ms"});
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
@@ -65,6 +67,10 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   config.options.feature_version =
       table.get_integer<std::uint32_t>("feature_version", protocol::kMinFeatureVersion,
                                        protocol::kMaxFeatureVersion, protocol::kMaxFeatureVersion);
+  if (table.has_key("test_duplicate_delay_ms")) {
+    config.options.duplicate_request_delay = std::chrono::milliseconds(
+        table.get_integer<int>("test_duplicate_delay_ms", 0, kMaxDuplicateDelayMilliseconds));
+  }
   load_budgets(table, config);
   return config;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 
 #include "chunk/options.h"
 #include "control/options.h"
@@ -32,6 +33,10 @@ struct ServerOptions {
 
   // A forwarded request that is unanswered for this long gets Error::kInterrupted.
   runtime::Duration forward_timeout = std::chrono::seconds(10);
+
+  // For fault tests. If set, the partitions send each request to another group twice, this far
+  // apart.
+  std::optional<runtime::Duration> duplicate_request_delay;
 };
 
 }  // namespace tetherfs::server

@@ -50,7 +50,11 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                     router_, options.bulk_pool),
       dispatcher_(loop_, pool_, router_, identity, options.forward_timeout),
       space_tracker_(loop_, router_, identity.endpoint.server, runtime.get_disk_space),
-      metadata_(metadata::create_service(loop_, router_, chunk_client_, cluster_map_,
+      duplicating_caller_(options.duplicate_request_delay
+                              ? std::make_unique<DuplicatingCaller>(
+                                    loop_, router_, *options.duplicate_request_delay)
+                              : nullptr),
+      metadata_(metadata::create_service(loop_, get_metadata_caller(), chunk_client_, cluster_map_,
                                          add_space_check(options.metadata, space_tracker_))),
       chunk_context_{.loop = loop_,
                      .server = identity.endpoint.server,
@@ -101,6 +105,11 @@ std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
   dispatcher_.add_group(replica, make_handler(*partition));
   partitions_.emplace(replica.get_group(), partition.get());
   return partition;
+}
+
+rpc::Caller& Shard::get_metadata_caller() {
+  if (duplicating_caller_) return *duplicating_caller_;
+  return router_;
 }
 
 Task<void> Shard::release_state_machine(GroupId group) {
@@ -199,6 +208,9 @@ proto::ShardStatus Shard::get_status() const {
 
   std::map<std::string, std::uint64_t> counters = {
       {"requests", request_count_}, {"requests_forwarded", dispatcher_.get_forwarded_count()}};
+  if (duplicating_caller_) {
+    counters["duplicates_executed"] = duplicating_caller_->get_executed_count();
+  }
   counters.merge(replicas_.get_counters().to_map());
   counters.merge(metadata_->get_counters());
   counters.merge(chunk_context_.counters.to_map());

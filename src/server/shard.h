@@ -19,6 +19,7 @@
 #include "rpc/rpc_server.h"
 #include "runtime/task_scope.h"
 #include "server/dispatcher.h"
+#include "server/duplicating_caller.h"
 #include "server/map_distribution.h"
 #include "server/options.h"
 #include "server/server.h"
@@ -59,6 +60,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
  private:
   [[nodiscard]] std::unique_ptr<replication::StateMachine> create_state_machine(
       replication::Replica& replica);
+  [[nodiscard]] rpc::Caller& get_metadata_caller();
   Task<void> release_state_machine(GroupId group) override;
   Task<void> remove_files(GroupId group) override;
   void offer_applied_map(const proto::ClusterMap& cluster_map);
@@ -79,6 +81,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   rpc::ClusterChunkClient chunk_client_;
   Dispatcher dispatcher_;
   SpaceTracker space_tracker_;
+  std::unique_ptr<DuplicatingCaller> duplicating_caller_;  // Null except in fault tests.
   std::unique_ptr<metadata::Service> metadata_;
   std::map<GroupId, const metadata::Partition*> partitions_;  // Owned by their replicas.
   chunk::ShardContext chunk_context_;

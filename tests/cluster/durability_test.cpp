@@ -1,7 +1,6 @@
 // An acknowledged operation survives the crash of any minority, and a retried one applies once.
 #include <atomic>
 #include <deque>
-#include <future>
 #include <map>
 #include <string>
 
@@ -9,6 +8,7 @@
 
 #include "base/limits.h"
 #include "cluster/fault_fixture.h"
+#include "cluster/lost_reply.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -147,21 +147,7 @@ class LostReplyTest : public testing::Test {
 
   template <typename Operation>
   auto run_with_lost_reply(Operation operation) {
-    std::atomic<int> leader = 0;
-    proxy_.discard_frames([&](const ClusterProxy::Frame& frame) {
-      const proto::Response& response = frame.envelope.response();
-      if (frame.opener != 0 || !response.has_mutation()) return false;
-      leader =
-          response.leader_hint() != 0 ? static_cast<int>(response.leader_hint()) : frame.server;
-      return true;
-    });
-    auto result = std::async(std::launch::async, operation);
-    EXPECT_TRUE(wait_until([&] { return leader != 0; }));
-    cluster_.kill_server(leader);
-    proxy_.heal();
-    result.wait();
-    cluster_.start();
-    return get_value(result.get());
+    return get_value(cluster_test::run_with_lost_reply(cluster_, proxy_, operation));
   }
 
   TestCluster cluster_{3, {"--partitions", "3"}};

@@ -46,7 +46,7 @@ class SharedMapping {
 // The parameter is the size of the data: inline, or several chunks.
 class MountFileTest : public MountTest, public testing::WithParamInterface<std::size_t> {
  protected:
-  MountFileTest() : MountTest({"--orphan-grace-seconds", "3"}) {}
+  using MountTest::MountTest;
 
   // Returns an open file that holds `first`, which may still be buffered.
   [[nodiscard]] FileDescriptor create_open_file(const fs::path& path, int mode = O_WRONLY) const {
@@ -59,7 +59,14 @@ class MountFileTest : public MountTest, public testing::WithParamInterface<std::
   const std::string second = make_random_bytes(GetParam(), 2);
 };
 
-INSTANTIATE_TEST_SUITE_P(Sizes, MountFileTest, testing::Values(5000, 2 * kMaxChunkBytes + 5000));
+class MountOrphanFileTest : public MountFileTest {
+ protected:
+  MountOrphanFileTest() : MountFileTest({"--orphan-grace-seconds", "3"}) {}
+};
+
+const auto all_sizes = testing::Values(5000, 2 * kMaxChunkBytes + 5000);
+INSTANTIATE_TEST_SUITE_P(Sizes, MountFileTest, all_sizes);
+INSTANTIATE_TEST_SUITE_P(Sizes, MountOrphanFileTest, all_sizes);
 
 TEST_P(MountFileTest, ReopenSeesAppendsOverwritesAndTruncation) {
   write_text_file(a / "f", first);
@@ -133,7 +140,7 @@ TEST_P(MountFileTest, WritesContinueAfterARestartOfAllServers) {
   EXPECT_TRUE(compare_bytes(read_content(b / "f"), first + second));
 }
 
-TEST_P(MountFileTest, UnlinkedFileKeepsItsDataBeyondTheGracePeriod) {
+TEST_P(MountOrphanFileTest, UnlinkedFileKeepsItsDataBeyondTheGracePeriod) {
   fs::create_directory(a / "d");
   const FileDescriptor writer = create_open_file(a / "d/f");
   const FileDescriptor reader = open_file(b / "d/f", O_RDONLY);
@@ -148,6 +155,18 @@ TEST_P(MountFileTest, UnlinkedFileKeepsItsDataBeyondTheGracePeriod) {
   EXPECT_EQ(get_errno(fsync(writer.get())), 0);
   EXPECT_TRUE(compare_bytes(read_content(reader), first + second));
   EXPECT_THAT(list_names(b), IsEmpty());
+}
+
+TEST_P(MountFileTest, AppendsInTurnKeepTheirOrder) {
+  const FileDescriptor file_a = open_file(a / "log", O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor file_b = open_file(b / "log", O_WRONLY | O_APPEND);
+  std::string expected;
+  for (int index = 0; index < 10; ++index) {
+    const std::string line = fmt::format("{:{}}\n", index, GetParam() / 50);
+    ASSERT_EQ(try_write(index % 2 == 0 ? file_a : file_b, line), 0);
+    expected += line;
+  }
+  EXPECT_TRUE(compare_bytes(read_content(a / "log"), expected));
 }
 
 TEST_P(MountFileTest, AppendedLinesStayWhole) {

@@ -1,11 +1,14 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <map>
 #include <thread>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
 
+#include "cluster/command_matchers.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 
@@ -92,6 +95,51 @@ TEST_F(MountVisibilityTest, KeepsNamesByteForByte) {
   EXPECT_THAT(list_names(b), UnorderedElementsAreArray(names));
   for (const std::string& name : names) EXPECT_EQ(read_content(b / name), name);
   EXPECT_EQ(try_open(a / std::string(256, 'n'), O_CREAT), ENAMETOOLONG);
+}
+
+TEST_F(MountVisibilityTest, CommandsAcceptAnyNameAndEscapeItInTheirOutput) {
+  const std::map<std::string, std::string> outputs_by_name = {
+      {std::string(255, 'n'), std::string(255, 'n')},
+      {"\xff\xfe", R"(\xff\xfe)"},
+      {"line\nbreak", R"(line\x0abreak)"},
+      {"case", "case"},
+      {"CASE", "CASE"},
+      {"\xc3\xa9", "\xc3\xa9"},
+      {"e\xcc\x81", "e\xcc\x81"}};
+  const auto run = [&](const char* command, const char* subcommand, const std::string& operand) {
+    return run_tetherfs({command, subcommand, "--config", cluster->get_client_config(), operand});
+  };
+  for (const auto& [name, output] : outputs_by_name) {
+    write_text_file(a / name, name);
+    EXPECT_THAT(run("fs", "ls", "/"), has_output(output + "\n"));
+    EXPECT_THAT(run("fs", "cat", name), has_output(name));
+    const std::string handle = run("handle", "get", "/" + name).output;
+    EXPECT_THAT(run("handle", "resolve", handle.substr(0, handle.find('\n'))),
+                has_output("/" + output + "\n"));
+    fs::remove(a / name);
+    EXPECT_THAT(run("fs", "cat", name), has_failure(1, output + ": no such file"));
+  }
+}
+
+// `publish` reports an unknown name in its output directory as a violation.
+TEST_F(MountVisibilityTest, JsonOutputEscapesNames) {
+  Process bench(make_tetherfs_command(
+      {"bench", "publish", "--mount", a, "--clients=1", "--seconds=600", "--json"}));
+  ASSERT_TRUE(wait_until([&] { return !fs::is_empty(b); }));
+  const fs::path run_directory = b / list_names(b).front();
+  const fs::path output_directory = run_directory / "output-0";
+  ASSERT_TRUE(wait_until([&] { return fs::exists(output_directory); }));
+  write_text_file(output_directory / "\xff\n\"", "");
+  // The directory is listed after every fourth result, and a result changes it at most three times.
+  for (int change_count = 0; change_count < 18; ++change_count) {
+    const std::vector<std::string> names = list_names(output_directory);
+    ASSERT_TRUE(wait_until([&] { return list_names(output_directory) != names; }));
+  }
+  fs::rename(run_directory, b / "moved");  // The next mutation fails, which ends the run.
+
+  const auto report = nlohmann::json::parse(bench.wait_for_exit().output);
+  EXPECT_THAT(report.at("violation_descriptions").at(0).get<std::string>(),
+              testing::HasSubstr(R"(\xff\x0a" is listed)"));
 }
 
 }  // namespace
