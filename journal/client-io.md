@@ -32,8 +32,10 @@ For a file, one lookup finds the object to flush. For a directory the options we
 | List the moved subtree | Costs its size on every rename |
 
 The barrier flushes every file, and lists the subtree only if some flush has failed or has taken
-100 ms. The lookup and the rename are two steps, so the barrier misses a file that another client
-moves to the source name between them.
+100 ms. The lookup and the rename are two steps. The first version missed a file that another client
+moved to the source name between them, so the rename now names the object that was flushed, and the
+client starts again if the partition finds another. A file with a slow or failed flush is still missed
+if another client moves it into the subtree after the search has passed.
 
 FUSE does not report `mmap`. Every cached `O_RDWR` descriptor therefore counts as unflushed, and the
 barrier calls `fuse_lowlevel_notify_inval_inode`, which writes dirty pages back one at a time through

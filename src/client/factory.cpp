@@ -97,14 +97,9 @@ class ClusterClient final : public Client {
   Task<Result<void>> rename(Context context, ObjectId source_directory, std::string source_name,
                             ObjectId target_directory, std::string target_name,
                             RenameMode mode) override {
-    const Call call = start_call(context);
-    auto flushed = co_await flush_entry(session_, files_, call, source_directory, source_name);
-    if (flushed && mode == RenameMode::kExchange) {
-      flushed = co_await flush_entry(session_, files_, call, target_directory, target_name);
-    }
-    if (!flushed) co_return flushed;
-    co_return co_await client::rename(session_, call, source_directory, std::move(source_name),
-                                      target_directory, std::move(target_name), mode);
+    return flush_and_rename(session_, files_, start_call(context),
+                            {.directory = source_directory, .name = std::move(source_name)},
+                            {.directory = target_directory, .name = std::move(target_name)}, mode);
   }
   Task<Result<Attributes>> get_attributes(Context context, ObjectId object, Via via) override {
     return merge_attributes(client::get_attributes(session_, start_call(context), object, via));

@@ -121,20 +121,21 @@ Task<Result<void>> remove_entry(Session& session, Call call, ObjectId directory,
   co_return co_await mutate_directory(session, call, directory, std::move(mutation));
 }
 
-Task<Result<void>> rename(Session& session, Call call, ObjectId source_directory,
-                          std::string source_name, ObjectId target_directory,
-                          std::string target_name, RenameMode mode) {
-  if (std::max(source_name.size(), target_name.size()) > kMaxNameBytes) {
+Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, RenamedEntry target,
+                          RenameMode mode) {
+  if (std::max(source.name.size(), target.name.size()) > kMaxNameBytes) {
     co_return Error::kNameTooLong;
   }
   proto::Mutation mutation;
   proto::RenameRequest& request = *mutation.mutable_rename();
-  request.set_source_directory(to_underlying(source_directory));
-  request.set_source_name(std::move(source_name));
-  request.set_target_directory(to_underlying(target_directory));
-  request.set_target_name(std::move(target_name));
+  request.set_source_directory(to_underlying(source.directory));
+  request.set_source_name(std::move(source.name));
+  request.set_target_directory(to_underlying(target.directory));
+  request.set_target_name(std::move(target.name));
   request.set_mode(to_underlying(mode));
-  co_return co_await mutate_directory(session, call, source_directory, std::move(mutation));
+  if (source.expected_object) request.set_expected_source(to_underlying(*source.expected_object));
+  if (target.expected_object) request.set_expected_target(to_underlying(*target.expected_object));
+  co_return co_await mutate_directory(session, call, source.directory, std::move(mutation));
 }
 
 Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "client/session.h"
@@ -22,9 +23,14 @@ Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId objec
 // Implements unlink and remove_directory.
 Task<Result<void>> remove_entry(Session& session, Call call, ObjectId directory, std::string name,
                                 bool is_directory);
-Task<Result<void>> rename(Session& session, Call call, ObjectId source_directory,
-                          std::string source_name, ObjectId target_directory,
-                          std::string target_name, RenameMode mode);
+struct RenamedEntry {
+  ObjectId directory{};
+  std::string name;
+  // The rename fails with Error::kWouldBlock if the entry exists and names another object.
+  std::optional<ObjectId> expected_object;
+};
+Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, RenamedEntry target,
+                          RenameMode mode);
 // A truncation requires `lease`, as in WriteRequest.
 Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,
                                         AttributeChanges changes, Via via, std::uint64_t lease);

@@ -102,19 +102,38 @@ class DirectoryBarrier {
   runtime::TaskScope scope_;
 };
 
-}  // namespace
-
+// Sets `moved.expected_object` to the object that was flushed. Succeeds if the entry cannot be
+// looked up, so that the rename finds the error.
 Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& call,
-                               ObjectId directory, const std::string& name) {
+                               RenamedEntry& moved) {
+  moved.expected_object.reset();
   if (files.get_unflushed_files().empty()) co_return {};
-  const auto entry = co_await lookup_entry(session, call, directory, name);
+  const auto entry = co_await lookup_entry(session, call, moved.directory, moved.name);
   if (entry.has_error(Error::kUnavailable)) co_return entry.error();
+  // No object has the id 0, so the rename expects that the entry is still absent.
+  if (entry.has_error(Error::kNotFound)) moved.expected_object = ObjectId{};
   if (!entry) co_return {};
+  moved.expected_object = entry->id;
   if (entry->type != ObjectType::kDirectory) {
     co_return co_await files.flush_for_publication(call, entry->id);
   }
   DirectoryBarrier barrier(session, files, call);
   co_return co_await barrier.run(entry->id);
+}
+
+}  // namespace
+
+Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
+                                    RenamedEntry source, RenamedEntry target, RenameMode mode) {
+  while (true) {
+    auto status = co_await flush_entry(session, files, call, source);
+    if (status && mode == RenameMode::kExchange) {
+      status = co_await flush_entry(session, files, call, target);
+    }
+    if (!status) co_return status;
+    status = co_await rename(session, call, source, target, mode);
+    if (!status.has_error(Error::kWouldBlock)) co_return status;
+  }
 }
 
 }  // namespace tetherfs::client

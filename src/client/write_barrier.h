@@ -1,15 +1,15 @@
 #pragma once
 
-#include <string>
-
 #include "client/file_table.h"
+#include "client/mutations.h"
 
 namespace tetherfs::client {
 
-// Stores this client's writes to what the entry names: a file, or every file below a directory.
-// Fails if one of those writes was lost, now or earlier. Sends no request if the client has no
-// unflushed file. Succeeds if the entry cannot be looked up, so that the rename finds the error.
-Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& call,
-                               ObjectId directory, const std::string& name);
+// Stores this client's writes to what the rename moves, a file or every file below a directory, and
+// then renames. Fails if one of those writes was lost, now or earlier. Starts again if another
+// client has changed a moved entry meanwhile. Sends only the rename if the client has no unflushed
+// file.
+Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
+                                    RenamedEntry source, RenamedEntry target, RenameMode mode);
 
 }  // namespace tetherfs::client

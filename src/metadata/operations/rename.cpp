@@ -58,6 +58,9 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   if (!source_entry) return source_entry.error();
   const auto moved = get_target(*source_entry);
   if (!moved) return Error::kNotFound;
+  if (request.has_expected_source() && moved->id != ObjectId{request.expected_source()}) {
+    return Error::kWouldBlock;
+  }
 
   // Both steps run before either result is used, so that they are prepared in one round.
   const auto target_step = execution.run_step(make_set_entry_step(target, moved));
@@ -66,6 +69,10 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   const proto::EntryState& target_entry = target_step->entry();
   const auto displaced = get_target(target_entry);
 
+  if (displaced && request.has_expected_target() &&
+      displaced->id != ObjectId{request.expected_target()}) {
+    return Error::kWouldBlock;
+  }
   if (displaced && mode == RenameMode::kNoReplace) return Error::kExists;
   if (!displaced && mode == RenameMode::kExchange) return Error::kNotFound;
   if (displaced && displaced->id == moved->id) {

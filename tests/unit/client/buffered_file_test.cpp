@@ -255,6 +255,18 @@ TEST_F(BufferedFileTest, RenameLinkAndAttributeChangesFollowEarlierWrites) {
               ElementsAre(true, false, true, false, true, false, true, false, true, false));
 }
 
+TEST_F(BufferedFileTest, RenameFlushesAFileThatReplacedItsSourceAfterTheLookup) {
+  ASSERT_TRUE(write(*file));
+  proto::Response& old_entry = script.emplace_back();
+  encode_entry({kNested, "file", kOther, ObjectType::kFile},
+               *old_entry.mutable_query()->mutable_lookup()->mutable_entry());
+  script.push_back(make_error(Error::kWouldBlock));
+  ASSERT_TRUE(rename(kNested, "file"));
+  EXPECT_EQ(ObjectId{requests.at(1).mutation().rename().expected_source()}, kOther);
+  ASSERT_THAT(list_write_flags(), ElementsAre(true, false));
+  EXPECT_EQ(ObjectId{mutations.back().rename().expected_source()}, kFile);
+}
+
 TEST_F(BufferedFileTest, LostWriteFailsEveryPublicationUntilTruncation) {
   write_errors[kFile] = Error::kNoSpace;
   ASSERT_TRUE(write(*file));

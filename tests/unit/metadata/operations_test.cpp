@@ -42,6 +42,26 @@ TEST_F(OperationsTest, RenameBetweenLinksOfOneObjectChangesNothing) {
   EXPECT_EQ(get_attributes(file).value(), expected);
 }
 
+TEST_F(OperationsTest, RenameRefusesAnEntryThatNamesAnUnexpectedObject) {
+  const ObjectId directory = create(make_mkdir(kRootId, "directory", 1));
+  const ObjectId source = create(make_create(kRootId, "source"));
+  const ObjectId target = create(make_create(directory, "target"));
+  const auto exchange = [&](ObjectId expected_source, ObjectId expected_target) {
+    proto::Request request =
+        make_rename(kRootId, "source", directory, "target", RenameMode::kExchange);
+    proto::RenameRequest& rename = *request.mutable_mutation()->mutable_rename();
+    rename.set_expected_source(to_underlying(expected_source));
+    rename.set_expected_target(to_underlying(expected_target));
+    return send(std::move(request));
+  };
+  EXPECT_TRUE(exchange(ObjectId{}, target).has_error(Error::kWouldBlock));
+  EXPECT_TRUE(exchange(source, source).has_error(Error::kWouldBlock));
+  EXPECT_EQ(lookup(kRootId, "source").value(), source);
+  EXPECT_EQ(count_transaction_records(), 0);
+  EXPECT_TRUE(exchange(source, target));
+  EXPECT_EQ(lookup(kRootId, "source").value(), target);
+}
+
 TEST_F(OperationsTest, ExchangeUpdatesSubdirectoryCounts) {
   const ObjectId left = create(make_mkdir(kRootId, "left", 1));
   const ObjectId right = create(make_mkdir(kRootId, "right", 2));
