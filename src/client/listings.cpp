@@ -12,6 +12,9 @@
 namespace tetherfs::client {
 namespace {
 
+// All readers of a client together read ahead this many times ListingOptions::max_read_ahead_bytes.
+constexpr std::size_t kClientReadAheadFactor = 4;
+
 proto::ReadDirectoryRequest make_request(ObjectId directory, std::uint64_t after_cookie,
                                          std::uint32_t max_entries) {
   proto::ReadDirectoryRequest request;
@@ -52,6 +55,9 @@ class SnapshotReader final : public DirectoryReader {
         context_(std::move(context)),
         max_read_ahead_bytes_(options.max_read_ahead_bytes),
         next_request_(make_request(directory, options.after_cookie, options.max_page_entries)) {}
+  SnapshotReader(const SnapshotReader&) = delete;
+  SnapshotReader& operator=(const SnapshotReader&) = delete;
+  ~SnapshotReader() override { session_.get_listing_byte_count() -= buffered_bytes_; }
 
   Task<Result<DirectoryPage>> read_page() override {
     while (pages_.empty()) {
@@ -62,7 +68,9 @@ class SnapshotReader final : public DirectoryReader {
     }
     FetchedPage fetched = std::move(pages_.front());
     pages_.pop_front();
-    buffered_bytes_ -= get_byte_count(fetched.page);
+    const std::size_t byte_count = get_byte_count(fetched.page);
+    buffered_bytes_ -= byte_count;
+    session_.get_listing_byte_count() -= byte_count;
     is_snapshot_ = fetched.is_snapshot;
     start_fetching();
     co_return std::move(fetched.page);
@@ -80,9 +88,14 @@ class SnapshotReader final : public DirectoryReader {
     if (!is_fetching_) scope_.spawn(fetch_pages());
   }
 
+  [[nodiscard]] bool may_read_ahead() const {
+    return buffered_bytes_ < max_read_ahead_bytes_ &&
+           session_.get_listing_byte_count() / kClientReadAheadFactor < max_read_ahead_bytes_;
+  }
+
   Task<void> fetch_pages() {
     is_fetching_ = true;
-    while (!has_fetched_all_ && (pages_.empty() || buffered_bytes_ < max_read_ahead_bytes_)) {
+    while (!has_fetched_all_ && (pages_.empty() || may_read_ahead())) {
       const auto reply =
           co_await fetch_page(session_, session_.start_call(context_), next_request_);
       progress_.notify_all();
@@ -103,8 +116,10 @@ class SnapshotReader final : public DirectoryReader {
     next_request_.set_after_cookie(reply.last_cookie());
     has_fetched_all_ = reply.is_last();
     if (reply.entries().empty() && !reply.is_last()) return;
-    buffered_bytes_ +=
+    const std::size_t byte_count =
         get_byte_count(pages_.emplace_back(decode_page(reply), has_one_version_).page);
+    buffered_bytes_ += byte_count;
+    session_.get_listing_byte_count() += byte_count;
   }
 
   Session& session_;

@@ -33,6 +33,9 @@ class Session {
   [[nodiscard]] FileSystemId get_file_system() const { return file_system_; }
   [[nodiscard]] std::uint64_t get_client_id() const { return client_id_; }
 
+  // Returns the memory in the pages that all DirectoryReaders have fetched and not yet returned.
+  [[nodiscard]] std::size_t& get_listing_byte_count() { return listing_byte_count_; }
+
   [[nodiscard]] Call start_call(Context context) const;
 
   // Fetches the placement map unless the session has one. Concurrent callers share one fetch.
@@ -68,6 +71,7 @@ class Session {
   rpc::Router router_;
   rpc::ClusterChunkClient chunks_;
   RequestSequencer sequencer_;
+  std::size_t listing_byte_count_ = 0;
   bool is_fetching_map_ = false;
 };
 

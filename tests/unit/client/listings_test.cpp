@@ -65,6 +65,22 @@ TEST_F(DirectoryReaderTest, BoundsItsReadAheadAndReportsAnotherVersion) {
   }
 }
 
+TEST_F(DirectoryReaderTest, ReadersOfOneClientShareAReadAheadLimit) {
+  std::vector<std::unique_ptr<DirectoryReader>> readers;
+  const auto count_requests_of_new_reader = [&] {
+    requests.clear();
+    readers.push_back(
+        client->open_directory({}, kRootId, {.max_read_ahead_bytes = 3 * sizeof(DirectoryEntry)}));
+    EXPECT_EQ(read_cookie(*readers.back()), 1);
+    return requests.size();
+  };
+  for (int index = 0; index < 4; ++index) EXPECT_EQ(count_requests_of_new_reader(), 4);
+  EXPECT_EQ(count_requests_of_new_reader(), 2);
+  EXPECT_EQ(read_cookie(*readers.back()), 2);
+  readers.clear();
+  EXPECT_EQ(count_requests_of_new_reader(), 4);
+}
+
 TEST_F(DirectoryReaderTest, ContinuesAfterAnError) {
   const auto reader = client->open_directory({}, kRootId, {.after_cookie = 4});
   script.push_back(make_error(Error::kAccessDenied));
