@@ -44,8 +44,8 @@ Task<Reply> open_object(Upcall upcall, ObjectId id, int flags) {
 // file, so it neither checks its permissions nor truncates it.
 Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing, int flags) {
   if (existing.type == ObjectType::kDirectory) co_return Error::kIsDirectory;
-  // ESTALE makes the kernel look the name up again and follow the link.
-  if (existing.type == ObjectType::kSymlink) co_return Error::kStale;
+  // The kernel accepts only a regular file in this reply. ESTALE makes it look the name up again.
+  if (existing.type != ObjectType::kFile) co_return Error::kStale;
   const auto file = co_await upcall.get_client().check_access(upcall.get_context(), existing.id,
                                                               to_access_mask(flags));
   if (!file) co_return file;

@@ -136,6 +136,19 @@ TEST_F(MountRaceTest, ConcurrentCreatesOpenOneFileUnlessExclusive) {
   }
 }
 
+TEST_F(MountRaceTest, CreateOpensAFifoThatAnotherMountHasJustMade) {
+  for (int round = 0; round < 100; ++round) {
+    const std::string name = std::to_string(round);
+    run_concurrently(2, [&](int index) {
+      if (index == 0) {
+        EXPECT_THAT(get_errno(mkfifo((a / name).c_str(), 0644)), testing::AnyOf(0, EEXIST));
+      } else {
+        EXPECT_EQ(try_open(b / name, O_RDWR | O_CREAT), 0);
+      }
+    });
+  }
+}
+
 TEST_F(MountRaceTest, ListingShowsExactlyOneNameOfARename) {
   constexpr std::size_t kEntryCount = 300;
   for (std::size_t index = 0; index < kEntryCount; ++index) {
