@@ -2,10 +2,16 @@
 
 #include <vector>
 
+#include "runtime/timer.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::mount {
 namespace {
+
+// The holder's close(2) returns before its RELEASE reaches its daemon, so a lock that is refused
+// may belong to a descriptor that is already closed. A refusal is final only if it repeats after
+// this.
+constexpr std::chrono::milliseconds kReleaseDelay{50};
 
 // Servers check no permission for a lock: the kernel has checked the descriptor's access mode.
 Context make_context() { return {.timeout = std::nullopt}; }
@@ -24,8 +30,11 @@ Task<Result<void>> KernelLocks::set_flock_lock(ObjectId file, std::uint64_t desc
   const LockOwner owner{descriptor, LockKind::kFlock};
   auto status =
       co_await client_.set_lock(make_context(), file, owner, {mode}, OnLockConflict::kFail);
-  if (!status.has_error(Error::kWouldBlock) || on_conflict == OnLockConflict::kFail)
-    co_return status;
+  if (!status.has_error(Error::kWouldBlock)) co_return status;
+  if (on_conflict == OnLockConflict::kFail) {
+    co_await runtime::sleep_for(loop_, kReleaseDelay);
+    co_return co_await client_.set_lock(make_context(), file, owner, {mode}, on_conflict);
+  }
   // As on Linux, a conversion waits without its old lock, so two of them do not deadlock.
   status = co_await unlock(file, owner);
   if (!status) co_return status;
