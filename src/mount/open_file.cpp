@@ -30,6 +30,7 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, const Attributes& file
   std::optional<ExternalCache> cache;
   if (uses_page_cache_) {
     page_cache_.add_reader(id_);
+    if (is_writable_) page_cache_.add_writer(id_);
     cache = {.evict = [&page_cache, id = id_] { return page_cache.evict(id); },
              .is_writable = is_writable_};
   }
@@ -45,6 +46,7 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, const Attributes& file
 
 OpenFile::~OpenFile() {
   if (uses_page_cache_) page_cache_.remove_reader(id_);
+  if (uses_page_cache_ && is_writable_) page_cache_.remove_writer(id_);
 }
 
 void OpenFile::set_cache_flags(fuse_file_info& reply) const {
@@ -69,11 +71,16 @@ Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t 
   const std::size_t length = data.size();
   // For an append, `offset` is the kernel's copy of the size, which may be out of date.
   const bool is_append = (request.flags & O_APPEND) != 0 && !request.writepage;
+  const bool bypasses_page_cache = !uses_page_cache_ && !request.writepage;
+  // Older kernels do not write modified pages back first, and they would overwrite these bytes.
+  if (bypasses_page_cache && !is_append && page_cache_.has_writers(id_)) {
+    co_await page_cache_.evict(id_, offset, length);
+  }
   auto status = co_await (is_append ? file_->append(context, std::move(data))
                                     : file_->write(context, offset, std::move(data)));
   if (status && must_flush(request)) status = co_await file_->flush(context);
   // Other descriptors must not keep reading the old bytes from the page cache.
-  if (!uses_page_cache_ && !request.writepage && page_cache_.has_readers(id_)) {
+  if (bypasses_page_cache && page_cache_.has_readers(id_)) {
     co_await page_cache_.evict(id_, offset, is_append ? 0 : length);
   }
   co_return status;

@@ -20,6 +20,8 @@ void decrement_count(absl::flat_hash_map<ObjectId, std::uint64_t>& counts, Objec
 
 void PageCache::remove_reader(ObjectId file) { decrement_count(reader_counts_, file); }
 
+void PageCache::remove_writer(ObjectId file) { decrement_count(writer_counts_, file); }
+
 void PageCache::set_version(ObjectId file, Timestamp change_time) {
   if (versions_.size() == kMaxVersionCount) versions_.clear();
   versions_[file] = change_time;

@@ -22,6 +22,10 @@ class PageCache {
   void add_reader(ObjectId file) { ++reader_counts_[file]; }
   void remove_reader(ObjectId file);
   [[nodiscard]] bool has_readers(ObjectId file) const { return reader_counts_.contains(file); }
+  // Count those of them that are writable, and so may have a mapping with modified pages.
+  void add_writer(ObjectId file) { ++writer_counts_[file]; }
+  void remove_writer(ObjectId file);
+  [[nodiscard]] bool has_writers(ObjectId file) const { return writer_counts_.contains(file); }
 
   // Records that no page of `file` is older than `change_time`. The record may be forgotten.
   void set_version(ObjectId file, Timestamp change_time);
@@ -42,6 +46,7 @@ class PageCache {
   runtime::EventLoop& loop_;
   fuse_session& session_;
   absl::flat_hash_map<ObjectId, std::uint64_t> reader_counts_;
+  absl::flat_hash_map<ObjectId, std::uint64_t> writer_counts_;
   absl::flat_hash_map<ObjectId, std::uint64_t> eviction_counts_;
   absl::flat_hash_map<ObjectId, Timestamp> versions_;
   client::Notifier eviction_finished_{loop_};

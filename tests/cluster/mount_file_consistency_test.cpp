@@ -205,6 +205,14 @@ TEST_P(MountFileTest, MappedStoresAreVisibleAfterMsyncRenameAndMunmap) {
   EXPECT_TRUE(compare_bytes(read_content(b / "f"), second));
 }
 
+TEST_P(MountFileTest, ModifiedPagesDoNotOverwriteALaterWrite) {
+  const SharedMapping mapping(create_open_file(a / "f", O_RDWR), GetParam());
+  mapping.store(second);
+  EXPECT_EQ(try_write(open_file(a / "f", O_WRONLY), "later"), 0);
+  EXPECT_EQ(mapping.sync(), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "f"), "later" + second.substr(5)));
+}
+
 TEST_P(MountFileTest, SynchronousWritesAreVisibleBeforeClose) {
   for (const int flag : {O_SYNC, O_DSYNC, O_DIRECT}) {
     const FileDescriptor file = create_open_file(a / "f", O_RDWR | flag);
