@@ -80,9 +80,11 @@ TEST_F(MountFailoverTest, DescriptorSurvivesARestartOfAllServers) {
   EXPECT_EQ(try_write(file, "after"), 0);
   auto result = std::async(std::launch::async, [&] { return get_errno(close(dup(file.get()))); });
   EXPECT_EQ(result.wait_for(3s), std::future_status::timeout);
+  auto sync_result = std::async(std::launch::async, [&] { return get_errno(fsync(file.get())); });
+  EXPECT_EQ(sync_result.wait_for(300ms), std::future_status::timeout);
   for (const int server : {1, 2}) cluster->resume_server(server);
   EXPECT_EQ(result.get(), 0);
-  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(sync_result.get(), 0);
   EXPECT_EQ(read_content(b / "f"), "before after");
   EXPECT_EQ(get_stat(b / "f").st_ino, inode);
 }
