@@ -122,14 +122,13 @@ class LivenessPhase {
     testbed_.queue_scenarios(10);
     wait_for_idle_clients_without_stall();
     // A partition may refuse a mutation that has been in progress for a whole session timeout.
-    if (simulation_.get_time() - start_time >=
-        testbed_.configuration.server.metadata.session_timeout)
-      return;
+    const bool may_refuse = simulation_.get_time() - start_time >=
+                            testbed_.configuration.server.metadata.session_timeout;
     const verify::History history = testbed_.recorder.get_history();
     for (const verify::Operation& operation : std::span(history).subspan(first_index)) {
       const Result<verify::Reply>& result = operation.result;
-      if (result.has_error(Error::kUnavailable) || result.has_error(Error::kOutcomeUnknown) ||
-          result.has_error(Error::kLockLost)) {
+      if (result.has_error(Error::kUnavailable) || result.has_error(Error::kLockLost) ||
+          (result.has_error(Error::kOutcomeUnknown) && !may_refuse)) {
         throw SeedFailure(Outcome::kNoProgress, "no definite result without a fault: " +
                                                     verify::format_operation(operation));
       }
