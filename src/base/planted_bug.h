@@ -16,6 +16,7 @@ enum class PlantedBug : std::uint8_t {
   kNoChunkFence,
   kNoLockFence,
   kChunkAcknowledgedBeforeSync,
+  kVoteAfterDataLoss,
 };
 
 #ifdef TETHERFS_PLANTED_BUGS

@@ -72,6 +72,12 @@ const char* get_advice(const proto::ServerInfo& server) {
 }
 
 std::string describe_problem(const GroupHealth& group) {
+  if (!group.awaited_servers.empty()) {
+    return fmt::format("{}: a recovering replica waits for server {}",
+                       group.is_available() ? "degraded" : "unavailable",
+                       fmt::join(group.awaited_servers, " and server "));
+  }
+  if (group.has_lost_every_copy) return "unavailable: every replica is empty; restore a disk";
   if (!group.is_available()) return "unavailable: no leader has a majority of the replicas";
   std::set<std::uint32_t> missing(group.placement.servers().begin(),
                                   group.placement.servers().end());
@@ -100,6 +106,10 @@ ClusterHealth collect_cluster_health(const client::ClientConfig& config) {
 std::vector<std::string> describe_problems(const ClusterHealth& health) {
   std::vector<std::string> problems;
   for (const ServerHealth& server : health.servers) {
+    if (server.status.is_recovering()) {
+      problems.push_back(fmt::format("server {} is recovering from an empty, old or damaged disk",
+                                     server.info.id()));
+    }
     if (server.missing_chunk_count > 0) {
       problems.push_back(fmt::format("server {} is fetching {} missing or damaged chunks",
                                      server.info.id(), server.missing_chunk_count));

@@ -46,6 +46,8 @@ void format_server(const ServerFiles& files, const proto::ClusterMap& map,
                    const runtime::KeyAuthority& authority,
                    std::optional<std::uint32_t> shard_count) {
   server::format_data_directory(files.get_data_path(), files.server, map);
+  server::write_server_backup(server::get_backup_path(files.get_config_path()), map,
+                              /*has_started=*/false);
   authority.issue_key(files.get_key_path(),
                       {.role = runtime::Role::kServer, .server = files.server});
   server::write_server_config(

@@ -33,7 +33,10 @@ const char* get_health_name(const auto& health) {
   return health.is_available() ? "degraded" : "unavailable";
 }
 
-const char* get_health_name(const ServerHealth& server) { return server.error ? "down" : "up"; }
+const char* get_health_name(const ServerHealth& server) {
+  if (server.error) return "down";
+  return server.status.is_recovering() ? "recovering" : "up";
+}
 
 Json encode_server(const ServerHealth& server) {
   const auto& counters = server.status.counters();
@@ -99,6 +102,7 @@ Json encode_group(const GroupHealth& group) {
                {"state", get_health_name(group)},
                {"servers", group.placement.servers()},
                {"in_sync_servers", group.in_sync_servers},
+               {"awaited_servers", group.awaited_servers},
                {"leader", nullptr}};
   if (group.leader) {
     json["leader"] = group.leader->leader();
@@ -136,7 +140,7 @@ void print_json(const std::string& file_system_id, const ClusterHealth& health) 
 
 void print_text(const std::string& file_system_id, const ClusterHealth& health) {
   constexpr const char* kRowFormat =
-      "{:>6}  {:<21}  {:<8}  {:<5}  {:<10}  {:>8}  {:>5}  {:>8}  {:>7}\n";
+      "{:>6}  {:<21}  {:<8}  {:<10}  {:<10}  {:>8}  {:>5}  {:>8}  {:>7}\n";
   fmt::print(
       "File system {} is {}: {} of {} groups are fully replicated. Feature version {} is "
       "active.\n\n",

@@ -17,6 +17,7 @@ namespace {
 
 void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
   total.set_map_version(std::min(shard.map_version(), total.map_version()));
+  total.set_is_recovering(shard.is_recovering() || total.is_recovering());
   total.mutable_replicas()->MergeFrom(shard.replicas());
   for (const auto& [name, value] : shard.counters()) (*total.mutable_counters())[name] += value;
 }
@@ -56,13 +57,20 @@ bool has_every_chunk(const proto::ReplicaStatus& replica) {
   return replica.missing_chunk_count() == 0 && !replica.is_reconciling_chunks();
 }
 
+void add_recovery(const proto::ReplicaStatus& replica, GroupHealth& group) {
+  group.awaited_servers.insert(replica.awaited_servers().begin(), replica.awaited_servers().end());
+  group.has_lost_every_copy |= replica.is_comparing_logs() && replica.awaited_servers().empty();
+}
+
 std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
                                          std::span<const ServerHealth> servers) {
   absl::flat_hash_map<std::uint32_t, const proto::ReplicaStatus*> leaders;
   // By group and server.
   absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, const proto::ReplicaStatus*>
       replicas;
+  std::set<std::uint32_t> recovering_servers;
   for (const ServerHealth& server : servers) {
+    if (server.status.is_recovering()) recovering_servers.insert(server.info.id());
     for (const proto::ReplicaStatus& replica : server.status.replicas()) {
       replicas[{replica.group(), server.info.id()}] = &replica;
       if (!replica.is_serving()) continue;
@@ -77,6 +85,10 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
     GroupHealth& group = groups.emplace_back(
         GroupHealth{.placement = *placement,
                     .required_replica_count = std::max(group_size, placement->servers_size())});
+    for (const std::uint32_t server : recovering_servers) {
+      const auto replica = replicas.find({placement->group(), server});
+      if (replica != replicas.end()) add_recovery(*replica->second, group);
+    }
     if (!leaders.contains(placement->group())) continue;
     group.leader = *leaders[placement->group()];
     for (const std::uint32_t server : group.leader->membership().voters()) {
@@ -85,7 +97,8 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
           !absl::c_linear_search(group.leader->in_sync_servers(), server))
         continue;
       group.caught_up_servers.push_back(server);
-      if (has_every_chunk(*replica->second)) group.in_sync_servers.push_back(server);
+      if (has_every_chunk(*replica->second) && !recovering_servers.contains(server))
+        group.in_sync_servers.push_back(server);
     }
   }
   return groups;

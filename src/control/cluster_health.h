@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/cluster.pb.h"
@@ -29,8 +30,11 @@ struct GroupHealth {
   std::optional<proto::ReplicaStatus> leader;
   // The voters that the leader reports as caught up, of those whose servers answered.
   std::vector<std::uint32_t> caught_up_servers;
-  // Those of them that also hold every chunk.
+  // Those of them that also hold every chunk, and whose servers are not recovering.
   std::vector<std::uint32_t> in_sync_servers;
+  // The servers whose logs a recovering replica has yet to see.
+  std::set<std::uint32_t> awaited_servers;
+  bool has_lost_every_copy = false;
 
   [[nodiscard]] bool is_available() const {
     return leader && 2 * std::ssize(caught_up_servers) > leader->membership().voters_size();

@@ -1,6 +1,5 @@
 // The parts of Node that elect a leader: timers, pre-votes and votes.
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include <absl/algorithm/container.h>
@@ -27,7 +26,7 @@ std::uint32_t count_preceding_voters(const proto::Membership& membership, Server
 }  // namespace
 
 // The log may list an earlier replica of this server as a voter.
-bool Node::can_campaign() const {
+bool Node::is_current_voter() const {
   const proto::Membership& membership = log_.get_membership();
   return is_voter(membership, id_) && protocol::get_replica_id(membership, id_) == replica_id_;
 }
@@ -116,8 +115,8 @@ void Node::handle_vote_request(ServerId sender, const proto::VoteRequest& reques
   suspect_peer(sender);
   if (Progress* progress = find_mutable_progress(sender)) progress->commit_index.reset();
 
-  const bool is_log_current = std::tuple(request.last_term(), request.last_index()) >=
-                              std::tuple(log_.get_last_term(), log_.get_last_index());
+  const bool is_log_current = LogEnd(request.last_term(), request.last_index()) >=
+                              std::max(get_log_end(), required_log_end_.value_or(LogEnd()));
   const bool is_vote_free = request.is_pre_vote() || hard_state_.vote.value_or(sender) == sender;
   if (get_leader() || !is_log_current || !is_vote_free) return;
 

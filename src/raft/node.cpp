@@ -19,6 +19,10 @@ bool is_request(const proto::RaftMessage& message) {
          message.has_timeout_now();
 }
 
+bool is_recovery_message(const proto::RaftMessage& message) {
+  return message.has_recovery_request() || message.has_recovery_response();
+}
+
 }  // namespace
 
 Node::Node(ServerId id, Options options, HardState hard_state, Log log, LogIndex commit_index,
@@ -50,6 +54,8 @@ bool Node::is_reachable(ServerId peer) const {
 
 // A request may come from a member that this node's log does not list yet.
 bool Node::is_from_current_peer(ServerId sender, const proto::RaftMessage& message) const {
+  if (is_recovery_message(message)) return true;
+  if (comparison_) return false;
   const proto::Membership& membership = log_.get_membership();
   const auto is_from_member = [&] {
     return is_member(membership, sender) &&
@@ -69,7 +75,9 @@ void Node::stamp_message(ServerId receiver, proto::RaftMessage& message) const {
 }
 
 void Node::receive(ServerId sender, proto::RaftMessage message) {
-  if (is_from_current_peer(sender, message) && accept_term(sender, message)) {
+  if (is_recovery_message(message)) {
+    handle_recovery_message(sender, std::move(message));
+  } else if (is_from_current_peer(sender, message) && accept_term(sender, message)) {
     dispatch(sender, message);
   }
 }
@@ -125,6 +133,8 @@ void Node::dispatch(ServerId sender, proto::RaftMessage& message) {
       break;
     case proto::RaftMessage::kSnapshotChunk:
     case proto::RaftMessage::kSnapshotResponse:
+    case proto::RaftMessage::kRecoveryRequest:
+    case proto::RaftMessage::kRecoveryResponse:
     case proto::RaftMessage::BODY_NOT_SET:
       break;
   }
@@ -133,6 +143,8 @@ void Node::dispatch(ServerId sender, proto::RaftMessage& message) {
 void Node::tick() {
   if (auto* leader = std::get_if<Leader>(&role_)) {
     tick_leader(*leader);
+  } else if (comparison_) {
+    tick_comparison();
   } else if (needs_tick()) {
     tick_election();
   }
@@ -140,7 +152,7 @@ void Node::tick() {
 
 bool Node::needs_tick() const {
   if (const auto* leader = std::get_if<Leader>(&role_)) return leader_needs_tick(*leader);
-  return !get_leader() && can_campaign();
+  return comparison_ || (!get_leader() && can_campaign());
 }
 
 void Node::set_reachable(ServerId peer, bool is_reachable) {
@@ -163,6 +175,7 @@ void Node::on_peer_restarted(ServerId peer) {
 
 Output Node::take_output() {
   Output output;
+  if (required_log_end_ <= get_log_end()) required_log_end_.reset();
   if (auto* leader = std::get_if<Leader>(&role_)) flush_leader(*leader, output);
   if (has_unwritten_state()) {
     output.write = {.id = ++last_write_, .first_index = std::exchange(first_unwritten_index_, {})};

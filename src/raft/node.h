@@ -4,6 +4,7 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -40,6 +41,9 @@ struct HardState {
 
   bool operator==(const HardState&) const = default;
 };
+
+// The term and the index of a log's last entry. The greater one belongs to the more recent log.
+using LogEnd = std::pair<Term, LogIndex>;
 
 // The work that a Node leaves to its driver. The parts may be done in any order.
 struct Output {
@@ -86,7 +90,8 @@ class Node {
   [[nodiscard]] bool is_reachable(ServerId peer) const;
 
   // False for a request to another replica of this server, for a response from a replica that is
-  // no member, and for the candidacy of such a replica while there is a leader.
+  // no member, for the candidacy of such a replica while there is a leader, and for all but
+  // recovery messages while is_comparing_logs holds.
   [[nodiscard]] bool is_from_current_peer(ServerId sender, const proto::RaftMessage& message) const;
   // Sets the term and the replica ids of `message`.
   void stamp_message(ServerId receiver, proto::RaftMessage& message) const;
@@ -108,6 +113,20 @@ class Node {
   void suspect_peer(ServerId peer);
   // `peer` lost its volatile state, and counts toward a majority only once it acknowledges again.
   void on_peer_restarted(ServerId peer);
+
+  // Call before any other method if the stored state may lack votes or entries. `nonce` is random.
+  //
+  // The node first compares logs, and meanwhile ignores all other messages. It needs the responses
+  // of all other voters or, in a new term, those of a majority that is not recovering. From then on
+  // it follows a leader, but votes as if it had the newest of those logs. It does not campaign
+  // until its own log is as recent, which ends the recovery with the write of that Output.
+  //
+  // PlantedBug::kVoteAfterDataLoss is implemented here.
+  void start_recovery(std::uint64_t nonce);
+  [[nodiscard]] bool is_recovering() const { return comparison_ || required_log_end_; }
+  [[nodiscard]] bool is_comparing_logs() const { return comparison_.has_value(); }
+  // Returns the members whose responses the comparison lacks.
+  [[nodiscard]] ServerList list_awaited_members() const;
 
   // Starts a pre-vote, if this node is a voter without a leader.
   void campaign();
@@ -177,7 +196,15 @@ class Node {
     std::optional<Transfer> transfer;
   };
 
+  struct LogComparison {
+    std::uint64_t nonce;
+    bool has_started_term = false;
+    std::uint32_t tick_count = 0;
+    absl::btree_map<ServerId, proto::RaftMessage> responses;
+  };
+
   // node.cpp
+  [[nodiscard]] LogEnd get_log_end() const { return {log_.get_last_term(), log_.get_last_index()}; }
   bool accept_term(ServerId sender, const proto::RaftMessage& message);
   void dispatch(ServerId sender, proto::RaftMessage& message);
   void set_hard_state(HardState hard_state);
@@ -188,7 +215,8 @@ class Node {
   void send_when_durable(ServerId receiver, proto::RaftMessage message);
 
   // election.cpp
-  [[nodiscard]] bool can_campaign() const;
+  [[nodiscard]] bool is_current_voter() const;
+  [[nodiscard]] bool can_campaign() const { return is_current_voter() && !is_recovering(); }
   [[nodiscard]] std::uint32_t get_yield_ticks() const;
   void tick_election();
   void wait_for_other_election();
@@ -197,6 +225,15 @@ class Node {
   void request_votes(bool is_pre_vote);
   void handle_vote_request(ServerId sender, const proto::VoteRequest& request);
   void handle_vote_response(ServerId sender, const proto::VoteResponse& response);
+
+  // recovery.cpp
+  [[nodiscard]] proto::RecoveryResponse describe_log() const;
+  [[nodiscard]] proto::RecoveryResponse find_newest_log() const;
+  [[nodiscard]] bool has_intact_majority(const proto::Membership& membership) const;
+  void tick_comparison();
+  void handle_recovery_message(ServerId sender, proto::RaftMessage message);
+  void advance_comparison();
+  void start_comparison_in_new_term();
 
   // follower.cpp
   bool follow(ServerId leader);
@@ -240,6 +277,10 @@ class Node {
   ChunkStatus chunk_status_;
   std::variant<Follower, Candidate, Leader> role_;
   ServerList reachable_peers_;
+
+  // The two phases of a recovery.
+  std::optional<LogComparison> comparison_;
+  std::optional<LogEnd> required_log_end_;
 
   // Counts down while there is no leader.
   std::uint32_t election_ticks_ = 0;

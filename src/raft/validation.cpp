@@ -1,5 +1,6 @@
 #include "raft/validation.h"
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -34,6 +35,11 @@ bool is_valid_snapshot(const proto::SnapshotMetadata& metadata, Term sender_term
          is_valid(metadata.membership());
 }
 
+bool is_valid_recovery_response(const proto::RecoveryResponse& response, Term sender_term) {
+  return is_valid_position(response.last_index(), response.last_term(), sender_term) &&
+         !response.memberships().empty() && std::ranges::all_of(response.memberships(), is_valid);
+}
+
 }  // namespace
 
 bool is_well_formed(const proto::RaftMessage& message) {
@@ -43,6 +49,8 @@ bool is_well_formed(const proto::RaftMessage& message) {
       return is_valid_append(message.append_request(), message.term());
     case proto::RaftMessage::kSnapshotChunk:
       return is_valid_snapshot(message.snapshot_chunk().metadata(), message.term());
+    case proto::RaftMessage::kRecoveryResponse:
+      return is_valid_recovery_response(message.recovery_response(), message.term());
     case proto::RaftMessage::BODY_NOT_SET:
       return false;
     default:

@@ -46,6 +46,7 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
         end_leadership();
         state_machine_->load();
       }) {
+  if (shard.is_disk_old) node_.start_recovery(shard.loop.generate_random());
   state_machine_ = create_state_machine(*this);
   state_machine_->load();
   track_peers();
@@ -117,6 +118,11 @@ proto::ReplicaStatus GroupReplica::get_status() const {
   status.set_replica_id(replica_id_);
   *status.mutable_membership() = get_applied_membership();
   status.set_stored_bytes(store_.get_cell_bytes());
+  status.set_is_recovering(node_.is_recovering());
+  status.set_is_comparing_logs(node_.is_comparing_logs());
+  for (const ServerId member : node_.list_awaited_members()) {
+    status.add_awaited_servers(to_underlying(member));
+  }
   if (!is_leading()) return status;
   for (const ServerId member : raft::get_members(node_.get_log().get_membership())) {
     if (node_.is_in_sync(member)) status.add_in_sync_servers(to_underlying(member));

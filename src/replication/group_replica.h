@@ -49,6 +49,7 @@ class GroupReplica final : public Replica {
   Task<Result<void>> wait_for_read_barrier() override;
 
   [[nodiscard]] StateMachine& get_state_machine() { return *state_machine_; }
+  [[nodiscard]] bool is_recovering() const { return node_.is_recovering(); }
   // Sets the fields that do not depend on the state machine.
   [[nodiscard]] proto::ReplicaStatus get_status() const;
 

@@ -20,10 +20,12 @@ bool count_down(std::uint32_t& ticks) {
 
 }  // namespace
 
-PeerLinks::PeerLinks(PeerTransport& transport, Counters& counters, std::uint64_t incarnation,
-                     std::uint32_t timeout_ticks, EventHandler event_handler)
+PeerLinks::PeerLinks(PeerTransport& transport, Counters& counters, DiskVersions disk_versions,
+                     std::uint64_t incarnation, std::uint32_t timeout_ticks,
+                     EventHandler event_handler)
     : transport_(transport),
       counters_(counters),
+      disk_versions_(std::move(disk_versions)),
       incarnation_(incarnation),
       timeout_ticks_(timeout_ticks),
       event_handler_(std::move(event_handler)) {}
@@ -63,8 +65,7 @@ bool PeerLinks::is_reachable(ServerId server) const {
 
 bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch) {
   Link* link = find_link(sender);
-  if (link == nullptr) return false;
-  // Incarnations are not ordered. A delayed batch of an earlier one costs at most an election.
+  if (link == nullptr || !accept_disk_versions(sender, *link, batch)) return false;
   const auto previous = std::exchange(link->remote_incarnation, batch.sender_incarnation());
   if (previous && previous != link->remote_incarnation) {
     event_handler_(sender, LinkEvent::kRestarted);
@@ -76,6 +77,21 @@ bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch
     event_handler_(sender, LinkEvent::kReachable);
   }
   return true;
+}
+
+// A delayed batch of the sender's previous boot is refused like one from a rolled-back disk.
+bool PeerLinks::accept_disk_versions(rpc::Endpoint sender, Link& link,
+                                     const proto::PeerBatch& batch) {
+  const bool is_accepted = disk_versions_.accept_batch(sender.server, batch);
+  const bool needs_version = !is_accepted || batch.is_sender_starting();
+  if (!std::exchange(link.needs_receiver_version, needs_version) && needs_version) {
+    queue_link(sender, link);
+  }
+  const auto has_confirmed = [&](const auto& peer) {
+    return disk_versions_.is_confirmed_by(peer.first);
+  };
+  if (is_starting() && std::ranges::all_of(peers_, has_confirmed)) starting_ticks_ = 0;
+  return is_accepted;
 }
 
 void PeerLinks::send(ServerId server, GroupId group, proto::RaftMessage message) {
@@ -98,6 +114,8 @@ void PeerLinks::flush() {
 }
 
 void PeerLinks::tick() {
+  count_down(starting_ticks_);
+  disk_versions_.tick();
   for (auto& [server, peer] : peers_) {
     refresh_shard_count(server, peer);
     for (auto& [shard, link] : peer.links) tick_link({server, shard}, link);
@@ -132,6 +150,8 @@ void PeerLinks::queue_link(rpc::Endpoint endpoint, Link& link) {
 void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
   link.batch.set_sender_incarnation(incarnation_);
   link.batch.set_is_receiver_heard(link.heard_ticks > 0);
+  link.batch.set_is_sender_starting(is_starting());
+  disk_versions_.stamp_batch(endpoint.server, link.needs_receiver_version, link.batch);
   link.batch.SerializeToString(&buffer_);
   transport_.send_batch(endpoint, buffer_);
   ++counters_.peer_batches_sent;

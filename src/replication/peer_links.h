@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "protocol/raft.pb.h"
 #include "replication/counters.h"
+#include "replication/disk_versions.h"
 #include "replication/peer_transport.h"
 #include "rpc/endpoint.h"
 
@@ -32,8 +33,8 @@ class PeerLinks {
   // During the call, carries_group tells which groups the event concerns.
   using EventHandler = absl::AnyInvocable<void(rpc::Endpoint, LinkEvent)>;
 
-  PeerLinks(PeerTransport& transport, Counters& counters, std::uint64_t incarnation,
-            std::uint32_t timeout_ticks, EventHandler event_handler);
+  PeerLinks(PeerTransport& transport, Counters& counters, DiskVersions disk_versions,
+            std::uint64_t incarnation, std::uint32_t timeout_ticks, EventHandler event_handler);
 
   // Maintains a link to the shard of `server` that hosts `group`.
   void track_member(ServerId server, GroupId group);
@@ -46,8 +47,13 @@ class PeerLinks {
   // True if any link to `server` is reachable.
   [[nodiscard]] bool is_reachable(ServerId server) const;
 
-  // Records the liveness information of `batch`. Returns false if there is no link to `sender`.
+  // Records the liveness information of `batch`. Returns false if there is no link to `sender`, or
+  // if the disk of either server is rolled back.
   bool accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch);
+
+  // Holds until each peer has confirmed that this server's disk is not rolled back, or for one
+  // timeout. Until then the shard must neither vote nor acknowledge.
+  [[nodiscard]] bool is_starting() const { return starting_ticks_ > 0; }
 
   // Queues `message` for the next flush, or drops it if there is no link yet.
   void send(ServerId server, GroupId group, proto::RaftMessage message);
@@ -65,6 +71,7 @@ class PeerLinks {
     proto::PeerBatch batch;
     std::size_t batch_bytes = 0;
     bool is_queued = false;
+    bool needs_receiver_version = false;
     bool has_sent_since_tick = false;
   };
 
@@ -74,6 +81,8 @@ class PeerLinks {
     std::map<ShardIndex, Link> links;
   };
 
+  [[nodiscard]] bool accept_disk_versions(rpc::Endpoint sender, Link& link,
+                                          const proto::PeerBatch& batch);
   void refresh_shard_count(ServerId server, Peer& peer);
   void tick_link(rpc::Endpoint endpoint, Link& link);
   void queue_link(rpc::Endpoint endpoint, Link& link);
@@ -83,8 +92,10 @@ class PeerLinks {
 
   PeerTransport& transport_;
   Counters& counters_;
+  DiskVersions disk_versions_;
   std::uint64_t incarnation_;
   std::uint32_t timeout_ticks_;
+  std::uint32_t starting_ticks_ = timeout_ticks_ + 1;
   EventHandler event_handler_;
   std::map<ServerId, Peer> peers_;
   std::vector<rpc::Endpoint> queued_endpoints_;

@@ -11,7 +11,8 @@ namespace tetherfs::replication {
 ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
                          std::uint32_t shard_count, storage::WriteAheadLog& log,
                          storage::ShardStore& store, PeerTransport& transport,
-                         SnapshotLimiters& limiters, const ReplicationOptions& options,
+                         SnapshotLimiters& limiters, DiskStateOwner& disk_state,
+                         const ReplicationOptions& options,
                          StateMachineFactory create_state_machine)
     : endpoint_(endpoint),
       shard_count_(shard_count),
@@ -22,8 +23,9 @@ ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
              .store = store,
              .limiters = limiters,
              .options = options,
-             .links = PeerLinks(transport, shard_.counters, loop.generate_random(),
-                                options.peer_timeout_ticks,
+             .is_disk_old = disk_state.get_boot_state().is_old(),
+             .links = PeerLinks(transport, shard_.counters, DiskVersions(disk_state, log),
+                                loop.generate_random(), options.peer_timeout_ticks,
                                 std::bind_front(&ReplicaHost::handle_link_event, this)),
              .schedule_output = [this](GroupId group) { schedule_output(slots_.at(group)); }},
       tick_timer_(loop),
@@ -68,6 +70,7 @@ bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) 
   }
   if (!shard_.links.accept_batch(sender, inbound_batch_)) return true;
   schedule_flush();
+  if (shard_.links.is_starting()) return true;
   for (proto::RaftMessage& message : *inbound_batch_.mutable_messages()) {
     const GroupId group{message.group()};
     Slot* slot = find_slot(group);

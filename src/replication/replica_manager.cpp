@@ -1,5 +1,6 @@
 #include "replication/replica_manager.h"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 #include <variant>
@@ -7,10 +8,12 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/damage.h"
 #include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
 #include "replication/stored_log.h"
 #include "runtime/future.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::replication {
 
@@ -23,7 +26,7 @@ ReplicaManager::ReplicaManager(ReplicaHost& host, ReplicaOwner& owner,
     const ReplicaId id = decode_replica_id(log.get_recovered_hard_state(group));
     // The replica would be deleted although the group may depend on it.
     if (id > cluster_map_.version() || protocol::find_group(cluster_map_, group) == nullptr) {
-      throw SetupError(
+      report_damage(
           fmt::format("the replica of group {} is newer than the stored cluster map, version {}",
                       to_underlying(group), cluster_map_.version()));
     }
@@ -37,6 +40,34 @@ void ReplicaManager::follow_cluster_map() {
     const GroupId group{placement->group()};
     if (host_.is_on_shard(group)) follow_placement(group);
   }
+}
+
+Task<void> ReplicaManager::finish_recovery() {
+  ShardContext& shard = host_.get_context();
+  while (changes_.get_task_count() > 0) {
+    co_await runtime::sleep_for(shard.loop, shard.options.tick_interval);
+  }
+  shard.is_disk_old = false;
+  while (has_recovering_replica()) {
+    co_await runtime::sleep_for(shard.loop, shard.options.tick_interval);
+  }
+  const storage::LogBatch empty_batch;
+  co_await write_log_batch(empty_batch);
+}
+
+bool ReplicaManager::has_recovering_replica() {
+  return std::ranges::any_of(groups_, [&](const auto& group) {
+    const GroupReplica* replica = host_.find_replica(group.first);
+    return replica != nullptr && replica->is_recovering();
+  });
+}
+
+// Completes when `batch` and all earlier batches are durable.
+Task<void> ReplicaManager::write_log_batch(const storage::LogBatch& batch) {
+  ShardContext& shard = host_.get_context();
+  const runtime::Promise<std::monostate> durable(shard.loop);
+  shard.log.write_batch(batch, shard.loop, [durable] { durable.set_value({}); });
+  co_await durable.get_future();
 }
 
 void ReplicaManager::follow_placement(GroupId group) {
@@ -77,15 +108,14 @@ Task<void> ReplicaManager::replace_replica(GroupId group, std::optional<ReplicaI
     co_await owner_.release_state_machine(group);
   }
   std::ignore = shard.log.take_recovered_log(group);
-  co_await owner_.remove_files(group);
+  // After the loss of the log, the files may be the successor's own, and the last copies.
+  if (!shard.is_disk_old || !successor) co_await owner_.remove_files(group);
   co_await storage::GroupStore::erase_group(shard.store, group);
 
   storage::LogBatch batch;
   batch.remove_group(group);
   if (successor) batch.set_hard_state(group, {.extra = encode_replica_id(*successor)});
-  const runtime::Promise<std::monostate> durable(shard.loop);
-  shard.log.write_batch(batch, shard.loop, [durable] { durable.set_value({}); });
-  co_await durable.get_future();
+  co_await write_log_batch(batch);
 
   if (state.stored_id) {
     ++shard.counters.replicas_deleted;

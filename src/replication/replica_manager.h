@@ -46,6 +46,11 @@ class ReplicaManager {
   // Call after each update of the map, which must be durable and newer than the previous one.
   void follow_cluster_map();
 
+  // For a disk that is old. Call once the map is as new as any that the server has ever followed,
+  // so that a replica that is added later is new. Completes when every replica has durably
+  // recovered.
+  Task<void> finish_recovery();
+
  private:
   struct GroupState {
     std::optional<ReplicaId> stored_id;  // Of the replica that may have data on disk.
@@ -55,6 +60,8 @@ class ReplicaManager {
   void follow_placement(GroupId group);
   [[nodiscard]] std::optional<ReplicaId> find_placed_id(GroupId group) const;
   [[nodiscard]] ReplicaPlacement make_placement(GroupId group) const;
+  [[nodiscard]] bool has_recovering_replica();
+  Task<void> write_log_batch(const storage::LogBatch& batch);
   Task<void> replace_replica(GroupId group, std::optional<ReplicaId> successor);
 
   ReplicaHost& host_;

@@ -23,6 +23,7 @@ struct ShardContext {
   SnapshotLimiters& limiters;
   const ReplicationOptions options;
   Counters counters;
+  bool is_disk_old;  // While this is set, a replica opens in recovery.
   // The host writes and sends what these two have collected when it processes a replica's output.
   storage::LogBatch log_batch;
   PeerLinks links;

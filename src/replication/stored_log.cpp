@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/big_endian.h"
+#include "base/damage.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::replication {
@@ -72,7 +73,7 @@ raft::Node recover_node(ShardContext& shard, GroupId group, ReplicaId replica_id
   storage::RecoveredLog recovered = shard.log.take_recovered_log(group);
   const storage::LogPosition applied = store.get_applied_position();
   if (applied.index < recovered.base.index) {
-    throw SetupError(fmt::format(
+    report_damage(fmt::format(
         "the store of group {} ends at index {}, but its log is compacted up to index {}",
         to_underlying(group), applied.index, recovered.base.index));
   }

@@ -79,6 +79,8 @@ class Router final : public Caller {
 
   // Fetches the map from any server, and adopts it if it is newer or the current map has no groups.
   Task<Result<void>> refresh_cluster_map(runtime::MonotonicTime deadline);
+  // On success, the map is as new as any that the control group had committed before the call.
+  Task<Result<void>> fetch_current_map(runtime::MonotonicTime deadline);
   // The same with one attempt at `server`, which waits up to `wait_time` for a newer map.
   Task<Result<void>> fetch_cluster_map(ServerId server, runtime::Duration wait_time = {});
   // Succeeds once the map has `group`. Error::kStale means that the group did not exist at some

@@ -90,6 +90,15 @@ Task<Result<void>> Router::fetch_cluster_map(ServerId server, runtime::Duration 
   co_return adopt_cluster_map(*response);
 }
 
+Task<Result<void>> Router::fetch_current_map(MonotonicTime deadline) {
+  proto::Request request = make_map_request();
+  request.set_group(to_underlying(kControlGroup));
+  request.mutable_get_cluster_map()->set_from_control_group(true);
+  Result<proto::Response> response = co_await call(std::move(request), deadline);
+  if (!response) co_return response.error();
+  co_return adopt_cluster_map(*response);
+}
+
 Task<Result<void>> Router::confirm_group(GroupId group, MonotonicTime deadline) {
   if (!is_partition(group) && !is_chunk_group(group) && group != kControlGroup) {
     co_return Error::kStale;
@@ -97,12 +106,7 @@ Task<Result<void>> Router::confirm_group(GroupId group, MonotonicTime deadline) 
   while (protocol::find_group(*cluster_map_, group) == nullptr) {
     const MonotonicTime now = loop_.get_monotonic_time();
     if (now >= deadline) co_return Error::kUnavailable;
-    proto::Request request = make_map_request();
-    request.set_group(to_underlying(kControlGroup));
-    request.mutable_get_cluster_map()->set_from_control_group(true);
-    Result<proto::Response> response =
-        co_await call(std::move(request), std::min(deadline, now + kMinRefreshInterval));
-    if (response && adopt_cluster_map(*response)) {
+    if (co_await fetch_current_map(std::min(deadline, now + kMinRefreshInterval))) {
       if (protocol::find_group(*cluster_map_, group) == nullptr) co_return Error::kStale;
     } else {
       // Any server can prove that the group exists, also while the control group is down.

@@ -1,19 +1,26 @@
 #include "server/daemon.h"
 
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
 #include <cstring>
 #include <ctime>
 #include <deque>
 #include <memory>
+#include <string>
+#include <system_error>
 #include <vector>
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/config_file.h"
+#include "base/damage.h"
 #include "protocol/cluster_map.h"
 #include "runtime/asio_event_loop.h"
 #include "runtime/tcp_listener.h"
@@ -22,6 +29,7 @@
 #include "runtime/tls_context.h"
 #include "server/data_directory.h"
 #include "server/disk_reserve.h"
+#include "server/quarantine.h"
 #include "server/server.h"
 
 namespace tetherfs::server {
@@ -68,6 +76,32 @@ std::shared_ptr<runtime::TlsContext> load_key(const ServerConfig& config) {
   throw SetupError(fmt::format("{}: expected {}, got {}", config.key_file.string(),
                                runtime::describe_principal(expected),
                                runtime::describe_principal(context->get_principal())));
+}
+
+// Replaces the process image, on any thread. For the data this is a crash, but the pid remains, so
+// the server needs no supervisor.
+[[noreturn]] void restart_process(const ServerConfig& config) {
+  spdlog::warn("restarting to recover from the other servers");
+  execl("/proc/self/exe", program_invocation_name, "server", "--config", config.path.c_str(),
+        nullptr);
+  abort_process("cannot restart the server: " + std::generic_category().message(errno));
+}
+
+void restart_on_damage(const ServerConfig& config) {
+  set_damage_handler([&config](const std::string& cause) {
+    spdlog::error("{}", cause);
+    request_quarantine(config.data_directory);
+    restart_process(config);
+  });
+}
+
+// The directory of the config file may be read-only.
+void update_backup(const ServerConfig& config, const proto::ClusterMap& cluster_map) {
+  try {
+    write_server_backup(get_backup_path(config.path), cluster_map, /*has_started=*/true);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot update the backup of the cluster map: {}", error.what());
+  }
 }
 
 // Threads for blocking work.
@@ -167,12 +201,17 @@ void run_daemon(const ServerConfig& config) {
   std::signal(SIGPIPE, SIG_IGN);
   const sigset_t termination_signals = block_termination_signals();
 
-  DataDirectory directory(config.data_directory, config.file_system, config.server);
+  prctl(PR_SET_NAME, program_invocation_short_name);  // It is "exe" after restart_process.
+
+  DataDirectory directory(config.data_directory, get_backup_path(config.path), config.file_system,
+                          config.server);
   if (protocol::is_server_removed(directory.get_cluster_map(), config.server)) {
     throw SetupError(fmt::format(
         "{}: server {} was removed from the cluster; use add-server to give this machine a new id",
         config.path.string(), to_underlying(config.server)));
   }
+  // A restart cannot cure damage that is reported while new files are created.
+  if (directory.has_storage()) restart_on_damage(config);
   DiskReserve reserve(config.data_directory);
   const std::unique_ptr<runtime::Disk> disk = reserve.wrap_disk(directory.get_disk());
   storage::RocksDbOptions store_options = config.rocksdb;
@@ -180,10 +219,16 @@ void run_daemon(const ServerConfig& config) {
   const std::unique_ptr<storage::KeyValueStore> store =
       storage::open_rocksdb_store(directory.get_store_path(), store_options);
   Threads threads(config);
-  const Server server(threads.make_runtime(*disk, *store, reserve), config.server,
-                      directory.get_cluster_map(), config.options);
+  ServerRuntime runtime = threads.make_runtime(*disk, *store, reserve);
+  runtime.old_disk_evidence = directory.get_old_disk_evidence();
+  runtime.restart_server = [&config] { restart_process(config); };
+  runtime.on_map_stored = std::bind_front(update_backup, std::cref(config));
+  const Server server(std::move(runtime), config.server, directory.get_cluster_map(),
+                      config.options);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
-  directory.record_storage_created();
+  directory.record_start();
+  update_backup(config, directory.get_cluster_map());
+  restart_on_damage(config);
   threads.start_shards();
   spdlog::info("server {} of file system {} is listening on {} with {} shards",
                to_underlying(config.server), format_config_id(to_underlying(config.file_system)),

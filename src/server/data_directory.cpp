@@ -1,8 +1,8 @@
 #include "server/data_directory.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
-#include <algorithm>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -12,7 +12,10 @@
 
 #include "base/config_file.h"
 #include "runtime/posix_disk.h"
+#include "server/disk_state_file.h"
 #include "server/message_file.h"
+#include "server/quarantine.h"
+#include "server/restore_detection.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::server {
@@ -21,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLockFileName = "lock";
+constexpr const char* kOldMarkFileName = "marked-old";
 constexpr std::string_view kLogFilePrefix = "wal-0";  // Excludes spare segments.
 
 // A process-associated record lock, unlike flock(2), lets F_GETLK name its owner.
@@ -30,10 +34,22 @@ constexpr flock kExclusiveLock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
   throw SetupError(fmt::format("{}: {}", path.string(), cause));
 }
 
-[[noreturn]] void throw_data_lost(const fs::path& path, std::string_view cause) {
-  throw_error(path, fmt::format("{}; a server cannot start without its data, because it could "
-                                "then lose acknowledged operations",
-                                cause));
+proto::DataDirectoryIdentity make_identity(FileSystemId file_system, ServerId server) {
+  proto::DataDirectoryIdentity identity;
+  identity.set_format_version(kDataDirectoryFormatVersion);
+  identity.set_file_system_id(to_underlying(file_system));
+  identity.set_server(to_underlying(server));
+  return identity;
+}
+
+// Returns a backup without a map if the file is missing, damaged or of another file system.
+proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_system) {
+  proto::ServerBackup backup;
+  const bool is_usable =
+      try_read_message_file(*runtime::open_posix_disk(path.parent_path()), path.filename(),
+                            backup) &&
+      FileSystemId{backup.cluster_map().parameters().file_system_id()} == file_system;
+  return is_usable ? backup : proto::ServerBackup();
 }
 
 std::optional<pid_t> get_lock_owner(const runtime::FileDescriptor& file) {
@@ -49,15 +65,12 @@ void format_data_directory(const fs::path& path, ServerId server,
   if (fs::exists(path / kIdentityFileName)) {
     throw_error(path, "the data directory is already formatted");
   }
-  proto::DataDirectoryIdentity identity;
-  identity.set_format_version(kDataDirectoryFormatVersion);
-  identity.set_file_system_id(cluster_map.parameters().file_system_id());
-  identity.set_server(to_underlying(server));
-
   const std::unique_ptr<runtime::Disk> disk = runtime::open_posix_disk(path);
   fs::permissions(path, fs::perms::owner_all);
   write_message_file(*disk, kClusterMapFileName, cluster_map);
-  write_message_file(*disk, kIdentityFileName, identity);
+  write_message_file(
+      *disk, kIdentityFileName,
+      make_identity(FileSystemId{cluster_map.parameters().file_system_id()}, server));
 }
 
 std::optional<pid_t> find_data_directory_owner(const fs::path& path) {
@@ -66,26 +79,127 @@ std::optional<pid_t> find_data_directory_owner(const fs::path& path) {
   return get_lock_owner(runtime::open_path(lock_path, O_RDONLY));
 }
 
-DataDirectory::DataDirectory(fs::path path, FileSystemId file_system, ServerId server)
-    : path_(std::move(path)) {
-  if (!fs::exists(path_ / kIdentityFileName)) {
-    throw_data_lost(path_, "the data directory is missing, empty or not formatted");
+void mark_data_directory_old(const fs::path& path) {
+  if (!fs::is_directory(path)) throw_error(path, "the data directory is missing");
+  if (const std::optional<pid_t> owner = find_data_directory_owner(path)) {
+    throw_error(path, fmt::format("the data directory is in use by process {}", *owner));
   }
-  disk_ = runtime::open_posix_disk(path_);
-  read_message_file(*disk_, kIdentityFileName, identity_);
-  validate_identity(file_system, server);
-  acquire_lock();
-  read_message_file(*disk_, kClusterMapFileName, cluster_map_);
-  if (cluster_map_.parameters().file_system_id() != identity_.file_system_id()) {
-    throw_error(path_ / kClusterMapFileName, "the cluster map belongs to another file system");
-  }
-  if (identity_.has_storage()) validate_storage();
+  const std::unique_ptr<runtime::Disk> disk = runtime::open_posix_disk(path);
+  disk->open_file(kOldMarkFileName)->sync();
+  disk->sync_directory();
 }
 
-void DataDirectory::record_storage_created() {
-  if (identity_.has_storage()) return;
+fs::path get_backup_path(fs::path config_path) {
+  return fs::absolute(config_path.replace_extension(".backup"));
+}
+
+void write_server_backup(const fs::path& backup_path, const proto::ClusterMap& cluster_map,
+                         bool has_started) {
+  proto::ServerBackup backup;
+  *backup.mutable_cluster_map() = cluster_map;
+  backup.set_has_started(has_started);
+  write_message_file(*runtime::open_posix_disk(backup_path.parent_path()), backup_path.filename(),
+                     backup);
+}
+
+DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSystemId file_system,
+                             ServerId server)
+    : path_(std::move(path)) {
+  proto::ServerBackup backup = read_server_backup(backup_path, file_system);
+  if (!fs::exists(path_) && !backup.has_cluster_map()) {
+    throw_error(path_, fmt::format("the data directory is missing, and so is its backup {}",
+                                   backup_path.string()));
+  }
+  disk_ = runtime::open_posix_disk(path_);
+  if (try_read_message_file(*disk_, kIdentityFileName, identity_)) {
+    validate_identity(file_system, server);
+    if (backup.has_started() && !identity_.has_storage()) {
+      evidence_ = "the data directory is from before the server's first start";
+    }
+  } else {
+    identity_ = make_identity(file_system, server);
+    evidence_ = "the data directory is missing or empty, or its identity file is damaged";
+  }
+  acquire_lock();
+  load_cluster_map(backup_path, backup);
+  if (identity_.has_storage() || !evidence_.empty() || is_quarantine_requested(path_)) {
+    discard_unusable_storage();
+  }
+  if (evidence_.empty()) evidence_ = find_restore_evidence();
+}
+
+bool DataDirectory::has_storage() const {
+  return !list_log_files().empty() && fs::exists(get_store_path() / "CURRENT");
+}
+
+// A restore from an earlier boot brings back an identity file whose stamp has since been removed,
+// or overwrites that stamp. The names alternate, so that a crash here leaves the recorded stamp.
+void DataDirectory::record_start() {
+  if (!has_stored_map_) write_message_file(*disk_, kClusterMapFileName, cluster_map_);
+  if (!identity_.has_storage()) fs::permissions(path_, fs::perms::owner_all);
+  const std::string previous_name = identity_.stamp_name();
+  identity_.set_stamp_name(previous_name == "stamp-1" ? "stamp-2" : "stamp-1");
   identity_.set_has_storage(true);
+  write_message_file(*disk_, identity_.stamp_name(), identity_);
+  // Unlike fdatasync, this makes the change time durable.
+  fsync(runtime::open_path(path_ / identity_.stamp_name(), O_RDONLY).get());
+  *identity_.mutable_stamp() = read_file_identity(path_ / identity_.stamp_name());
+  fs::remove(path_ / kOldMarkFileName);
   write_message_file(*disk_, kIdentityFileName, identity_);
+  if (!previous_name.empty()) fs::remove(path_ / previous_name);
+}
+
+void DataDirectory::load_cluster_map(const fs::path& backup_path, proto::ServerBackup& backup) {
+  const fs::path path = path_ / kClusterMapFileName;
+  has_stored_map_ = try_read_message_file(*disk_, kClusterMapFileName, cluster_map_);
+  if (has_stored_map_) {
+    if (cluster_map_.parameters().file_system_id() == identity_.file_system_id()) return;
+    throw_error(path, "the cluster map belongs to another file system");
+  }
+  if (!backup.has_cluster_map()) {
+    throw_error(path, fmt::format("the file is missing or damaged, and so is its backup {}",
+                                  backup_path.string()));
+  }
+  cluster_map_ = std::move(*backup.mutable_cluster_map());
+  if (evidence_.empty()) evidence_ = "the cluster map is missing or damaged";
+}
+
+std::vector<std::string> DataDirectory::list_log_files() const {
+  std::vector<std::string> names = disk_->list_files();
+  std::erase_if(names, [](const std::string& name) { return !name.starts_with(kLogFilePrefix); });
+  return names;
+}
+
+// The log and the store are useful only together.
+void DataDirectory::discard_unusable_storage() {
+  const bool is_damaged = is_quarantine_requested(path_);
+  if (has_storage() && !is_damaged) return;
+  if (is_damaged) {
+    evidence_ = "the write-ahead log or the store is damaged";
+  } else if (evidence_.empty()) {
+    evidence_ =
+        list_log_files().empty() ? "the write-ahead log is missing" : "the store is missing";
+  }
+  if (cluster_map_.control_group().servers_size() == 1) {
+    cancel_quarantine(path_);
+    throw_error(path_, evidence_ + ", and no other server has a copy");
+  }
+  proto::DiskState state;
+  quarantine_storage(path_,
+                     !try_read_message_file(*disk_, kDiskStateFileName, state) || state.is_old());
+}
+
+std::string DataDirectory::find_restore_evidence() const {
+  if (disk_->has_file(kOldMarkFileName)) return "an operator marked the data directory as old";
+  if (!identity_.has_storage()) return {};
+  if (!disk_->has_file(kDiskStateFileName)) return "the disk state is missing";
+  // A restore from within the last boot may skip the stamp, but not the newest log segment.
+  if (read_file_identity(path_ / identity_.stamp_name()).SerializeAsString() !=
+          identity_.stamp().SerializeAsString() ||
+      has_restored_modification_time(path_ / list_log_files().back())) {
+    return "the files of the data directory were copied or restored";
+  }
+  return {};
 }
 
 void DataDirectory::validate_identity(FileSystemId file_system, ServerId server) const {
@@ -111,22 +225,14 @@ void DataDirectory::validate_identity(FileSystemId file_system, ServerId server)
 void DataDirectory::acquire_lock() {
   const fs::path path = path_ / kLockFileName;
   lock_file_.emplace(runtime::open_path(path, O_RDWR | O_CREAT));
+  // The lock must outlast the exec with which a server restarts itself.
+  fcntl(lock_file_->get(), F_SETFD, 0);
   if (fcntl(lock_file_->get(), F_SETLK, &kExclusiveLock) == 0) return;
   const std::string cause = std::generic_category().message(errno);
   if (const std::optional<pid_t> owner = get_lock_owner(*lock_file_)) {
     throw_error(path, fmt::format("the data directory is in use by process {}", *owner));
   }
   throw_error(path, "cannot lock the data directory: " + cause);
-}
-
-void DataDirectory::validate_storage() const {
-  const auto is_log_file = [](const std::string& name) { return name.starts_with(kLogFilePrefix); };
-  if (std::ranges::none_of(disk_->list_files(), is_log_file)) {
-    throw_data_lost(path_, "the write-ahead log is missing");
-  }
-  if (!fs::exists(get_store_path() / "CURRENT")) {
-    throw_data_lost(get_store_path(), "the store is missing");
-  }
 }
 
 }  // namespace tetherfs::server

@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "protocol/cluster.pb.h"
@@ -16,42 +18,63 @@ namespace tetherfs::server {
 
 inline constexpr std::uint32_t kDataDirectoryFormatVersion = 1;
 inline constexpr const char* kIdentityFileName = "identity";
+inline constexpr const char* kStoreDirectoryName = "store";
 
 // Creates the data directory of `server` in the new file system `cluster_map`. The identity file is
-// written last, so an interrupted format leaves a directory that no server opens. Throws SetupError
-// if `path` already has an identity.
+// written last, so an interrupted format counts as a lost disk. The result may be copied elsewhere
+// before its first start. Throws SetupError if `path` already has an identity.
 void format_data_directory(const std::filesystem::path& path, ServerId server,
                            const proto::ClusterMap& cluster_map);
 
 // Returns the process that has `path` open as a DataDirectory. Must not be called by that process.
 [[nodiscard]] std::optional<pid_t> find_data_directory_owner(const std::filesystem::path& path);
 
-// A formatted data directory, locked against other processes until destruction.
+// Makes the next start treat `path` as old. Throws SetupError if it is missing or in use.
+void mark_data_directory_old(const std::filesystem::path& path);
+
+// Returns the path of the proto::ServerBackup of the server that `config_path` configures.
+[[nodiscard]] std::filesystem::path get_backup_path(std::filesystem::path config_path);
+void write_server_backup(const std::filesystem::path& backup_path,
+                         const proto::ClusterMap& cluster_map, bool has_started);
+
+// A data directory, locked against other processes until destruction.
 class DataDirectory {
  public:
-  // Throws SetupError unless `path` was formatted for this file system and server, has a supported
-  // format, has lost neither its log nor its store, and is not in use. It never creates a
-  // directory: a server that had forgotten its votes and entries could lose acknowledged
-  // operations.
-  DataDirectory(std::filesystem::path path, FileSystemId file_system, ServerId server);
+  // Prepares `path` for a start, even if it is missing, empty or damaged: a log and a store that
+  // cannot be used are quarantined, and a lost map is replaced by the one in `backup_path`.
+  //
+  // Throws SetupError if `path` belongs to another file system or server, has a newer format or is
+  // in use, and if data is lost that no other server can supply.
+  DataDirectory(std::filesystem::path path, const std::filesystem::path& backup_path,
+                FileSystemId file_system, ServerId server);
 
   [[nodiscard]] runtime::Disk& get_disk() const { return *disk_; }
-  [[nodiscard]] std::filesystem::path get_store_path() const { return path_ / "store"; }
+  [[nodiscard]] std::filesystem::path get_store_path() const { return path_ / kStoreDirectoryName; }
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
+  // For ServerRuntime::old_disk_evidence.
+  [[nodiscard]] const std::string& get_old_disk_evidence() const { return evidence_; }
+  // False if the log and the store are yet to be created.
+  [[nodiscard]] bool has_storage() const;
 
-  // Records that the log and the store exist. Call after opening both and before serving.
-  void record_storage_created();
+  // Records the directory as it is now, which ends the evidence. Call after constructing the Server
+  // and before serving.
+  void record_start();
 
  private:
   void validate_identity(FileSystemId file_system, ServerId server) const;
   void acquire_lock();
-  void validate_storage() const;
+  void load_cluster_map(const std::filesystem::path& backup_path, proto::ServerBackup& backup);
+  [[nodiscard]] std::vector<std::string> list_log_files() const;
+  void discard_unusable_storage();
+  [[nodiscard]] std::string find_restore_evidence() const;
 
   std::filesystem::path path_;
   std::unique_ptr<runtime::Disk> disk_;
   std::optional<runtime::FileDescriptor> lock_file_;
   proto::DataDirectoryIdentity identity_;
   proto::ClusterMap cluster_map_;
+  bool has_stored_map_ = false;
+  std::string evidence_;
 };
 
 }  // namespace tetherfs::server

@@ -34,19 +34,22 @@ void write_message_file(runtime::Disk& disk, const std::string& name,
   disk.sync_directory();
 }
 
-void read_message_file(runtime::Disk& disk, const std::string& name,
-                       google::protobuf::MessageLite& message) {
-  if (!std::ranges::binary_search(disk.list_files(), name)) {
-    throw SetupError(fmt::format("{}: the file is missing", disk.get_path(name)));
-  }
-  const std::unique_ptr<runtime::File> file = disk.open_file(name);
+bool try_read_message_file(runtime::Disk& disk, const std::string& name,
+                           google::protobuf::MessageLite& message) {
+  message.Clear();
+  if (!disk.has_file(name)) return false;
+  const std::unique_ptr<runtime::File> file = disk.open_for_reading(name);
   std::string content(file->get_size(), '\0');
   content.resize(file->read_at(0, content));
   const std::string payload = content.substr(std::min(kChecksumBytes, content.size()));
-  if (content != prepend_checksum(payload) || !message.ParseFromString(payload)) {
-    throw SetupError(
-        fmt::format("{}: the file is damaged: checksum mismatch", disk.get_path(name)));
-  }
+  return content == prepend_checksum(payload) && message.ParseFromString(payload);
+}
+
+void read_message_file(runtime::Disk& disk, const std::string& name,
+                       google::protobuf::MessageLite& message) {
+  if (try_read_message_file(disk, name, message)) return;
+  throw SetupError(fmt::format("{}: the file is {}", disk.get_path(name),
+                               disk.has_file(name) ? "damaged: checksum mismatch" : "missing"));
 }
 
 }  // namespace tetherfs::server

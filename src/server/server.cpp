@@ -32,8 +32,10 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       stored_map_version_(cluster_map.version()),
       feature_version_(options.feature_version) {
   validate_feature_version(cluster_map, feature_version_);
-  const SharedServices shared{log_, store_writer_, *chunk_disk_, snapshot_limiters_,
-                              std::bind_front(&Server::adopt_cluster_map, this)};
+  disk_state_.begin_boot(log_);
+  const SharedServices shared{log_,         store_writer_,
+                              *chunk_disk_, snapshot_limiters_,
+                              disk_state_,  std::bind_front(&Server::adopt_cluster_map, this)};
   const auto shared_map = std::make_shared<const proto::ClusterMap>(cluster_map);
   const auto shard_count = static_cast<std::uint32_t>(runtime_.shards.size());
   for (ShardIndex shard = 0; shard < shard_count; ++shard) {
@@ -75,6 +77,7 @@ void Server::adopt_cluster_map(rpc::SharedClusterMap cluster_map) {
     stored_map_version_ = map->version();
     spdlog::info("adopting version {} of the cluster map", map->version());
     write_message_file(runtime_.disk, kClusterMapFileName, *map);
+    runtime_.on_map_stored(*map);
     validate_feature_version(*map, feature_version_);
     for (ShardIndex index = 0; index < shards_.size(); ++index) {
       runtime_.shards[index].loop.post(

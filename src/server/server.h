@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 #include <vector>
 
+#include "base/check.h"
 #include "base/ids.h"
 #include "chunk/options.h"
 #include "protocol/cluster.pb.h"
@@ -13,6 +15,7 @@
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "server/disk_state_file.h"
 #include "server/options.h"
 #include "storage/key_value_store.h"
 #include "storage/row_store.h"
@@ -44,6 +47,13 @@ struct ServerRuntime {
   std::function<runtime::Duration()> get_cpu_time = [] { return runtime::Duration::zero(); };
   // Must be thread-safe and must not block.
   std::function<proto::Space()> get_disk_space = [] { return proto::Space(); };
+  // Why the disk or the store may lack something that the server has acknowledged. Empty if the
+  // machine shows no such sign. The server then still learns of a rollback from its peers.
+  std::string old_disk_evidence;
+  // Called on `log_executor` after that. Ends the server as a crash does, and starts it again.
+  std::function<void()> restart_server = [] { abort_process("the server must restart"); };
+  // Called on `log_executor` with each map that the server has stored.
+  std::function<void(const proto::ClusterMap&)> on_map_stored = [](const proto::ClusterMap&) {};
 };
 
 // A whole server. It serves as soon as its event loops run. Construct and destroy it while none of
@@ -52,8 +62,8 @@ class Server {
  public:
   // `cluster_map` is the one in kClusterMapFileName, which the server replaces by each newer one.
   // Recovers the replicas that it places on server `id`, and deletes any others. An empty disk and
-  // store start them as new, so the caller must rule out that earlier data was lost. Throws
-  // SetupError for damaged or incompatible data.
+  // store start them as new, unless there is ServerRuntime::old_disk_evidence. Throws SetupError
+  // for incompatible data, and calls report_damage for damaged data.
   Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& cluster_map,
          const ServerOptions& options);
   Server(const Server&) = delete;
@@ -76,6 +86,7 @@ class Server {
   void adopt_cluster_map(std::shared_ptr<const proto::ClusterMap> cluster_map);
 
   ServerRuntime runtime_;
+  DiskStateFile disk_state_{runtime_};
   std::unique_ptr<runtime::Disk> chunk_disk_;
   storage::WriteAheadLog log_;
   storage::StoreWriter store_writer_;

@@ -10,6 +10,7 @@
 #include "control/control_group.h"
 #include "protocol/conversions.h"
 #include "server/clock_correction.h"
+#include "server/shard_recovery.h"
 
 namespace tetherfs::server {
 namespace {
@@ -69,7 +70,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       control_context_{.loop = loop_, .pool = pool_, .options = options.control},
       store_(loop_, shared.store_writer, options.store),
       replicas_(loop_, identity.endpoint, identity.shard_count, shared.log, store_, transport_,
-                shared.snapshot_limiters, options.replication,
+                shared.snapshot_limiters, shared.disk_state, options.replication,
                 std::bind_front(&Shard::create_state_machine, this)),
       replica_manager_(replicas_, *this, cluster_map_),
       rpc_server_(loop_, runtime.shards[identity.endpoint.shard].network, identity, *this,
@@ -82,6 +83,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   tasks_.spawn(correct_clock_periodically(
       loop_, router_, identity.endpoint.server, options.metadata.max_clock_skew / 4,
       std::bind_front(&metadata::Service::set_clock_correction, metadata_.get())));
+  if (shared.disk_state.is_old()) {
+    tasks_.spawn(recover_shard(loop_, router_, cluster_map_, replica_manager_, shared.disk_state));
+  }
   if (identity.endpoint.shard == 0) {
     tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
   }
@@ -192,6 +196,7 @@ proto::ShardStatus Shard::get_status() const {
   status.set_start_id(start_id_);
   status.set_feature_version(feature_version_);
   status.set_process_cpu_microseconds(runtime_.get_cpu_time() / std::chrono::microseconds(1));
+  status.set_is_recovering(shared_.disk_state.is_old());
   status.set_map_version(cluster_map_.version());
   for (proto::ReplicaStatus& replica : replicas_.get_replica_statuses()) {
     replica.set_request_count(dispatcher_.get_request_count(GroupId{replica.group()}));

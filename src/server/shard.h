@@ -34,6 +34,7 @@ struct SharedServices {
   storage::StoreWriter& store_writer;
   runtime::Disk& chunk_disk;
   replication::SnapshotLimiters& snapshot_limiters;
+  DiskStateFile& disk_state;
   // Stores a map that a shard has learned and passes it to every shard, if it is the newest.
   std::function<void(rpc::SharedClusterMap)> adopt_cluster_map;
 };

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <optional>
-#include <stdexcept>
 
 #include <fmt/format.h>
 
 #include "base/big_endian.h"
+#include "base/damage.h"
 #include "base/limits.h"
 
 namespace tetherfs::storage {
@@ -104,8 +104,9 @@ LogSegment::LogSegment(runtime::Disk& disk, const std::string& name)
   const std::string_view fields = header;
   const std::uint64_t version = read_big_endian(fields.substr(kVersionOffset));
   if (version != kFormatVersion) {
-    throw std::runtime_error(fmt::format("{}: log format version {} is not supported (expected {})",
-                                         path_, version, kFormatVersion));
+    // The header has no checksum, and the data directory has already passed its version check.
+    report_damage(fmt::format("{}: log format version {} is not supported (expected {})", path_,
+                              version, kFormatVersion));
   }
   salt_ = read_big_endian(fields.substr(kSaltOffset));
 
@@ -201,8 +202,7 @@ std::uint64_t LogSegment::visit_valid_frames(std::string_view bytes, std::uint64
 }
 
 void LogSegment::throw_damage(std::uint64_t offset, std::string_view cause) const {
-  throw std::runtime_error(
-      fmt::format("{}: the log is damaged at offset {}: {}", path_, offset, cause));
+  report_damage(fmt::format("{}: the log is damaged at offset {}: {}", path_, offset, cause));
 }
 
 }  // namespace tetherfs::storage

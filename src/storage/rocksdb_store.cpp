@@ -12,6 +12,7 @@
 #include <rocksdb/write_batch.h>
 
 #include "base/check.h"
+#include "base/damage.h"
 #include "storage/retrying_env.h"
 #include "tetherfs/result.h"
 
@@ -57,10 +58,19 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   return database;
 }
 
+// A damaged footer can name an unknown checksum or compression, and a damaged CURRENT a missing
+// file.
+bool is_damage(const rocksdb::Status& status) {
+  return status.IsCorruption() || status.IsNotSupported() || status.IsPathNotFound();
+}
+
 void check_status(const rocksdb::DB& database, const rocksdb::Status& status,
                   std::string_view operation) {
   if (status.ok()) return;
-  abort_process(fmt::format("{}: {} failed: {}", database.GetName(), operation, status.ToString()));
+  const std::string cause =
+      fmt::format("{}: {} failed: {}", database.GetName(), operation, status.ToString());
+  if (is_damage(status)) report_damage(cause);
+  abort_process(cause);
 }
 
 // A null `snapshot` reads the current state.
@@ -165,8 +175,10 @@ std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& d
   const rocksdb::Status status =
       rocksdb::DB::Open(make_database_options(options, *env), directory.string(), &database);
   if (!status.ok()) {
-    throw SetupError(
-        fmt::format("{}: cannot open the store: {}", directory.string(), status.ToString()));
+    const std::string cause =
+        fmt::format("{}: cannot open the store: {}", directory.string(), status.ToString());
+    if (is_damage(status)) report_damage(cause);
+    throw SetupError(cause);
   }
   const auto close_database = [env](rocksdb::DB* open_database) { delete open_database; };
   return std::make_unique<RocksDbStore>(std::shared_ptr<rocksdb::DB>(database, close_database));

@@ -19,8 +19,8 @@ struct RocksDbOptions {
   std::function<bool()> make_room = [] { return false; };
 };
 
-// Opens or creates the database in `directory`, whose parent must exist. Throws SetupError if it is
-// damaged or another process has it open.
+// Opens or creates the database in `directory`, whose parent must exist. Throws SetupError if
+// another process has it open. Damage, found now or later, goes to report_damage.
 [[nodiscard]] std::unique_ptr<KeyValueStore> open_rocksdb_store(
     const std::filesystem::path& directory, const RocksDbOptions& options);
 

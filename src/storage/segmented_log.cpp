@@ -4,13 +4,13 @@
 
 #include <algorithm>
 #include <iterator>
-#include <stdexcept>
 #include <utility>
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/damage.h"
 #include "base/limits.h"
 
 namespace tetherfs::storage {
@@ -68,9 +68,8 @@ void SegmentedLog::open_files() {
                absl::SimpleAtoi(name.substr(kSegmentPrefix.size()), &number)) {
       const LogSegment& segment = segments_.try_emplace(number, disk_, name).first->second;
       if (segment.get_checkpoint().segment_number() != number) {
-        throw std::runtime_error(fmt::format("{}: the file holds log segment {}",
-                                             disk_.get_path(name),
-                                             segment.get_checkpoint().segment_number()));
+        report_damage(fmt::format("{}: the file holds log segment {}", disk_.get_path(name),
+                                  segment.get_checkpoint().segment_number()));
       }
     }
   }
@@ -78,8 +77,8 @@ void SegmentedLog::open_files() {
 
 void SegmentedLog::replay_segments() {
   const auto throw_missing = [this](SegmentNumber number) {
-    throw std::runtime_error(fmt::format("{}: the log segment is missing",
-                                         disk_.get_path(make_name(kSegmentPrefix, number))));
+    report_damage(fmt::format("{}: the log segment is missing",
+                              disk_.get_path(make_name(kSegmentPrefix, number))));
   };
 
   catalog_.load_checkpoint(segments_.begin()->second.get_checkpoint());
@@ -162,6 +161,12 @@ void SegmentedLog::append_records(std::string_view encoded_records) {
   catalog_.apply_records(parsed_records_, get_newest_number(),
                          segment.get_next_frame(encoded_records));
   segment.append_frame(encoded_records, segment_bytes_);
+}
+
+std::uint64_t SegmentedLog::get_end_position() const {
+  constexpr int kOffsetBits = 32;
+  const auto& [number, segment] = *segments_.rbegin();
+  return (std::uint64_t{number} << kOffsetBits) + segment.get_frames().end;
 }
 
 void SegmentedLog::sync() { get_newest_segment().sync(); }

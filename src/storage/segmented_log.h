@@ -17,7 +17,8 @@
 namespace tetherfs::storage {
 
 // The files of a WriteAheadLog: consecutively numbered segments, and spare files that were
-// segments. Single-threaded and blocking. Failures throw std::runtime_error.
+// segments. Single-threaded and blocking. Failures throw std::runtime_error, and damage goes to
+// report_damage.
 class SegmentedLog {
  public:
   // Replays the segments on `disk`, or creates the first, and makes the result durable.
@@ -33,6 +34,8 @@ class SegmentedLog {
   // Writes a serialized proto::WalRecords as one frame. The previous frame must have been synced.
   void append_records(std::string_view encoded_records);
   void sync();
+  // Increases with each frame.
+  [[nodiscard]] std::uint64_t get_end_position() const;
 
   // As in LogSegment.
   void write_sync_marker();

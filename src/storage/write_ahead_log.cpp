@@ -19,6 +19,7 @@ WriteAheadLog::WriteAheadLog(runtime::Disk& disk, runtime::Executor& executor,
   } catch (const std::runtime_error& error) {
     throw SetupError(error.what());
   }
+  durable_position_ = log_->get_end_position();
   compaction_requests_ = log_->get_compaction_requests();
 }
 
@@ -83,6 +84,7 @@ void WriteAheadLog::write_commit() {
 
 void WriteAheadLog::sync_commit() {
   if (!current_commit_.records.empty()) log_->sync();
+  durable_position_ = log_->get_end_position();
   unsynced_bytes_ -= current_commit_.records.size();
   current_commit_.records.clear();
   notify_waiters();

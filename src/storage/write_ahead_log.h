@@ -37,8 +37,8 @@ struct LogOptions {
 // PlantedBug::kAcknowledgeBeforeSync is implemented here.
 class WriteAheadLog {
  public:
-  // Recovers the files named "wal-*" on the calling thread, and makes what it found durable. Throws
-  // SetupError, naming the file and offset, for a newer format or for damage to synced data.
+  // Recovers the files named "wal-*" on the calling thread, and makes what it found durable. Calls
+  // report_damage, naming the file and offset, for an unknown format or for damage to synced data.
   //
   // All later I/O runs on `executor`, which should run nothing else. `random_seed` must be fresh
   // for each start (EventLoop::generate_random).
@@ -61,6 +61,9 @@ class WriteAheadLog {
   // Copies the records of `batch`, and posts `on_durable` to `loop` once they and all earlier
   // batches are durable. Callbacks are posted in the order of the calls. `batch` may be empty.
   void write_batch(const LogBatch& batch, runtime::EventLoop& loop, runtime::Callback on_durable);
+
+  // Covers every batch that was reported durable. It never decreases, even across a crash.
+  [[nodiscard]] std::uint64_t get_durable_position() const { return durable_position_; }
 
   // Callers must stop accepting proposals and entries while this holds.
   [[nodiscard]] bool is_backlogged() const;
@@ -99,6 +102,7 @@ class WriteAheadLog {
   runtime::Executor& executor_;
   const std::size_t backlog_bytes_;
   std::atomic<std::size_t> unsynced_bytes_ = 0;
+  std::atomic<std::uint64_t> durable_position_ = 0;
 
   mutable std::mutex mutex_;  // Guards the next four members.
   std::map<GroupId, RecoveredLog> recovered_logs_;

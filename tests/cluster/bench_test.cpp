@@ -10,6 +10,7 @@
 #include "bench/checks.h"
 #include "bench/client_pool.h"
 #include "bench/library_backend.h"
+#include "cluster/bench_run.h"
 #include "cluster/build_paths.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/test_cluster.h"
@@ -18,32 +19,6 @@ namespace tetherfs::cluster_test {
 namespace {
 
 using testing::HasSubstr;
-
-// Runs `tetherfs bench` and calls `inject_fault` once the measurement has begun. The report is in
-// the result's output, and the log in its error_output.
-CommandResult run_bench(const TestCluster& cluster, Arguments arguments,
-                        const std::function<void()>& inject_fault) {
-  const std::filesystem::path log = cluster.get_scratch_directory() / "bench.log";
-  write_text_file(log, "");
-  arguments.insert(arguments.begin(),
-                   {"sh", "-c", R"(exec "$@" 2>"$0")", log, kTetherfsBinary, "bench", "--config",
-                    cluster.get_client_config(), "--clients=8", "--files=300", "--json"});
-  Process bench(arguments);
-  EXPECT_TRUE(
-      wait_until([&] { return read_text_file(log).find("Measuring") != std::string::npos; }));
-  inject_fault();
-  CommandResult result = bench.wait_for_exit();
-  result.error_output = read_text_file(log);
-  return result;
-}
-
-void expect_correct_run(const CommandResult& result) {
-  ASSERT_EQ(result.exit_status, 0) << result;
-  const auto report = nlohmann::json::parse(result.output);
-  EXPECT_EQ(report.at("violations"), 0);
-  EXPECT_GT(report.at("operations"), 0);
-  EXPECT_GT(report.at("server_cpu_us_per_op"), 0);
-}
 
 // Runs `arguments` on a healthy cluster, and then once for each server with that server killed.
 void expect_correct_runs_through_kills(const TestCluster& cluster, Arguments arguments) {

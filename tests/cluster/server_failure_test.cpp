@@ -55,25 +55,17 @@ TEST_F(ServerStartTest, DataDirectoryOfAnotherServerIsRefused) {
   EXPECT_THAT(run_server(), has_failure(1, "belongs to server 2"));
 }
 
-TEST_F(ServerStartTest, MissingOrEmptyDataDirectoryIsNeverFormattedAgain) {
-  fs::remove_all(data_path_);
-  EXPECT_THAT(run_server(),
-              has_failure(1, data_path_.string() + ": the data directory is missing"));
-  EXPECT_FALSE(fs::exists(data_path_));
-
-  fs::create_directory(data_path_);
-  EXPECT_THAT(run_tetherfs({"cluster", "start", cluster_.get_directory()}),
-              has_failure(1, "cannot start without its data"));
-  EXPECT_TRUE(fs::is_empty(data_path_));
-}
-
-TEST_F(ServerStartTest, LostStoreOrLogIsRefused) {
-  fs::remove_all(data_path_ / "store");
-  EXPECT_THAT(run_server(), has_failure(1, "the store is missing"));
-  for (const fs::path& file : fs::directory_iterator(data_path_)) {
-    if (file.filename().string().starts_with("wal-")) fs::remove(file);
-  }
-  EXPECT_THAT(run_server(), has_failure(1, "the write-ahead log is missing"));
+TEST(SingleServerTest, LostDataIsRefusedAndTheRestStaysInPlace) {
+  const TestCluster cluster(1);
+  cluster.stop();
+  const fs::path data_path = cluster.get_server_directory(1) / "data";
+  fs::remove_all(data_path / "store");
+  EXPECT_THAT(run_command(make_server_command(cluster, 1)),
+              has_failure(1, "the store is missing, and no other server has a copy"));
+  EXPECT_TRUE(fs::exists(data_path / "wal-000000000001"));
+  fs::remove_all(data_path);
+  EXPECT_THAT(run_tetherfs({"cluster", "start", cluster.get_directory()}),
+              has_failure(1, "no other server has a copy"));
 }
 
 TEST_F(ServerStartTest, SecondProcessOnADataDirectoryIsRefused) {

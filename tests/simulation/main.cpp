@@ -96,6 +96,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
       {"no-chunk-fence", PlantedBug::kNoChunkFence},
       {"no-lock-fence", PlantedBug::kNoLockFence},
       {"chunk-acknowledged-before-sync", PlantedBug::kChunkAcknowledgedBeforeSync},
+      {"vote-after-data-loss", PlantedBug::kVoteAfterDataLoss},
   };
   CLI::Option* bug =
       app.add_option("--planted-bug", arguments.planted_bug,

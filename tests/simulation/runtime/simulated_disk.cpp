@@ -176,6 +176,23 @@ void SimulatedDisk::crash() {
   on_power_loss_ = nullptr;
 }
 
+SimulatedDisk::Image SimulatedDisk::capture_image() {
+  Image image;
+  for (const auto& [name, inode] : crash_image_ ? *crash_image_ : generate_crash_image()) {
+    image[name] = inode->content;
+  }
+  return image;
+}
+
+void SimulatedDisk::restore_image(const Image& image) {
+  crash_image_.emplace();
+  for (const auto& [name, content] : image) {
+    (*crash_image_)[name] =
+        std::make_shared<Inode>(Inode{.content = content, .synced_content = content});
+  }
+  crash();
+}
+
 void SimulatedDisk::schedule_power_loss(std::uint32_t skipped_sync_count, Callback on_power_loss) {
   syncs_until_power_loss_ = skipped_sync_count;
   on_power_loss_ = std::move(on_power_loss);

@@ -36,6 +36,13 @@ class SimulatedDisk final : public runtime::Disk {
   // operations survives. Files that are still open no longer belong to the disk.
   void crash();
 
+  // File contents by name.
+  using Image = std::map<std::string, std::string>;
+  // Returns what a power loss could leave now, as a block-level snapshot does.
+  [[nodiscard]] Image capture_image();
+  // Durably replaces all files; an empty `image` wipes the disk. No process may be using it.
+  void restore_image(const Image& image);
+
   // Returns the files below the directory `name`, at any depth, in ascending order.
   [[nodiscard]] std::vector<std::string> list_files_below(const std::string& name) const;
   // Durably flips a random bit of the file, unless it is empty.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include <absl/algorithm/container.h>
@@ -48,6 +49,22 @@ void inject_fault(TestCluster& cluster) {
         if (cluster.is_running(other)) cluster.get_process(other).resume();
       }
   }
+}
+
+// Wipes a disk or restores an earlier image of it, unless `max_old_count` disks are old already.
+void inject_disk_fault(TestCluster& cluster, std::map<ServerId, DiskImage>& images,
+                       std::size_t max_old_count) {
+  simulation::Random& random = cluster.get_simulation().get_random();
+  const ServerId server = random.choose_element(cluster.get_servers());
+  if (!images.contains(server) || cluster.count_old_disks() >= max_old_count) {
+    images[server] = cluster.capture_disk(server);
+    return;
+  }
+  if (cluster.is_running(server)) cluster.crash_server(server);
+  cluster.restore_disk(server,
+                       random.generate_bool(0.5) ? images[server] : cluster.make_empty_disk());
+  cluster.mark_disk_old(server);
+  cluster.start_server(server, random.generate_between(1U, 3U));
 }
 
 // Every server that believes it leads gets requests, so deposed leaders are tested too.
@@ -187,6 +204,36 @@ TEST_P(RandomFaultTest, StaysSafeAndRecoversWhileReplicasMove) {
       EXPECT_FALSE(cluster->has_replica(server, group) || cluster->has_cells(server, group));
     }
   }
+}
+
+TEST_P(RandomFaultTest, StaysSafeAndRecoversWhileDisksAreLost) {
+  const std::uint32_t server_count = GetParam() % 3 == 0 ? 5 : 3;
+  start_with_seed(server_count, 0);
+  std::map<ServerId, DiskImage> images;
+  for (int fault = 0; fault < 80; ++fault) {
+    inject_fault(*cluster);
+    if (fault % 2 == 0) inject_disk_fault(*cluster, images, server_count / 2);
+    run_for_up_to(400ms);
+  }
+  heal_faults(*cluster);
+  expect_recovery();
+  EXPECT_EQ(cluster->count_old_disks(), 0);
+}
+
+TEST_P(RandomFaultTest, StaysSafeAndRecoversWhileDisksAreLostAndReplicasMove) {
+  start_with_seed(6, 3);
+  std::vector<proto::ClusterMap> maps;
+  std::map<ServerId, DiskImage> images;
+  for (int step = 0; step < 300; ++step) {
+    if (step % 3 == 0) inject_fault(*cluster);
+    if (step % 5 == 0) inject_disk_fault(*cluster, images, 1);
+    act_as_control_group(*cluster, maps);
+    run_for_up_to(100ms);
+  }
+  heal_faults(*cluster);
+  finish_all_moves();
+  expect_recovery();
+  EXPECT_EQ(cluster->count_old_disks(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range(0, 24));

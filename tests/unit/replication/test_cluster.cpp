@@ -80,16 +80,58 @@ proto::ClusterMap make_initial_map(const ClusterOptions& options) {
 
 }  // namespace
 
+// Keeps the state in Machine::state, which is durable at once.
+class TestCluster::StateOwner final : public DiskStateOwner {
+ public:
+  StateOwner(TestCluster& cluster, ServerId server, simulation::Process& process,
+             const storage::WriteAheadLog& log)
+      : cluster_(cluster),
+        server_(server),
+        process_(process),
+        state_(cluster.get_machine(server).state) {
+    begin_boot(state_, process.get_loop().generate_random(), log);
+    boot_state_ = state_;
+  }
+
+  [[nodiscard]] const proto::DiskState& get_boot_state() const override { return boot_state_; }
+
+  void record_peer_version(ServerId peer, const proto::DiskVersion& version) override {
+    proto::DiskVersion& stored = (*state_.mutable_peer_versions())[to_underlying(peer)];
+    if (!is_rolled_back(version, stored)) stored = version;
+  }
+
+  void handle_rollback(ServerId /*peer*/, const proto::DiskVersion& seen) override {
+    replication::mark_disk_old(state_, process_.get_loop().get_wall_time(), seen.epoch());
+    is_restarting_ = true;
+    cluster_.schedule_restart(server_);
+  }
+
+  void record_shard_recovered() {
+    if (++recovered_count_ == process_.get_loop_count() && !is_restarting_)
+      state_.set_is_old(false);
+  }
+
+ private:
+  TestCluster& cluster_;
+  ServerId server_;
+  simulation::Process& process_;
+  proto::DiskState& state_;
+  proto::DiskState boot_state_;
+  std::uint32_t recovered_count_ = 0;
+  bool is_restarting_ = false;
+};
+
 class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwner {
  public:
   Shard(TestCluster& cluster, simulation::Process& process, rpc::Endpoint endpoint,
-        storage::WriteAheadLog& log, storage::StoreWriter& writer, SnapshotLimiters& limiters)
+        storage::WriteAheadLog& log, storage::StoreWriter& writer, SnapshotLimiters& limiters,
+        StateOwner& state_owner)
       : loop_(process.get_loop(endpoint.shard)),
         pool_(loop_, process.get_network(endpoint.shard), {.endpoint = endpoint}),
         transport_(pool_),
         store_(loop_, writer, cluster.options_.store),
         host_(loop_, endpoint, process.get_loop_count(), log, store_, transport_, limiters,
-              cluster.options_.replication,
+              state_owner, cluster.options_.replication,
               [&cluster, endpoint](Replica& replica) {
                 return std::make_unique<RecordingStateMachine>(
                     endpoint.server, replica, cluster.histories_[replica.get_group()],
@@ -100,6 +142,10 @@ class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwne
                     {.endpoint = endpoint, .shard_count = process.get_loop_count()}, *this) {
     for (const ServerId server : cluster.servers_) pool_.set_address(server, get_address(server));
     pool_.set_close_handler(std::bind_front(&ReplicaHost::on_connection_closed, &host_));
+    if (state_owner.get_boot_state().is_old()) {
+      recovery_.spawn(
+          recover(cluster.get_machine(endpoint.server).map, cluster.map_.version(), state_owner));
+    }
   }
 
   Task<proto::Response> handle_request(proto::Request& /*request*/) override { co_return {}; }
@@ -114,6 +160,13 @@ class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwne
   ReplicaManager& get_manager() { return manager_; }
 
  private:
+  Task<void> recover(const proto::ClusterMap& stored_map, std::uint64_t current_version,
+                     StateOwner& state_owner) {
+    while (stored_map.version() < current_version) co_await runtime::sleep_for(loop_, 10ms);
+    co_await manager_.finish_recovery();
+    state_owner.record_shard_recovered();
+  }
+
   // Only proposals and barriers use a replica, and they end when it closes.
   Task<void> release_state_machine(GroupId /*group*/) override {
     co_await runtime::sleep_for(loop_, 1ms);
@@ -126,6 +179,7 @@ class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwne
   storage::ShardStore store_;
   ReplicaHost host_;
   ReplicaManager manager_;
+  runtime::TaskScope recovery_;
   rpc::RpcServer rpc_server_;
 };
 
@@ -137,9 +191,11 @@ struct TestCluster::Instance {
             process.get_loop().generate_random()),
         store_executor(process.create_executor()),
         writer(cluster.get_machine(server).store, store_executor, process.create_executor()),
-        limiters(cluster.options_.replication) {
+        limiters(cluster.options_.replication),
+        state_owner(cluster, server, process, log) {
     for (ShardIndex shard = 0; shard < shard_count; ++shard) {
-      shards.emplace_back(cluster, process, rpc::Endpoint{server, shard}, log, writer, limiters);
+      shards.emplace_back(cluster, process, rpc::Endpoint{server, shard}, log, writer, limiters,
+                          state_owner);
     }
   }
 
@@ -151,6 +207,7 @@ struct TestCluster::Instance {
   simulation::SimulatedExecutor& store_executor;
   storage::StoreWriter writer;
   SnapshotLimiters limiters;
+  StateOwner state_owner;
   std::deque<Shard> shards;
   runtime::TaskScope operations;
 };
@@ -195,6 +252,42 @@ std::string TestCluster::get_address(ServerId server) {
 
 void TestCluster::start_server(ServerId server, std::uint32_t shard_count) {
   get_machine(server).instance = std::make_unique<Instance>(*this, server, shard_count);
+}
+
+void TestCluster::schedule_restart(ServerId server) {
+  const std::uint64_t boot_id = get_machine(server).state.version().boot_id();
+  simulation_.schedule_after(1ms, [this, server, boot_id] {
+    if (!is_running(server) || get_machine(server).state.version().boot_id() != boot_id) return;
+    crash_server(server);
+    start_server(server);
+  });
+}
+
+DiskImage TestCluster::capture_disk(ServerId server) {
+  Machine& machine = get_machine(server);
+  DiskImage image{machine.disk.capture_image(), machine.store, machine.map, machine.state};
+  image.store.crash(simulation_.get_random().generate_bits());
+  return image;
+}
+
+DiskImage TestCluster::make_empty_disk() const { return {.map = make_initial_map(options_)}; }
+
+void TestCluster::restore_disk(ServerId server, const DiskImage& image) {
+  Machine& machine = get_machine(server);
+  machine.disk.restore_image(image.files);
+  machine.store = image.store;
+  machine.map = image.map;
+  machine.state = image.state;
+}
+
+// The clock stands still, so after a wipe the peers have to correct the epoch.
+void TestCluster::mark_disk_old(ServerId server) {
+  replication::mark_disk_old(get_machine(server).state, Timestamp());
+}
+
+std::size_t TestCluster::count_old_disks() const {
+  return std::ranges::count_if(machines_,
+                               [](const Machine& machine) { return machine.state.is_old(); });
 }
 
 void TestCluster::deliver_map(ServerId server, const proto::ClusterMap& map) {

@@ -36,6 +36,14 @@ struct ClusterOptions {
   storage::StoreOptions store;
 };
 
+// Everything that a server stores.
+struct DiskImage {
+  simulation::SimulatedDisk::Image files;
+  simulation::SimulatedKeyValueStore store;
+  proto::ClusterMap map;
+  proto::DiskState state;
+};
+
 // Options that force log reads, compaction, snapshots and backpressure after a few commands.
 [[nodiscard]] ClusterOptions make_tiny_options();
 
@@ -56,6 +64,14 @@ class TestCluster {
   void crash_server(ServerId server, simulation::CrashKind kind = simulation::CrashKind::kKill);
   void isolate_server(ServerId server);
   [[nodiscard]] bool is_running(ServerId server) const;
+
+  [[nodiscard]] DiskImage capture_disk(ServerId server);
+  // It has the initial map, as a server without a data directory does.
+  [[nodiscard]] DiskImage make_empty_disk() const;
+  // These two require a stopped server. A restore by itself leaves no evidence.
+  void restore_disk(ServerId server, const DiskImage& image);
+  void mark_disk_old(ServerId server);
+  [[nodiscard]] std::size_t count_old_disks() const;
 
   // These act as the control group. Each change makes a new version of its map, which a server
   // knows only once it is delivered.
@@ -87,6 +103,9 @@ class TestCluster {
   [[nodiscard]] bool has_converged();
   // Descriptions of the broken safety properties.
   [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
+  [[nodiscard]] std::vector<std::string> take_violations() {
+    return std::exchange(violations_, {});
+  }
 
   // `result`, if it is not null, is set on completion. A crash of `server` cancels the operation.
   void start_proposal(ServerId server, GroupId group,
@@ -99,6 +118,7 @@ class TestCluster {
   [[nodiscard]] bool commit_commands(int count, GroupId group = {});
 
  private:
+  class StateOwner;
   class Shard;
   struct Instance;
 
@@ -108,10 +128,12 @@ class TestCluster {
     simulation::SimulatedDisk disk;
     simulation::SimulatedKeyValueStore store;
     proto::ClusterMap map;
+    proto::DiskState state;
     std::unique_ptr<Instance> instance;
   };
 
   [[nodiscard]] Machine& get_machine(ServerId server);
+  void schedule_restart(ServerId server);
   Task<void> run_proposal(Replica& replica, std::optional<Result<void>>* result);
   Task<void> run_barrier(Replica& replica, std::optional<Result<void>>* result);
 

@@ -1,5 +1,6 @@
 #include "server/data_directory.h"
 
+#include <chrono>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -8,7 +9,9 @@
 #include <gtest/gtest.h>
 
 #include "runtime/posix_disk.h"
+#include "server/disk_state_file.h"
 #include "server/message_file.h"
+#include "server/quarantine.h"
 #include "tetherfs/result.h"
 #include "unit/storage/scratch_directory.h"
 
@@ -16,9 +19,11 @@ namespace tetherfs::server {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::HasSubstr;
 
 constexpr FileSystemId kFileSystem{0xabc};
 constexpr ServerId kServer{2};
+constexpr const char* kLogName = "wal-000000000001";
 
 proto::ClusterMap make_map(FileSystemId file_system) {
   proto::ClusterMap map;
@@ -31,7 +36,29 @@ class DataDirectoryTest : public testing::Test {
  protected:
   DataDirectoryTest() { format_data_directory(path_, kServer, make_map(kFileSystem)); }
 
-  [[nodiscard]] DataDirectory open_directory() const { return {path_, kFileSystem, kServer}; }
+  [[nodiscard]] DataDirectory open_directory() const {
+    return {path_, backup_path_, kFileSystem, kServer};
+  }
+
+  // Writes the files that a server's start does, and returns the evidence that it found.
+  std::string start_server() {
+    DataDirectory directory = open_directory();
+    proto::DiskState state;
+    state.set_is_old(!directory.get_old_disk_evidence().empty());
+    write_message_file(directory.get_disk(), kDiskStateFileName, state);
+    fs::create_directory(directory.get_store_path());
+    std::ofstream(directory.get_store_path() / "CURRENT").close();
+    std::ofstream(path_ / kLogName) << "frame";
+    directory.record_start();
+    return directory.get_old_disk_evidence();
+  }
+
+  void replace_by_copy() {
+    const fs::path copy_path = scratch_.get_path() / "copy";
+    fs::copy(path_, copy_path, fs::copy_options::recursive);
+    fs::remove_all(path_);
+    fs::rename(copy_path, path_);
+  }
 
   void expect_refusal(const std::string& message) const {
     EXPECT_THAT([this] { (void)open_directory(); },
@@ -40,6 +67,7 @@ class DataDirectoryTest : public testing::Test {
 
   storage::ScratchDirectory scratch_;
   fs::path path_ = scratch_.get_path() / "data";
+  fs::path backup_path_ = scratch_.get_path() / "server.backup";
 };
 
 TEST_F(DataDirectoryTest, OpensRepeatedlyWithTheFormattedMap) {
@@ -52,13 +80,6 @@ TEST_F(DataDirectoryTest, IsNeverFormattedTwice) {
   EXPECT_NO_THROW((void)open_directory());
 }
 
-TEST_F(DataDirectoryTest, InterruptedFormatIsRefusedAndCanBeRepeated) {
-  fs::rename(path_ / "identity", path_ / "identity.tmp");
-  expect_refusal(": the data directory is missing, empty or not formatted");
-  format_data_directory(path_, kServer, make_map(kFileSystem));
-  EXPECT_NO_THROW((void)open_directory());
-}
-
 TEST_F(DataDirectoryTest, NewerFormatIsRefused) {
   proto::DataDirectoryIdentity identity;
   identity.set_format_version(kDataDirectoryFormatVersion + 1);
@@ -66,25 +87,63 @@ TEST_F(DataDirectoryTest, NewerFormatIsRefused) {
   expect_refusal("/identity: the data directory has format version 2");
 }
 
-TEST_F(DataDirectoryTest, DamagedOrTruncatedIdentityIsRefused) {
-  std::fstream(path_ / "identity").seekp(-1, std::ios::end).put('\1');
-  expect_refusal("/identity: the file is damaged");
-  fs::resize_file(path_ / "identity", 0);
-  expect_refusal("/identity: the file is damaged");
-}
-
-TEST_F(DataDirectoryTest, ForeignOrMissingMapIsRefused) {
+TEST_F(DataDirectoryTest, ForeignMapIsRefused) {
   write_message_file(*runtime::open_posix_disk(path_), kClusterMapFileName,
                      make_map(FileSystemId{1}));
   expect_refusal("/cluster-map: the cluster map belongs to another file system");
-  fs::remove(path_ / kClusterMapFileName);
-  expect_refusal("/cluster-map: the file is missing");
+}
+
+TEST_F(DataDirectoryTest, CopyIsEvidenceOnlyAfterTheFirstStart) {
+  replace_by_copy();
+  EXPECT_EQ(start_server(), "");
+  EXPECT_EQ(start_server(), "");
+  replace_by_copy();
+  EXPECT_THAT(start_server(), HasSubstr("copied or restored"));
+  EXPECT_EQ(start_server(), "");
+}
+
+TEST_F(DataDirectoryTest, FreshFormatIsEvidenceIfTheServerHasStartedBefore) {
+  write_server_backup(backup_path_, make_map(kFileSystem), /*has_started=*/true);
+  EXPECT_THAT(start_server(), HasSubstr("before the server's first start"));
+}
+
+TEST_F(DataDirectoryTest, LogThatWasRestoredInPlaceIsEvidence) {
+  start_server();
+  fs::last_write_time(path_ / kLogName, fs::file_time_type::clock::now() - std::chrono::seconds(1));
+  EXPECT_THAT(start_server(), HasSubstr("copied or restored"));
+}
+
+TEST_F(DataDirectoryTest, DamagedIdentityIsEvidenceAndKeepsTheLog) {
+  start_server();
+  std::fstream(path_ / "identity").seekp(-1, std::ios::end).put('\1');
+  EXPECT_THAT(open_directory().get_old_disk_evidence(), HasSubstr("identity file is damaged"));
+  EXPECT_TRUE(fs::exists(path_ / kLogName));
+}
+
+TEST_F(DataDirectoryTest, LostDirectoryStartsOnlyWithABackup) {
+  fs::remove_all(path_);
+  expect_refusal(": the data directory is missing, and so is its backup");
+  write_server_backup(backup_path_, make_map(kFileSystem), /*has_started=*/false);
+  EXPECT_THAT(start_server(), HasSubstr("missing or empty"));
+  EXPECT_EQ(open_directory().get_cluster_map().version(), 7);
 }
 
 TEST_F(DataDirectoryTest, SpareSegmentDoesNotCountAsALog) {
-  open_directory().record_storage_created();
-  std::ofstream(path_ / "wal-spare-000000000001").close();
-  expect_refusal(": the write-ahead log is missing");
+  start_server();
+  fs::rename(path_ / kLogName, path_ / "wal-spare-000000000001");
+  EXPECT_EQ(start_server(), "the write-ahead log is missing");
+  EXPECT_TRUE(fs::exists(path_ / "damaged-1" / "store"));
+}
+
+TEST_F(DataDirectoryTest, RepeatedDamageDuringARecoveryKeepsTheFirstFiles) {
+  start_server();
+  std::ofstream(path_ / "store" / "first").close();
+  for (int count = 0; count < 4; ++count) {
+    request_quarantine(path_);
+    EXPECT_THAT(start_server(), HasSubstr("damaged"));
+  }
+  EXPECT_TRUE(fs::exists(path_ / "damaged-1" / "store" / "first"));
+  EXPECT_TRUE(fs::exists(path_ / "damaged-2" / kLogName));
 }
 
 }  // namespace

@@ -105,8 +105,12 @@ class ServerTest : public testing::Test {
     simulation::Process& process = machine.process.emplace(
         simulation_, get_address(server), simulation::ProcessOptions{.loop_count = kShardCount});
     runtime::Executor& executor = process.create_executor();
-    ServerRuntime runtime{
-        {}, machine.disk, machine.store, executor, executor, executor, {{&executor}, {&executor}}};
+    ServerRuntime runtime{.disk = machine.disk,
+                          .store = machine.store,
+                          .log_executor = executor,
+                          .store_write_executor = executor,
+                          .store_sync_executor = executor,
+                          .chunk_executors = {{&executor}, {&executor}}};
     for (ShardIndex shard = 0; shard < kShardCount; ++shard) {
       runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
     }

@@ -83,19 +83,20 @@ TEST_F(RocksDbStoreTest, MissingCurrentFileIsRefused) {
   expect_open_error();
 }
 
-TEST_F(RocksDbStoreTest, DamagedBlockStopsTheProcess) {
+TEST_F(RocksDbStoreTest, DamagedBlockIsReported) {
   put_value(1, "value");
   store->sync();
   store.reset();
   std::fstream(find_table_file()) << "damage";
   store = open_rocksdb_store(path, {});
 
-  // RocksDB has threads, so each child reruns the test. It aborts before it could clean up.
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  fs::remove_all(directory.get_path());
-  EXPECT_DEATH(std::ignore = store->get(make_key(1)), "get failed: Corruption");
-  EXPECT_DEATH(store->scan(make_key(0), make_key(2), [](auto, auto) { return true; }),
-               "scan failed: Corruption");
+  const auto reports_damage = [](const char* cause) {
+    return testing::ThrowsMessage<SetupError>(testing::HasSubstr(cause));
+  };
+  EXPECT_THAT([&] { std::ignore = store->get(make_key(1)); },
+              reports_damage("get failed: Corruption"));
+  EXPECT_THAT([&] { store->scan(make_key(0), make_key(2), [](auto, auto) { return true; }); },
+              reports_damage("scan failed: Corruption"));
 }
 
 }  // namespace

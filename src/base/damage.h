@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+namespace tetherfs {
+
+// Runs on the thread that found the damage, and does not return.
+using DamageHandler = std::function<void(const std::string& cause)>;
+
+// Sets the handler of the process. No other thread may call report_damage meanwhile.
+void set_damage_handler(DamageHandler handler);
+
+// Reports that the write-ahead log or the store fails a checksum, or that they contradict each
+// other. `cause` names the file or group. Throws SetupError if there is no handler.
+[[noreturn]] void report_damage(const std::string& cause);
+
+}  // namespace tetherfs

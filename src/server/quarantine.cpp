@@ -1,0 +1,58 @@
+#include "server/quarantine.h"
+
+#include <memory>
+#include <string>
+#include <tuple>
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/posix_disk.h"
+#include "server/data_directory.h"
+
+namespace tetherfs::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kPendingDirectoryName = "damaged-pending";
+
+}  // namespace
+
+void request_quarantine(const fs::path& data_directory) {
+  std::ignore = runtime::open_posix_disk(data_directory / kPendingDirectoryName);
+}
+
+bool is_quarantine_requested(const fs::path& data_directory) {
+  return fs::exists(data_directory / kPendingDirectoryName);
+}
+
+void cancel_quarantine(const fs::path& data_directory) {
+  fs::remove(data_directory / kPendingDirectoryName);
+}
+
+void quarantine_storage(const fs::path& data_directory, bool is_recovering) {
+  const fs::path pending_path = data_directory / kPendingDirectoryName;
+  const std::unique_ptr<runtime::Disk> pending = runtime::open_posix_disk(pending_path);
+  const std::unique_ptr<runtime::Disk> disk = runtime::open_posix_disk(data_directory);
+  for (const std::string& name : disk->list_files()) {
+    if (name.starts_with("wal-")) fs::rename(data_directory / name, pending_path / name);
+  }
+  if (fs::exists(data_directory / kStoreDirectoryName)) {
+    fs::remove_all(pending_path / kStoreDirectoryName);
+    fs::rename(data_directory / kStoreDirectoryName, pending_path / kStoreDirectoryName);
+  }
+  pending->sync_directory();
+  disk->sync_directory();
+  if (fs::is_empty(pending_path)) return cancel_quarantine(data_directory);
+
+  const fs::path first_path = data_directory / "damaged-1";
+  const fs::path second_path = data_directory / "damaged-2";
+  const fs::path& target = is_recovering && fs::exists(first_path) ? second_path : first_path;
+  fs::remove_all(second_path);
+  fs::remove_all(target);
+  fs::rename(pending_path, target);
+  disk->sync_directory();
+  spdlog::warn("moved the log and the store to {}", target.string());
+}
+
+}  // namespace tetherfs::server

@@ -1,0 +1,18 @@
+// Keeps a damaged log and store, which may hold the last copy of something, out of the server's
+// way.
+#pragma once
+
+#include <filesystem>
+
+namespace tetherfs::server {
+
+// Durably requests that the next start of the server calls quarantine_storage.
+void request_quarantine(const std::filesystem::path& data_directory);
+[[nodiscard]] bool is_quarantine_requested(const std::filesystem::path& data_directory);
+void cancel_quarantine(const std::filesystem::path& data_directory);
+
+// Moves the log and the store to "damaged-1", which it replaces. If `is_recovering`, an existing
+// "damaged-1" has more data than they do, so they replace "damaged-2". A crash leaves the request.
+void quarantine_storage(const std::filesystem::path& data_directory, bool is_recovering);
+
+}  // namespace tetherfs::server
