@@ -3,14 +3,30 @@
 #include <cstdint>
 #include <span>
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
 #include "base/limits.h"
 
 namespace tetherfs::rpc {
+namespace {
+
+// By default the order of a map's items differs between processes, and a simulation would not
+// replay.
+void serialize_with_sorted_maps(const proto::Envelope& envelope, std::span<char> frame) {
+  google::protobuf::io::ArrayOutputStream array(frame.data(), static_cast<int>(frame.size()));
+  google::protobuf::io::CodedOutputStream stream(&array);
+  stream.SetSerializationDeterministic(true);
+  envelope.SerializeWithCachedSizes(&stream);
+}
+
+}  // namespace
 
 bool send_envelope(runtime::Connection& connection, const proto::Envelope& envelope) {
   const std::size_t size = envelope.ByteSizeLong();
   if (size > kMaxFrameBytes) return false;
   connection.send_in_place(size, [&](std::span<char> frame) {
+    if (envelope.response().has_shard_status()) return serialize_with_sorted_maps(envelope, frame);
     envelope.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(frame.data()));
   });
   return true;
