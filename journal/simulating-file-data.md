@@ -34,3 +34,6 @@ Each defect was planted alone. The first three stop at the third violation.
   and the lease had expired, and the resent request was refused. The contract of `set_lock` lets a
   failed request be seen, so the model was wrong. Where locks may expire, it now ignores a refusal
   that overlaps a conflicting refused request. Two such requests can therefore excuse each other.
+- One seed in a further 1,000 lost a lock without a fault. Requests that waited for the lock had filled
+  the request limit of a forwarding connection, and the holder's renewals were refused as overload.
+  Waits now get at most half of each limit.

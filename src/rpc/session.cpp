@@ -21,6 +21,12 @@ bool is_part_of_transaction(const proto::Request& request) {
          request.has_read_links();
 }
 
+// Such a request stays active until a lock is released, so it must leave capacity for the renewals,
+// writes and unlock of the lock's holder.
+bool is_lock_wait(const proto::Request& request) {
+  return request.query().test_file_lock().waits();
+}
+
 }  // namespace
 
 Session::Session(RpcServer& server, std::uint64_t id,
@@ -122,9 +128,12 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
                                 std::size_t frame_bytes) {
   session->active_call_ids_.insert(request.call_id());
   session->active_request_bytes_ += frame_bytes;
+  const std::size_t wait_count = is_lock_wait(request) ? 1 : 0;
+  session->lock_wait_count_ += wait_count;
   proto::Response response = co_await session->server_.handler_.handle_request(request);
   session->active_call_ids_.erase(request.call_id());
   session->active_request_bytes_ -= frame_bytes;
+  session->lock_wait_count_ -= wait_count;
 
   if (!session->connection_) co_return;
   session->send_result(request.call_id(), response);
@@ -161,6 +170,10 @@ bool Session::has_capacity_for(const proto::Request& request) const {
   const std::size_t active_count = server_.get_active_request_count();
   const std::size_t shard_limit = server_.options_.max_active_requests_per_shard;
   if (is_part_of_transaction(request)) return active_count / 2 < shard_limit;
+  if (is_lock_wait(request) && (2 * lock_wait_count_ >= server_.options_.max_active_requests ||
+                                2 * active_count >= shard_limit)) {
+    return false;
+  }
   // A chunk that is refused has already crossed the link, and the shard bounds their bytes.
   return active_count < shard_limit && (request.has_store_chunk() || !has_too_many_requests());
 }

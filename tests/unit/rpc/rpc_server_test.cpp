@@ -202,6 +202,22 @@ TEST_F(RpcServerTest, TransactionMessagesAreAdmittedAboveTheConnectionLimit) {
   EXPECT_EQ(handler.requests.size(), requests.size());
 }
 
+TEST_F(RpcServerTest, LockWaitsLeaveCapacityForALeaseRenewal) {
+  ScriptedHandler& handler = start_server(1, {.rpc = {.max_active_requests = 4}});
+  handler.delay = 1h;
+  proto::Request wait;
+  wait.mutable_query()->mutable_test_file_lock()->set_waits(true);
+  proto::Request renewal;
+  renewal.mutable_renew_lease();
+  for (int index = 0; index < 4; ++index) start_call(wait);
+  start_call(renewal);
+  simulation.run_for(10ms);
+  ASSERT_EQ(handler.requests.size(), 3);
+  EXPECT_TRUE(handler.requests.back().has_renew_lease());
+  EXPECT_THAT(results,
+              ElementsAre(answers_with(Error::kOverloaded), answers_with(Error::kOverloaded)));
+}
+
 TEST_F(RpcServerTest, TransactionMessagesHaveTwiceTheShardLimit) {
   ScriptedHandler& handler = start_server(1, {.rpc = {.max_active_requests_per_shard = 2}});
   handler.delay = 1h;
