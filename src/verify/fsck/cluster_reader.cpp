@@ -80,15 +80,16 @@ Task<std::optional<proto::LookupChunksReply>> ClusterReader::lookup_chunks(
     GroupId group, proto::LookupChunksRequest lookup) {
   if (has_failed()) co_return std::nullopt;
   const int chunk_count = lookup.chunks_size();
-  if (!is_chunk_group(group) ||
-      to_underlying(group) - to_underlying(kFirstChunkGroup) >= chunk_group_count_) {
+  proto::Request request;
+  *request.mutable_lookup_chunks() = std::move(lookup);
+  // A group may have been added since the scan began.
+  Result<proto::Response> response = Error::kStale;
+  if (is_chunk_group(group)) response = co_await send_request(group, std::move(request));
+  if (response.has_error(Error::kStale)) {
     proto::LookupChunksReply reply;
     while (reply.records_size() < chunk_count) reply.add_records();
     co_return reply;
   }
-  proto::Request request;
-  *request.mutable_lookup_chunks() = std::move(lookup);
-  Result<proto::Response> response = co_await send_request(group, std::move(request));
   if (response && response->lookup_chunks().records_size() == chunk_count) {
     co_return std::move(*response->mutable_lookup_chunks());
   }
@@ -125,7 +126,8 @@ Task<void> ClusterReader::scan_partition(GroupId partition, const PageVisitor& v
 Task<std::optional<proto::QueryReply>> ClusterReader::send_query(ObjectId object,
                                                                  proto::Query query) {
   const GroupId partition = get_partition(object);
-  if (has_failed() || to_underlying(partition) >= partition_count_) co_return std::nullopt;
+  // A partition may have been added since the scan began.
+  if (has_failed() || !is_partition(partition)) co_return std::nullopt;
   proto::Request request;
   *request.mutable_query() = std::move(query);
   Result<proto::Response> response = co_await send_request(partition, std::move(request));
