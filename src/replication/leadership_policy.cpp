@@ -39,9 +39,11 @@ void LeadershipPolicy::tick() {
     if (!successors.empty()) start_transfer(successors[transfer_count_ % successors.size()]);
   } else if (!can_return_leadership()) {
     reset_in_sync_time();
-  } else if ((in_sync_time_ += replica_.shard.options.tick_interval) >=
-             replica_.shard.options.preferred_leader_delay) {
-    start_transfer(*find_preferred_leader());
+  } else {
+    in_sync_time_ += replica_.shard.options.tick_interval;
+    if (in_sync_time_ >= replica_.shard.options.preferred_leader_delay) {
+      start_transfer(*find_preferred_leader());
+    }
   }
 }
 

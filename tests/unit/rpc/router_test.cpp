@@ -50,7 +50,7 @@ class RouterTest : public SimulatedRpcTest {
     reset_router({});
   }
 
-  void reset_router(RouterOptions options) {
+  void reset_router(const RouterOptions& options) {
     router.emplace(loop, *pool, make_cluster_map(), options);
   }
 
