@@ -5,7 +5,8 @@
 Raft assumes that a server remembers its votes and acknowledgements. Before this change a server refused to start without its
 data and could never rejoin, and a restored copy was not noticed at all. The failure is short: A and B acknowledge a write, B
 is restored, A is down, and B elects C, which lacks the write. `RecoveryTest.VoteAfterDataLossIsDetected` runs that schedule
-with the protection removed, and an acknowledged index is reused.
+with the protection removed, and an acknowledged index is reused. The random test with lost disks failed in 6 of 8 seeds
+without the protection. With it, that test and its variant with moves passed 150 seeds each.
 
 ## Making a replica safe
 
