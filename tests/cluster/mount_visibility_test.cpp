@@ -16,7 +16,6 @@ namespace tetherfs::cluster_test {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::Contains;
 using testing::ElementsAre;
 using testing::UnorderedElementsAreArray;
 
