@@ -50,6 +50,8 @@ std::string make_data(std::size_t size, std::uint64_t seed) {
 ChunkCluster::ChunkCluster(std::uint64_t seed, const server::ServerOptions& options,
                            int chunk_group_count)
     : simulation_(seed), options_(options), map_(make_map(chunk_group_count)) {
+  // The planner would add chunk groups up to one per server.
+  options_.control.busy_poll_interval = 24h;
   for (std::uint32_t server = 1; server <= kServerCount; ++server) {
     machines_.emplace_back(simulation_.get_random());
     restart_server(server);

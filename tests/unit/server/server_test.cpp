@@ -14,10 +14,7 @@
 #include "protocol/conversions.h"
 #include "rpc/connection_pool.h"
 #include "server/message_file.h"
-#include "simulation/runtime/process.h"
-#include "simulation/runtime/simulated_disk.h"
-#include "simulation/runtime/simulated_key_value_store.h"
-#include "simulation/runtime/simulation.h"
+#include "simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {
@@ -73,15 +70,6 @@ Error get_error(const proto::Response& response) { return Error{response.error()
 
 class ServerTest : public testing::Test {
  protected:
-  struct Machine {
-    explicit Machine(simulation::Random& random) : disk(random) {}
-
-    simulation::SimulatedDisk disk;
-    simulation::SimulatedKeyValueStore store;
-    std::optional<simulation::Process> process;
-    std::optional<Server> server;
-  };
-
   ServerTest() {
     for (std::uint32_t id = 1; id <= kServerCount; ++id) {
       machines_.emplace_back(simulation_.get_random());

@@ -17,6 +17,16 @@
 
 namespace tetherfs::server {
 
+// The disk and the store outlive the process.
+struct Machine {
+  explicit Machine(simulation::Random& random) : disk(random) {}
+
+  simulation::SimulatedDisk disk;
+  simulation::SimulatedKeyValueStore store;
+  std::optional<simulation::Process> process;
+  std::optional<Server> server;
+};
+
 // Whole simulated servers whose set changes. It starts with servers 1 to 3, and with 3 partitions
 // whose preferred leaders are those servers in order.
 class SimulatedCluster {
@@ -53,15 +63,6 @@ class SimulatedCluster {
   [[nodiscard]] std::vector<std::string> list_chunk_files(std::uint32_t server, GroupId group);
 
  private:
-  struct Machine {
-    explicit Machine(simulation::Random& random) : disk(random) {}
-
-    simulation::SimulatedDisk disk;
-    simulation::SimulatedKeyValueStore store;
-    std::optional<simulation::Process> process;
-    std::optional<Server> server;
-  };
-
   void create_server(std::uint32_t server, const proto::ClusterMap& map);
   proto::ClusterMap change_membership(const proto::MembershipRequest& change);
 
