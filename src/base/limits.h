@@ -40,6 +40,10 @@ inline constexpr std::size_t kMaxXattrsPerObject = 250;
 // Disjoint ranges that one owner may lock in one file.
 inline constexpr int kMaxLockRangesPerOwner = 1024;
 
+// The mutations that a client sends to one partition, from its oldest one in progress on. The
+// partition stores at most this many of its replies.
+inline constexpr std::uint64_t kMaxMutationWindow = 16384;
+
 // Larger page sizes are reduced to this value.
 inline constexpr std::uint32_t kMaxPageEntries = 4096;
 // Objects per request. The client splits larger batches.

@@ -1,6 +1,5 @@
 #include "chunk/chunk_fetcher.h"
 
-#include <algorithm>
 #include <chrono>
 #include <memory>
 #include <utility>
@@ -20,16 +19,6 @@ constexpr runtime::Duration kSnapshotPollInterval = 100ms;
 // After a failure, such as a full disk.
 constexpr runtime::Duration kMinBackoff = 10ms;
 constexpr runtime::Duration kMaxBackoff = 5s;
-
-// Returns how long a fetch of `byte_count` bytes must wait for its turn on the shard.
-runtime::Duration reserve_bandwidth(ShardContext& shard, std::size_t byte_count) {
-  const runtime::MonotonicTime now = shard.loop.get_monotonic_time();
-  const runtime::MonotonicTime start_time = std::max(now, shard.next_fetch_time);
-  const double seconds = static_cast<double>(byte_count * shard.shard_count) /
-                         static_cast<double>(shard.options.fetch_bytes_per_second);
-  shard.next_fetch_time = start_time + std::chrono::duration_cast<runtime::Duration>(seconds * 1s);
-  return start_time - now;
-}
 
 }  // namespace
 
@@ -96,7 +85,8 @@ Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
   while (shard_.inbound_snapshots.get_transfer_count() > 0) {
     co_await runtime::sleep_for(shard_.loop, kSnapshotPollInterval);
   }
-  co_await runtime::sleep_for(shard_.loop, reserve_bandwidth(shard_, record.length()));
+  co_await runtime::sleep_for(shard_.loop, shard_.fetch_rate.reserve_bandwidth(
+                                               shard_.loop.get_monotonic_time(), record.length()));
   proto::ChunkReference reference;
   *reference.mutable_id() = make_chunk_id(group_, key);
   reference.set_length(record.length());

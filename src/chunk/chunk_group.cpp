@@ -78,6 +78,7 @@ void ChunkGroup::fill_status(proto::ReplicaStatus& status) const {
   status.set_stored_bytes(status.stored_bytes() + catalog_.get_byte_count());
   status.set_missing_chunk_count(files_.get_missing_count());
   status.set_is_reconciling_chunks(files_.is_reconciling());
+  scrubber_.fill_status(*status.mutable_scrub());
 }
 
 std::optional<raft::ChunkStatus> ChunkGroup::get_chunk_status() const {
@@ -89,6 +90,7 @@ std::optional<raft::ChunkStatus> ChunkGroup::get_chunk_status() const {
 void ChunkGroup::load() {
   catalog_.load();
   files_.start_reconciliation();
+  scrubber_.start_cycle();
 }
 
 std::any ChunkGroup::apply(LogIndex /*index*/, std::string_view command) {

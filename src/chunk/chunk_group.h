@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "chunk/catalog.h"
+#include "chunk/chunk_scrubber.h"
 #include "chunk/leader.h"
 #include "chunk/local_files.h"
 #include "chunk/shard_context.h"
@@ -20,6 +21,7 @@ class ChunkGroup final : public replication::StateMachine {
       : replica_(replica),
         catalog_(replica.get_store()),
         files_(shard, replica.get_group(), catalog_),
+        scrubber_(shard, replica.get_group(), catalog_, files_),
         leader_(shard, replica, catalog_, files_) {}
 
   // Requests are untrusted, and must outlive the Tasks.
@@ -38,6 +40,7 @@ class ChunkGroup final : public replication::StateMachine {
   void on_leadership_lost() override { leader_.end_term(); }
   [[nodiscard]] std::optional<raft::ChunkStatus> get_chunk_status() const override;
   void set_writes_paused(bool is_paused) override { leader_.set_writes_paused(is_paused); }
+  void start_chunk_verification() override { scrubber_.start_pass(); }
 
  private:
   Task<Result<void>> store_chunk(proto::StoreChunkRequest& chunk);
@@ -48,6 +51,7 @@ class ChunkGroup final : public replication::StateMachine {
   replication::Replica& replica_;
   Catalog catalog_;
   LocalFiles files_;
+  ChunkScrubber scrubber_;
   Leader leader_;
 };
 

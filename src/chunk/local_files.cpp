@@ -77,13 +77,26 @@ Task<Result<proto::ReadChunkReply>> LocalFiles::read_chunk(const proto::ReadChun
   if (!read) co_return read.error();
 
   const ChunkKey key = get_key(range.chunk());
-  if (read->defect != Defect::kNone && catalog_.is_listed(key) &&
-      fetcher_.add_chunk(key, read->defect) && read->defect == Defect::kDamaged) {
-    ++shard_.counters.chunks_damaged;
-    spdlog::warn("{} is damaged; repairing it from the other replicas", directory_.get_path(key));
-  }
+  if (read->defect != Defect::kNone && catalog_.is_listed(key)) repair_defect(key, read->defect);
   if (read->reply.data().empty()) co_return Error::kNotFound;
   co_return std::move(read->reply);
+}
+
+Task<bool> LocalFiles::verify_chunk(const proto::ReadChunkRequest& range) {
+  const ChunkKey key = get_key(range.chunk());
+  co_await directory_.has_file(key);  // Waits for a write of this chunk that is in progress.
+  const Result<ChunkFileRead> read = co_await directory_.read_file(range);
+  // The read fails if the file is shorter than the catalog says.
+  const Defect defect = read ? read->defect : Defect::kDamaged;
+  if (defect == Defect::kNone || !catalog_.is_listed(key)) co_return false;
+  repair_defect(key, defect);
+  co_return true;
+}
+
+void LocalFiles::repair_defect(ChunkKey key, Defect defect) {
+  if (!fetcher_.add_chunk(key, defect) || defect != Defect::kDamaged) return;
+  ++shard_.counters.chunks_damaged;
+  spdlog::warn("{} is damaged; repairing it from the other replicas", directory_.get_path(key));
 }
 
 void LocalFiles::start_reconciliation() {

@@ -32,6 +32,8 @@ class LocalFiles {
   runtime::Future<Result<void>> store_chunk(SharedChunk chunk);
   // Gives Error::kNotFound if the first byte is damaged or missing. Any defect starts a repair.
   Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range);
+  // Returns true, and starts a repair, if the chunk is listed and `range` is damaged or absent.
+  Task<bool> verify_chunk(const proto::ReadChunkRequest& range);
 
   // The listed chunks that are known to have no intact file.
   [[nodiscard]] std::size_t get_missing_count() const { return fetcher_.get_missing_count(); }
@@ -43,6 +45,7 @@ class LocalFiles {
 
  private:
   Task<Result<void>> write_file(SharedChunk chunk);
+  void repair_defect(ChunkKey key, Defect defect);
   Task<void> reconcile_files();
   void reconcile_file(ChunkKey key);
   void remove_abandoned_files();

@@ -29,6 +29,10 @@ struct ServiceOptions {
   runtime::Duration fetch_delay = std::chrono::milliseconds(500);
   // For the whole server.
   std::size_t fetch_bytes_per_second = 256 * kMebibyte;
+  // A replica verifies each of its chunk files once in this period.
+  runtime::Duration scrub_period = std::chrono::weeks(1);
+  // For the whole server. It also limits a pass that an administrator has started.
+  std::size_t scrub_bytes_per_second = 128 * kMebibyte;
 };
 
 }  // namespace tetherfs::chunk

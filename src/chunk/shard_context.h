@@ -12,6 +12,7 @@
 #include "rpc/cluster_chunk_client.h"
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
+#include "runtime/rate_limiter.h"
 
 namespace tetherfs::chunk {
 
@@ -22,14 +23,18 @@ struct Counters {
   std::uint64_t chunks_collected = 0;  // Found unreferenced as the leader.
   std::uint64_t chunk_reads = 0;
   std::uint64_t chunks_damaged = 0;
+  std::uint64_t chunks_scrubbed = 0;
+  std::uint64_t chunk_scrub_defects = 0;  // Damaged or absent files that a scrub found.
   std::uint64_t chunks_fetched = 0;
   std::uint64_t chunk_files_removed = 0;
 
   [[nodiscard]] std::map<std::string, std::uint64_t> to_map() const {
-    return {{"chunks_written", chunks_written},          {"chunks_confirmed", chunks_confirmed},
-            {"chunks_collected", chunks_collected},      {"chunk_reads", chunk_reads},
-            {"chunks_damaged", chunks_damaged},          {"chunks_fetched", chunks_fetched},
-            {"chunk_files_removed", chunk_files_removed}};
+    return {
+        {"chunks_written", chunks_written},          {"chunks_confirmed", chunks_confirmed},
+        {"chunks_collected", chunks_collected},      {"chunk_reads", chunk_reads},
+        {"chunks_damaged", chunks_damaged},          {"chunks_fetched", chunks_fetched},
+        {"chunks_scrubbed", chunks_scrubbed},        {"chunk_scrub_defects", chunk_scrub_defects},
+        {"chunk_files_removed", chunk_files_removed}};
   }
 };
 
@@ -50,8 +55,8 @@ struct ShardContext {
   MemoryBudget write_budget{options.max_write_bytes};
   MemoryBudget store_budget{options.max_store_bytes};
   MemoryBudget read_budget{options.max_read_bytes};
-  // Paces the fetches of all groups.
-  runtime::MonotonicTime next_fetch_time = runtime::MonotonicTime::min();
+  runtime::RateLimiter fetch_rate{options.fetch_bytes_per_second / shard_count + 1};
+  runtime::RateLimiter scrub_rate{options.scrub_bytes_per_second / shard_count + 1};
   Counters counters;
 };
 

@@ -79,6 +79,14 @@ std::string describe_problem(const GroupHealth& group) {
   }
   if (group.has_lost_every_copy) return "unavailable: every replica is empty; restore a disk";
   if (!group.is_available()) return "unavailable: no leader has a majority of the replicas";
+  if (group.digests.has_conflict) {
+    return "inconsistent: the digests of the replicas differ and none has a majority, so nothing "
+           "is rebuilt";
+  }
+  if (!group.digests.diverged_servers.empty()) {
+    return fmt::format("degraded: the replica on server {} has diverged from the majority",
+                       fmt::join(group.digests.diverged_servers, " and on server "));
+  }
   std::set<std::uint32_t> missing(group.placement.servers().begin(),
                                   group.placement.servers().end());
   for (const std::uint32_t server : group.in_sync_servers) missing.erase(server);
@@ -113,6 +121,9 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
     if (server.missing_chunk_count > 0) {
       problems.push_back(fmt::format("server {} is fetching {} missing or damaged chunks",
                                      server.info.id(), server.missing_chunk_count));
+    }
+    if (server.status.is_disk_stalled()) {
+      problems.push_back(fmt::format("a disk operation of server {} is stalled", server.info.id()));
     }
     if (!server.error) continue;
     problems.push_back(fmt::format(

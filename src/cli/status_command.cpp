@@ -103,6 +103,7 @@ Json encode_group(const GroupHealth& group) {
                {"servers", group.placement.servers()},
                {"in_sync_servers", group.in_sync_servers},
                {"awaited_servers", group.awaited_servers},
+               {"rebuilt_replica_count", group.placement.divergence().replica_count()},
                {"leader", nullptr}};
   if (group.leader) {
     json["leader"] = group.leader->leader();

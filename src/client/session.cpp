@@ -115,6 +115,11 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
     const auto loaded = co_await load_cluster_map(call.deadline);
     if (!loaded) co_return loaded.error();
   }
+  while (sequencer_.is_window_full(partition)) {
+    constexpr runtime::Duration kPollInterval = std::chrono::milliseconds(10);
+    if (loop_.get_monotonic_time() >= call.deadline) co_return Error::kUnavailable;
+    co_await runtime::sleep_for(loop_, kPollInterval);
+  }
   const RequestSequencer::Reservation reservation(sequencer_, partition);
   proto::RequestId& id = *mutation.mutable_id();
   id.set_client(client_id_);

@@ -1,6 +1,7 @@
 #include "control/cluster_health.h"
 
 #include <algorithm>
+#include <map>
 #include <span>
 #include <utility>
 
@@ -18,6 +19,7 @@ namespace {
 void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
   total.set_map_version(std::min(shard.map_version(), total.map_version()));
   total.set_is_recovering(shard.is_recovering() || total.is_recovering());
+  if (shard.is_disk_stalled()) total.set_is_disk_stalled(true);
   total.mutable_replicas()->MergeFrom(shard.replicas());
   for (const auto& [name, value] : shard.counters()) (*total.mutable_counters())[name] += value;
 }
@@ -89,6 +91,12 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
       const auto replica = replicas.find({placement->group(), server});
       if (replica != replicas.end()) add_recovery(*replica->second, group);
     }
+    std::map<std::uint32_t, const proto::ReplicaStatus*> placed_replicas;
+    for (const std::uint32_t server : placement->servers()) {
+      const auto replica = replicas.find({placement->group(), server});
+      if (replica != replicas.end()) placed_replicas.emplace(server, replica->second);
+    }
+    group.digests = compare_digests(*placement, placed_replicas);
     if (!leaders.contains(placement->group())) continue;
     group.leader = *leaders[placement->group()];
     for (const std::uint32_t server : group.leader->membership().voters()) {

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "control/digest_comparison.h"
 #include "protocol/cluster.pb.h"
 #include "rpc/connection_pool.h"
 #include "rpc/router.h"
@@ -35,12 +36,14 @@ struct GroupHealth {
   // The servers whose logs a recovering replica has yet to see.
   std::set<std::uint32_t> awaited_servers;
   bool has_lost_every_copy = false;
+  DigestComparison digests;
 
   [[nodiscard]] bool is_available() const {
     return leader && 2 * std::ssize(caught_up_servers) > leader->membership().voters_size();
   }
   [[nodiscard]] bool is_fully_replicated() const {
-    return std::ssize(in_sync_servers) >= required_replica_count;
+    return std::ssize(in_sync_servers) >= required_replica_count &&
+           digests.diverged_servers.empty() && !digests.has_conflict;
   }
 };
 

@@ -44,6 +44,8 @@ void ClusterMonitor::record_group(const GroupHealth& health, runtime::MonotonicT
 
   group.voters.clear();
   group.caught_up_servers = health.caught_up_servers;
+  group.in_sync_servers = health.in_sync_servers;
+  group.digests = health.digests;
   const std::uint32_t old_leader =
       std::exchange(history.leader, health.leader ? health.leader->leader() : 0);
   if (!health.leader) return;

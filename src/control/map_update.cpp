@@ -69,6 +69,15 @@ void log_map_update(const proto::ClusterMap& map, const proto::MapUpdate& update
   if (next.feature_version() != map.feature_version()) {
     spdlog::info("map {}: feature version {} is active", next.version(), next.feature_version());
   }
+  for (const proto::GroupPlacement& group : update.groups()) {
+    if (group.divergence().replica_count() == 0 ||
+        protocol::find_group(map, GroupId{group.group()})->divergence().replica_count() ==
+            group.divergence().replica_count()) {
+      continue;
+    }
+    spdlog::warn("map {}: the replica of group {} on server {} has diverged and is rebuilt",
+                 next.version(), group.group(), group.divergence().last_server());
+  }
   if (!update.groups().empty()) {
     spdlog::info("map {}: {} groups changed, of which {} have a move", next.version(),
                  update.groups_size(),

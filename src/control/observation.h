@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "control/digest_comparison.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::control {
@@ -21,11 +22,13 @@ struct GroupObservation {
   // From the leader. Both are empty if no leader answered.
   std::vector<std::uint32_t> voters;
   std::vector<std::uint32_t> caught_up_servers;  // The voters that also answered.
+  std::vector<std::uint32_t> in_sync_servers;    // Those of them that hold every chunk.
 
   std::uint64_t completed_move_version = 0;
   std::uint64_t stored_bytes = 0;
   double requests_per_second = 0;
   bool has_recent_leader_change = false;
+  DigestComparison digests;
 
   [[nodiscard]] bool has_leader() const { return !voters.empty(); }
 };

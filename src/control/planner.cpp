@@ -26,6 +26,36 @@ void finish_completed_moves(proto::ClusterMap& map, const ClusterObservation& ob
   }
 }
 
+// The server deletes the replica at once, so a majority must agree and hold every entry and chunk.
+void rebuild_diverged_replicas(proto::ClusterMap& map, const ClusterObservation& observation) {
+  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
+    const GroupObservation& observed = observation.get_group(group->group());
+    const DigestComparison& digests = observed.digests;
+    const auto intact_count = std::ranges::count_if(digests.agreeing_servers, [&](auto server) {
+      return std::ranges::count(observed.in_sync_servers, server) > 0;
+    });
+    if (digests.diverged_servers.empty() || group->has_move() ||
+        2 * intact_count <= group->servers_size()) {
+      continue;
+    }
+    const std::uint32_t server = digests.diverged_servers.front();
+    // A replica that replays the log to the same wrong digest would be rebuilt without end.
+    const bool is_rebuilt = group->divergence().last_server() == server &&
+                            group->divergence().last_scrub_index() == digests.index;
+    if (is_rebuilt || std::ranges::count(group->servers(), server) == 0) continue;
+    proto::GroupMove move;
+    move.set_version(map.version());
+    move.set_add_server(server);
+    move.set_remove_server(server);
+    proto::GroupPlacement& placement = *protocol::find_group(map, GroupId{group->group()});
+    protocol::start_move(placement, move);
+    proto::Divergence& divergence = *placement.mutable_divergence();
+    divergence.set_replica_count(divergence.replica_count() + 1);
+    divergence.set_last_server(server);
+    divergence.set_last_scrub_index(digests.index);
+  }
+}
+
 // An unreachable server may still run an earlier release, so it blocks the rise. A JOINING server
 // does not: it has no replicas, and refuses to run with a map that it does not support.
 void raise_feature_version(proto::ClusterMap& map, const ClusterObservation& observation) {
@@ -75,6 +105,7 @@ proto::ClusterMap plan_next_map(const proto::ClusterMap& map, const ClusterObser
   finish_completed_moves(next, observation);
   update_server_states(next, observation, options);
   raise_feature_version(next, observation);
+  rebuild_diverged_replicas(next, observation);
 
   const Topology topology(next, observation);
   plan_replicas(next, topology, observation, options);

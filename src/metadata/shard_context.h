@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "metadata/hybrid_clock.h"
+#include "metadata/read_scheduler.h"
 #include "metadata/service.h"
 #include "metadata/state/lock.h"
 #include "protocol/conversions.h"
@@ -66,6 +67,7 @@ struct ShardContext {
   Counters counters;
   // They outlast the term and the replica of the attempt.
   runtime::TaskScope abort_deliveries;
+  ReadScheduler read_scheduler{loop};
 };
 
 [[nodiscard]] inline proto::Request make_request(GroupId partition) {

@@ -35,10 +35,20 @@ Result<void> Node::check_accepts_proposals() const {
 }
 
 Result<LogIndex> Node::propose(std::string command) {
-  if (const Result<void> status = check_accepts_proposals(); !status) return status.error();
   proto::RaftEntry entry;
-  entry.set_term(get_term());
   entry.set_command(std::move(command));
+  return propose_entry(std::move(entry));
+}
+
+Result<LogIndex> Node::propose_scrub(proto::ScrubEntry scrub) {
+  proto::RaftEntry entry;
+  *entry.mutable_scrub() = std::move(scrub);
+  return propose_entry(std::move(entry));
+}
+
+Result<LogIndex> Node::propose_entry(proto::RaftEntry entry) {
+  if (const Result<void> status = check_accepts_proposals(); !status) return status.error();
+  entry.set_term(get_term());
   append_entry(std::move(entry));
   return log_.get_last_index();
 }

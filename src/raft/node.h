@@ -136,6 +136,7 @@ class Node {
   // Returns the index of the new entry. Fails with Error::kNotLeader, or with Error::kOverloaded
   // at Options::max_uncommitted_bytes and during a leadership transfer.
   Result<LogIndex> propose(std::string command);
+  Result<LogIndex> propose_scrub(proto::ScrubEntry scrub);
   // Also fails with Error::kOverloaded until the previous change and an entry of this term are
   // committed, and with Error::kInvalidArgument unless is_single_step holds and the leader remains
   // a voter.
@@ -245,6 +246,7 @@ class Node {
   void become_leader();
   void synchronize_members(Leader& leader);
   [[nodiscard]] Result<void> check_accepts_proposals() const;
+  Result<LogIndex> propose_entry(proto::RaftEntry entry);
   [[nodiscard]] bool is_majority_reachable() const;
   [[nodiscard]] bool has_committed_in_term() const;
   [[nodiscard]] bool has_apply_lag(const Progress& progress) const;

@@ -24,6 +24,8 @@ struct Counters {
   std::uint64_t snapshots_abandoned = 0;
   std::uint64_t membership_changes = 0;
   std::uint64_t replicas_deleted = 0;
+  std::uint64_t disk_stalls = 0;
+  std::uint64_t digests_computed = 0;
   std::uint64_t peer_batches_sent = 0;
   std::uint64_t raft_messages_sent = 0;
 
@@ -44,6 +46,8 @@ struct Counters {
             {"snapshots_abandoned", snapshots_abandoned},
             {"membership_changes", membership_changes},
             {"replicas_deleted", replicas_deleted},
+            {"disk_stalls", disk_stalls},
+            {"digests_computed", digests_computed},
             {"peer_batches_sent", peer_batches_sent},
             {"raft_messages_sent", raft_messages_sent}};
   }

@@ -50,7 +50,7 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
   state_machine_ = create_state_machine(*this);
   state_machine_->load();
   track_peers();
-  node_.set_yields_elections(!placement_.is_active(shard.server));
+  update_election_priority();
   if (leadership_policy_.find_preferred_leader() == shard.server) node_.campaign();
 }
 
@@ -59,6 +59,7 @@ void GroupReplica::close() {
   fetches_.cancel_all();
   snapshot_senders_.clear();
   snapshot_receiver_.cancel();
+  scrubber_.cancel();
   for (const ServerId peer : tracked_peers_) shard_.links.untrack_member(peer, group_);
 }
 
@@ -68,7 +69,7 @@ void GroupReplica::set_placement(ReplicaPlacement placement) {
   if (leadership_policy_.find_preferred_leader() != preferred_leader) {
     leadership_policy_.reset_in_sync_time();
   }
-  node_.set_yields_elections(!placement_.is_active(shard_.server));
+  update_election_priority();
   // The link to a server stays up when only its replica of this group is deleted.
   for (const proto::ReplicaIdentity& replica : previous.group.replicas()) {
     const ServerId server{replica.server()};
@@ -76,6 +77,11 @@ void GroupReplica::set_placement(ReplicaPlacement placement) {
       node_.on_peer_restarted(server);
     }
   }
+}
+
+void GroupReplica::update_election_priority() {
+  node_.set_yields_elections(!placement_.is_active(shard_.server) ||
+                             shard_.disk_monitor.is_stalled());
 }
 
 proto::Membership GroupReplica::get_applied_membership() const {
@@ -92,9 +98,23 @@ Task<Result<std::any>> GroupReplica::propose(Term term, std::string command) {
     co_return index.error();
   }
   ++shard_.counters.proposals;
-  proposals_.push_back({*index, runtime::Promise<Result<std::any>>(shard_.loop)});
+  co_return co_await await_entry(*index);
+}
+
+Task<Result<LogIndex>> GroupReplica::request_scrub() {
+  if (!is_leading()) co_return Error::kNotLeader;
+  proto::ScrubEntry scrub;
+  scrub.set_verifies_chunks(true);
+  const Result<LogIndex> index = node_.propose_scrub(std::move(scrub));
+  if (!index) co_return index;
+  const Result<std::any> result = co_await await_entry(*index);
+  co_return result ? index : result.error();
+}
+
+runtime::Future<Result<std::any>> GroupReplica::await_entry(LogIndex index) {
+  proposals_.push_back({index, runtime::Promise<Result<std::any>>(shard_.loop)});
   shard_.schedule_output(group_);
-  co_return co_await proposals_.back().result.get_future();
+  return proposals_.back().result.get_future();
 }
 
 Task<Result<void>> GroupReplica::wait_for_read_barrier() {
@@ -123,6 +143,7 @@ proto::ReplicaStatus GroupReplica::get_status() const {
   for (const ServerId member : node_.list_awaited_members()) {
     status.add_awaited_servers(to_underlying(member));
   }
+  *status.mutable_scrub() = scrubber_.get_status();
   if (!is_leading()) return status;
   for (const ServerId member : raft::get_members(node_.get_log().get_membership())) {
     if (node_.is_in_sync(member)) status.add_in_sync_servers(to_underlying(member));
@@ -294,6 +315,8 @@ void GroupReplica::apply_entry(LogIndex index) {
   if (entry.has_membership()) store_.set_replica_metadata(entry.membership().SerializeAsString());
   store_.set_applied_position({index, entry.term()});
   ++shard_.counters.entries_applied;
+  if (entry.has_scrub()) scrubber_.start_digest();
+  if (entry.scrub().verifies_chunks()) state_machine_->start_chunk_verification();
 
   if (!proposals_.empty() && proposals_.front().index == index) {
     proposals_.front().result.set_value(Result<std::any>(tl::in_place, std::move(result)));
@@ -302,6 +325,7 @@ void GroupReplica::apply_entry(LogIndex index) {
   if (!leader_term_ && node_.is_leader() && entry.term() == node_.get_term()) {
     leader_term_ = entry.term();
     ++shard_.counters.elections_won;
+    leadership_policy_.begin_term();
     spdlog::debug("server {} leads group {} in term {}", to_underlying(shard_.server),
                   to_underlying(group_), entry.term());
     state_machine_->on_leadership_gained(entry.term());

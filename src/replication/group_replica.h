@@ -20,6 +20,7 @@
 #include "replication/shard_context.h"
 #include "replication/snapshot_receiver.h"
 #include "replication/snapshot_sender.h"
+#include "replication/store_scrubber.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
 #include "storage/group_store.h"
@@ -48,6 +49,10 @@ class GroupReplica final : public Replica {
   Task<Result<std::any>> propose(Term term, std::string command) override;
   Task<Result<void>> wait_for_read_barrier() override;
 
+  // Has every replica compute its digest and verify its chunks. Returns the index of the entry once
+  // this replica has applied it, or fails like propose.
+  Task<Result<LogIndex>> request_scrub();
+
   [[nodiscard]] StateMachine& get_state_machine() { return *state_machine_; }
   [[nodiscard]] bool is_recovering() const { return node_.is_recovering(); }
   // Sets the fields that do not depend on the state machine.
@@ -62,6 +67,7 @@ class GroupReplica final : public Replica {
   void handle_link_event(ServerId peer, LinkEvent event);
   void on_write_durable(raft::WriteId write) { node_.on_write_durable(write); }
   void request_compaction(LogIndex index);
+  void update_election_priority();  // DiskMonitor::is_stalled has changed.
   void tick();
   [[nodiscard]] bool needs_tick() const;
 
@@ -88,6 +94,7 @@ class GroupReplica final : public Replica {
   void track_peers();
   void set_tracked_peers(raft::ServerList peers);
   void add_member_progress(ServerId member, proto::ReplicaStatus& status) const;
+  runtime::Future<Result<std::any>> await_entry(LogIndex index);
   Task<void> fetch_entries(raft::Output::Fetch fetch);
   void apply_entry(LogIndex index);
   void complete_barriers();
@@ -112,6 +119,7 @@ class GroupReplica final : public Replica {
   std::map<ServerId, SnapshotSender> snapshot_senders_;
   LogCompactor compactor_;
   SnapshotReceiver snapshot_receiver_;
+  StoreScrubber scrubber_{get_parts()};
   runtime::TaskScope fetches_;
   std::unique_ptr<StateMachine> state_machine_;
 };

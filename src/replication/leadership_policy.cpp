@@ -1,5 +1,6 @@
 #include "replication/leadership_policy.h"
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 
@@ -13,6 +14,7 @@ namespace {
 
 // A transfer blocks proposals for up to one election timeout. Attempts are this many apart.
 constexpr std::uint32_t kTimeoutsPerAttempt = 4;
+constexpr int kMaxDelayDoublings = 5;
 
 }  // namespace
 
@@ -25,7 +27,17 @@ std::optional<ServerId> LeadershipPolicy::find_preferred_leader() const {
   return first;
 }
 
-bool LeadershipPolicy::needs_tick() const { return must_leave() || can_return_leadership(); }
+void LeadershipPolicy::begin_term() {
+  const std::optional<runtime::MonotonicTime> return_time = std::exchange(return_time_, {});
+  if (!return_time) return;
+  const bool is_flapping = replica_.shard.loop.get_monotonic_time() - *return_time <
+                           replica_.shard.options.flapping_window;
+  failed_return_count_ = is_flapping ? std::min(failed_return_count_ + 1, kMaxDelayDoublings) : 0;
+}
+
+bool LeadershipPolicy::needs_tick() const {
+  return must_leave() || replica_.shard.disk_monitor.is_stalled() || can_return_leadership();
+}
 
 void LeadershipPolicy::tick() {
   if (std::exchange(transfer_term_, replica_.node.get_term()) != replica_.node.get_term()) {
@@ -34,14 +46,17 @@ void LeadershipPolicy::tick() {
   }
   if (transfer_count_ > 0 && replica_.shard.loop.get_monotonic_time() < next_transfer_time_) return;
 
-  if (must_leave()) {
+  const DiskMonitor& disk = replica_.shard.disk_monitor;
+  if (must_leave() || (disk.is_stalled() && has_healthy_majority())) {
     const raft::ServerList successors = list_successors();
     if (!successors.empty()) start_transfer(successors[transfer_count_ % successors.size()]);
-  } else if (!can_return_leadership()) {
+  } else if (!can_return_leadership() || has_slow_disk(*find_preferred_leader())) {
     reset_in_sync_time();
   } else {
     in_sync_time_ += replica_.shard.options.tick_interval;
-    if (in_sync_time_ >= replica_.shard.options.preferred_leader_delay) {
+    if (in_sync_time_ >=
+        replica_.shard.options.preferred_leader_delay * (1 << failed_return_count_)) {
+      return_time_ = replica_.shard.loop.get_monotonic_time();
       start_transfer(*find_preferred_leader());
     }
   }
@@ -63,6 +78,17 @@ bool LeadershipPolicy::can_take_over(ServerId member) const {
          raft::is_voter(replica_.node.get_log().get_membership(), member);
 }
 
+bool LeadershipPolicy::has_slow_disk(ServerId member) const {
+  return replica_.shard.links.is_disk_slow(member, replica_.group);
+}
+
+// Without such a majority, another leader would wait for a slow disk too.
+bool LeadershipPolicy::has_healthy_majority() const {
+  return raft::has_majority(replica_.node.get_log().get_membership(), [&](ServerId voter) {
+    return can_take_over(voter) && !has_slow_disk(voter);
+  });
+}
+
 // A new leader would have to send a snapshot again from its start.
 bool LeadershipPolicy::can_return_leadership() const {
   const std::optional<ServerId> preferred = find_preferred_leader();
@@ -79,7 +105,15 @@ raft::ServerList LeadershipPolicy::list_successors() const {
     if (!can_take_over(server)) continue;
     (replica_.placement.is_active(server) ? active_servers : inactive_servers).push_back(server);
   }
-  return active_servers.empty() && is_being_removed() ? inactive_servers : active_servers;
+  const bool accepts_inactive = is_being_removed() || replica_.shard.disk_monitor.is_stalled();
+  raft::ServerList successors =
+      active_servers.empty() && accepts_inactive ? inactive_servers : active_servers;
+  const auto is_slow = [&](ServerId server) { return has_slow_disk(server); };
+  if (!absl::c_all_of(successors, is_slow)) {
+    successors.erase(std::remove_if(successors.begin(), successors.end(), is_slow),
+                     successors.end());
+  }
+  return successors;
 }
 
 void LeadershipPolicy::start_transfer(ServerId successor) {

@@ -10,8 +10,9 @@
 
 namespace tetherfs::replication {
 
-// Decides when a leader hands over, and to whom: at once if its server is not active or its move
-// is about to remove it, otherwise to the preferred leader once that has been in sync for a while.
+// Decides when a leader hands over, and to whom: at once if its server is not active, its move is
+// about to remove it or its disk is stalled, otherwise to the preferred leader once that has been
+// in sync for a while.
 class LeadershipPolicy {
  public:
   explicit LeadershipPolicy(ReplicaParts replica) : replica_(replica) {}
@@ -21,6 +22,9 @@ class LeadershipPolicy {
   // Restarts the period for which the preferred leader must be in sync.
   void reset_in_sync_time() { in_sync_time_ = {}; }
 
+  // Call when the replica begins to lead.
+  void begin_term();
+
   // Both require that the replica leads.
   [[nodiscard]] bool needs_tick() const;
   void tick();
@@ -29,6 +33,8 @@ class LeadershipPolicy {
   [[nodiscard]] bool is_being_removed() const;
   [[nodiscard]] bool must_leave() const;
   [[nodiscard]] bool can_take_over(ServerId member) const;
+  [[nodiscard]] bool has_slow_disk(ServerId member) const;
+  [[nodiscard]] bool has_healthy_majority() const;
   [[nodiscard]] bool can_return_leadership() const;
   [[nodiscard]] raft::ServerList list_successors() const;
   void start_transfer(ServerId successor);
@@ -39,6 +45,9 @@ class LeadershipPolicy {
   Term transfer_term_ = 0;
   std::size_t transfer_count_ = 0;
   runtime::MonotonicTime next_transfer_time_;
+  // When this replica last returned the leadership, and how many returns in a row did not last.
+  std::optional<runtime::MonotonicTime> return_time_;
+  int failed_return_count_ = 0;
 };
 
 }  // namespace tetherfs::replication

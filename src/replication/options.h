@@ -22,6 +22,18 @@ struct ReplicationOptions {
 
   // Leadership returns to the preferred leader once it has been in sync for this long.
   runtime::Duration preferred_leader_delay = std::chrono::seconds(3);
+  // The delay doubles, up to 32-fold, each time that it loses the leadership again this soon.
+  runtime::Duration flapping_window = std::chrono::minutes(1);
+
+  // See DiskMonitor. Leadership moves from a stalled disk only to a majority that is not slow. The
+  // gap between the two thresholds keeps it in place when all disks are slow or full.
+  std::uint32_t slow_disk_ticks = 10;
+  std::uint32_t stalled_disk_ticks = 30;
+  std::uint32_t disk_recovery_ticks = 120;
+
+  // Each group compares the digests of its stores once in this period.
+  runtime::Duration scrub_period = std::chrono::weeks(1);
+  std::size_t digest_bytes_per_second = 32 * kMebibyte;  // For a whole server.
 
   // Per group. Older applied entries are read back from the write-ahead log when they are needed.
   std::uint64_t cached_entry_bytes = 2 * kMebibyte;

@@ -63,6 +63,11 @@ bool PeerLinks::is_reachable(ServerId server) const {
          });
 }
 
+bool PeerLinks::is_disk_slow(ServerId server, GroupId group) const {
+  const std::optional<rpc::Endpoint> endpoint = find_endpoint(server, group);
+  return endpoint && peers_.at(server).links.at(endpoint->shard).is_disk_slow;
+}
+
 bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch) {
   Link* link = find_link(sender);
   if (link == nullptr || !accept_disk_versions(sender, *link, batch)) return false;
@@ -70,6 +75,7 @@ bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch
   if (previous && previous != link->remote_incarnation) {
     event_handler_(sender, LinkEvent::kRestarted);
   }
+  link->is_disk_slow = batch.is_sender_disk_slow();
   // The next tick may come at once, so it does not count.
   const std::uint32_t ticks = timeout_ticks_ + 1;
   if (std::exchange(link->heard_ticks, ticks) == 0) queue_link(sender, *link);
@@ -152,6 +158,7 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
   link.batch.set_is_receiver_heard(link.heard_ticks > 0);
   link.batch.set_is_sender_starting(is_starting());
   disk_versions_.stamp_batch(endpoint.server, link.needs_receiver_version, link.batch);
+  link.batch.set_is_sender_disk_slow(is_disk_slow_);
   link.batch.SerializeToString(&buffer_);
   transport_.send_batch(endpoint, buffer_);
   ++counters_.peer_batches_sent;

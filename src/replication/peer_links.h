@@ -47,6 +47,11 @@ class PeerLinks {
   // True if any link to `server` is reachable.
   [[nodiscard]] bool is_reachable(ServerId server) const;
 
+  // True if the latest batch from the shard of `server` that hosts `group` reported a slow disk.
+  [[nodiscard]] bool is_disk_slow(ServerId server, GroupId group) const;
+  // Sets what this shard's batches report.
+  void set_disk_slow(bool is_slow) { is_disk_slow_ = is_slow; }
+
   // Records the liveness information of `batch`. Returns false if there is no link to `sender`, or
   // if the disk of either server is rolled back.
   bool accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch);
@@ -73,6 +78,7 @@ class PeerLinks {
     bool is_queued = false;
     bool needs_receiver_version = false;
     bool has_sent_since_tick = false;
+    bool is_disk_slow = false;
   };
 
   struct Peer {
@@ -100,6 +106,7 @@ class PeerLinks {
   std::map<ServerId, Peer> peers_;
   std::vector<rpc::Endpoint> queued_endpoints_;
   std::string buffer_;
+  bool is_disk_slow_ = false;
 };
 
 }  // namespace tetherfs::replication

@@ -37,6 +37,8 @@ class StateMachine {
   [[nodiscard]] virtual std::optional<raft::ChunkStatus> get_chunk_status() const { return {}; }
   // Asks the leader of such a group to accept no new chunks, so that its members can catch up.
   virtual void set_writes_paused(bool /*is_paused*/) {}
+  // Asks a replica of such a group to verify all its chunk files in the background.
+  virtual void start_chunk_verification() {}
 };
 
 // One member of a Raft group, as its state machine's service sees it.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include <spdlog/spdlog.h>
+
 #include "base/check.h"
 #include "raft/validation.h"
 
@@ -116,6 +118,7 @@ void ReplicaHost::handle_link_event(rpc::Endpoint endpoint, LinkEvent event) {
 
 void ReplicaHost::tick() {
   tick_timer_.start_after(shard_.options.tick_interval, [this] { tick(); });
+  tick_disk_monitor();
   for (Slot* slot : std::exchange(ticking_slots_, {})) {
     slot->is_ticking = false;
     slot->replica->tick();
@@ -129,6 +132,20 @@ void ReplicaHost::tick() {
     }
   }
   schedule_flush();
+}
+
+void ReplicaHost::tick_disk_monitor() {
+  const bool has_changed = shard_.disk_monitor.tick();
+  shard_.links.set_disk_slow(shard_.disk_monitor.is_slow());
+  if (!has_changed) return;
+  if (shard_.disk_monitor.is_stalled()) {
+    ++shard_.counters.disk_stalls;
+    if (endpoint_.shard == 0) spdlog::warn("a disk operation of this server is stalled");
+  }
+  for (auto& [group, slot] : slots_) {
+    slot.replica->update_election_priority();
+    schedule_output(slot);
+  }
 }
 
 void ReplicaHost::schedule_output(Slot& slot) {

@@ -64,6 +64,7 @@ class ReplicaHost {
   // One element per replica, in group order, without object_count.
   [[nodiscard]] std::vector<proto::ReplicaStatus> get_replica_statuses() const;
   [[nodiscard]] const Counters& get_counters() const { return shard_.counters; }
+  [[nodiscard]] const DiskMonitor& get_disk_monitor() const { return shard_.disk_monitor; }
 
  private:
   struct Slot {
@@ -79,6 +80,7 @@ class ReplicaHost {
   [[nodiscard]] Slot* find_slot(GroupId group);
   void handle_link_event(rpc::Endpoint endpoint, LinkEvent event);
   void tick();
+  void tick_disk_monitor();
   void schedule_output(Slot& slot);
   void schedule_flush();
   void flush();

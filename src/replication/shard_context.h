@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "replication/counters.h"
+#include "replication/disk_monitor.h"
 #include "replication/options.h"
 #include "replication/peer_links.h"
 #include "replication/transfer_limiter.h"
@@ -24,6 +25,7 @@ struct ShardContext {
   const ReplicationOptions options;
   Counters counters;
   bool is_disk_old;  // While this is set, a replica opens in recovery.
+  DiskMonitor disk_monitor{options, store};
   // The host writes and sends what these two have collected when it processes a replica's output.
   storage::LogBatch log_batch;
   PeerLinks links;

@@ -7,6 +7,7 @@
 
 #include "base/big_endian.h"
 #include "base/damage.h"
+#include "storage/record.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::replication {
@@ -17,6 +18,7 @@ namespace {
 constexpr std::uint32_t kEmptyEntry = 0;
 constexpr std::uint32_t kCommandEntry = 1;
 constexpr std::uint32_t kMembershipEntry = 2;
+constexpr std::uint32_t kScrubEntry = 3;
 
 proto::Membership decode_membership(GroupId group, const std::string& encoded) {
   proto::Membership membership;
@@ -34,6 +36,8 @@ proto::RaftEntry decode_entry(GroupId group, storage::LogEntry& stored) {
     entry.set_command(std::move(stored.payload));
   } else if (stored.kind == kMembershipEntry) {
     *entry.mutable_membership() = decode_membership(group, stored.payload);
+  } else if (stored.kind == kScrubEntry) {
+    *entry.mutable_scrub() = storage::parse_record<proto::ScrubEntry>(stored.payload);
   } else if (stored.kind != kEmptyEntry) {
     throw SetupError(fmt::format("log entry {} of group {} has kind {}, from a newer version",
                                  stored.index, to_underlying(group), stored.kind));
@@ -110,6 +114,9 @@ void encode_write(GroupId group, ReplicaId replica_id, const raft::Output::Write
     if (entry.has_membership()) {
       batch.append_entry(group, index, entry.term(), kMembershipEntry,
                          entry.membership().SerializeAsString());
+    } else if (entry.has_scrub()) {
+      batch.append_entry(group, index, entry.term(), kScrubEntry,
+                         entry.scrub().SerializeAsString());
     } else {
       batch.append_entry(group, index, entry.term(),
                          entry.has_command() ? kCommandEntry : kEmptyEntry, entry.command());

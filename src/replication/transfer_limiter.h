@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -8,6 +7,7 @@
 
 #include "replication/options.h"
 #include "runtime/event_loop.h"
+#include "runtime/rate_limiter.h"
 
 namespace tetherfs::replication {
 
@@ -23,7 +23,7 @@ class TransferLimiter {
 
   explicit TransferLimiter(const ReplicationOptions& options)
       : max_transfer_count_(options.max_concurrent_snapshots),
-        bytes_per_second_(options.snapshot_bytes_per_second) {}
+        rate_(options.snapshot_bytes_per_second) {}
 
   // Returns null at the limit.
   [[nodiscard]] Slot try_acquire_slot() {
@@ -41,11 +41,7 @@ class TransferLimiter {
   // Returns how long `byte_count` bytes must wait for their turn.
   [[nodiscard]] runtime::Duration reserve_bandwidth(runtime::MonotonicTime now,
                                                     std::size_t byte_count) {
-    const std::scoped_lock lock(mutex_);
-    const runtime::MonotonicTime start_time = std::max(now, next_start_time_);
-    next_start_time_ =
-        start_time + std::chrono::nanoseconds(byte_count * std::nano::den / bytes_per_second_);
-    return start_time - now;
+    return rate_.reserve_bandwidth(now, byte_count);
   }
 
  private:
@@ -55,19 +51,19 @@ class TransferLimiter {
   }
 
   const std::uint32_t max_transfer_count_;
-  const std::size_t bytes_per_second_;
+  runtime::RateLimiter rate_;
   mutable std::mutex mutex_;
   std::uint32_t transfer_count_ = 0;
-  runtime::MonotonicTime next_start_time_ = runtime::MonotonicTime::min();
 };
 
 // What all shards of a server share.
 struct SnapshotLimiters {
   explicit SnapshotLimiters(const ReplicationOptions& options)
-      : outbound(options), inbound(options) {}
+      : outbound(options), inbound(options), digests(options.digest_bytes_per_second) {}
 
   TransferLimiter outbound;
   TransferLimiter inbound;
+  runtime::RateLimiter digests;
 };
 
 }  // namespace tetherfs::replication

@@ -29,6 +29,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kLookupChunks:
       return Privilege::kClient;
     case Request::kChangeMembership:
+    case Request::kScrub:
     case Request::kAddTrustPolicy:
       return Privilege::kAdmin;
     default:

@@ -1,6 +1,10 @@
 #include "rpc/rpc_server.h"
 
+#include <algorithm>
+#include <functional>
 #include <utility>
+
+#include <spdlog/spdlog.h>
 
 #include "rpc/session.h"
 
@@ -19,6 +23,51 @@ RpcServer::~RpcServer() { network_.set_accept_handler(nullptr); }
 void RpcServer::accept_connection(std::unique_ptr<runtime::Connection> connection) {
   const std::uint64_t id = ++last_session_id_;
   sessions_.emplace(id, std::make_shared<Session>(*this, id, std::move(connection)));
+}
+
+bool RpcServer::charge_time_slice(std::uint64_t session_id, runtime::Duration duration) {
+  slice_time_ += duration;
+  if (slice_time_ < options_.client_time_slice) return false;
+  waiting_session_ids_.push_back(session_id);
+  if (!slice_timer_.is_pending()) slice_timer_.start_after({}, [this] { start_time_slice(); });
+  return true;
+}
+
+// Each session gets at least one frame per slice. The one that used up the last slice goes last.
+void RpcServer::start_time_slice() {
+  slice_time_ = {};
+  std::ranges::rotate(waiting_session_ids_, waiting_session_ids_.begin() + 1);
+  for (const std::uint64_t id : std::exchange(waiting_session_ids_, {})) {
+    if (const auto session = sessions_.find(id); session != sessions_.end()) {
+      session->second->end_turn_wait();
+    }
+  }
+}
+
+void RpcServer::schedule_buffer_check() {
+  if (!has_buffer_pressure() || is_buffer_check_urgent_) return;
+  is_buffer_check_urgent_ = buffer_bytes_ > options_.max_buffer_bytes_per_shard;
+  if (buffer_timer_.is_pending() && !is_buffer_check_urgent_) return;
+  buffer_timer_.start_after(
+      is_buffer_check_urgent_ ? runtime::Duration() : options_.paused_pong_interval,
+      [this] { enforce_buffer_limit(); });
+}
+
+void RpcServer::enforce_buffer_limit() {
+  std::vector<std::pair<std::size_t, std::uint64_t>> sizes;
+  sizes.reserve(sessions_.size());
+  for (const auto& [id, session] : sessions_) sizes.emplace_back(session->measure_buffers(), id);
+  if (buffer_bytes_ > options_.max_buffer_bytes_per_shard) {
+    spdlog::warn("clients hold {} MiB of buffers; closing the connections that hold the most",
+                 buffer_bytes_ / kMebibyte);
+    std::ranges::sort(sizes, std::greater());
+    for (const auto& [size, id] : sizes) {
+      if (buffer_bytes_ <= options_.max_buffer_bytes_per_shard / 4 * 3) break;
+      sessions_.at(id)->close();
+    }
+  }
+  is_buffer_check_urgent_ = false;
+  schedule_buffer_check();
 }
 
 }  // namespace tetherfs::rpc

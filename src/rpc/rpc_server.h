@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 
@@ -15,6 +16,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 #include "runtime/task_scope.h"
+#include "runtime/timer.h"
 #include "tetherfs/task.h"
 
 namespace tetherfs::rpc {
@@ -46,10 +48,18 @@ struct RpcServerOptions {
   // Above this, requests get Error::kOverloaded. It also bounds requests of closed connections.
   // Transaction messages are admitted up to twice this number.
   std::size_t max_active_requests_per_shard = 65536;
-  // Receipt pauses while more response bytes than this are queued.
+  // The same for the bytes of large requests. Above half of either limit of the shard, receipt from
+  // a client pauses at an equal share of that half.
+  std::size_t max_active_request_bytes_per_shard = 256 * kMebibyte;
+  // While more response bytes than this are queued, the same applies as at max_active_requests.
   std::size_t max_queued_bytes = 8 * kMebibyte;
   // Requests that are already active may add to that. Above this, they answer Error::kInterrupted.
   std::size_t max_queued_bytes_while_paused = 64 * kMebibyte;
+  // For the queued responses and input buffers of all clients. Above half, receipt from a client
+  // pauses at a much shorter queue. Above the limit, the connections that hold the most are closed.
+  std::size_t max_buffer_bytes_per_shard = 512 * kMebibyte;
+  // After this much time on frames of clients, each has to wait until the loop has polled.
+  runtime::Duration client_time_slice = std::chrono::milliseconds(2);
   // A connection that is paused or receives a large frame cannot read pings, so it sends a pong at
   // this interval.
   runtime::Duration paused_pong_interval = std::chrono::milliseconds(25);
@@ -76,6 +86,15 @@ class RpcServer {
   friend class Session;
 
   void accept_connection(std::unique_ptr<runtime::Connection> connection);
+  // Returns true if the slice is used up. Session::end_turn_wait is then called for the next one.
+  [[nodiscard]] bool charge_time_slice(std::uint64_t session_id, runtime::Duration duration);
+  void start_time_slice();
+  [[nodiscard]] bool has_buffer_pressure() const {
+    return buffer_bytes_ > options_.max_buffer_bytes_per_shard / 2;
+  }
+  // Call when buffer_bytes_ has grown.
+  void schedule_buffer_check();
+  void enforce_buffer_limit();
 
   runtime::EventLoop& loop_;
   runtime::Network& network_;
@@ -84,6 +103,18 @@ class RpcServer {
   RpcServerOptions options_;
   std::string last_logged_refusal_;
   std::uint64_t last_session_id_ = 0;
+  // Sums over the sessions, which maintain them. Buffers drain without notice, so the last may be
+  // too high until enforce_buffer_limit runs.
+  std::size_t busy_session_count_ = 0;
+  std::size_t active_request_bytes_ = 0;
+  std::size_t buffer_bytes_ = 0;
+  runtime::Timer buffer_timer_{loop_};
+  bool is_buffer_check_urgent_ = false;
+
+  runtime::Duration slice_time_{};
+  std::vector<std::uint64_t> waiting_session_ids_;
+  runtime::Timer slice_timer_{loop_};
+
   absl::btree_map<std::uint64_t, std::shared_ptr<Session>> sessions_;
   runtime::TaskScope requests_;
 };

@@ -1,9 +1,11 @@
 #include "rpc/session.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/request_cost.h"
 #include "rpc/authorization.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
@@ -13,6 +15,13 @@ namespace {
 
 // A ping may be queued behind bulk data, so this much input is answered like a ping.
 constexpr std::size_t kBytesPerPong = 256 * kKibibyte;
+// A bulk query counts as a request of this size, which limits how many wait ahead of other
+// clients'.
+constexpr std::size_t kBulkQueryBytes = 256 * kKibibyte;
+// The limit on the number of requests also bounds the memory of those up to this size.
+constexpr std::size_t kSmallRequestBytes = 2 * kKibibyte;
+// Replaces max_queued_bytes for clients while the shard's buffers are more than half full.
+constexpr std::size_t kMaxQueuedBytesUnderPressure = 64 * kKibibyte;
 
 // The sender may hold locks for which the connection's active requests wait, so a refusal could
 // deadlock. The requests that the sender has admitted bound the number of these.
@@ -44,6 +53,7 @@ Session::Session(RpcServer& server, std::uint64_t id,
 void Session::on_frame(std::string_view frame) {
   // The sender closes a refused connection once it has read the cause.
   if (state_ == State::kRefused) return;
+  const runtime::MonotonicTime start_time = server_.loop_.get_monotonic_time();
   if (!process_frame(frame)) {
     spdlog::warn("closing a connection from {}: malformed message",
                  sender_ ? fmt::format("server {}", to_underlying(sender_->server)) : "a client");
@@ -51,18 +61,36 @@ void Session::on_frame(std::string_view frame) {
   }
   bytes_since_pong_ += frame.size();
   if (bytes_since_pong_ >= kBytesPerPong) send_pong();
+  is_waiting_for_turn_ =
+      !sender_ && server_.charge_time_slice(id_, server_.loop_.get_monotonic_time() - start_time);
   update_backpressure();
 }
 
 // The sender's pings wait behind the rest of the frame.
 void Session::on_partial_frame() {
+  measure_buffers();
+  server_.schedule_buffer_check();
   const runtime::MonotonicTime now = server_.loop_.get_monotonic_time();
   if (state_ != State::kEstablished || now < next_progress_pong_time_) return;
   next_progress_pong_time_ = now + server_.options_.paused_pong_interval;
   send_pong();
 }
 
-void Session::on_close() {
+std::size_t Session::measure_buffers() {
+  const std::size_t byte_count =
+      sender_ ? 0 : connection_->get_queued_bytes() + connection_->get_input_buffer_bytes();
+  server_.buffer_bytes_ += byte_count;
+  server_.buffer_bytes_ -= std::exchange(buffer_bytes_, byte_count);
+  return byte_count;
+}
+
+void Session::end_turn_wait() {
+  is_waiting_for_turn_ = false;
+  update_backpressure();
+}
+
+void Session::close() {
+  server_.buffer_bytes_ -= std::exchange(buffer_bytes_, 0);
   connection_.reset();
   handshake_timer_.cancel();
   pause_timer_.cancel();
@@ -120,20 +148,29 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   highest_call_id_ = call_id;
   if (!is_authorized(peer_, request)) return send_error(call_id, Error::kNotPermitted);
   if (peer_.squashes_root) squash_root(request);
-  if (!has_capacity_for(request)) return send_error(call_id, Error::kOverloaded);
-  server_.requests_.spawn(run_request(shared_from_this(), std::move(request), frame_bytes));
+  const bool is_bulk = request.has_scan() || protocol::is_bulk_query(request.query());
+  const std::size_t charged_bytes = std::max(frame_bytes, is_bulk ? kBulkQueryBytes : 0);
+  if (!has_capacity_for(request, charged_bytes)) return send_error(call_id, Error::kOverloaded);
+  server_.requests_.spawn(run_request(shared_from_this(), std::move(request), charged_bytes));
 }
 
 Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request request,
-                                std::size_t frame_bytes) {
+                                std::size_t charged_bytes) {
+  RpcServer& server = session->server_;
+  // The chunks that wait for the disk have a budget of their own.
+  const std::size_t shard_bytes = request.has_store_chunk() ? 0 : charged_bytes;
+  if (session->active_call_ids_.empty()) ++server.busy_session_count_;
   session->active_call_ids_.insert(request.call_id());
-  session->active_request_bytes_ += frame_bytes;
+  session->active_request_bytes_ += charged_bytes;
+  server.active_request_bytes_ += shard_bytes;
   const std::size_t wait_count = is_lock_wait(request) ? 1 : 0;
   session->lock_wait_count_ += wait_count;
-  proto::Response response = co_await session->server_.handler_.handle_request(request);
-  session->active_call_ids_.erase(request.call_id());
-  session->active_request_bytes_ -= frame_bytes;
+  proto::Response response = co_await server.handler_.handle_request(request);
   session->lock_wait_count_ -= wait_count;
+  server.active_request_bytes_ -= shard_bytes;
+  session->active_request_bytes_ -= charged_bytes;
+  session->active_call_ids_.erase(request.call_id());
+  if (session->active_call_ids_.empty()) --server.busy_session_count_;
 
   if (!session->connection_) co_return;
   session->send_result(request.call_id(), response);
@@ -166,7 +203,7 @@ void Session::send_pong() {
   send_envelope(*connection_, envelope);
 }
 
-bool Session::has_capacity_for(const proto::Request& request) const {
+bool Session::has_capacity_for(const proto::Request& request, std::size_t charged_bytes) const {
   const std::size_t active_count = server_.get_active_request_count();
   const std::size_t shard_limit = server_.options_.max_active_requests_per_shard;
   if (is_part_of_transaction(request)) return active_count / 2 < shard_limit;
@@ -175,7 +212,24 @@ bool Session::has_capacity_for(const proto::Request& request) const {
     return false;
   }
   // A chunk that is refused has already crossed the link, and the shard bounds their bytes.
-  return active_count < shard_limit && (request.has_store_chunk() || !has_too_many_requests());
+  if (request.has_store_chunk()) return active_count < shard_limit;
+  const bool has_memory =
+      charged_bytes <= kSmallRequestBytes ||
+      server_.active_request_bytes_ < server_.options_.max_active_request_bytes_per_shard;
+  const bool must_shed = sender_ && is_queue_full();
+  return active_count < shard_limit && has_memory && !must_shed && !has_too_many_requests();
+}
+
+bool Session::exceeds_fair_share() const {
+  const auto exceeds_share = [&](std::size_t usage, std::size_t shard_usage, std::size_t limit) {
+    return shard_usage > limit / 2 && usage * server_.busy_session_count_ >= limit / 2;
+  };
+  // A pause ends only when a request does, which a lock wait may never do.
+  const std::size_t request_count = active_call_ids_.size() - lock_wait_count_;
+  return request_count > 0 && (exceeds_share(request_count, server_.get_active_request_count(),
+                                             server_.options_.max_active_requests_per_shard) ||
+                               exceeds_share(active_request_bytes_, server_.active_request_bytes_,
+                                             server_.options_.max_active_request_bytes_per_shard));
 }
 
 bool Session::has_too_many_requests() const {
@@ -184,11 +238,21 @@ bool Session::has_too_many_requests() const {
 }
 
 bool Session::is_queue_full() const {
-  return connection_->get_queued_bytes() > server_.options_.max_queued_bytes;
+  const std::size_t queued_bytes = connection_->get_queued_bytes();
+  return queued_bytes > server_.options_.max_queued_bytes ||
+         (!sender_ && server_.has_buffer_pressure() && queued_bytes > kMaxQueuedBytesUnderPressure);
 }
 
 void Session::update_backpressure() {
-  const bool must_pause = is_queue_full() || (!sender_ && has_too_many_requests());
+  measure_buffers();
+  server_.schedule_buffer_check();
+  // A server's connection also carries its liveness messages, so it pauses only if it does not even
+  // read the refusals.
+  const bool must_pause =
+      sender_ ? connection_->get_queued_bytes() >
+                    server_.options_.max_queued_bytes_while_paused + 2 * kMaxFrameBytes
+              : is_waiting_for_turn_ || is_queue_full() || has_too_many_requests() ||
+                    exceeds_fair_share();
   if (must_pause == pause_timer_.is_pending()) return;
   connection_->set_receive_paused(must_pause);
   if (!must_pause) return pause_timer_.cancel();

@@ -20,24 +20,32 @@ class Session final : public std::enable_shared_from_this<Session>,
  public:
   Session(RpcServer& server, std::uint64_t id, std::unique_ptr<runtime::Connection> connection);
 
+  // Updates the server's sum, and returns the bytes that a client's connection holds.
+  std::size_t measure_buffers();
+  void end_turn_wait();
+  // May destroy this object.
+  void close();
+
  private:
   enum class State : std::uint8_t { kAwaitingHello, kRefused, kEstablished };
 
   void on_frame(std::string_view frame) override;
   void on_partial_frame() override;
-  void on_close() override;
+  void on_close() override { close(); }
 
   // Returns false if the connection must close.
   [[nodiscard]] bool process_frame(std::string_view frame);
   void answer_hello(const proto::Hello& hello);
   void admit_request(proto::Request& request, std::size_t frame_bytes);
   static Task<void> run_request(std::shared_ptr<Session> session, proto::Request request,
-                                std::size_t frame_bytes);
+                                std::size_t charged_bytes);
   void send_result(std::uint64_t call_id, proto::Response& response);
   void send_error(std::uint64_t call_id, Error error);
   void send_pong();
 
-  [[nodiscard]] bool has_capacity_for(const proto::Request& request) const;
+  [[nodiscard]] bool has_capacity_for(const proto::Request& request,
+                                      std::size_t charged_bytes) const;
+  [[nodiscard]] bool exceeds_fair_share() const;
   [[nodiscard]] bool has_too_many_requests() const;
   [[nodiscard]] bool is_queue_full() const;
   void update_backpressure();
@@ -57,6 +65,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   absl::flat_hash_set<std::uint64_t> active_call_ids_;
   std::size_t active_request_bytes_ = 0;
   std::size_t lock_wait_count_ = 0;
+  std::size_t buffer_bytes_ = 0;  // As last measured.
+  bool is_waiting_for_turn_ = false;
 };
 
 }  // namespace tetherfs::rpc

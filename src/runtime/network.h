@@ -47,6 +47,8 @@ class Connection {
   virtual void send_in_place(std::size_t size, FrameWriter write_frame) = 0;
   // Returns the size of the frames that the kernel has not accepted yet.
   [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
+  // Returns the memory that holds frames which have arrived in part or are not delivered yet.
+  [[nodiscard]] virtual std::size_t get_input_buffer_bytes() const { return 0; }
   // While paused, no frame is delivered and the peer eventually blocks.
   virtual void set_receive_paused(bool is_paused) = 0;
 

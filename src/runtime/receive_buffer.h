@@ -31,6 +31,7 @@ class ReceiveBuffer {
   [[nodiscard]] bool has_partial_frame() const { return begin_ != end_; }
   // The next frame announces more than kMaxFrameBytes.
   [[nodiscard]] bool has_oversized_frame() const;
+  [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
 
  private:
   [[nodiscard]] std::optional<std::size_t> peek_frame_size() const;

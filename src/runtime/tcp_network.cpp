@@ -25,6 +25,7 @@ class TcpNetwork::TcpConnection final : public Connection {
     stream_->send_in_place(size, write_frame);
   }
   std::size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  std::size_t get_input_buffer_bytes() const override { return stream_->get_input_buffer_bytes(); }
   void set_receive_paused(bool is_paused) override { stream_->set_receive_paused(is_paused); }
   Principal get_peer() const override { return stream_->get_peer(); }
   std::string get_refusal() const override { return stream_->get_refusal(); }

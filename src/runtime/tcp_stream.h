@@ -47,6 +47,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void start(ConnectionHandler& handler);
   void send_in_place(std::size_t size, FrameWriter write_frame);
   [[nodiscard]] std::size_t get_queued_bytes() const;
+  [[nodiscard]] std::size_t get_input_buffer_bytes() const { return input_.get_capacity(); }
   void set_receive_paused(bool is_paused);
   [[nodiscard]] Principal get_peer() const;
   [[nodiscard]] const std::string& get_refusal() const { return session_->get_refusal(); }

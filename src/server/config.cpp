@@ -1,6 +1,7 @@
 #include "server/config.h"
 
 #include <algorithm>
+#include <chrono>
 #include <limits>
 #include <thread>
 
@@ -16,6 +17,7 @@ constexpr std::size_t kDefaultCacheMebibytes = 1024;
 constexpr std::size_t kMaxMebibytes = std::size_t{1} << 24;
 constexpr std::size_t kSegmentsPerLogBudget = 8;
 constexpr int kMaxDuplicateDelayMilliseconds = 1000;
+constexpr std::chrono::seconds kMaxScrubPeriod = std::chrono::years(10);
 
 spdlog::level::level_enum get_log_level(const ConfigTable& table) {
   if (!table.has_key("log_level")) return ServerConfig{}.log_level;
@@ -44,12 +46,22 @@ void load_budgets(const ConfigTable& table, ServerConfig& config) {
   log.segment_bytes = std::min(log.segment_bytes, log.budget_bytes / kSegmentsPerLogBudget);
 }
 
+void load_scrub_options(const ConfigTable& table, ServerOptions& options) {
+  using std::chrono::seconds;
+  const seconds period(table.get_integer<std::int64_t>(
+      "scrub_period_seconds", 1, kMaxScrubPeriod.count(), options.chunk.scrub_period / seconds(1)));
+  options.chunk.scrub_period = options.replication.scrub_period = period;
+  options.chunk.scrub_bytes_per_second = get_bytes(
+      table, "scrub_mebibytes_per_second", options.chunk.scrub_bytes_per_second / kMebibyte);
+}
+
 }  // namespace
 
 ServerConfig load_server_config(const std::filesystem::path& path) {
   const ConfigTable table =
       ConfigTable::load(path, {"file_system_id", "server_id", "listen_address", "data_directory",
-                               "key_file", "cores", "cache_mebibytes", "wal_mebibytes", "log_level",
+                               "key_file", "cores", "cache_mebibytes", "wal_mebibytes",
+                               "scrub_period_seconds", "scrub_mebibytes_per_second", "log_level",
                                "feature_version", "test_duplicate_delay_ms"});
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
@@ -72,6 +84,7 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
         table.get_integer<int>("test_duplicate_delay_ms", 0, kMaxDuplicateDelayMilliseconds));
   }
   load_budgets(table, config);
+  load_scrub_options(table, config.options);
   return config;
 }
 

@@ -25,17 +25,21 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
                const ServerOptions& options)
     : runtime_(std::move(runtime)),
       chunk_disk_(runtime_.disk.open_subdirectory(kChunkDirectoryName)),
-      log_(runtime_.disk, runtime_.log_executor, options.log,
+      log_(runtime_.disk, executors_.log, options.log,
            runtime_.shards.front().loop.generate_random()),
-      store_writer_(runtime_.store, runtime_.store_write_executor, runtime_.store_sync_executor),
+      store_writer_(runtime_.store, executors_.store_writer, runtime_.store_sync_executor),
       snapshot_limiters_(options.replication),
       stored_map_version_(cluster_map.version()),
       feature_version_(options.feature_version) {
   validate_feature_version(cluster_map, feature_version_);
   disk_state_.begin_boot(log_);
-  const SharedServices shared{log_,         store_writer_,
-                              *chunk_disk_, snapshot_limiters_,
-                              disk_state_,  std::bind_front(&Server::adopt_cluster_map, this)};
+  const SharedServices shared{log_,
+                              store_writer_,
+                              *chunk_disk_,
+                              snapshot_limiters_,
+                              disk_state_,
+                              executors_,
+                              std::bind_front(&Server::adopt_cluster_map, this)};
   const auto shared_map = std::make_shared<const proto::ClusterMap>(cluster_map);
   const auto shard_count = static_cast<std::uint32_t>(runtime_.shards.size());
   for (ShardIndex shard = 0; shard < shard_count; ++shard) {

@@ -15,6 +15,7 @@
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "server/disk_executors.h"
 #include "server/disk_state_file.h"
 #include "server/options.h"
 #include "storage/key_value_store.h"
@@ -87,6 +88,8 @@ class Server {
 
   ServerRuntime runtime_;
   DiskStateFile disk_state_{runtime_};
+  DiskExecutors executors_{runtime_.log_executor, runtime_.store_write_executor,
+                           runtime_.chunk_executors};
   std::unique_ptr<runtime::Disk> chunk_disk_;
   storage::WriteAheadLog log_;
   storage::StoreWriter store_writer_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/error_table.h"
 #include "chunk/group_removal.h"
 #include "control/control_group.h"
 #include "protocol/conversions.h"
@@ -61,7 +62,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                      .server = identity.endpoint.server,
                      .shard_count = identity.shard_count,
                      .disk = shared.chunk_disk,
-                     .executors = runtime.chunk_executors,
+                     .executors = shared.executors.chunks,
                      .caller = router_,
                      .chunk_client = chunk_client_,
                      .cluster_map = cluster_map_,
@@ -75,6 +76,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       replica_manager_(replicas_, *this, cluster_map_),
       rpc_server_(loop_, runtime.shards[identity.endpoint.shard].network, identity, *this,
                   options.rpc_server) {
+  shared.executors.add_to_monitor(replicas_.get_context().disk_monitor);
   router_.set_local_handler(local_requests_,
                             std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
   pool_.set_close_handler(
@@ -141,9 +143,19 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       return metadata_->resolve_paths(request);
     case proto::Request::kGetSpace:
       return space_tracker_.handle_request(request.get_space());
+    case proto::Request::kScrub: {
+      const GroupId group{request.group()};
+      if (replicas_.find_replica(group) == nullptr) return answer_with_error(Error::kNotLeader);
+      return dispatcher_.track_request(group, start_scrub(group));
+    }
+    case proto::Request::kReadChunk:
+      // The sender tries another replica at once.
+      if (replicas_.get_disk_monitor().is_stalled(replication::DiskRole::kChunkReader)) {
+        return answer_with_error(Error::kUnavailable);
+      }
+      [[fallthrough]];
     case proto::Request::kWriteChunk:
-    case proto::Request::kStoreChunk:
-    case proto::Request::kReadChunk: {
+    case proto::Request::kStoreChunk: {
       // Never forwarded, which would put chunks on the connections that carry heartbeats.
       const auto group = chunk_groups_.find(GroupId{request.group()});
       if (group == chunk_groups_.end()) return answer_with_error(Error::kNotLeader);
@@ -160,6 +172,14 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       break;
   }
   return dispatcher_.dispatch_request(request);
+}
+
+Task<proto::Response> Shard::start_scrub(GroupId group) {
+  const Result<LogIndex> index = co_await replicas_.find_replica(group)->request_scrub();
+  proto::Response response;
+  response.set_error(encode_status(index));
+  if (index) response.mutable_scrub()->set_index(*index);
+  co_return response;
 }
 
 Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
@@ -198,6 +218,7 @@ proto::ShardStatus Shard::get_status() const {
   status.set_process_cpu_microseconds(runtime_.get_cpu_time() / std::chrono::microseconds(1));
   status.set_is_recovering(shared_.disk_state.is_old());
   status.set_map_version(cluster_map_.version());
+  status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   for (proto::ReplicaStatus& replica : replicas_.get_replica_statuses()) {
     replica.set_request_count(dispatcher_.get_request_count(GroupId{replica.group()}));
     if (const auto partition = partitions_.find(GroupId{replica.group()});

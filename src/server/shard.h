@@ -35,6 +35,7 @@ struct SharedServices {
   runtime::Disk& chunk_disk;
   replication::SnapshotLimiters& snapshot_limiters;
   DiskStateFile& disk_state;
+  const DiskExecutors& executors;
   // Stores a map that a shard has learned and passes it to every shard, if it is the newest.
   std::function<void(rpc::SharedClusterMap)> adopt_cluster_map;
 };
@@ -65,6 +66,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   Task<void> release_state_machine(GroupId group) override;
   Task<void> remove_files(GroupId group) override;
   void offer_applied_map(const proto::ClusterMap& cluster_map);
+  Task<proto::Response> start_scrub(GroupId group);
   Task<proto::Response> answer_locally(const proto::Request& request);
 
   const ServerRuntime& runtime_;

@@ -1,7 +1,5 @@
 #include "storage/group_store.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <tuple>
 #include <utility>
@@ -340,9 +338,7 @@ void GroupStore::commit_snapshot(LogPosition position, std::string replica_metad
 std::uint64_t GroupStore::compute_digest() const {
   std::uint64_t digest = 0;
   scan_uncached({}, kLastRow, [&](CellKey key, std::string_view value) {
-    const std::string encoded_key = KeySpace{}.encode_key(key);
-    digest = XXH3_64bits_withSeed(encoded_key.data(), encoded_key.size(), digest);
-    digest = XXH3_64bits_withSeed(value.data(), value.size(), digest);
+    digest = hash_cell(digest, key, value);
     return true;
   });
   return digest;

@@ -1,5 +1,7 @@
 #include "storage/snapshot_reader.h"
 
+#include <xxhash.h>
+
 #include <utility>
 
 #include "protocol/storage.pb.h"
@@ -7,28 +9,53 @@
 
 namespace tetherfs::storage {
 
+std::uint64_t hash_cell(std::uint64_t digest, CellKey key, std::string_view value) {
+  // Replicas have different generations.
+  const std::string encoded_key = KeySpace{}.encode_key(key);
+  digest = XXH3_64bits_withSeed(encoded_key.data(), encoded_key.size(), digest);
+  return XXH3_64bits_withSeed(value.data(), value.size(), digest);
+}
+
 struct SnapshotReader::Cursor {
-  SnapshotChunk read_chunk(std::size_t max_bytes) {
-    proto::StoreCells cells;
+  // Visits cells until the sizes that `visitor` returns exceed `max_bytes`. Returns true at the
+  // end.
+  bool visit_cells(std::size_t max_bytes,
+                   absl::FunctionRef<std::size_t(CellKey, std::string_view)> visitor) {
     std::size_t byte_count = 0;
-    bool is_last = true;
     const std::string first_key = std::exchange(next_key, end_key);
     snapshot->scan(first_key, end_key, [&](std::string_view key, std::string_view value) {
       if (byte_count > max_bytes) {
         next_key = key;
-        is_last = false;
         return false;
       }
-      const auto [row, column] = decode_key(key);
-      proto::StoreCell& cell = *cells.add_cells();
-      cell.set_table(row.table);
-      cell.set_row(row.id);
-      cell.mutable_column()->assign(column);
-      cell.mutable_value()->assign(value);
-      byte_count += kCellFramingBytes + cell.ByteSizeLong();
+      byte_count += visitor(decode_key(key), value);
       return true;
     });
+    return next_key == end_key;
+  }
+
+  SnapshotChunk read_chunk(std::size_t max_bytes) {
+    proto::StoreCells cells;
+    const bool is_last = visit_cells(max_bytes, [&](CellKey key, std::string_view value) {
+      proto::StoreCell& cell = *cells.add_cells();
+      cell.set_table(key.row.table);
+      cell.set_row(key.row.id);
+      cell.mutable_column()->assign(key.column);
+      cell.mutable_value()->assign(value);
+      return kCellFramingBytes + cell.ByteSizeLong();
+    });
     return {cells.SerializeAsString(), is_last};
+  }
+
+  DigestProgress extend_digest(std::uint64_t digest, std::size_t max_bytes) {
+    DigestProgress progress{.digest = digest};
+    progress.is_complete = visit_cells(max_bytes, [&](CellKey key, std::string_view value) {
+      const std::size_t cell_bytes = kKeyPrefixBytes + key.column.size() + value.size();
+      progress.digest = hash_cell(progress.digest, key, value);
+      progress.byte_count += cell_bytes;
+      return cell_bytes;
+    });
+    return progress;
   }
 
   // An upper bound on the tag and length of a cell.
@@ -53,6 +80,13 @@ SnapshotReader::SnapshotReader(runtime::EventLoop& loop, StoreWriter& writer, Ke
 runtime::Future<SnapshotChunk> SnapshotReader::read_chunk(std::size_t max_bytes) {
   return run_in_background(executor_, loop_,
                            [cursor = cursor_, max_bytes] { return cursor->read_chunk(max_bytes); });
+}
+
+runtime::Future<DigestProgress> SnapshotReader::extend_digest(std::uint64_t digest,
+                                                              std::size_t max_bytes) {
+  return run_in_background(executor_, loop_, [cursor = cursor_, digest, max_bytes] {
+    return cursor->extend_digest(digest, max_bytes);
+  });
 }
 
 std::optional<WriteBatch> decode_snapshot_chunk(const std::string& data, KeySpace keys) {

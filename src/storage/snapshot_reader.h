@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
@@ -17,6 +19,15 @@ struct SnapshotChunk {
   std::string data;  // For GroupStore::write_snapshot_chunk.
   bool is_last = false;
 };
+
+struct DigestProgress {
+  std::uint64_t digest = 0;
+  std::size_t byte_count = 0;  // Hashed in the last step.
+  bool is_complete = false;
+};
+
+// Returns the digest of the cells that `digest` covers and one more. That of no cells is 0.
+[[nodiscard]] std::uint64_t hash_cell(std::uint64_t digest, CellKey key, std::string_view value);
 
 // A group's cells at one applied position, from GroupStore::create_snapshot_reader. Later changes
 // to the group do not affect it. Belongs to the group's loop and may be destroyed at any time.
@@ -32,6 +43,8 @@ class SnapshotReader {
   // Reads the next chunk in the background. It exceeds `max_bytes` by at most one cell. An empty
   // group has one chunk.
   runtime::Future<SnapshotChunk> read_chunk(std::size_t max_bytes);
+  // Like read_chunk, but adds the cells to `digest`. The result does not depend on `max_bytes`.
+  runtime::Future<DigestProgress> extend_digest(std::uint64_t digest, std::size_t max_bytes);
 
  private:
   struct Cursor;

@@ -11,6 +11,7 @@
 #include "metadata/leader/session_expiry.h"
 #include "metadata/leader/space_reclamation.h"
 #include "metadata/operations/queries.h"
+#include "protocol/request_cost.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {
@@ -147,6 +148,7 @@ Task<Result<void>> Leader::handle_query(const proto::Query& query, proto::Respon
   }
   co_return co_await read_linearizably(
       query.credentials(), term_.shard.make_priority(), std::nullopt,
+      protocol::is_bulk_query(query) ? ReadClass::kBulk : ReadClass::kSmall,
       [&](View& view) { return store_reply(run_query(query, view), *response.mutable_query()); });
 }
 
@@ -155,7 +157,8 @@ Task<Result<void>> Leader::handle_read_links(const proto::ReadLinksRequest& requ
   std::optional<AttemptId> attempt;
   if (request.has_attempt()) attempt = decode(request.attempt());
   const auto status = co_await read_linearizably(
-      proto::Credentials::default_instance(), decode(request.priority()), attempt, [&](View& view) {
+      proto::Credentials::default_instance(), decode(request.priority()), attempt,
+      ReadClass::kSmall, [&](View& view) {
         return store_reply(read_links(request, view), *response.mutable_read_links());
       });
   term_.shard.counters.parent_link_reads += response.read_links().items().size();
@@ -164,7 +167,7 @@ Task<Result<void>> Leader::handle_read_links(const proto::ReadLinksRequest& requ
 
 Task<Result<void>> Leader::handle_scan(const proto::ScanRequest& request,
                                        proto::Response& response) {
-  const auto status = co_await term_.wait_for_read_barrier();
+  const auto status = co_await term_.wait_to_read(ReadClass::kBulk);
   if (!status) co_return status;
   auto page = scan_partition(request, term_.state, term_.shard.options.max_scan_page_cells);
   if (page) page->set_applied_index(term_.get_applied_index());
@@ -193,10 +196,11 @@ Task<Result<void>> Leader::handle_get_load(proto::Response& response) {
 }
 
 Task<Result<void>> Leader::read_linearizably(const proto::Credentials& caller, Priority priority,
-                                             std::optional<AttemptId> attempt, ReadFunction read) {
+                                             std::optional<AttemptId> attempt, ReadClass read_class,
+                                             ReadFunction read) {
   // Every applied state from the barrier on was current at some instant during this request, so
   // waiting for an intent needs no second barrier.
-  auto status = co_await term_.wait_for_read_barrier();
+  auto status = co_await term_.wait_to_read(read_class);
   WaitQueue::Waiter waiter(term_.wait_queue, priority, term_.shard.make_deadline());
   while (status) {
     View view(term_.state, caller, attempt);

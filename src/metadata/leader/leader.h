@@ -45,7 +45,8 @@ class Leader {
 
   // Runs `read` behind a read barrier, at an instant when it meets no intent.
   Task<Result<void>> read_linearizably(const proto::Credentials& caller, Priority priority,
-                                       std::optional<AttemptId> attempt, ReadFunction read);
+                                       std::optional<AttemptId> attempt, ReadClass read_class,
+                                       ReadFunction read);
 
   LeaderTerm term_;
   AttemptRegistry attempts_;

@@ -38,6 +38,13 @@ class LeaderTerm {
     co_return is_active_ ? status : Error::kNotLeader;
   }
 
+  // Waits for a read barrier, and then for a time slice of the shard.
+  Task<Result<void>> wait_to_read(ReadClass read_class) {
+    const auto status = co_await replica_.wait_for_read_barrier();
+    if (status) co_await shard.read_scheduler.wait_for_turn(read_class);
+    co_return is_active_ ? status : Error::kNotLeader;
+  }
+
   // Runs `task` until it finishes or the term ends.
   void spawn(Task<void> task) {
     if (is_active_) background_tasks_.spawn(std::move(task));

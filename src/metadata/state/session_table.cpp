@@ -1,18 +1,23 @@
 #include "metadata/state/session_table.h"
 
 #include <algorithm>
+#include <chrono>
 #include <limits>
 
 #include <absl/container/inlined_vector.h>
 
 #include "base/ids.h"
+#include "base/limits.h"
 #include "base/planted_bug.h"
+#include "protocol/conversions.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr int kMaxSessionsPerScan = 256;
+// A later first_send_time counts as this far ahead, so that its session expires.
+constexpr std::chrono::hours kMaxSendTimeLead(24);
 
 storage::RowKey get_row(std::uint64_t client) { return {kSessionTable, client}; }
 
@@ -39,23 +44,42 @@ std::optional<proto::ReplyRecord> SessionTable::find_reply(const proto::RequestI
   return refusal;
 }
 
-void SessionTable::store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply) {
+void SessionTable::store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply,
+                               Timestamp time) {
   const storage::RowKey row = get_row(id.client());
   auto session = find_session(id.client());
   if (!session) {
     store_.declare_row_empty(row);
     session.emplace().set_horizon(header_->session_horizon());
   }
-  if (id.watermark() > session->watermark()) {
-    erase_replies(id.client(), session->watermark(), id.watermark() - 1);
-    session->set_watermark(id.watermark());
-  }
-  session->set_latest_send_time(std::max(session->latest_send_time(), id.first_send_time()));
-  store_.put(row, kRecordColumn, session->SerializeAsString());
+  raise_watermark(id.client(), *session, id.watermark());
   store_.put(row, make_column({id.sequence()}), reply.SerializeAsString());
+  session->set_reply_count(session->reply_count() + 1);
+  if (session->reply_count() > kMaxMutationWindow) {
+    std::uint64_t oldest_sequence = 0;
+    store_.scan_row(row, make_column({session->watermark()}),
+                    [&](std::string_view column, std::string_view /*value*/) {
+                      oldest_sequence = read_big_endian(column);
+                      return false;
+                    });
+    raise_watermark(id.client(), *session, oldest_sequence + 1);
+  }
+  const std::int64_t send_time =
+      std::min(id.first_send_time(), protocol::encode_time(time + kMaxSendTimeLead));
+  session->set_latest_send_time(std::max(session->latest_send_time(), send_time));
+  store_.put(row, kRecordColumn, session->SerializeAsString());
 }
 
-void SessionTable::erase_replies(std::uint64_t client, std::uint64_t first, std::uint64_t last) {
+void SessionTable::raise_watermark(std::uint64_t client, proto::SessionRecord& session,
+                                   std::uint64_t watermark) {
+  if (watermark <= session.watermark()) return;
+  session.set_reply_count(session.reply_count() -
+                          erase_replies(client, session.watermark(), watermark - 1));
+  session.set_watermark(watermark);
+}
+
+std::size_t SessionTable::erase_replies(std::uint64_t client, std::uint64_t first,
+                                        std::uint64_t last) {
   absl::InlinedVector<std::uint64_t, 4> sequences;
   store_.scan_row(get_row(client), make_column({first}),
                   [&](std::string_view column, std::string_view /*value*/) {
@@ -66,25 +90,29 @@ void SessionTable::erase_replies(std::uint64_t client, std::uint64_t first, std:
   for (const std::uint64_t sequence : sequences) {
     store_.erase(get_row(client), make_column({sequence}));
   }
+  return sequences.size();
 }
 
 std::optional<std::uint64_t> SessionTable::find_idle_clients(
     std::uint64_t first_client, proto::ExpireSessionsCommand& command) const {
   std::optional<std::uint64_t> next_client;
   int session_count = 0;
-  store_.scan_table(get_row(first_client), kRecordColumn,
-                    [&](std::uint64_t client, std::string_view column, std::string_view value) {
-                      if (column != kRecordColumn) return true;
-                      if (++session_count > kMaxSessionsPerScan) {
-                        next_client = client;
-                        return false;
-                      }
-                      const auto session = parse_record<proto::SessionRecord>(value);
-                      if (session.latest_send_time() < command.cutoff_time()) {
-                        command.add_clients(client);
-                      }
-                      return true;
-                    });
+  std::uint64_t reply_count = 0;
+  store_.scan_table(
+      get_row(first_client), kRecordColumn,
+      [&](std::uint64_t client, std::string_view column, std::string_view value) {
+        if (column != kRecordColumn) return true;
+        if (++session_count > kMaxSessionsPerScan || reply_count >= kMaxMutationWindow) {
+          next_client = client;
+          return false;
+        }
+        const auto session = parse_record<proto::SessionRecord>(value);
+        if (session.latest_send_time() < command.cutoff_time()) {
+          command.add_clients(client);
+          reply_count += session.reply_count();
+        }
+        return true;
+      });
   return next_client;
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 
 #include "metadata/state/header.h"
+#include "tetherfs/types.h"
 
 namespace tetherfs::metadata {
 
@@ -16,8 +18,9 @@ class SessionTable {
   // reply, or Error::kOutcomeUnknown if that reply may have been discarded.
   [[nodiscard]] std::optional<proto::ReplyRecord> find_reply(const proto::RequestId& id) const;
 
-  // Also discards the client's replies below id.watermark().
-  void store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply);
+  // Also discards the client's replies below id.watermark(), and its oldest one if it has more than
+  // kMaxMutationWindow. `time` is that of the command.
+  void store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply, Timestamp time);
 
   // Adds clients from `first_client` on that are idle since command.cutoff_time() to `command`,
   // with bounded work. Returns the client at which to continue, or nothing at the end of the table.
@@ -28,8 +31,10 @@ class SessionTable {
 
  private:
   [[nodiscard]] std::optional<proto::SessionRecord> find_session(std::uint64_t client) const;
-  // Erases the replies with a sequence number in [first, last].
-  void erase_replies(std::uint64_t client, std::uint64_t first, std::uint64_t last);
+  // Erases the replies with a sequence number in [first, last], and returns their number.
+  std::size_t erase_replies(std::uint64_t client, std::uint64_t first, std::uint64_t last);
+  void raise_watermark(std::uint64_t client, proto::SessionRecord& session,
+                       std::uint64_t watermark);
 
   storage::RowStore& store_;
   Header& header_;

@@ -185,6 +185,7 @@ void ChunkCluster::flip_byte(std::uint32_t server, const proto::ChunkReference& 
   ASSERT_EQ(file->read_at(file_offset, byte), 1);
   byte[0] ^= 1;
   file->write_at(file_offset, byte);
+  file->sync();
 }
 
 void ChunkCluster::remove_file(std::uint32_t server, const proto::ChunkReference& chunk) {

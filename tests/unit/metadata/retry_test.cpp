@@ -2,6 +2,7 @@
 #include <cstdint>
 #include <set>
 
+#include "base/limits.h"
 #include "metadata/state/tables.h"
 #include "unit/metadata/partition_fixture.h"
 
@@ -36,6 +37,27 @@ TEST_F(RetryTest, WatermarkDiscardsRepliesAndBlocksOlderDuplicates) {
   EXPECT_EQ(replicas_[0].get_store().count_cells({kSessionTable, 1}), 2);
   EXPECT_TRUE(send(creation).has_error(Error::kOutcomeUnknown));
   EXPECT_TRUE(lookup(kRootId, "file").has_error(Error::kNotFound));
+}
+
+TEST_F(RetryTest, WatermarkThatNeverAdvancesKeepsABoundedNumberOfReplies) {
+  const proto::Request creation = make_create(kRootId, "file");
+  const ObjectId file = create(creation);
+  for (std::uint64_t count = 1; count < kMaxMutationWindow; ++count) {
+    ASSERT_TRUE(send(make_chmod(file, 0600)));
+  }
+  EXPECT_EQ(create(creation), file);
+  ASSERT_TRUE(send(make_chmod(file, 0600)));
+  EXPECT_EQ(replicas_[0].get_store().count_cells({kSessionTable, 1}), kMaxMutationWindow + 1);
+  EXPECT_TRUE(send(creation).has_error(Error::kOutcomeUnknown));
+}
+
+TEST_F(RetryTest, SessionExpiresAlthoughItsStampIsInTheFuture) {
+  proto::Request request = make_create(kRootId, "file");
+  request.mutable_mutation()->mutable_id()->set_first_send_time(INT64_MAX - 1);
+  create(request);
+  run_for(std::chrono::hours(24) + 2 * kSessionTimeout);
+  EXPECT_EQ(replicas_[0].get_store().count_cells({kSessionTable, 1}), 0);
+  EXPECT_TRUE(send(make_create(kRootId, "other")));
 }
 
 TEST_F(RetryTest, RetryKeepsItsPriorityIfItsStampIsInTheFuture) {

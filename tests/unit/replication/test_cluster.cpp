@@ -187,15 +187,19 @@ struct TestCluster::Instance {
   Instance(TestCluster& cluster, ServerId server, std::uint32_t shard_count)
       : process(cluster.simulation_, get_address(server), {.loop_count = shard_count}),
         log_executor(process.create_executor()),
-        log(cluster.get_machine(server).disk, log_executor, cluster.options_.log,
+        log(cluster.get_machine(server).disk, monitored_log_executor, cluster.options_.log,
             process.get_loop().generate_random()),
         store_executor(process.create_executor()),
-        writer(cluster.get_machine(server).store, store_executor, process.create_executor()),
+        writer(cluster.get_machine(server).store, monitored_store_executor,
+               process.create_executor()),
         limiters(cluster.options_.replication),
         state_owner(cluster, server, process, log) {
     for (ShardIndex shard = 0; shard < shard_count; ++shard) {
       shards.emplace_back(cluster, process, rpc::Endpoint{server, shard}, log, writer, limiters,
                           state_owner);
+      DiskMonitor& monitor = shards.back().get_host().get_context().disk_monitor;
+      monitor.watch_executor(DiskRole::kLog, monitored_log_executor);
+      monitor.watch_executor(DiskRole::kStore, monitored_store_executor);
     }
   }
 
@@ -203,8 +207,10 @@ struct TestCluster::Instance {
 
   simulation::Process process;
   simulation::SimulatedExecutor& log_executor;
+  runtime::MonitoredExecutor monitored_log_executor{log_executor};
   storage::WriteAheadLog log;
   simulation::SimulatedExecutor& store_executor;
+  runtime::MonitoredExecutor monitored_store_executor{store_executor};
   storage::StoreWriter writer;
   SnapshotLimiters limiters;
   StateOwner state_owner;
@@ -370,6 +376,10 @@ simulation::Process& TestCluster::get_process(ServerId server) {
 
 simulation::SimulatedExecutor& TestCluster::get_log_executor(ServerId server) {
   return get_machine(server).instance->log_executor;
+}
+
+simulation::SimulatedExecutor& TestCluster::get_store_executor(ServerId server) {
+  return get_machine(server).instance->store_executor;
 }
 
 ReplicaHost& TestCluster::get_host(ServerId server, GroupId group) {

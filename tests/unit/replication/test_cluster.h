@@ -92,6 +92,7 @@ class TestCluster {
   // These require a running server.
   [[nodiscard]] simulation::Process& get_process(ServerId server);
   [[nodiscard]] simulation::SimulatedExecutor& get_log_executor(ServerId server);
+  [[nodiscard]] simulation::SimulatedExecutor& get_store_executor(ServerId server);
   [[nodiscard]] ReplicaHost& get_host(ServerId server, GroupId group = {});
   [[nodiscard]] GroupReplica& get_replica(ServerId server, GroupId group = {});
 

@@ -60,6 +60,10 @@ class SimulatedCluster {
   [[nodiscard]] std::vector<proto::ReplicaStatus> get_replicas(std::uint32_t server) const;
   // Returns the sum over the shards.
   [[nodiscard]] std::uint64_t get_counter(std::uint32_t server, const std::string& name) const;
+  [[nodiscard]] Server& get_server(std::uint32_t server) { return *machines_.at(server).server; }
+  [[nodiscard]] storage::KeyValueStore& get_store(std::uint32_t server) {
+    return machines_.at(server).store;
+  }
   [[nodiscard]] std::vector<std::string> list_chunk_files(std::uint32_t server, GroupId group);
 
  private:

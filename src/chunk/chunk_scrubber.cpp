@@ -1,0 +1,117 @@
+#include "chunk/chunk_scrubber.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <utility>
+#include <vector>
+
+#include "runtime/period_phase.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::chunk {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr runtime::Duration kMaxStepInterval = 5s;
+constexpr int kMinStepsPerCycle = 16;
+constexpr std::uint64_t kSkipBatch = 512;
+constexpr runtime::Duration kSkipPause = 2ms;
+// A small file costs a seek, which the rate limit counts as this many bytes.
+constexpr std::size_t kMinChargedBytes = 256 * kKibibyte;
+
+double divide_durations(runtime::Duration part, runtime::Duration whole) {
+  return std::chrono::duration<double>(part) / whole;
+}
+
+}  // namespace
+
+void ChunkScrubber::start_cycle() {
+  cycle_.cancel_all();
+  cycle_.spawn(run_cycle());
+}
+
+void ChunkScrubber::start_pass() {
+  pass_.cancel_all();
+  verified_count_ = defective_count_ = 0;
+  pass_.spawn(run_pass());
+}
+
+void ChunkScrubber::fill_status(proto::ScrubStatus& status) const {
+  status.set_is_verifying_chunks(pass_.get_task_count() > 0);
+  status.set_verified_chunk_count(verified_count_);
+  status.set_defective_chunk_count(defective_count_);
+}
+
+Task<void> ChunkScrubber::run_cycle() {
+  runtime::EventLoop& loop = shard_.loop;
+  const runtime::Duration period = shard_.options.scrub_period;
+  const auto count_chunks = [&](runtime::Duration duration) {
+    return static_cast<double>(catalog_.get_chunk_count()) * divide_durations(duration, period);
+  };
+  runtime::MonotonicTime step_time = loop.get_monotonic_time();
+  // The replicas of a group are at different positions, so a chunk is not due on all at once.
+  const runtime::Duration phase = runtime::get_period_phase(
+      loop, period, std::uint64_t{to_underlying(group_)} + to_underlying(shard_.server));
+  const runtime::Duration step_interval = std::min(period / kMinStepsPerCycle, kMaxStepInterval);
+  // The catalog is incomplete until the log has been replayed.
+  co_await runtime::sleep_for(loop, step_interval);
+  const double position = count_chunks(phase);
+  ChunkKey cursor = co_await skip_chunks(static_cast<std::uint64_t>(position));
+
+  double due_count = position - std::floor(position);
+  while (true) {
+    const runtime::MonotonicTime now = loop.get_monotonic_time();
+    due_count += count_chunks(std::min(now - std::exchange(step_time, now), period));
+    while (due_count >= 1) {
+      due_count -= 1;
+      std::vector<ChunkKey> keys = catalog_.list_chunks(cursor, 1);
+      if (keys.empty()) keys = catalog_.list_chunks({}, 1);
+      if (keys.empty()) break;
+      cursor = keys.front().get_successor();
+      co_await scrub_chunk(keys.front());
+    }
+    co_await runtime::sleep_for(loop, step_interval);
+  }
+}
+
+// Chunks that are added meanwhile do not extend the pass.
+Task<void> ChunkScrubber::run_pass() {
+  const std::uint64_t chunk_count = catalog_.get_chunk_count();
+  for (ChunkKey cursor; verified_count_ < chunk_count; ++verified_count_) {
+    const std::vector<ChunkKey> keys = catalog_.list_chunks(cursor, 1);
+    if (keys.empty()) break;
+    cursor = keys.front().get_successor();
+    if (co_await scrub_chunk(keys.front())) ++defective_count_;
+  }
+}
+
+Task<ChunkKey> ChunkScrubber::skip_chunks(std::uint64_t chunk_count) {
+  ChunkKey cursor;
+  while (chunk_count > 0) {
+    co_await runtime::sleep_for(shard_.loop, kSkipPause);
+    const std::vector<ChunkKey> keys =
+        catalog_.list_chunks(cursor, std::min(chunk_count, kSkipBatch));
+    if (keys.empty()) break;
+    cursor = keys.back().get_successor();
+    chunk_count -= keys.size();
+  }
+  co_return cursor;
+}
+
+Task<bool> ChunkScrubber::scrub_chunk(ChunkKey key) {
+  proto::ReadChunkRequest range;
+  *range.mutable_chunk() = make_chunk_id(group_, key);
+  range.set_length(catalog_.find_chunk(key).value_or(proto::ChunkRecord()).length());
+  co_await runtime::sleep_for(
+      shard_.loop,
+      shard_.scrub_rate.reserve_bandwidth(shard_.loop.get_monotonic_time(),
+                                          std::max<std::size_t>(range.length(), kMinChargedBytes)));
+  const bool is_defective = co_await files_.verify_chunk(range);
+  ++shard_.counters.chunks_scrubbed;
+  if (is_defective) ++shard_.counters.chunk_scrub_defects;
+  co_return is_defective;
+}
+
+}  // namespace tetherfs::chunk

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/cluster.pb.h"
+
+namespace tetherfs::control {
+
+// The outcome of a group's newest scrub entry, as far as its replicas have reported it.
+struct DigestComparison {
+  LogIndex index = 0;
+  bool is_running = false;                      // A replica is still computing its digest.
+  std::vector<std::uint32_t> agreeing_servers;  // A majority with equal digests, or none.
+  std::vector<std::uint32_t> diverged_servers;  // They differ from that majority.
+  bool has_conflict = false;                    // Digests differ, and none has a majority.
+};
+
+// `replicas` has the status of each server of `placement` that answered, by server id.
+[[nodiscard]] DigestComparison compare_digests(
+    const proto::GroupPlacement& placement,
+    const std::map<std::uint32_t, const proto::ReplicaStatus*>& replicas);
+
+}  // namespace tetherfs::control

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/cluster.pb.h"
+#include "replication/replica_parts.h"
+#include "runtime/task_scope.h"
+#include "storage/snapshot_reader.h"
+
+namespace tetherfs::replication {
+
+// Computes the digest of a replica's store at each scrub entry, and as the leader appends such an
+// entry once per ReplicationOptions::scrub_period. The control group compares the digests.
+class StoreScrubber {
+ public:
+  explicit StoreScrubber(ReplicaParts replica);
+
+  // Starts on the digest of the applied state, in place of any unfinished one.
+  void start_digest();
+  // Stops for good.
+  void cancel();
+
+  // The fields that describe chunks are not set.
+  [[nodiscard]] const proto::ScrubStatus& get_status() const { return status_; }
+
+ private:
+  Task<void> propose_periodically();
+  Task<void> compute_digest(std::unique_ptr<storage::SnapshotReader> reader);
+
+  ReplicaParts replica_;
+  proto::ScrubStatus status_;
+  runtime::TaskScope schedule_;
+  runtime::TaskScope digest_;
+};
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+
+#include "chunk/options.h"
+#include "replication/disk_monitor.h"
+#include "runtime/monitored_executor.h"
+
+namespace tetherfs::server {
+
+// The executors whose stalls make a server give up its leaderships. A sync of the store may take
+// seconds and blocks no request, so its executor is not among them.
+struct DiskExecutors {
+  // The executors must outlive this object.
+  DiskExecutors(runtime::Executor& log_executor, runtime::Executor& store_write_executor,
+                const chunk::Executors& chunk_executors)
+      : log(log_executor), store_writer(store_write_executor) {
+    for (runtime::Executor* writer : chunk_executors.writers) {
+      chunks.writers.push_back(&chunk_writers.emplace_back(*writer));
+    }
+    for (runtime::Executor* reader : chunk_executors.readers) {
+      chunks.readers.push_back(&chunk_readers.emplace_back(*reader));
+    }
+  }
+
+  void add_to_monitor(replication::DiskMonitor& monitor) const {
+    using enum replication::DiskRole;
+    monitor.watch_executor(kLog, log);
+    monitor.watch_executor(kStore, store_writer);
+    for (const auto& writer : chunk_writers) monitor.watch_executor(kChunkWriter, writer);
+    for (const auto& reader : chunk_readers) monitor.watch_executor(kChunkReader, reader);
+  }
+
+  runtime::MonitoredExecutor log;
+  runtime::MonitoredExecutor store_writer;
+  std::deque<runtime::MonitoredExecutor> chunk_writers;
+  std::deque<runtime::MonitoredExecutor> chunk_readers;
+  chunk::Executors chunks;  // Refers to the two above.
+};
+
+}  // namespace tetherfs::server

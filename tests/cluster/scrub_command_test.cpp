@@ -1,0 +1,109 @@
+#include <filesystem>
+#include <string>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cluster/cluster_access.h"
+#include "cluster/command_matchers.h"
+#include "storage/rocksdb_store.h"
+#include "storage/store_keys.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class ScrubCommandTest : public testing::Test {
+ protected:
+  ScrubCommandTest() {
+    get_value(client_->write(file_, 0, data_));
+    cluster_.wait_until_replicated();
+  }
+
+  [[nodiscard]] CommandResult run_scrub() const {
+    return run_tetherfs({"scrub", "--config", cluster_.get_admin_config()});
+  }
+
+  // Flips a byte of the server's only chunk file, and returns its path.
+  fs::path damage_chunk(int server) const {
+    fs::path path;
+    EXPECT_TRUE(wait_until([&] {
+      for (const auto& entry : fs::recursive_directory_iterator(
+               cluster_.get_server_directory(server) / "data" / "chunks")) {
+        if (entry.is_regular_file() && !entry.path().has_extension()) path = entry.path();
+      }
+      return !path.empty();
+    }));
+    std::string content = read_text_file(path);
+    content[content.size() / 2] ^= 1;
+    write_text_file(path, content);
+    return path;
+  }
+
+  // Adds a cell to the server's replica of partition 0.
+  void diverge_store(int server) const {
+    cluster_.kill_server(server);
+    {
+      const auto store =
+          storage::open_rocksdb_store(cluster_.get_server_directory(server) / "data" / "store", {});
+      store->write({{.key = storage::KeySpace{kRootPartition, 1}.encode_key({{200, 1}, "x"}),
+                     .operand = std::to_string(server)}});
+      store->sync();
+    }
+    cluster_.start();
+    cluster_.wait_until_replicated();
+  }
+
+  const TestCluster cluster_{3, {"--partitions", "1"}};
+  const std::unique_ptr<BlockingClient> client_ = create_client(cluster_);
+  const ObjectId file_ = get_value(client_->create_file(kRootId, "file")).attributes.id;
+  const std::string data_ = std::string(500'000, 'x');
+};
+
+TEST_F(ScrubCommandTest, RepairsAFlippedChunkByteAndRebuildsADivergedStore) {
+  diverge_store(1);
+  damage_chunk(2);
+  const CommandResult first = run_scrub();
+  EXPECT_EQ(first.exit_status, 0) << first;
+  EXPECT_THAT(first.output, HasSubstr("3 chunk files: 1 files were damaged or absent, 0 are not"));
+  EXPECT_THAT(first.output, HasSubstr("Rebuilt the diverged replica of partition 0 on server 1"));
+  EXPECT_EQ(get_status(cluster_)["groups"][0]["rebuilt_replica_count"], 1);
+
+  const CommandResult second = run_scrub();
+  EXPECT_EQ(second.exit_status, 0) << second;
+  EXPECT_THAT(second.output, HasSubstr("0 files were damaged"));
+  EXPECT_THAT(second.output, testing::Not(HasSubstr("Rebuilt")));
+  EXPECT_TRUE(get_value(client_->read(file_, 0, data_.size())).data == data_);
+}
+
+TEST_F(ScrubCommandTest, ReportsDigestsWithoutAMajorityAndChangesNothing) {
+  diverge_store(1);
+  diverge_store(2);
+  const CommandResult result = run_scrub();
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.output, HasSubstr("the digests of partition 0 differ"));
+  const nlohmann::json status = get_status(cluster_);
+  EXPECT_THAT(status["problems"].dump(), HasSubstr("none has a majority"));
+  EXPECT_EQ(status["groups"][0]["rebuilt_replica_count"], 0);
+}
+
+TEST_F(ScrubCommandTest, BackgroundScrubRepairsAChunkThatNobodyReads) {
+  cluster_.kill_server(3);
+  set_config_value(cluster_, 3, "scrub_period_seconds", "2");
+  const fs::path path = damage_chunk(3);
+  const std::string damaged_content = read_text_file(path);
+  cluster_.start();
+  ASSERT_TRUE(wait_until([&] { return read_text_file(path) != damaged_content; }));
+  EXPECT_TRUE(read_text_file(path).ends_with(data_));
+  EXPECT_GE(get_status(cluster_)["servers"][2]["counters"]["chunk_scrub_defects"], 1);
+}
+
+TEST_F(ScrubCommandTest, NeedsTheAdminKey) {
+  EXPECT_THAT(run_tetherfs({"scrub", "--config", cluster_.get_client_config()}),
+              has_failure(1, "admin key"));
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
