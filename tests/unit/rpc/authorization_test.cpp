@@ -54,7 +54,7 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
               UnorderedElementsAre("scan", "lookup_chunks"));
   EXPECT_THAT(list_requests(kAdmin, kClient),
-              UnorderedElementsAre("add_trust_policy", "change_membership"));
+              UnorderedElementsAre("add_trust_policy", "change_membership", "scrub"));
   EXPECT_THAT(list_requests({.role = Role::kServer}, kAdmin),
               testing::IsSupersetOf({"prepare", "resolve", "inquire", "read_links", "fence_chunks",
                                      "delete_chunks", "store_chunk"}));
