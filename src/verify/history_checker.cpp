@@ -24,9 +24,9 @@ bool is_interrupted_lock_change(const Operation& operation) {
           operation.result.has_error(Error::kLockLost));
 }
 
-// Returns the lock that `operation` asked for, if it was refused.
+// Returns the lock that `operation` asked for, if it failed.
 std::optional<HeldLock> get_refused_lock(const Operation& operation) {
-  if (!operation.result.has_error(Error::kWouldBlock)) return std::nullopt;
+  if (operation.result) return std::nullopt;
   return std::visit(
       [&operation](const auto& call) -> std::optional<HeldLock> {
         if constexpr (requires { call.owner; })
@@ -39,10 +39,12 @@ std::optional<HeldLock> get_refused_lock(const Operation& operation) {
 // Before set_lock is refused, an attempt whose reply was lost may have held the lock until its
 // lease expired. A refusal that such an attempt could have caused shows nothing about the state.
 bool may_be_blocked_by_refused_request(const Operation& operation, const History& history) {
+  if (!operation.result.has_error(Error::kWouldBlock)) return false;
   const std::optional<HeldLock> request = get_refused_lock(operation);
   return request && std::ranges::any_of(history, [&](const Operation& other) {
            const std::optional<HeldLock> lock = get_refused_lock(other);
-           return lock && is_mutation(other.call) && other.invoked_at < operation.returned_at &&
+           return lock && is_mutation(other.call) && other.returned_at != kNeverReturned &&
+                  other.invoked_at < operation.returned_at &&
                   operation.invoked_at < other.returned_at &&
                   get_argument_ids(other.call) == get_argument_ids(operation.call) &&
                   rules::blocks_request(*lock, *request);
