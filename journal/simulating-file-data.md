@@ -37,3 +37,7 @@ Each defect was planted alone. The first three stop at the third violation.
 - One seed in a further 1,000 lost a lock without a fault. Requests that waited for the lock had filled
   the request limit of a forwarding connection, and the holder's renewals were refused as overload.
   Waits now get at most half of each limit.
+- The next 1,000 had the invisible holder again, with a resent request that found the file deleted, so
+  any failed request now counts. Two more seeds had an unknown outcome without a fault: after clock
+  jumps, a partition's session horizon was 58 and 271 ms ahead of the stamp of a new mutation.
+  A client now stamps a mutation again if no earlier attempt can have been executed.

@@ -22,6 +22,18 @@ Error get_error(const Result<proto::Response>& result) {
   return result ? decode_error(result->error()) : result.error();
 }
 
+// A partition refuses a mutation that is stamped before its session horizon, which a wrong clock
+// may have moved ahead, and answers with that time. Only for a mutation that no server has
+// executed.
+bool restamp_refused_mutation(proto::Request& request, const proto::Response& response) {
+  if (!request.has_mutation() || response.error() != to_underlying(Error::kOutcomeUnknown) ||
+      response.time() <= request.mutation().id().first_send_time()) {
+    return false;
+  }
+  request.mutable_mutation()->mutable_id()->set_first_send_time(response.time());
+  return true;
+}
+
 // The frame keeps `request` alive for `handler_task`.
 Task<void> run_local_handler([[maybe_unused]] std::shared_ptr<const proto::Request> request,
                              Task<proto::Response> handler_task, ResponsePromise result) {
@@ -115,6 +127,10 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;
       if (result) learn_from_response(route, attempt->server, *result);
+      if (result && !route.may_be_applied && restamp_refused_mutation(*request, *result)) {
+        route.round = {};
+        continue;
+      }
       if (!route.record_attempt(result)) continue;
       if (!result || result->error() != 0) co_return get_error(result);
       co_return result;

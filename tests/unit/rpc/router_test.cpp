@@ -160,6 +160,19 @@ TEST_F(RouterTest, OutcomeIsUnknownOnlyForAMutationThatMayHaveRun) {
   EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kOutcomeUnknown));
 }
 
+TEST_F(RouterTest, MutationBehindTheSessionHorizonIsRestampedOnlyIfNeverExecuted) {
+  ScriptedHandler& handler = start_server(1);
+  handler.set_error(Error::kOutcomeUnknown);
+  handler.response.set_time(1000);
+  EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kOutcomeUnknown));
+  EXPECT_EQ(handler.requests.back().mutation().id().first_send_time(), 1000);
+
+  get_handler(2).response = handler.response;
+  handler.set_error(Error::kInterrupted, 2);
+  EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kOutcomeUnknown));
+  EXPECT_EQ(get_handler(2).requests.size(), 1);
+}
+
 TEST_F(RouterTest, UnknownGroupIsStale) {
   EXPECT_THAT(call_leader(make_query(GroupId{2})), fails_with(Error::kStale));
   EXPECT_THAT(call_leader(make_query(GroupId{~0U})), fails_with(Error::kStale));
