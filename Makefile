@@ -4,11 +4,16 @@ JOBS ?= $(shell nproc)
 CXX_FILES = $(shell find include src tests -name '*.cpp' -o -name '*.h')
 SHELL_FILES = .ci/run $(shell find examples scripts tests -name '*.sh')
 
-# The labels of the tests that run in each CMake preset.
+# What each CMake preset builds, and the labels of the tests that it runs.
+TARGETS_release = all
 LABELS_release = unit|simulation|cluster
+TARGETS_planted = tetherfs_simulator
+LABELS_planted = planted
+TARGETS_asan = unit_tests tetherfs_simulator
 LABELS_asan = unit|simulation
+TARGETS_tsan = unit_tests
 LABELS_tsan = unit
-PRESET_TESTS = test-release test-asan test-tsan
+PRESET_TESTS = test-release test-planted test-asan test-tsan
 
 # Each step uses JOBS cores by itself.
 .NOTPARALLEL:
@@ -24,13 +29,13 @@ demo: build
 	@scripts/demo.sh build/release/tetherfs
 
 test: lint $(PRESET_TESTS)
-	scripts/check_planted_bugs.sh build/release/tetherfs build/asan/tetherfs
+	scripts/check_planted_bugs.sh build/release/tetherfs build/planted/tetherfs_simulator
 	scripts/demo.sh build/release/tetherfs
 	scripts/demo.sh build/release/tetherfs --library
 
 $(PRESET_TESTS): test-%: test-packages
 	cmake --preset $* -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
-	cmake --build build/$* -j $(JOBS)
+	cmake --build build/$* -j $(JOBS) --target $(TARGETS_$*)
 	ctest --test-dir build/$* -j $(JOBS) -L '$(LABELS_$*)' --no-tests=error --output-on-failure
 
 # clang-tidy needs the compilation database and the generated headers.

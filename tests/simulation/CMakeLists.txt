@@ -6,6 +6,7 @@ file(GLOB runtime_test_sources CONFIGURE_DEPENDS runtime_tests/*.cpp)
 add_executable(simulated_runtime_test ${runtime_test_sources})
 target_link_libraries(simulated_runtime_test PRIVATE tetherfs_simulated_runtime GTest::gmock
                       GTest::gtest_main)
+add_dependencies(unit_tests simulated_runtime_test)
 gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit)
 
 # The cluster tests run the same workload on real processes.
@@ -42,5 +43,6 @@ if(TETHERFS_PLANTED_BUGS)
               chunk-acknowledged-before-sync)
     add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 400
                         --expect-violations 3)
+    set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
 endif()

@@ -9,6 +9,7 @@ foreach(layer ${layers})
   if(TARGET tetherfs_simulated_runtime)
     target_link_libraries(${layer}_test PRIVATE tetherfs_simulated_runtime)
   endif()
+  add_dependencies(unit_tests ${layer}_test)
   gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit TIMEOUT 300)
 endforeach()
 
