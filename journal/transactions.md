@@ -52,3 +52,11 @@ one that does hold a lock restarts, or it could deadlock through the reader.
 The obvious rule for expiry advances the refusal horizon to the leader's clock minus the timeout. One
 leader with a clock a year ahead would then make the partition refuse every request for a year.
 The horizon advances only to the newest request actually forgotten.
+
+## Wrong clocks and timestamps
+
+The hybrid clock ignores a stamp more than a minute ahead, so that one wrong clock cannot move every
+mtime. With one server off by two hours that left outputs older than their inputs in the partitions
+that it led. Raising the bound would spread the wrong time instead. Each server now corrects its clock
+to the median of its peers' raw clocks. Sampling their corrected clocks would have needed no new
+message, but a cluster that had once agreed on a wrong time would then keep it for ever.

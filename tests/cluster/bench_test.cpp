@@ -10,7 +10,7 @@
 #include "bench/checks.h"
 #include "bench/client_pool.h"
 #include "bench/library_backend.h"
-#include "cluster/bench_run.h"
+#include "cluster/bench_process.h"
 #include "cluster/build_paths.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/test_cluster.h"

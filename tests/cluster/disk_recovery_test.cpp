@@ -9,7 +9,7 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
-#include "cluster/bench_run.h"
+#include "cluster/bench_process.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
 

@@ -1,4 +1,4 @@
-#include "cluster/bench_run.h"
+#include "cluster/bench_process.h"
 
 #include <filesystem>
 #include <string>
