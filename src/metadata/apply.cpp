@@ -55,7 +55,7 @@ class Applier {
       for (const proto::Step& step : execution.get_local_steps()) apply_step(state_, step, point_);
       if (command.plan().has_attempt()) outcome.commit = commit_intents(execution);
     }
-    state_.sessions.store_reply(mutation.id(), *outcome.reply, point_.time);
+    state_.sessions.store_reply(mutation.id(), *outcome.reply);
     return outcome;
   }
 

@@ -1,7 +1,6 @@
 #include "metadata/state/session_table.h"
 
 #include <algorithm>
-#include <chrono>
 #include <limits>
 
 #include <absl/container/inlined_vector.h>
@@ -9,15 +8,12 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "base/planted_bug.h"
-#include "protocol/conversions.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr int kMaxSessionsPerScan = 256;
-// A later first_send_time counts as this far ahead, so that its session expires.
-constexpr std::chrono::hours kMaxSendTimeLead(24);
 
 storage::RowKey get_row(std::uint64_t client) { return {kSessionTable, client}; }
 
@@ -44,8 +40,7 @@ std::optional<proto::ReplyRecord> SessionTable::find_reply(const proto::RequestI
   return refusal;
 }
 
-void SessionTable::store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply,
-                               Timestamp time) {
+void SessionTable::store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply) {
   const storage::RowKey row = get_row(id.client());
   auto session = find_session(id.client());
   if (!session) {
@@ -64,9 +59,8 @@ void SessionTable::store_reply(const proto::RequestId& id, const proto::ReplyRec
                     });
     raise_watermark(id.client(), *session, oldest_sequence + 1);
   }
-  const std::int64_t send_time =
-      std::min(id.first_send_time(), protocol::encode_time(time + kMaxSendTimeLead));
-  session->set_latest_send_time(std::max(session->latest_send_time(), send_time));
+  // Also if it is far in the future: expiry must move the horizon past every executed request.
+  session->set_latest_send_time(std::max(session->latest_send_time(), id.first_send_time()));
   store_.put(row, kRecordColumn, session->SerializeAsString());
 }
 

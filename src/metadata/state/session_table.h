@@ -19,8 +19,8 @@ class SessionTable {
   [[nodiscard]] std::optional<proto::ReplyRecord> find_reply(const proto::RequestId& id) const;
 
   // Also discards the client's replies below id.watermark(), and its oldest one if it has more than
-  // kMaxMutationWindow. `time` is that of the command.
-  void store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply, Timestamp time);
+  // kMaxMutationWindow.
+  void store_reply(const proto::RequestId& id, const proto::ReplyRecord& reply);
 
   // Adds clients from `first_client` on that are idle since command.cutoff_time() to `command`,
   // with bounded work. Returns the client at which to continue, or nothing at the end of the table.

@@ -51,12 +51,14 @@ TEST_F(RetryTest, WatermarkThatNeverAdvancesKeepsABoundedNumberOfReplies) {
   EXPECT_TRUE(send(creation).has_error(Error::kOutcomeUnknown));
 }
 
-TEST_F(RetryTest, SessionExpiresAlthoughItsStampIsInTheFuture) {
+TEST_F(RetryTest, RequestWithAFutureSendTimeIsAppliedOnce) {
   proto::Request request = make_create(kRootId, "file");
   request.mutable_mutation()->mutable_id()->set_first_send_time(INT64_MAX - 1);
-  create(request);
+  const ObjectId file = create(request);
+  ASSERT_TRUE(send(make_remove(kRootId, "file")));
   run_for(std::chrono::hours(24) + 2 * kSessionTimeout);
-  EXPECT_EQ(replicas_[0].get_store().count_cells({kSessionTable, 1}), 0);
+  EXPECT_EQ(create(request), file);
+  EXPECT_TRUE(lookup(kRootId, "file").has_error(Error::kNotFound));
   EXPECT_TRUE(send(make_create(kRootId, "other")));
 }
 
