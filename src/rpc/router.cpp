@@ -61,6 +61,8 @@ struct Router::Route {
   Endpoint endpoint;  // For Target::kEndpoint.
   Round round;
   bool may_be_applied = false;
+  // A refusal for a sequence number below the watermark repeats with every send time.
+  bool is_restamped = false;
 
   // Returns whether `result` ends the call.
   bool record_attempt(const Result<proto::Response>& result) {
@@ -127,7 +129,9 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;
       if (result) learn_from_response(route, attempt->server, *result);
-      if (result && !route.may_be_applied && restamp_refused_mutation(*request, *result)) {
+      if (result && !route.may_be_applied && !route.is_restamped &&
+          restamp_refused_mutation(*request, *result)) {
+        route.is_restamped = true;
         route.round = {};
         continue;
       }

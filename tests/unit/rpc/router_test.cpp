@@ -173,6 +173,17 @@ TEST_F(RouterTest, MutationBehindTheSessionHorizonIsRestampedOnlyIfNeverExecuted
   EXPECT_EQ(get_handler(2).requests.size(), 1);
 }
 
+TEST_F(RouterTest, MutationThatIsRefusedWithEverySendTimeIsRestampedOnce) {
+  ScriptedHandler& handler = start_server(1);
+  handler.set_error(Error::kOutcomeUnknown);
+  handler.delay = 10ms;
+  for (int count = 0; count < 100; ++count) {
+    simulation.schedule_after(count * 5ms, [&handler, count] { handler.response.set_time(count); });
+  }
+  EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kOutcomeUnknown));
+  EXPECT_EQ(handler.requests.size(), 2);
+}
+
 TEST_F(RouterTest, UnknownGroupIsStale) {
   EXPECT_THAT(call_leader(make_query(GroupId{2})), fails_with(Error::kStale));
   EXPECT_THAT(call_leader(make_query(GroupId{~0U})), fails_with(Error::kStale));
