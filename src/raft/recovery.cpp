@@ -3,6 +3,7 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
 
 #include "base/planted_bug.h"
 #include "protocol/group_placement.h"
@@ -21,6 +22,22 @@ ServerList list_witnesses(const proto::Membership& membership) {
   ServerList members = get_members(membership);
   if (membership.voters_size() > 2) members.resize(membership.voters_size());
   return members;
+}
+
+// Entries that only recovering voters acknowledged may be in none of the compared logs.
+void warn_if_majority_is_recovering(
+    ServerId self, const proto::RecoveryResponse& newest,
+    const absl::btree_map<ServerId, proto::RaftMessage>& responses) {
+  const auto is_recovering = [&](ServerId voter) {
+    const auto found = responses.find(voter);
+    return voter == self ||
+           (found != responses.end() && found->second.recovery_response().is_recovering());
+  };
+  if (responses.empty() || !has_majority(newest.memberships(0), is_recovering)) return;
+  spdlog::warn(
+      "a majority of group {} is recovering: it resumes from index {} of term {}, and any later "
+      "acknowledged entry is lost",
+      responses.begin()->second.group(), newest.last_index(), newest.last_term());
 }
 
 }  // namespace
@@ -121,6 +138,7 @@ void Node::advance_comparison() {
       return;
     }
   }
+  warn_if_majority_is_recovering(id_, newest, comparison_->responses);
   // This node may have voted in the current term.
   set_hard_state({.term = get_term(), .vote = id_});
   required_log_end_ = get_reported_end(newest);

@@ -86,6 +86,7 @@ class DiskRecoveryTest : public testing::Test {
     }));
     cluster_.wait_until_replicated();
     EXPECT_THAT(read_log(), HasSubstr(expected_log));
+    EXPECT_THAT(read_log(), Not(HasSubstr("a majority of group")));
     cluster_.kill_server(1);
     expect_files();
     EXPECT_THAT(run_tetherfs({"fsck", "--config", cluster_.get_admin_config()}),
@@ -266,6 +267,7 @@ TEST_F(DiskRecoveryTest, TwoWipedDisksOfThreeHeal) {
   for (const int server : {1, 2}) fs::remove_all(get_data_path(server));
   cluster_.start();
   cluster_.wait_until_replicated();
+  EXPECT_THAT(read_log(1) + read_log(2), HasSubstr("a majority of group 1 is recovering"));
   cluster_.kill_server(3);
   expect_files();
 }
