@@ -80,6 +80,20 @@ TEST_F(DataDirectoryTest, IsNeverFormattedTwice) {
   EXPECT_NO_THROW((void)open_directory());
 }
 
+TEST_F(DataDirectoryTest, InterruptedFormatIsEvidenceAndCanBeRepeated) {
+  fs::rename(path_ / "identity", path_ / "identity.tmp");
+  EXPECT_THAT(open_directory().get_old_disk_evidence(), HasSubstr("missing or empty"));
+  format_data_directory(path_, kServer, make_map(kFileSystem));
+  EXPECT_EQ(open_directory().get_old_disk_evidence(), "");
+}
+
+TEST_F(DataDirectoryTest, MissingMapIsRefusedWithoutABackupAndIsEvidenceWithOne) {
+  fs::remove(path_ / kClusterMapFileName);
+  expect_refusal("/cluster-map: the file is missing or damaged, and so is its backup");
+  write_server_backup(backup_path_, make_map(kFileSystem), /*has_started=*/false);
+  EXPECT_EQ(start_server(), "the cluster map is missing or damaged");
+}
+
 TEST_F(DataDirectoryTest, NewerFormatIsRefused) {
   proto::DataDirectoryIdentity identity;
   identity.set_format_version(kDataDirectoryFormatVersion + 1);
