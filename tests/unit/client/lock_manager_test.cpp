@@ -95,6 +95,8 @@ TEST_F(LockManagerTest, OwnerWithoutLocksDoesNotWaitBehindAnother) {
 }
 
 TEST_F(LockManagerTest, RepeatsARequestWhoseOutcomeIsUnknown) {
+  // Without an attempt that may have been applied, the router would restamp the request instead.
+  script.push_back(make_error(Error::kInterrupted));
   script.push_back(make_error(Error::kOutcomeUnknown));
   EXPECT_TRUE(set_lock({LockMode::kShared, 0, 9}));
   EXPECT_THAT(take_changes(), ElementsAre(FieldsAre(kShared, 0, 9), FieldsAre(kShared, 0, 9)));
