@@ -316,6 +316,9 @@ TEST_F(TcpNetworkTest, RevocationClosesOnlyTheConnectionsOfThatKey) {
 }
 
 TEST_F(TcpNetworkTest, ListenerRecoversFromDescriptorExhaustion) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "the sanitizer's check of virtual calls needs a free descriptor";
+#endif
   tcp::socket socket = connect_raw_socket();
   rlimit original{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original), 0);
