@@ -74,11 +74,16 @@ proto::RecoveryResponse Node::describe_log() const {
 }
 
 // A learner's log does not count: it may have entries that no voter has, and cannot win with them.
+// Of equal logs, one whose last membership is known to be committed wins, because the previous
+// membership may name a replica that was deleted.
 proto::RecoveryResponse Node::find_newest_log() const {
   proto::RecoveryResponse newest = describe_log();
   for (const auto& [member, message] : comparison_->responses) {
     const proto::RecoveryResponse& response = message.recovery_response();
-    if (response.is_voter() && get_reported_end(response) > get_reported_end(newest)) {
+    const bool has_later_commit = get_reported_end(response) == get_reported_end(newest) &&
+                                  response.memberships_size() < newest.memberships_size();
+    if (response.is_voter() &&
+        (get_reported_end(response) > get_reported_end(newest) || has_later_commit)) {
       newest = response;
     }
   }

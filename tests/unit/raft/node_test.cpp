@@ -82,6 +82,17 @@ TEST_F(NodeTest, CandidateWithAShorterLogLoses) {
   EXPECT_TRUE(get_node(kB).is_leader());
 }
 
+TEST_F(NodeTest, RecoveryWithACompleteLogDoesNotAwaitAVoterWhoseRemovalIsCommitted) {
+  ASSERT_TRUE(propose_membership({kA, kB}));
+  group->run_ticks(1);
+  group->set_isolated(kC, true);
+  group->restart_server(kB);
+  ASSERT_LT(get_node(kB).get_commit_index(), get_node(kA).get_commit_index());
+  get_node(kB).start_recovery(1);
+  group->run_ticks(50);
+  EXPECT_FALSE(get_node(kB).is_recovering());
+}
+
 TEST_F(NodeTest, GrantsOneVotePerTermAcrossARestart) {
   proto::RaftMessage request;
   request.set_term(2);
