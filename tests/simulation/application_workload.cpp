@@ -71,12 +71,13 @@ Task<void> ApplicationWorkload::publish_file(Session session) {
   std::unique_ptr<File> file = client.open_file(created->attributes, std::nullopt);
   bool is_complete = true;
   for (int count = random_.generate_between(1, 4); is_complete && count > 0; --count) {
-    is_complete = check_status("a change", co_await change_file(session, id, *file, files_[id].content));
+    is_complete =
+        check_status("a change", co_await change_file(session, id, *file, files_[id].content));
   }
   if (random_.generate_bool(0.5)) file.reset();
-  if (is_complete &&
-      check_status("rename", co_await client.rename(context_, *directory_, name, *directory_,
-                                                    choose_published_name(), RenameMode::kReplace))) {
+  if (is_complete && check_status("rename", co_await client.rename(
+                                                context_, *directory_, name, *directory_,
+                                                choose_published_name(), RenameMode::kReplace))) {
     ++counters_["application.publications"];
   } else {
     std::ignore = co_await client.unlink(context_, *directory_, name);
@@ -92,7 +93,8 @@ Task<void> ApplicationWorkload::update_published_file(Session session) {
   ++tracked.version;
   const std::unique_ptr<File> file = session.client.open_file(*attributes, std::nullopt);
   for (int count = random_.generate_between(1, 4); count > 0; --count) {
-    if (!check_status("a change", co_await change_file(session, id, *file, tracked.content))) co_return;
+    if (!check_status("a change", co_await change_file(session, id, *file, tracked.content)))
+      co_return;
   }
   // The writer sees its own buffered writes, unless they are lost, which the flush then reports.
   const std::uint64_t size = tracked.content.get_size();
@@ -117,7 +119,8 @@ Task<void> ApplicationWorkload::read_published_file(Session session) {
     co_await runtime::sleep_for(session.loop, 200ms);
     const auto current = co_await session.client.get_attributes(context_, id, Via::kDescriptor);
     is_old_orphan = check_status("get_attributes", current) && current->link_count == 0;
-    if (is_old_orphan) co_await runtime::sleep_for(session.loop, 2 * configuration_.get_orphan_grace());
+    if (is_old_orphan)
+      co_await runtime::sleep_for(session.loop, 2 * configuration_.get_orphan_grace());
   }
   if (!co_await compare_content(id, *file, version)) co_return;
   ++counters_[version == 0 ? "application.reads_after_rename" : "application.reads_after_flush"];

@@ -27,6 +27,8 @@ void ClientNode::restart() {
   ClientOptions options;
   if (random.generate_bool(0.35)) options.pinned_server = random.choose_element(map.servers()).id();
 
+  pinned_server_ = ServerId{options.pinned_server.value_or(0)};
+
   Process& process = process_.emplace(simulation_, fmt::format("client-{}", index_));
   spdlog::info("{} starts with pinned server {}", process.get_address(),
                options.pinned_server.value_or(0));

@@ -24,6 +24,8 @@ class ClientNode {
 
   // Abandons the calls in progress and starts a new client, which may be pinned to a server.
   void restart();
+  // Returns 0 if the client is not pinned.
+  [[nodiscard]] ServerId get_pinned_server() const { return pinned_server_; }
 
   // Sets the number of scenarios that the client's workers have yet to start.
   void queue_scenarios(std::uint32_t count);
@@ -50,6 +52,7 @@ class ClientNode {
   Workload& workload_;
   verify::HistoryRecorder& recorder_;
   std::uint32_t index_;
+  ServerId pinned_server_{};
   std::uint32_t run_count_ = 0;
   std::uint32_t queued_count_ = 0;
   std::size_t background_task_count_ = 0;  // Includes those that are yet to start.

@@ -1,13 +1,29 @@
 #include "simulation/cluster.h"
 
+#include <algorithm>
+#include <utility>
+
 #include <fmt/core.h>
+
+#include "protocol/cluster_map.h"
+#include "raft/membership.h"
 
 namespace tetherfs::simulation {
 
-Cluster::Cluster(Simulation& simulation, const Configuration& configuration) {
+Cluster::Cluster(Simulation& simulation, const Configuration& configuration)
+    : simulation_(simulation), configuration_(configuration) {
   for (const proto::ServerInfo& info : configuration.cluster_map.servers()) {
-    nodes_.emplace_back(simulation, configuration, info).ensure_running();
+    add_node(configuration.cluster_map, ServerId{info.id()});
   }
+}
+
+void Cluster::add_node(const proto::ClusterMap& map, ServerId id) {
+  nodes_.emplace_back(simulation_, configuration_, id, map).ensure_running();
+}
+
+const proto::ClusterMap& Cluster::get_newest_map() const {
+  const auto get_version = [](const ServerNode& node) { return node.get_backup_map().version(); };
+  return std::ranges::max_element(nodes_, {}, get_version)->get_backup_map();
 }
 
 ServerNode* Cluster::find_leader(GroupId group) {
@@ -47,8 +63,44 @@ bool Cluster::is_converged() {
   return true;
 }
 
+bool Cluster::is_recovered(const ServerNode& node) {
+  if (!node.is_running() || node.get_server().get_shard_status(0).is_recovering()) return false;
+  auto replicas = list_replicas();
+  for (const proto::ReplicaStatus& status : node.get_server().get_replica_statuses()) {
+    if (status.missing_chunk_count() > 0 || status.is_reconciling_chunks()) return false;
+    if (status.applied_index() < status.last_index()) return false;
+    for (const RunningReplica& other : replicas[GroupId{status.group()}]) {
+      if (status.applied_index() < other.status.applied_index()) return false;
+    }
+  }
+  return true;
+}
+
+bool Cluster::is_fully_replicated() {
+  const proto::ClusterMap& map = get_newest_map();
+  for (const proto::ServerInfo& server : map.servers()) {
+    const ServerNode& node = nodes_.at(server.id() - 1);
+    if (server.state() != proto::ServerInfo::ACTIVE || !node.is_running() ||
+        node.get_server().get_shard_status(0).is_recovering())
+      return false;
+  }
+  auto replicas = list_replicas();
+  return std::ranges::all_of(protocol::list_groups(map), [&](const proto::GroupPlacement* group) {
+    const std::vector<RunningReplica>& running = replicas[GroupId{group->group()}];
+    const auto has_all_voters = [&](const RunningReplica& replica) {
+      return protocol::has_replica_on(*group, replica.node->get_id()) &&
+             std::ranges::all_of(group->servers(), [&](std::uint32_t server) {
+               return raft::is_voter(replica.status.membership(), ServerId{server});
+             });
+    };
+    return !group->has_move() && running.size() == map.policy().replica_count() &&
+           std::cmp_equal(running.size(), group->servers_size()) &&
+           std::ranges::all_of(running, has_all_voters);
+  });
+}
+
 std::string Cluster::format_replicas() {
-  std::string text;
+  std::string text = get_newest_map().ShortDebugString() + "\n";
   for (const auto& [group, replicas] : list_replicas()) {
     for (const auto& [node, status] : replicas) {
       text += fmt::format("{}: {}\n", node->get_address(), status.ShortDebugString());

@@ -19,6 +19,11 @@ class Cluster {
 
   [[nodiscard]] std::deque<ServerNode>& get_nodes() { return nodes_; }
 
+  // Starts a server that `map` has added.
+  void add_node(const proto::ClusterMap& map, ServerId id);
+  // Returns the newest map that any server has stored.
+  [[nodiscard]] const proto::ClusterMap& get_newest_map() const;
+
   // Returns the running server that leads `group` in the highest term, or null.
   [[nodiscard]] ServerNode* find_leader(GroupId group);
 
@@ -28,8 +33,14 @@ class Cluster {
   // Returns whether, in each group, all running replicas have applied the whole of the same log,
   // and none knows of a chunk that it has yet to fetch or repair.
   [[nodiscard]] bool is_converged();
+  // Returns whether `node` runs, has ended its recovery, and lacks no applied entry or chunk.
+  [[nodiscard]] bool is_recovered(const ServerNode& node);
+  // Returns whether all servers of the newest map are active and none is recovering, no move is
+  // pending, and each group runs on exactly its servers, which are its voters and as many as the
+  // policy requires.
+  [[nodiscard]] bool is_fully_replicated();
 
-  // Returns one line per running replica.
+  // Returns the newest map, and one line per running replica.
   [[nodiscard]] std::string format_replicas();
   void add_counters(Counters& counters) const;
 
@@ -41,6 +52,8 @@ class Cluster {
 
   [[nodiscard]] std::map<GroupId, std::vector<RunningReplica>> list_replicas();
 
+  Simulation& simulation_;
+  const Configuration& configuration_;
   std::deque<ServerNode> nodes_;
   std::map<std::pair<GroupId, LogIndex>, std::uint64_t> digests_;
   std::uint64_t digest_comparison_count_ = 0;

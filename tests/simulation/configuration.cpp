@@ -25,7 +25,7 @@ proto::ClusterMap generate_cluster_map(Random& random) {
   std::vector<proto::ServerInfo> servers(random.generate_between(3, 7));
   for (std::uint32_t index = 0; index < servers.size(); ++index) {
     servers[index].set_id(index + 1);
-    servers[index].set_address(fmt::format("server-{}:7000", index + 1));
+    servers[index].set_address(format_server_address(index + 1));
   }
   proto::FileSystemParameters parameters;
   parameters.set_file_system_id(random.generate_bits());
@@ -36,7 +36,10 @@ proto::ClusterMap generate_cluster_map(Random& random) {
   parameters.set_lock_lease_milliseconds(random.choose_value({500, 1000, 2000}));
   const std::uint32_t replica_count = servers.size() >= 5 ? random.choose_value({3, 5}) : 3;
   const std::uint32_t partition_count = random.choose_value({1, 2, 3, 3, 4, 4, 6, 8});
-  return control::make_initial_map(servers, replica_count, partition_count, parameters);
+  proto::ClusterMap map =
+      control::make_initial_map(servers, replica_count, partition_count, parameters);
+  map.mutable_policy()->set_lost_server_seconds(random.choose_value({1, 2, 4, 60}));
+  return map;
 }
 
 NetworkOptions generate_network_options(Random& random) {
@@ -102,6 +105,9 @@ server::ServerOptions generate_server_options(Random& random) {
   options.chunk.remaining_copy_timeout =
       vary_option(random, options.chunk.remaining_copy_timeout, {1ms});
   options.chunk.fetch_delay = vary_option(random, options.chunk.fetch_delay, {1ms});
+  control::ControlOptions& control = options.control;
+  control.poll_interval = vary_option(random, control.poll_interval, {200ms});
+  control.move_target_timeout = vary_option(random, control.move_target_timeout, {500ms, 2s});
   options.forward_timeout = vary_option(random, options.forward_timeout, {300ms});
   return options;
 }
@@ -128,6 +134,8 @@ Duration Configuration::get_orphan_grace() const {
 Duration Configuration::get_lock_lease() const {
   return milliseconds(cluster_map.parameters().lock_lease_milliseconds());
 }
+
+std::string format_server_address(std::uint32_t id) { return fmt::format("server-{}:7000", id); }
 
 Configuration generate_configuration(Random& random) {
   Configuration configuration;

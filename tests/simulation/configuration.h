@@ -23,6 +23,7 @@ struct WorkloadOptions {
 
 // What one seed runs. The faults and the operation mix are drawn by their own classes.
 struct Configuration {
+  // Added servers raise the number of partitions above this initial value.
   [[nodiscard]] std::uint32_t get_partition_count() const { return cluster_map.partitions_size(); }
   [[nodiscard]] Duration get_orphan_grace() const;
   [[nodiscard]] Duration get_lock_lease() const;
@@ -35,6 +36,9 @@ struct Configuration {
   server::ServerOptions server;
   WorkloadOptions workload;
 };
+
+// The simulated network authenticates a server by this address.
+[[nodiscard]] std::string format_server_address(std::uint32_t id);
 
 [[nodiscard]] Configuration generate_configuration(Random& random);
 

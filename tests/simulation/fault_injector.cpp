@@ -11,40 +11,59 @@ namespace tetherfs::simulation {
 using namespace std::chrono_literals;
 
 FaultInjector::FaultInjector(Simulation& simulation, const Configuration& configuration,
-                             Cluster& cluster, std::deque<ClientNode>& clients, Workload& workload,
+                             Cluster& cluster, MembershipFaults& membership,
+                             std::deque<ClientNode>& clients, Workload& workload,
                              ApplicationWorkload& applications, Counters& counters)
     : simulation_(simulation),
       random_(simulation.get_random()),
       network_(simulation.get_network()),
       configuration_(configuration),
       cluster_(cluster),
+      membership_(membership),
       clients_(clients),
       workload_(workload),
       applications_(applications),
       counters_(counters),
-      enabled_faults_{
-          {"kill", &FaultInjector::kill_server},
-          {"power_loss", &FaultInjector::cut_power},
-          {"power_loss_during_sync", &FaultInjector::cut_power_during_sync},
-          {"power_loss_of_all_servers", &FaultInjector::cut_power_of_all_servers},
-          {"power_loss_after_stalled_syncs", &FaultInjector::cut_power_after_stalling_all_syncs},
-          {"stalled_sync", &FaultInjector::stall_sync},
-          {"pause", &FaultInjector::pause_server},
-          {"slow_disk", &FaultInjector::slow_down_disk},
-          {"clock_jump", &FaultInjector::jump_server_clock},
-          {"isolation", &FaultInjector::isolate_server},
-          {"pause_and_isolation", &FaultInjector::pause_and_isolate_server},
-          {"network_split", &FaultInjector::split_network},
-          {"one_way_partition", &FaultInjector::block_random_directions},
-          {"connection_reset", &FaultInjector::reset_connections},
-          {"silent_connection", &FaultInjector::silence_connections},
-          {"client", &FaultInjector::disturb_client},
-          {"chunk_damage", &FaultInjector::damage_chunks},
-          {"slow_writer", &FaultInjector::suspend_writer},
-          {"slow_lock_holder", &FaultInjector::suspend_lock_holder},
-      } {
+      enabled_faults_(list_faults()) {
   random_.shuffle_elements(enabled_faults_);
   enabled_faults_.resize(random_.generate_between<std::size_t>(1, enabled_faults_.size()));
+}
+
+std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
+  const auto bind_own = [this](auto method) { return std::bind_front(method, this); };
+  const auto bind_membership = [this](auto method) {
+    return std::bind_front(method, &membership_);
+  };
+  return {
+      {"kill", bind_own(&FaultInjector::kill_server)},
+      {"power_loss", bind_own(&FaultInjector::cut_power)},
+      {"power_loss_during_sync", bind_own(&FaultInjector::cut_power_during_sync)},
+      {"power_loss_of_all_servers", bind_own(&FaultInjector::cut_power_of_all_servers)},
+      {"power_loss_after_stalled_syncs",
+       bind_own(&FaultInjector::cut_power_after_stalling_all_syncs)},
+      {"stalled_sync", bind_own(&FaultInjector::stall_sync)},
+      {"pause", bind_own(&FaultInjector::pause_server)},
+      {"slow_disk", bind_own(&FaultInjector::slow_down_disk)},
+      {"clock_jump", bind_own(&FaultInjector::jump_server_clock)},
+      {"isolation", bind_own(&FaultInjector::isolate_server)},
+      {"pause_and_isolation", bind_own(&FaultInjector::pause_and_isolate_server)},
+      {"network_split", bind_own(&FaultInjector::split_network)},
+      {"one_way_partition", bind_own(&FaultInjector::block_random_directions)},
+      {"connection_reset", bind_own(&FaultInjector::reset_connections)},
+      {"silent_connection", bind_own(&FaultInjector::silence_connections)},
+      {"client", bind_own(&FaultInjector::disturb_client)},
+      {"chunk_damage", bind_membership(&MembershipFaults::damage_chunks)},
+      {"slow_writer", bind_own(&FaultInjector::suspend_writer)},
+      {"slow_lock_holder", bind_own(&FaultInjector::suspend_lock_holder)},
+      {"drain", bind_membership(&MembershipFaults::drain_server)},
+      {"removal_of_live_server", bind_membership(&MembershipFaults::remove_live_server)},
+      {"removal_of_dead_server", bind_membership(&MembershipFaults::remove_dead_server)},
+      {"lost_server", bind_membership(&MembershipFaults::lose_server)},
+      {"empty_disk", bind_membership(&MembershipFaults::wipe_disk)},
+      {"restored_disk", bind_membership(&MembershipFaults::restore_disk)},
+      {"rolled_back_disk", bind_own(&FaultInjector::roll_back_disk)},
+      {"added_server", [this](ServerNode& /*target*/) { membership_.add_server(); }},
+  };
 }
 
 void FaultInjector::inject_fault() {
@@ -52,7 +71,7 @@ void FaultInjector::inject_fault() {
   ServerNode& target = choose_target();
   spdlog::info("fault {} with target {}", fault.name, target.get_address());
   ++counters_[fmt::format("fault.{}", fault.name)];
-  (this->*fault.inject)(target);
+  fault.inject(target);
 }
 
 void FaultInjector::heal_all_faults() {
@@ -186,16 +205,18 @@ void FaultInjector::disturb_client(ServerNode& /*target*/) {
   }
 }
 
-// Each chunk is damaged on at most one server, so a majority still includes an intact copy.
-void FaultInjector::damage_chunks(ServerNode& target) {
-  for (const std::string& name : target.list_chunk_files()) {
-    if (name.ends_with(".tmp") || !random_.generate_bool(0.7) ||
-        !damaged_chunk_files_.insert(name).second)
-      continue;
-    spdlog::info("a bit of {} flips", name);
-    target.get_disk().flip_random_bit(name);
-    ++counters_["fault.flipped_bits"];
-  }
+// Only a reachable peer that has seen the later state detects a rollback without local evidence, so
+// no other fault is active from the snapshot until the detection.
+void FaultInjector::roll_back_disk(ServerNode& target) {
+  if (!membership_.can_lose_data(target)) return;
+  heal_all_faults();
+  network_.reset_silenced_connections();
+  const ServerNode::Image image = target.capture_image();
+  for (ClientNode& client : clients_) client.queue_scenarios(30);
+  simulation_.run_for(random_.generate_duration({1s, 2s}));
+  membership_.roll_back_disk(target, image);
+  simulation_.run_for(500ms);
+  enable_frame_faults();
 }
 
 // Strikes between the upload of a chunk and its commit, and lasts until the chunk may be collected.
@@ -280,7 +301,8 @@ void FaultInjector::schedule_network_recovery() {
 }
 
 ServerNode& FaultInjector::choose_target() {
-  const GroupId partition{random_.generate_below(configuration_.get_partition_count())};
+  const std::uint32_t partition_count = cluster_.get_newest_map().partitions_size();
+  const GroupId partition{random_.generate_below(partition_count)};
   ServerNode* leader = cluster_.find_leader(partition);
   if (leader != nullptr && random_.generate_bool(0.7)) return *leader;
   return random_.choose_element(cluster_.get_nodes());

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,6 +9,7 @@
 #include "simulation/application_workload.h"
 #include "simulation/client_node.h"
 #include "simulation/cluster.h"
+#include "simulation/membership_faults.h"
 
 namespace tetherfs::simulation {
 
@@ -17,20 +18,23 @@ class FaultInjector {
  public:
   // Draws the seed's subset. The references must outlive the injector.
   FaultInjector(Simulation& simulation, const Configuration& configuration, Cluster& cluster,
-                std::deque<ClientNode>& clients, Workload& workload,
+                MembershipFaults& membership, std::deque<ClientNode>& clients, Workload& workload,
                 ApplicationWorkload& applications, Counters& counters);
 
   void enable_frame_faults() { network_.set_options(configuration_.network); }
   // May advance virtual time.
   void inject_fault();
-  // Ends every fault for good: all processes run, with correct clocks on a reliable network.
+  // Ends every fault of processes, disk timing and the network: all enabled processes run, with
+  // correct clocks on a reliable network.
   void heal_all_faults();
 
  private:
   struct Fault {
     std::string_view name;
-    void (FaultInjector::*inject)(ServerNode& target);
+    std::function<void(ServerNode& target)> inject;
   };
+
+  [[nodiscard]] std::vector<Fault> list_faults();
 
   void kill_server(ServerNode& target);
   void cut_power(ServerNode& target);
@@ -48,7 +52,7 @@ class FaultInjector {
   void reset_connections(ServerNode& target);
   void silence_connections(ServerNode& target);
   void disturb_client(ServerNode& target);
-  void damage_chunks(ServerNode& target);
+  void roll_back_disk(ServerNode& target);
   void suspend_writer(ServerNode& target);
   void suspend_lock_holder(ServerNode& target);
 
@@ -68,12 +72,12 @@ class FaultInjector {
   SimulatedNetwork& network_;
   const Configuration& configuration_;
   Cluster& cluster_;
+  MembershipFaults& membership_;
   std::deque<ClientNode>& clients_;
   Workload& workload_;
   ApplicationWorkload& applications_;
   Counters& counters_;
   std::vector<Fault> enabled_faults_;
-  std::set<std::string> damaged_chunk_files_;
 };
 
 }  // namespace tetherfs::simulation

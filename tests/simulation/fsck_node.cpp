@@ -22,6 +22,9 @@ const verify::FsckReport& FsckNode::check_last_report() const {
 }
 
 Task<void> FsckNode::run_check() {
+  // The map must list the partitions that were added with servers.
+  while (!co_await router_.fetch_current_map(runtime::kNoDeadline)) {
+  }
   last_report_ =
       co_await verify::run_fsck(process_.get_loop(), router_, *router_.get_cluster_map());
   if (last_report_.scan_count > 2) ++confirming_check_count_;

@@ -17,8 +17,9 @@ constexpr std::uint8_t kTableCount = 8;
 bool is_permanent(GroupId group, storage::RowKey row, std::string_view column) {
   if (row == metadata::kHeaderRow) return true;  // A chunk group has its header in the same row.
   if (!is_partition(group)) return false;
-  const bool is_root_record = group == kRootPartition && column == metadata::kRecordColumn &&
-                              row == storage::RowKey{metadata::kObjectTable, to_underlying(kRootId)};
+  const bool is_root_record =
+      group == kRootPartition && column == metadata::kRecordColumn &&
+      row == storage::RowKey{metadata::kObjectTable, to_underlying(kRootId)};
   return is_root_record || row == metadata::kFenceRow || row.table == metadata::kSessionTable;
 }
 
@@ -44,6 +45,7 @@ std::string find_leaked_cells(ServerNode& node, GroupId group) {
 std::string find_leaks(Cluster& cluster) {
   std::string text;
   for (ServerNode& node : cluster.get_nodes()) {
+    if (node.is_disabled()) continue;
     for (const std::string& name : node.list_chunk_files()) {
       text += fmt::format("{}: has the file {}\n", node.get_address(), name);
     }

@@ -32,11 +32,14 @@ class LivenessPhase {
 
   void run_steps() {
     testbed_.faults.heal_all_faults();
+    testbed_.membership.end_faults();
     testbed_.workload.disable_timeouts();
-    wait_until("the pending operations finish",
-               [&] { return testbed_.are_clients_idle() && !testbed_.has_background_tasks(); });
+    update_servers_until("the pending operations finish", [&] {
+      return testbed_.are_clients_idle() && !testbed_.has_background_tasks();
+    });
     simulation_.get_network().reset_silenced_connections();
     simulation_.run_for(kSettleTime);
+    wait_for_full_replication();
     run_new_operations();
     run_new_applications();
     wait_for_report("fsck finds no defect", [](const auto& /*report*/) { return true; });
@@ -76,6 +79,20 @@ class LivenessPhase {
       simulation_.run_for(kPollInterval);
     }
     return true;
+  }
+
+  void update_servers_until(std::string_view step, absl::FunctionRef<bool()> is_done) {
+    const bool is_in_time = poll_until([&] {
+      testbed_.membership.update_servers();
+      return is_done();
+    });
+    if (!is_in_time) fail_step(step);
+  }
+
+  void wait_for_full_replication() {
+    update_servers_until("every move finishes and every group is fully replicated", [&] {
+      return testbed_.membership.is_idle() && testbed_.cluster.is_fully_replicated();
+    });
   }
 
   void wait_for_report(std::string_view step,
@@ -262,7 +279,9 @@ class LivenessPhase {
   }
 
   void check_replicas() {
-    if (!poll_until([&] { return testbed_.cluster.is_converged(); }))
+    if (!poll_until([&] {
+          return testbed_.cluster.is_fully_replicated() && testbed_.cluster.is_converged();
+        }))
       fail_step("the replicas converge");
     testbed_.cluster.check_digests();
   }

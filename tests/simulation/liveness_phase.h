@@ -5,7 +5,8 @@
 namespace tetherfs::simulation {
 
 // Ends all faults, then requires, each within a bound of virtual time, that
-//  1. the pending operations finish, and new ones never stall and get definite results;
+//  1. the pending operations finish, every move finishes, every group is fully replicated, and
+//     new operations never stall and get definite results;
 //  2. the applications get no error, and a lock outlives several lease periods;
 //  3. the whole tree and every handle can be read, which puts the final state into the history;
 //  4. fsck finds no defect and no intent, and the replicas converge to equal digests;

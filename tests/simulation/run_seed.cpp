@@ -44,6 +44,7 @@ void run_round(Testbed& testbed) {
   }
   testbed.queue_scenarios(random.generate_between(5, 40));
   testbed.start_applications();
+  testbed.membership.capture_images();
   if (random.generate_bool(0.3)) testbed.fsck.start_check();
   for (int fault_count = random.choose_value({0, 1, 1, 1, 2}); fault_count > 0; --fault_count) {
     testbed.simulation.run_for(random.generate_duration({0ms, random.choose_value({5ms, 40ms})}));
@@ -51,6 +52,7 @@ void run_round(Testbed& testbed) {
   }
   for (int burst_count = random.generate_between(1, 6); burst_count > 0; --burst_count) {
     testbed.simulation.run_for(random.generate_duration({20ms, 400ms}));
+    testbed.membership.update_servers();
     testbed.queue_scenarios(random.generate_between(1, 4));
     if (random.generate_bool(0.3)) testbed.start_applications();
   }

@@ -14,17 +14,19 @@ constexpr std::size_t kExecutorCount = 6;
 
 }  // namespace
 
-ServerNode::ServerNode(Simulation& simulation, const Configuration& configuration,
-                       const proto::ServerInfo& info)
+ServerNode::ServerNode(Simulation& simulation, const Configuration& configuration, ServerId id,
+                       proto::ClusterMap cluster_map)
     : simulation_(simulation),
       configuration_(configuration),
-      info_(info),
+      id_(id),
+      address_(format_server_address(to_underlying(id))),
+      backup_map_(std::move(cluster_map)),
       disk_(simulation.get_random()) {}
 
 ServerNode::~ServerNode() { crash(CrashKind::kKill); }
 
 void ServerNode::ensure_running() {
-  if (is_running()) return;
+  if (is_running() || is_disabled_) return;
   if (server_) destroy_server();
 
   Random& random = simulation_.get_random();
@@ -43,15 +45,49 @@ void ServerNode::ensure_running() {
       .log_executor = *executors_[0],
       .store_write_executor = *executors_[1],
       .store_sync_executor = *executors_[2],
-      .chunk_executors = {.writers = {executors_[3], executors_[4]}, .readers = {executors_[5]}}};
+      .chunk_executors = {.writers = {executors_[3], executors_[4]}, .readers = {executors_[5]}},
+      .old_disk_evidence = old_disk_evidence_,
+      .restart_server = [this] { restart_after_rollback(); },
+      .on_map_stored =
+          [this](const proto::ClusterMap& map) {
+            if (is_running() && map.version() > backup_map_.version()) backup_map_ = map;
+          }};
   for (ShardIndex shard = 0; shard < options.loop_count; ++shard) {
     runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
   }
-  proto::ClusterMap cluster_map = configuration_.cluster_map;
+  proto::ClusterMap cluster_map = backup_map_;
   if (disk_.has_file(server::kClusterMapFileName)) {
     server::read_message_file(disk_, server::kClusterMapFileName, cluster_map);
   }
   server_.emplace(std::move(runtime), get_id(), cluster_map, configuration_.server);
+  if (is_running()) old_disk_evidence_.clear();
+}
+
+void ServerNode::disable() {
+  is_disabled_ = true;
+  crash(CrashKind::kPowerLoss);
+}
+
+void ServerNode::enable() {
+  is_disabled_ = false;
+  ensure_running();
+}
+
+void ServerNode::restart_on_image(const Image& image, std::string evidence) {
+  crash(CrashKind::kPowerLoss);
+  destroy_server();
+  disk_.restore_image(image.files);
+  storage::WriteBatch batch;
+  for (const auto& [key, value] : store_.get_contents()) {
+    batch.push_back({storage::Mutation::Type::kErase, key, {}});
+  }
+  for (const auto& [key, value] : image.store_contents) {
+    batch.push_back({storage::Mutation::Type::kPut, key, value});
+  }
+  store_.write(batch);
+  store_.sync();
+  old_disk_evidence_ = std::move(evidence);
+  ensure_running();
 }
 
 void ServerNode::crash(CrashKind kind) {
@@ -84,6 +120,12 @@ void ServerNode::add_counters(Counters& counters) const {
   counters["disk.torn_writes"] += disk_.get_torn_write_count();
   counters["store.reads"] += store_.get_read_count();
   counters["store.syncs"] += store_.get_sync_count();
+}
+
+void ServerNode::restart_after_rollback() {
+  ++previous_counters_["disk.rollbacks_detected_by_peers"];
+  crash(CrashKind::kKill);
+  simulation_.schedule_after(std::chrono::milliseconds(10), [this] { ensure_running(); });
 }
 
 void ServerNode::destroy_server() {

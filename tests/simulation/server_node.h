@@ -17,13 +17,21 @@ namespace tetherfs::simulation {
 // A machine that runs the production server. Its disk, store and wall clock outlive crashes.
 class ServerNode {
  public:
-  // The references must outlive the node. The server is stopped until ensure_running.
-  ServerNode(Simulation& simulation, const Configuration& configuration,
-             const proto::ServerInfo& info);
+  struct Image {
+    SimulatedDisk::Image files;
+    SimulatedKeyValueStore::Contents store_contents;
+  };
+
+  // `simulation` and `configuration` must outlive the node. The server is stopped until
+  // ensure_running.
+  ServerNode(Simulation& simulation, const Configuration& configuration, ServerId id,
+             proto::ClusterMap cluster_map);
   ~ServerNode();
 
-  [[nodiscard]] ServerId get_id() const { return ServerId{info_.id()}; }
-  [[nodiscard]] const std::string& get_address() const { return info_.address(); }
+  [[nodiscard]] ServerId get_id() const { return id_; }
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+  // Returns the last map that the server has stored. Like server.backup, it outlives the disk.
+  [[nodiscard]] const proto::ClusterMap& get_backup_map() const { return backup_map_; }
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
   // Includes temporary files.
   [[nodiscard]] std::vector<std::string> list_chunk_files() const {
@@ -35,8 +43,16 @@ class ServerNode {
   // Requires is_running.
   [[nodiscard]] const server::Server& get_server() const { return *server_; }
 
-  // Starts the server, with a random shard count, unless it is running.
+  // Starts the server, with a random shard count, unless it is running or disabled.
   void ensure_running();
+  // Cuts the power until enable, which starts the server.
+  void disable();
+  void enable();
+  [[nodiscard]] bool is_disabled() const { return is_disabled_; }
+  // Returns a block-level snapshot of the disk and the store. Requires is_running.
+  [[nodiscard]] Image capture_image() { return {disk_.capture_image(), store_.get_contents()}; }
+  // `evidence` becomes ServerRuntime::old_disk_evidence until a start has completed.
+  void restart_on_image(const Image& image, std::string evidence);
   // May be called from a callback of the server. A kill keeps the unsynced writes to the disk,
   // which a later power loss may still discard.
   void crash(CrashKind kind);
@@ -52,16 +68,21 @@ class ServerNode {
   void add_counters(Counters& counters) const;
 
  private:
+  void restart_after_rollback();
   void destroy_server();
   void add_current_counters(Counters& counters) const;
 
   Simulation& simulation_;
   const Configuration& configuration_;
-  const proto::ServerInfo& info_;
+  ServerId id_;
+  std::string address_;
+  proto::ClusterMap backup_map_;
+  std::string old_disk_evidence_;
   SimulatedDisk disk_;
   SimulatedKeyValueStore store_;
   Duration wall_offset_{};
   bool has_lost_power_ = false;
+  bool is_disabled_ = false;
   Counters previous_counters_;
   std::optional<Process> process_;
   std::vector<SimulatedExecutor*> executors_;

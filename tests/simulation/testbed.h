@@ -53,8 +53,9 @@ struct Testbed {
   Cluster cluster{simulation, configuration};
   std::deque<ClientNode> clients;
   FsckNode fsck{simulation, configuration.cluster_map};
-  FaultInjector faults{simulation, configuration, cluster, clients,
-                       workload,   applications,  counters};
+  MembershipFaults membership{simulation, configuration, cluster, clients, counters};
+  FaultInjector faults{simulation, configuration, cluster,      membership,
+                       clients,    workload,      applications, counters};
 };
 
 }  // namespace tetherfs::simulation

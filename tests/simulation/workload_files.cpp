@@ -31,9 +31,9 @@ Task<void> Workload::write_chunk(Session session) {
   std::optional<std::uint64_t> offset;
   if (random_.generate_bool(0.85)) offset = choose_offset();
   const std::size_t max_extra_bytes = random_.generate_bool(0.1) ? kRegionBytes : kKibibyte;
-  return write_data(session, file, offset,
-                    random_.generate_bytes(kMaxInlineBytes + 1 +
-                                           random_.generate_below(max_extra_bytes)));
+  return write_data(
+      session, file, offset,
+      random_.generate_bytes(kMaxInlineBytes + 1 + random_.generate_below(max_extra_bytes)));
 }
 
 // Leaves many short extents, which compaction then merges.
