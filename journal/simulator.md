@@ -65,6 +65,22 @@ Each has a unit test. The seeds no longer reproduce them.
 | Seed 46: seven renames did not finish in 30 s, with 36,469 restarts in the seed | Clients had seen a server clock 83 minutes ahead. The leader replaced their future stamps by the arrival time on every retry, so the oldest attempt was always the one about to time out | The leader remembers the first arrival: 1,755 restarts |
 | Seed 6861: no operation returned for 1.4 s without a fault | Each forwarding timeout made the client retry while the original still ran. About seven copies of each rename competed for the locks and the log | A leader runs one copy at a time and answers the others with `kInterrupted` |
 
+## Membership changes and disk replacement
+
+These faults can destroy data legitimately, so they share one budget: a server loses its disk or stays
+dead only after the previous one has recovered or been replaced, and only if no other server's copy of
+one of its chunks has had a bit flipped. A rollback without local evidence suspends the other faults,
+because only a reachable peer can detect it.
+
+The first 1,000 seeds had six failures with one cause (seeds 63, 321, 874, 884, 902 and 962). A
+recovering replica had the same log as the leader but a lower commit index. It therefore also awaited
+the voters of the previous membership, one of which had deleted its replica, and never finished. Of
+equal logs, it now uses the one whose membership is known to be committed.
+
+With the fix, the 1,000 seeds passed with 928 additions, 631 removals (303 of dead servers), 648 drains,
+302 lost servers, 541 empty disks, and 1,103 older copies (616 without evidence).
+`vote-after-data-loss` gave a violation in 5 of 400 seeds.
+
 ## Failures that were not bugs of the system
 
 - Seed 997 returned `kOutcomeUnknown` without a fault. Conflicting renames progressed steadily, but on an
@@ -78,6 +94,6 @@ Each has a unit test. The seeds no longer reproduce them.
 
 ## Cost
 
-10,000 seeds took 85 CPU minutes at `-O2` on a loaded machine, 0.51 s each. They ran 17.9 million
+Without membership changes and disk replacement, 10,000 seeds took 85 CPU minutes at `-O2` on a loaded machine, 0.51 s each. They ran 17.9 million
 operations, 200,000 faults, 1.06 million cross-partition commits, 393,000 elections and 142,000 snapshot
 installations, recycled 194,000 object numbers and tore 2,679 writes.
