@@ -132,7 +132,7 @@ Task<Result<void>> FileTable::flush_for_publication(const Call& call, ObjectId f
 }
 
 Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
-                                           Task<Result<Attributes>> mutation) {
+                                           Task<Result<Attributes>> mutation) const {
   if (const auto drained = co_await drain(call, file); !drained) co_return drained.error();
   auto attributes = co_await mutation;
   if (const auto state = find(file)) {

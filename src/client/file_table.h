@@ -82,7 +82,7 @@ class FileTable {
   Task<Result<void>> flush_for_publication(const Call& call, ObjectId file);
   // Runs `mutation`, which changes `file` without buffering, after the writes that are buffered.
   Task<Result<Attributes>> mutate(const Call& call, ObjectId file,
-                                  Task<Result<Attributes>> mutation);
+                                  Task<Result<Attributes>> mutation) const;
   // Forgets that writes to `file` were lost.
   void clear_failure(ObjectId file);
 

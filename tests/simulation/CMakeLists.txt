@@ -33,9 +33,9 @@ if(TETHERFS_SANITIZERS)
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 20)
 else()
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200 --require-coverage)
+  add_simulation_test(replay ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
+                      -P ${CMAKE_CURRENT_SOURCE_DIR}/compare_replays.cmake)
 endif()
-add_simulation_test(replay ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
-                    -P ${CMAKE_CURRENT_SOURCE_DIR}/compare_replays.cmake)
 
 if(TETHERFS_PLANTED_BUGS)
   foreach(bug no-ancestor-validation read-ignores-intent no-stored-reply no-generation-check
