@@ -36,6 +36,9 @@ class InboundHandler {
 
   // For Response.map_version.
   [[nodiscard]] virtual std::uint64_t get_map_version() const { return 0; }
+
+  // The handler receives no peer batch from a removed server, and no request but GetClusterMap.
+  [[nodiscard]] virtual bool is_server_removed(ServerId /*server*/) const { return false; }
 };
 
 // The limits apply to each connection unless their names say otherwise.

@@ -109,6 +109,7 @@ bool Session::process_frame(std::string_view frame) {
       admit_request(*envelope.mutable_request(), frame.size());
       return true;
     case proto::Envelope::kPeerBatch:
+      if (is_peer_removed()) return true;
       return sender_ && server_.handler_.handle_peer_batch(*sender_, envelope.peer_batch());
     case proto::Envelope::kPing:
       send_pong();
@@ -118,6 +119,11 @@ bool Session::process_frame(std::string_view frame) {
     default:
       return false;
   }
+}
+
+// Its connection stays open, because the cluster map is what tells it to delete its replicas.
+bool Session::is_peer_removed() const {
+  return sender_ && server_.handler_.is_server_removed(sender_->server);
 }
 
 void Session::answer_hello(const proto::Hello& hello) {
@@ -147,6 +153,10 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   }
   highest_call_id_ = call_id;
   if (!is_authorized(peer_, request)) return send_error(call_id, Error::kNotPermitted);
+  // The sender may be forwarding for a client, which retries at another server after this error.
+  if (is_peer_removed() && !request.has_get_cluster_map()) {
+    return send_error(call_id, Error::kNotLeader);
+  }
   if (peer_.squashes_root) squash_root(request);
   const bool is_bulk = request.has_scan() || protocol::is_bulk_query(request.query());
   const std::size_t charged_bytes = std::max(frame_bytes, is_bulk ? kBulkQueryBytes : 0);

@@ -35,6 +35,7 @@ class Session final : public std::enable_shared_from_this<Session>,
 
   // Returns false if the connection must close.
   [[nodiscard]] bool process_frame(std::string_view frame);
+  [[nodiscard]] bool is_peer_removed() const;
   void answer_hello(const proto::Hello& hello);
   void admit_request(proto::Request& request, std::size_t frame_bytes);
   static Task<void> run_request(std::shared_ptr<Session> session, proto::Request request,

@@ -9,6 +9,7 @@
 #include "base/error_table.h"
 #include "chunk/group_removal.h"
 #include "control/control_group.h"
+#include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "server/clock_correction.h"
 #include "server/shard_recovery.h"
@@ -199,6 +200,10 @@ Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
 
 bool Shard::handle_peer_batch(rpc::Endpoint sender, std::string_view payload) {
   return replicas_.deliver_batch(sender, payload);
+}
+
+bool Shard::is_server_removed(ServerId server) const {
+  return protocol::is_server_removed(cluster_map_, server);
 }
 
 void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {

@@ -51,6 +51,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
 
   Task<proto::Response> handle_request(proto::Request& request) override;
   [[nodiscard]] bool handle_peer_batch(rpc::Endpoint sender, std::string_view payload) override;
+  [[nodiscard]] bool is_server_removed(ServerId server) const override;
   [[nodiscard]] std::uint64_t get_map_version() const override { return cluster_map_.version(); }
 
   // `cluster_map` is durable, and newer than that of the previous call.

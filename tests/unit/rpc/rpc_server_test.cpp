@@ -127,6 +127,32 @@ TEST_F(RpcServerTest, OnlyAServerMaySendATransactionRequest) {
   EXPECT_THAT(results, ElementsAre(answers_with(Error::kNotPermitted), succeeds()));
 }
 
+TEST_F(RpcServerTest, RemovedServerMayOnlyGetTheClusterMap) {
+  ScriptedHandler& handler = start_server(1);
+  authenticate_as(kServerIdentity);
+  const RawPeer peer(client.get_network());
+  peer.send_hello(kServerIdentity);
+  peer.connection->send(encode_peer_batch("before the removal"));
+  simulation.run_for(10ms);
+  handler.removed_server = ServerId{2};
+  peer.connection->send(encode_peer_batch("after the removal"));
+  simulation.run_for(10ms);
+  EXPECT_THAT(handler.peer_batches, ElementsAre(testing::Pair(testing::_, "before the removal")));
+
+  reset_pool(kServerIdentity);
+  std::vector<proto::Request> requests(3);
+  requests[0].mutable_prepare();
+  requests[1].mutable_mutation();
+  requests[2].mutable_get_cluster_map();
+  for (const proto::Request& request : requests) {
+    start_call(request);
+    wait_for_calls();
+  }
+  EXPECT_THAT(results, ElementsAre(answers_with(Error::kNotLeader), answers_with(Error::kNotLeader),
+                                   succeeds()));
+  EXPECT_EQ(handler.requests.size(), 1);
+}
+
 TEST_F(RpcServerTest, RepeatedCallIdIsNotExecutedAgain) {
   ScriptedHandler& handler = start_server(1);
   handler.delay = 5ms;

@@ -36,6 +36,10 @@ struct ScriptedHandler final : InboundHandler {
     co_return response;
   }
 
+  [[nodiscard]] bool is_server_removed(ServerId server) const override {
+    return server == removed_server;
+  }
+
   bool handle_peer_batch(Endpoint sender, std::string_view payload) override {
     peer_batches.emplace_back(sender, payload);
     return payload != "malformed";
@@ -55,6 +59,7 @@ struct ScriptedHandler final : InboundHandler {
   std::vector<proto::Request> requests;
   std::size_t completed_count = 0;
   std::vector<std::pair<Endpoint, std::string>> peer_batches;
+  std::optional<ServerId> removed_server;
 };
 
 struct TestServerOptions {
