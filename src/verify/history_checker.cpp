@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
@@ -24,9 +25,7 @@ bool is_interrupted_lock_change(const Operation& operation) {
           operation.result.has_error(Error::kLockLost));
 }
 
-// Returns the lock that `operation` asked for, if it failed.
-std::optional<HeldLock> get_refused_lock(const Operation& operation) {
-  if (operation.result) return std::nullopt;
+std::optional<HeldLock> get_requested_lock(const Operation& operation) {
   return std::visit(
       [&operation](const auto& call) -> std::optional<HeldLock> {
         if constexpr (requires { call.owner; })
@@ -36,23 +35,50 @@ std::optional<HeldLock> get_refused_lock(const Operation& operation) {
       operation.call);
 }
 
-// Before set_lock is refused, an attempt whose reply was lost may have held the lock until its
-// lease expired. A refusal that such an attempt could have caused shows nothing about the state.
-bool may_be_blocked_by_refused_request(const Operation& operation, const History& history) {
-  if (!operation.result.has_error(Error::kWouldBlock)) return false;
-  const std::optional<HeldLock> request = get_refused_lock(operation);
-  return request && std::ranges::any_of(history, [&](const Operation& other) {
-           const std::optional<HeldLock> lock = get_refused_lock(other);
-           return lock && is_mutation(other.call) && other.returned_at != kNeverReturned &&
-                  other.invoked_at < operation.returned_at &&
-                  operation.invoked_at < other.returned_at &&
-                  get_argument_ids(other.call) == get_argument_ids(operation.call) &&
-                  rules::blocks_request(*lock, *request);
-         });
+// True if a lock that `holder` was granted could have caused the kWouldBlock of `refused`.
+bool may_block_request(const Operation& holder, const Operation& refused) {
+  const std::optional<HeldLock> request = get_requested_lock(refused);
+  return request && refused.result.has_error(Error::kWouldBlock) &&
+         holder.invoked_at < refused.returned_at &&
+         get_argument_ids(holder.call) == get_argument_ids(refused.call) &&
+         rules::blocks_request(*get_requested_lock(holder), *request);
+}
+
+// Returns the SetLock operations of which an attempt may have been granted. A refused one counts
+// only if another of them can explain its refusal: its last attempt follows the granted one, so
+// refusals cannot cause each other in a cycle.
+std::vector<const Operation*> list_possible_grants(const History& history) {
+  std::vector<const Operation*> grants;
+  std::vector<const Operation*> refusals;
+  for (const Operation& operation : history) {
+    if (!std::holds_alternative<calls::SetLock>(operation.call)) continue;
+    if (operation.result.has_error(Error::kInvalidArgument)) continue;
+    (operation.result.has_error(Error::kWouldBlock) ? refusals : grants).push_back(&operation);
+  }
+  for (std::size_t index = 0; index < grants.size(); ++index) {
+    const auto explained = std::ranges::partition(refusals, [&](const Operation* refusal) {
+      return !may_block_request(*grants[index], *refusal);
+    });
+    grants.insert(grants.end(), explained.begin(), explained.end());
+    refusals.erase(explained.begin(), explained.end());
+  }
+  return grants;
+}
+
+// Before set_lock fails, an attempt whose reply was lost may have held the lock until its lease
+// expired. A refusal that such an attempt could have caused shows nothing about the state.
+bool may_be_blocked_by_failed_request(const Operation& operation,
+                                      const std::vector<const Operation*>& possible_grants) {
+  return std::ranges::any_of(possible_grants, [&](const Operation* other) {
+    return !other->result && other->returned_at != kNeverReturned &&
+           operation.invoked_at < other->returned_at && may_block_request(*other, operation);
+  });
 }
 
 // Drops the operations that neither changed nor observed anything.
 History select_significant_operations(const History& history, const CheckOptions& options) {
+  const std::vector<const Operation*> possible_grants =
+      options.allow_lock_expiry ? list_possible_grants(history) : std::vector<const Operation*>();
   History selected;
   for (const Operation& operation : history) {
     const bool is_unavailable = operation.result.has_error(Error::kUnavailable);
@@ -60,8 +86,7 @@ History select_significant_operations(const History& history, const CheckOptions
                             is_interrupted_lock_change(operation) ||
                             (is_unavailable && options.unavailable_is_unknown);
     if (is_unknown ? !is_mutation(operation.call) : is_unavailable) continue;
-    if (options.allow_lock_expiry && may_be_blocked_by_refused_request(operation, history))
-      continue;
+    if (may_be_blocked_by_failed_request(operation, possible_grants)) continue;
     selected.push_back(operation);
     if (is_unknown) selected.back().result = Error::kOutcomeUnknown;
   }

@@ -95,6 +95,22 @@ TEST_F(LockHistoryTest, RefusedRequestMayBlockOthersOnlyWhileItRunsAndIfLocksExp
   EXPECT_FALSE(is_linearizable_with_expiry());
 }
 
+TEST_F(LockHistoryTest, OverlappingRefusalsWithoutAGrantAreAViolation) {
+  const std::size_t refused =
+      recorder_.record_invocation(1, {}, calls::SetLock{kFile, {}, kExclusive});
+  add_lock(2, kExclusive, Error::kWouldBlock);
+  recorder_.record_return(refused, Error::kWouldBlock);
+  EXPECT_FALSE(is_linearizable_with_expiry());
+}
+
+TEST_F(LockHistoryTest, InvalidRequestBlocksNoOtherRequest) {
+  const std::size_t invalid =
+      recorder_.record_invocation(1, {}, calls::SetLock{kFile, {}, {LockMode::kExclusive, 5, 3}});
+  add_lock(2, kExclusive, Error::kWouldBlock);
+  recorder_.record_return(invalid, Error::kInvalidArgument);
+  EXPECT_FALSE(is_linearizable_with_expiry());
+}
+
 TEST_F(LockHistoryTest, RequestThatTimedOutMayBlockOthersButGuardsNothing) {
   add_lock(1, kExclusive, Error::kUnavailable);
   add_lock(2, kExclusive, Error::kWouldBlock);
