@@ -69,4 +69,6 @@ outlasts the exec.
 
 - If a majority of a group loses its disks, the group resumes from the newest log that remains, which may lack acknowledged
   entries. The quarantined files are not read again.
+- Removed replicas whose logs name no later member can complete a comparison. The placement rules that out only if the recovering
+  server has stored a map in which a later move has added a server.
 - A copy that is restored after the cluster has already resumed from older ones belongs to another history. That is not detected.

@@ -123,6 +123,9 @@ class Node {
   //
   // PlantedBug::kVoteAfterDataLoss is implemented here.
   void start_recovery(std::uint64_t nonce);
+  // A membership with this move version is known to be committed. The comparison continues until a
+  // log has one, because the members of an older membership may all have been removed.
+  void set_committed_move_version(std::uint64_t version) { committed_move_version_ = version; }
   [[nodiscard]] bool is_recovering() const { return comparison_ || required_log_end_; }
   [[nodiscard]] bool is_comparing_logs() const { return comparison_.has_value(); }
   // Returns the members whose responses the comparison lacks.
@@ -283,6 +286,7 @@ class Node {
   // The two phases of a recovery.
   std::optional<LogComparison> comparison_;
   std::optional<LogEnd> required_log_end_;
+  std::uint64_t committed_move_version_ = 0;
 
   // Counts down while there is no leader.
   std::uint32_t election_ticks_ = 0;

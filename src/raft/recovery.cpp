@@ -129,6 +129,7 @@ void Node::advance_comparison() {
   const proto::RecoveryResponse newest = find_newest_log();
   // A group that has lost every copy must not start again as a new one.
   if (newest.last_index() == 0) return;
+  if (newest.memberships(0).move_version() < committed_move_version_) return;
 
   if (const ServerList awaited = list_awaited_members(); !awaited.empty()) {
     const bool is_majority_intact = absl::c_all_of(

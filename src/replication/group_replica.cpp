@@ -28,6 +28,16 @@ proto::Membership make_initial_membership(const proto::GroupPlacement& placement
   return membership;
 }
 
+// A replica id is the version of the move that added it, and a finished move is committed.
+std::uint64_t get_committed_move_version(const proto::GroupPlacement& placement) {
+  std::uint64_t version = 0;
+  for (const std::uint32_t server : placement.servers()) {
+    if (server == placement.move().add_server()) continue;
+    version = std::max(version, protocol::find_replica_id(placement, ServerId{server}).value_or(0));
+  }
+  return version;
+}
+
 }  // namespace
 
 GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
@@ -46,6 +56,7 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
         end_leadership();
         state_machine_->load();
       }) {
+  node_.set_committed_move_version(get_committed_move_version(placement_.group));
   if (shard.is_disk_old) node_.start_recovery(shard.loop.generate_random());
   state_machine_ = create_state_machine(*this);
   state_machine_->load();
@@ -70,6 +81,7 @@ void GroupReplica::set_placement(ReplicaPlacement placement) {
     leadership_policy_.reset_in_sync_time();
   }
   update_election_priority();
+  node_.set_committed_move_version(get_committed_move_version(placement_.group));
   // The link to a server stays up when only its replica of this group is deleted.
   for (const proto::ReplicaIdentity& replica : previous.group.replicas()) {
     const ServerId server{replica.server()};

@@ -142,6 +142,31 @@ TEST_F(RecoveryTest, IntactMajorityOfFiveSufficesInANewTerm) {
   EXPECT_TRUE(cluster->commit_commands(1));
 }
 
+// Servers 2 and 3 never learn the maps that replace them, and their logs name no later member.
+TEST_F(RecoveryTest, RemovedReplicasFormNoMajorityWithAWipedVoter) {
+  start_cluster({.server_count = 5, .spare_server_count = 2});
+  const std::vector<std::pair<ServerId, ServerId>> moves = {
+      {{}, kServer2}, {{}, kServer3}, {kServer4, {}}, {kServer5, {}}};
+  for (const auto& [added, removed] : moves) {
+    cluster->start_move(kGroup, added, removed);
+    for (const ServerId server : {kServer1, kServer4, kServer5}) {
+      cluster->deliver_map(server, cluster->get_map());
+    }
+    ASSERT_TRUE(cluster->wait_until([&] { return cluster->is_move_complete(kGroup); }));
+    cluster->finish_move(kGroup);
+  }
+  ASSERT_TRUE(cluster->commit_commands(5));
+  crash_all_servers();
+  wipe_disk(kServer1);
+  cluster->deliver_map(kServer1, cluster->get_map());
+  for (const ServerId server : {kServer1, kServer2, kServer3}) cluster->start_server(server);
+  run_for(10s);
+  EXPECT_TRUE(cluster->get_replica(kServer1).get_status().is_comparing_logs());
+
+  for (const ServerId server : {kServer4, kServer5}) cluster->start_server(server);
+  expect_recovery();
+}
+
 // The rollback leaves no local evidence. With a restart in between, it lowers the boot count.
 class SilentRollbackTest : public RecoveryTest, public testing::WithParamInterface<bool> {};
 
