@@ -17,16 +17,28 @@ namespace {
 // high enough to matter.
 constexpr double kBaseRequestsPerSecond = 1000;
 
+// Only a rebuild starts a move that adds no server and removes one. Its second move follows.
+void finish_move(proto::GroupPlacement& placement, std::uint64_t map_version) {
+  const proto::GroupMove finished = placement.move();
+  protocol::finish_move(placement);
+  if (finished.add_server() != 0 || finished.remove_server() == 0) return;
+  proto::GroupMove move;
+  move.set_version(map_version);
+  move.set_add_server(finished.remove_server());
+  protocol::start_move(placement, move);
+}
+
 void finish_completed_moves(proto::ClusterMap& map, const ClusterObservation& observation) {
   for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
     if (group->has_move() &&
         group->move().version() == observation.get_group(group->group()).completed_move_version) {
-      protocol::finish_move(*protocol::find_group(map, GroupId{group->group()}));
+      finish_move(*protocol::find_group(map, GroupId{group->group()}), map.version());
     }
   }
 }
 
-// The server deletes the replica at once, so a majority must agree and hold every entry and chunk.
+// Starts to remove the replica once a majority agrees and is in sync. Its server keeps the data
+// until the removal is committed, and finish_move then adds a new replica.
 void rebuild_diverged_replicas(proto::ClusterMap& map, const ClusterObservation& observation) {
   for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
     const GroupObservation& observed = observation.get_group(group->group());
@@ -45,7 +57,6 @@ void rebuild_diverged_replicas(proto::ClusterMap& map, const ClusterObservation&
     if (is_rebuilt || std::ranges::count(group->servers(), server) == 0) continue;
     proto::GroupMove move;
     move.set_version(map.version());
-    move.set_add_server(server);
     move.set_remove_server(server);
     proto::GroupPlacement& placement = *protocol::find_group(map, GroupId{group->group()});
     protocol::start_move(placement, move);

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "protocol/cluster_map.h"
+#include "protocol/group_placement.h"
+#include "raft/membership.h"
 #include "simulated_cluster.h"
 #include "storage/store_keys.h"
 
@@ -52,6 +54,21 @@ class DigestScrubTest : public testing::TestWithParam<GroupId> {
 TEST_P(DigestScrubTest, RebuildsADivergedFollower) { expect_rebuild(get_placement().servers(1)); }
 
 TEST_P(DigestScrubTest, RebuildsADivergedLeader) { expect_rebuild(get_placement().servers(0)); }
+
+// A voter that is deleted earlier takes its acknowledged entries with it.
+TEST_P(DigestScrubTest, KeepsADivergedReplicaUntilItsRemovalIsCommitted) {
+  const std::uint32_t server = get_placement().servers(1);
+  add_cell(server, "diverged");
+  ASSERT_TRUE(cluster_.get_simulation().run_until(
+      [&] { return protocol::find_replica_id(get_placement(), ServerId{server}) != 0; },
+      3 * kPeriod));
+  for (const proto::ReplicaStatus& replica : cluster_.get_replicas(get_placement().servers(0))) {
+    if (GroupId{replica.group()} != GetParam()) continue;
+    EXPECT_FALSE(raft::is_voter(replica.membership(), ServerId{server}));
+    return;
+  }
+  FAIL() << "the preferred leader has no replica of the group";
+}
 
 TEST_P(DigestScrubTest, ChangesNothingWithoutAMajority) {
   add_cell(1, "first");
