@@ -64,9 +64,9 @@ class MountOrphanFileTest : public MountFileTest {
   MountOrphanFileTest() : MountFileTest({"--orphan-grace-seconds", "3"}) {}
 };
 
-const auto all_sizes = testing::Values(5000, 2 * kMaxChunkBytes + 5000);
-INSTANTIATE_TEST_SUITE_P(Sizes, MountFileTest, all_sizes);
-INSTANTIATE_TEST_SUITE_P(Sizes, MountOrphanFileTest, all_sizes);
+const auto kAllSizes = testing::Values(5000, 2 * kMaxChunkBytes + 5000);
+INSTANTIATE_TEST_SUITE_P(Sizes, MountFileTest, kAllSizes);
+INSTANTIATE_TEST_SUITE_P(Sizes, MountOrphanFileTest, kAllSizes);
 
 TEST_P(MountFileTest, ReopenSeesAppendsOverwritesAndTruncation) {
   write_text_file(a / "f", first);

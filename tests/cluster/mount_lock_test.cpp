@@ -78,9 +78,9 @@ std::string get_call_name(const testing::TestParamInfo<LockCall>& parameter) {
   return std::array{"Fcntl", "Ofd", "Flock"}.at(to_underlying(parameter.param));
 }
 
-const auto all_calls = testing::Values(LockCall::kFcntl, LockCall::kOfd, LockCall::kFlock);
-INSTANTIATE_TEST_SUITE_P(, MountLockCallTest, all_calls, get_call_name);
-INSTANTIATE_TEST_SUITE_P(, MountLockExpiryTest, all_calls, get_call_name);
+const auto kAllCalls = testing::Values(LockCall::kFcntl, LockCall::kOfd, LockCall::kFlock);
+INSTANTIATE_TEST_SUITE_P(, MountLockCallTest, kAllCalls, get_call_name);
+INSTANTIATE_TEST_SUITE_P(, MountLockExpiryTest, kAllCalls, get_call_name);
 
 TEST_P(MountLockCallTest, SharedLocksExcludeOnlyExclusiveOnes) {
   EXPECT_EQ(set_lock(file_a, F_RDLCK), 0);

@@ -17,9 +17,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr gid_t kSharedGroup = 3000;
-const Credentials owner{.uid = 1001, .gid = 2001};
-const Credentials member{.uid = 1002, .gid = 2002, .supplementary_groups = {kSharedGroup}};
-const Credentials other{.uid = 1003, .gid = 2003};
+const Credentials kOwner{.uid = 1001, .gid = 2001};
+const Credentials kMember{.uid = 1002, .gid = 2002, .supplementary_groups = {kSharedGroup}};
+const Credentials kOther{.uid = 1003, .gid = 2003};
 
 // Calls `function` on a thread with `user`'s credentials. The C library's wrappers of these system
 // calls would change every thread.
@@ -34,7 +34,7 @@ void run_as(const Credentials& user, const std::function<void()>& function) {
 }
 
 void set_owner_and_mode(const fs::path& path, mode_t mode) {
-  ASSERT_EQ(get_errno(chown(path.c_str(), owner.uid, kSharedGroup)), 0);
+  ASSERT_EQ(get_errno(chown(path.c_str(), kOwner.uid, kSharedGroup)), 0);
   ASSERT_EQ(get_errno(chmod(path.c_str(), mode)), 0);
 }
 
@@ -50,23 +50,23 @@ class MountPermissionTest : public MountTest {
 TEST_F(MountPermissionTest, ChecksOwnerGroupAndOtherBits) {
   write_text_file(a / "f", "data");
   set_owner_and_mode(a / "f", 0640);
-  run_as(owner, [&] { EXPECT_EQ(try_open(b / "f", O_RDWR), 0); });
-  run_as(member, [&] {
+  run_as(kOwner, [&] { EXPECT_EQ(try_open(b / "f", O_RDWR), 0); });
+  run_as(kMember, [&] {
     EXPECT_EQ(try_open(b / "f", O_RDONLY | O_TRUNC), EACCES);
     EXPECT_EQ(try_open(b / "f", O_WRONLY | O_CREAT), EACCES);
     EXPECT_EQ(get_errno(truncate((b / "f").c_str(), 0)), EACCES);
     EXPECT_EQ(get_errno(chmod((b / "f").c_str(), 0666)), EPERM);
     EXPECT_EQ(read_content(b / "f"), "data");
   });
-  run_as(other, [&] { EXPECT_EQ(try_open(b / "f", O_RDONLY), EACCES); });
+  run_as(kOther, [&] { EXPECT_EQ(try_open(b / "f", O_RDONLY), EACCES); });
 }
 
 TEST_F(MountPermissionTest, RevokedSearchPermissionAppliesToCachedEntries) {
   fs::create_directory(a / "d");
   write_text_file(a / "d/f", "");
-  run_as(other, [&] { EXPECT_EQ(try_stat(b / "d/f"), 0); });
+  run_as(kOther, [&] { EXPECT_EQ(try_stat(b / "d/f"), 0); });
   set_owner_and_mode(a / "d", 0700);
-  run_as(other, [&] {
+  run_as(kOther, [&] {
     EXPECT_EQ(try_stat(b / "d/f"), EACCES);
     EXPECT_EQ(try_stat(b / "d/.."), EACCES);
     EXPECT_EQ(try_open(b / "d", O_RDONLY), EACCES);
@@ -75,24 +75,24 @@ TEST_F(MountPermissionTest, RevokedSearchPermissionAppliesToCachedEntries) {
 
 TEST_F(MountPermissionTest, CreatorOwnsAndMayWriteAReadOnlyFile) {
   set_owner_and_mode(a, 01777);
-  run_as(member, [&] {
+  run_as(kMember, [&] {
     const FileDescriptor file = open_file(a / "f", O_WRONLY | O_CREAT, 0444);
     EXPECT_EQ(try_write(file, "data"), 0);
     EXPECT_EQ(get_errno(ftruncate(file.get(), 2)), 0);
     EXPECT_EQ(get_errno(fchown(file.get(), -1, kSharedGroup)), 0);
   });
-  EXPECT_EQ(get_stat(b / "f").st_uid, member.uid);
-  run_as(other, [&] { EXPECT_EQ(get_errno(unlink((b / "f").c_str())), EPERM); });
+  EXPECT_EQ(get_stat(b / "f").st_uid, kMember.uid);
+  run_as(kOther, [&] { EXPECT_EQ(get_errno(unlink((b / "f").c_str())), EPERM); });
   EXPECT_EQ(read_content(b / "f"), "da");
 }
 
 TEST_F(MountPermissionTest, WriteAndTruncateByAnotherUserClearSetuid) {
   write_text_file(a / "f", "data");
   set_owner_and_mode(a / "f", 04777);
-  run_as(other, [&] { fs::resize_file(b / "f", 1); });
+  run_as(kOther, [&] { fs::resize_file(b / "f", 1); });
   EXPECT_EQ(get_stat(a / "f").st_mode, S_IFREG | 0777);
   set_owner_and_mode(a / "f", 04777);
-  run_as(other, [&] { EXPECT_EQ(try_write(open_file(b / "f", O_WRONLY), "x"), 0); });
+  run_as(kOther, [&] { EXPECT_EQ(try_write(open_file(b / "f", O_WRONLY), "x"), 0); });
   EXPECT_EQ(get_stat(a / "f").st_mode, S_IFREG | 0777);
 }
 
@@ -102,7 +102,7 @@ TEST_F(MountPermissionTest, WriteClearsSetuidThatWasSetAfterTheOpen) {
   const FileDescriptor file = open_file(b / "f", O_RDWR);
   set_owner_and_mode(a / "f", 06777);
   EXPECT_EQ(get_stat(b / "f").st_mode, S_IFREG | 06777);
-  run_as(other, [&] {
+  run_as(kOther, [&] {
     EXPECT_EQ(get_errno(fchmod(file.get(), 0777)), EPERM);
     EXPECT_EQ(try_write(file, "x"), 0);
   });
@@ -112,10 +112,10 @@ TEST_F(MountPermissionTest, WriteClearsSetuidThatWasSetAfterTheOpen) {
 TEST_F(MountPermissionTest, ChownClearsSetuidAndNeedsMembership) {
   write_text_file(a / "f", "");
   set_owner_and_mode(a / "f", 06755);
-  run_as(owner, [&] {
-    EXPECT_EQ(get_errno(chown((b / "f").c_str(), -1, other.gid)), EPERM);
-    EXPECT_EQ(get_errno(chown((b / "f").c_str(), other.uid, -1)), EPERM);
-    EXPECT_EQ(get_errno(chown((b / "f").c_str(), -1, owner.gid)), 0);
+  run_as(kOwner, [&] {
+    EXPECT_EQ(get_errno(chown((b / "f").c_str(), -1, kOther.gid)), EPERM);
+    EXPECT_EQ(get_errno(chown((b / "f").c_str(), kOther.uid, -1)), EPERM);
+    EXPECT_EQ(get_errno(chown((b / "f").c_str(), -1, kOwner.gid)), 0);
   });
   EXPECT_EQ(get_stat(a / "f").st_mode, S_IFREG | 0755);
 }
@@ -123,13 +123,13 @@ TEST_F(MountPermissionTest, ChownClearsSetuidAndNeedsMembership) {
 TEST_F(MountPermissionTest, SetgidDirectoryPassesOnItsGroupAndTheUmaskApplies) {
   set_owner_and_mode(a, 02775);
   const mode_t previous_mask = umask(027);
-  run_as(member, [&] {
+  run_as(kMember, [&] {
     EXPECT_EQ(get_errno(mkdir((b / "d").c_str(), 0777)), 0);
     EXPECT_TRUE(open_file(b / "d/f", O_WRONLY | O_CREAT, 0666).is_open());
     EXPECT_EQ(get_errno(mkfifo((b / "d/fifo").c_str(), 0666)), 0);
   });
   umask(previous_mask);
-  run_as(other, [&] { EXPECT_EQ(get_errno(mkdir((b / "e").c_str(), 0777)), EACCES); });
+  run_as(kOther, [&] { EXPECT_EQ(get_errno(mkdir((b / "e").c_str(), 0777)), EACCES); });
   EXPECT_EQ(get_stat(a / "d").st_mode, S_IFDIR | 02750);
   EXPECT_EQ(get_stat(a / "d/f").st_mode, S_IFREG | 0640);
   EXPECT_EQ(get_stat(a / "d/fifo").st_mode, S_IFIFO | 0640);
@@ -139,26 +139,26 @@ TEST_F(MountPermissionTest, SetgidDirectoryPassesOnItsGroupAndTheUmaskApplies) {
 
 TEST_F(MountPermissionTest, StickyDirectoryProtectsEntriesFromRenames) {
   set_owner_and_mode(a, 01777);
-  run_as(member, [&] { write_text_file(a / "first", ""); });
-  run_as(other, [&] {
+  run_as(kMember, [&] { write_text_file(a / "first", ""); });
+  run_as(kOther, [&] {
     write_text_file(b / "second", "");
     EXPECT_EQ(try_rename(b / "first", b / "third"), EPERM);
     EXPECT_EQ(try_rename(b / "second", b / "first"), EPERM);
     EXPECT_EQ(try_rename(b / "second", b / "third"), 0);
   });
-  run_as(owner, [&] { EXPECT_EQ(try_rename(b / "third", b / "first"), 0); });
+  run_as(kOwner, [&] { EXPECT_EQ(try_rename(b / "third", b / "first"), 0); });
 }
 
 TEST_F(MountPermissionTest, XattrsFollowThePermissionsOfTheirFile) {
   write_text_file(a / "f", "");
   set_owner_and_mode(a / "f", 0460);
   const fs::path path = b / "f";
-  run_as(member, [&] { EXPECT_EQ(get_errno(setxattr(path.c_str(), "user.x", "v", 1, 0)), 0); });
-  run_as(owner, [&] {
+  run_as(kMember, [&] { EXPECT_EQ(get_errno(setxattr(path.c_str(), "user.x", "v", 1, 0)), 0); });
+  run_as(kOwner, [&] {
     EXPECT_EQ(getxattr(path.c_str(), "user.x", nullptr, 0), 1);
     EXPECT_EQ(get_errno(removexattr(path.c_str(), "user.x")), EACCES);
   });
-  run_as(other,
+  run_as(kOther,
          [&] { EXPECT_EQ(get_errno(getxattr(path.c_str(), "user.x", nullptr, 0)), EACCES); });
 }
 
@@ -166,7 +166,7 @@ TEST_F(MountPermissionTest, ListsADirectoryWithoutSearchPermission) {
   fs::create_directory(a / "d");
   write_text_file(a / "d/f", "");
   set_owner_and_mode(a / "d", 0740);
-  run_as(member, [&] {
+  run_as(kMember, [&] {
     EXPECT_THAT(list_names(b / "d"), testing::ElementsAre("f"));
     EXPECT_EQ(try_stat(b / "d/f"), EACCES);
   });
@@ -176,7 +176,7 @@ TEST_F(MountPermissionTest, LoserOfACreateRaceIsCheckedAgainstTheExistingFile) {
   for (int round = 0; round < 100; ++round) {
     std::array<int, 2> results{};
     run_concurrently(2, [&](int index) {
-      run_as(index == 0 ? owner : other, [&] {
+      run_as(index == 0 ? kOwner : kOther, [&] {
         const fs::path path = (index == 0 ? a : b) / std::to_string(round);
         results.at(index) = try_open(path, O_WRONLY | O_CREAT | O_TRUNC);
       });

@@ -18,7 +18,7 @@ using testing::HasSubstr;
 using testing::StartsWith;
 using testing::ThrowsMessage;
 
-const std::string id_line = "file_system_id = \"00000000000000ff\"\n";
+const std::string kIdLine = "file_system_id = \"00000000000000ff\"\n";
 
 void expect_equal(const ClientConfig& actual, const ClientConfig& expected) {
   EXPECT_EQ(actual.file_system, expected.file_system);
@@ -66,14 +66,14 @@ TEST_F(ClientConfigTest, ErrorNamesFileLineKeyAndCause) {
   expect_error("", ":1: file_system_id: required key is missing");
   expect_error("\nfile_system_id = 7", ":2: file_system_id: expected type string, got integer");
   expect_error("file_system_id = 'ff'", ":1: file_system_id: expected 16 hexadecimal digits");
-  expect_error(id_line + "server = 1", ":2: server: unknown key");
-  expect_error(id_line + "servers = []", ":2: servers: expected a non-empty array of tables");
-  expect_error(id_line + "[[servers]]\nid = 0", ":3: id: expected a value from 1 to 4294967295");
-  expect_error(id_line + "[[servers]]\nid = 1", ":2: address: required key is missing");
-  expect_error(id_line + "[[servers]]\nid = 1\naddress = 'a:70000'", ":4: address: expected HOST");
-  expect_error(id_line + "servers = [{id = 1, address = 'a:1'},\n{id = 1, address = 'b:1'}]",
+  expect_error(kIdLine + "server = 1", ":2: server: unknown key");
+  expect_error(kIdLine + "servers = []", ":2: servers: expected a non-empty array of tables");
+  expect_error(kIdLine + "[[servers]]\nid = 0", ":3: id: expected a value from 1 to 4294967295");
+  expect_error(kIdLine + "[[servers]]\nid = 1", ":2: address: required key is missing");
+  expect_error(kIdLine + "[[servers]]\nid = 1\naddress = 'a:70000'", ":4: address: expected HOST");
+  expect_error(kIdLine + "servers = [{id = 1, address = 'a:1'},\n{id = 1, address = 'b:1'}]",
                ":3: id: server 1 is listed twice");
-  expect_error(id_line + "[[servers", ":2: ");
+  expect_error(kIdLine + "[[servers", ":2: ");
 }
 
 TEST_F(ClientConfigTest, ErrorNamesUnreadableFile) {
