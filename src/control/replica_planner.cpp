@@ -238,6 +238,12 @@ class KindPlanner {
       move.set_remove_server(source);
       move.set_add_server(target);
     }
+    // This replaces the removal of a diverged replica, so that rebuild must be able to start again.
+    if (group.move().add_server() == kNoServer && group.move().remove_server() != kNoServer) {
+      proto::Divergence& divergence = *group.mutable_divergence();
+      divergence.set_replica_count(divergence.replica_count() - 1);
+      divergence.clear_last_server();
+    }
     account_group(group, -1);
     protocol::start_move(group, move);
     account_group(group, 1);

@@ -66,6 +66,37 @@ void lose_server(ModelCluster& cluster, std::uint32_t server) {
   cluster.run_round(60s);
 }
 
+TEST(PlannerTest, RebuildThatARepairReplacesStartsAgain) {
+  ModelCluster cluster(4);
+  cluster.run_until_steady();
+  proto::ClusterMap map = cluster.get_map();
+  const auto members = map.partitions(0).servers();
+  ClusterObservation observation;
+  for (const ServerInfo& server : map.servers())
+    observation.servers[server.id()].is_reachable = true;
+  GroupObservation& group = observation.groups[0];
+  group.voters.assign(members.begin(), members.end());
+  group.in_sync_servers = group.caught_up_servers = group.voters;
+  group.digests = {
+      .index = 9, .agreeing_servers = {members[1], members[2]}, .diverged_servers = {members[0]}};
+  const auto plan_removal = [&] {
+    map = plan_next_map(map, observation, cluster.options);
+    return map.partitions(0).move().remove_server();
+  };
+  ASSERT_EQ(plan_removal(), members[0]);
+
+  map.mutable_servers(static_cast<int>(members[2]) - 1)->set_state(ServerInfo::REMOVING);
+  ASSERT_EQ(plan_removal(), members[2]);
+
+  const proto::GroupMove repair = map.partitions(0).move();
+  group.completed_move_version = repair.version();
+  group.voters = {members[0], members[1], repair.add_server()};
+  group.in_sync_servers = group.caught_up_servers = group.voters;
+  group.digests.agreeing_servers = {members[1], repair.add_server()};
+  EXPECT_EQ(plan_removal(), members[0]);
+  EXPECT_EQ(map.partitions(0).divergence().replica_count(), 1);
+}
+
 TEST(PlannerTest, NewClusterMakesNoMoves) {
   for (const std::uint32_t replica_count : {3, 5}) {
     for (const std::size_t server_count : {1, 2, 3, 4, 5, 7, 14, 60}) {
