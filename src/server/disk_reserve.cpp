@@ -15,7 +15,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/limits.h"
-#include "runtime/posix_disk.h"
+#include "runtime/file_descriptor.h"
 #include "server/guarded_disk.h"
 
 namespace tetherfs::server {
@@ -72,8 +72,9 @@ void DiskReserve::refresh() {
   const std::filesystem::path ballast = directory_ / kBallastFileName;
   if (get_file_size(ballast) < ballast_bytes && has_room_for_chunk(ballast_bytes)) {
     // After a failure, the next refresh tries again.
-    ::posix_fallocate(runtime::open_path(ballast, O_WRONLY | O_CREAT).get(), 0,
-                      static_cast<off_t>(ballast_bytes));
+    const runtime::FileDescriptor file(
+        ::open(ballast.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (file.is_open()) ::posix_fallocate(file.get(), 0, static_cast<off_t>(ballast_bytes));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "control/topology.h"
 #include "protocol/cluster_map.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -66,7 +67,7 @@ Task<proto::Space> SpaceTracker::measure_file_system() {
   }
   co_await runtime::when_all(loop_, std::move(refreshes));
 
-  const std::uint64_t replica_count = map->control_group().servers().size();
+  const std::uint64_t replica_count = std::max(control::get_group_size(*map), 1U);
   std::set<std::uint64_t> volumes;
   proto::Space sum;
   for (const proto::ServerInfo& server : map->servers()) {
