@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
@@ -106,7 +107,10 @@ Outcome check_removal(const proto::ClusterMap& map, const ClusterObservation& ob
     if (!absl::c_linear_search(group->servers(), server)) continue;
     const ServerList others = exclude_server(group->servers(), server);
     const bool has_spare_server = topology.has_spare_server(others);
-    if (!has_spare_server && domain_count < map.policy().replica_count()) {
+    // The spare server may be the one that must replace another member that is being removed.
+    const bool lacks_domains =
+        !has_spare_server || std::cmp_less(domain_count, group->servers_size());
+    if (lacks_domains && domain_count < map.policy().replica_count()) {
       return Refusal{
           fmt::format("{} replicas need {} servers in distinct failure domains, but {} would "
                       "remain; add a server first",

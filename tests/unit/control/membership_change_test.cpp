@@ -57,6 +57,31 @@ TEST(RemovalTest, RefusesToLeaveTooFewFailureDomains) {
   EXPECT_THAT(cluster.remove_server(4), HasSubstr("but 2 would remain"));
 }
 
+TEST(RemovalTest, TwoRemovalsCannotCountOnTheSameSpareServer) {
+  ModelCluster cluster(3);
+  cluster.are_moves_stalled = true;
+  cluster.add_server();
+  cluster.run_round();
+  // The groups that the new server brought have no other spare server, so they are left out.
+  proto::ClusterMap map = cluster.get_map();
+  const proto::ClusterMap original = ModelCluster(3).get_map();
+  *map.mutable_partitions() = original.partitions();
+  *map.mutable_chunk_groups() = original.chunk_groups();
+  ClusterObservation observation;
+  for (const ServerInfo& server : map.servers())
+    observation.servers[server.id()].is_reachable = true;
+  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
+    observation.groups[group->group()] = {.voters = {1, 2, 3}, .caught_up_servers = {1, 2, 3}};
+  }
+  const auto remove_server = [&](std::uint32_t server) {
+    proto::MembershipRequest request;
+    request.set_remove_server(server);
+    return apply_membership_change(map, observation, request);
+  };
+  EXPECT_FALSE(remove_server(1));
+  EXPECT_TRUE(remove_server(2));
+}
+
 TEST(RemovalTest, RefusesToLoseAMajorityButRemovesTheDeadServer) {
   ModelCluster cluster(5);
   cluster.stop_server(2);
