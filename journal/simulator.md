@@ -97,3 +97,15 @@ With the fix, the 1,000 seeds passed with 928 additions, 631 removals (303 of de
 Without membership changes and disk replacement, 10,000 seeds took 85 CPU minutes at `-O2` on a loaded machine, 0.51 s each. They ran 17.9 million
 operations, 200,000 faults, 1.06 million cross-partition commits, 393,000 elections and 142,000 snapshot
 installations, recycled 194,000 object numbers and tore 2,679 writes.
+
+## Two liveness failures in fresh seeds
+
+Seeds 7071 and 7864 made no progress after 3,500 others had passed.
+
+- A replica with an empty disk stayed unrecovered. The first guess was an acknowledgement from its
+  previous incarnation, and the second a leaked transfer slot. A trace showed each snapshot chunk
+  waiting seconds in the store's queue, which held 6,200 tasks: flushes were bounded in bytes but not
+  in number. A group now starts a size-triggered flush only when its previous one has finished.
+- Two removals were accepted in a cluster that could spare one server. Each check found the same
+  newly added server as the replacement. A removal now also needs as many remaining failure domains
+  as the group has members.

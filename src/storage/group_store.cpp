@@ -218,7 +218,10 @@ void GroupStore::set_applied_position(LogPosition position) {
   check(position.index > applied_position_.index, "the applied index increases");
   applied_position_ = position;
   is_applying_ = false;
-  if (changes_.get_byte_count() >= shard_.options_.flush_bytes) start_flush();
+  // A slow store gets fewer and larger batches, so that its queue does not delay snapshots.
+  if (changes_.get_byte_count() >= shard_.options_.flush_bytes && flushing_changes_.empty()) {
+    start_flush();
+  }
   shard_.limit_unflushed_bytes();
 }
 

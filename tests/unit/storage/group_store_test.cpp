@@ -133,6 +133,16 @@ TEST_F(GroupStoreTest, BacklogEndsWithoutFurtherCalls) {
   EXPECT_EQ(drain_count, 1);
 }
 
+TEST_F(GroupStoreTest, ChangesDuringAFlushAreCombined) {
+  constexpr int kCommandCount = 3;
+  for (int number = 0; number < kCommandCount; ++number) {
+    get_group().put(kRow, "column", std::string(kOptions.flush_bytes, 'x'));
+    finish_command(get_group());
+  }
+  sync_group();
+  EXPECT_EQ(store.get_mutation_count(), 4);  // Two batches of the cell and the manifest.
+}
+
 TEST_F(GroupStoreTest, RequestsOfAllGroupsShareOneSync) {
   put_cells(get_group(0), 3);
   put_cells(get_group(1), 5);
