@@ -109,3 +109,11 @@ Seeds 7071 and 7864 made no progress after 3,500 others had passed.
 - Two removals were accepted in a cluster that could spare one server. Each check found the same
   newly added server as the replacement. A removal now also needs as many remaining failure domains
   as the group has members.
+
+## Open: seed 11192
+
+At commit d2a81cc this is the one failure among seeds 7001 to 8000 and 10001 to 12000. After the faults
+end, no operation returns within the stall bound. Two renames are in flight between directories of
+partitions 0 and 5, each with the other's entry: `a` to `d` without replacing, and `d` to `e`. The object
+at `d` is in partition 9, which was added during the run, and replicas are still moving. The cause is not
+known.
