@@ -110,10 +110,10 @@ Seeds 7071 and 7864 made no progress after 3,500 others had passed.
   newly added server as the replacement. A removal now also needs as many remaining failure domains
   as the group has members.
 
-## Open: seed 11192
+## A deadlock through a claim
 
-At commit d2a81cc this is the one failure among seeds 7001 to 8000 and 10001 to 12000. After the faults
-end, no operation returns within the stall bound. Two renames are in flight between directories of
-partitions 0 and 5, each with the other's entry: `a` to `d` without replacing, and `d` to `e`. The object
-at `d` is in partition 9, which was added during the run, and replicas are still moving. The cause is not
-known.
+In seed 11192 two opposing renames stalled until the request timeout. A leadership transfer interrupted
+the reply to a prepare whose intent had committed. An older rename waited for that intent and left a
+claim. The prepare was sent again, still marked as its attempt's only lock, and so waited behind the
+claim. The argument that such a wait is safe assumed that the attempt holds nothing. A prepare now passes
+claims if its attempt already holds that lock. Earlier tests repeated prepares only when nobody waited.

@@ -36,10 +36,13 @@ Task<Result<void>> WaitQueue::Waiter::wait_until_free(Lock lock, LockUse use) {
 }
 
 WaitQueue::Waiter::Verdict WaitQueue::Waiter::get_verdict() const {
-  const bool is_claimed_by_older =
-      use_.takes_lock && queue_.claims_.has_conflict(lock_, [this](const Waiter* other) {
-        return other->priority_ < priority_;
-      });
+  // A repeated prepare already holds its only lock, which the older request may be waiting for.
+  const bool holds_this_lock =
+      !use_.holds_locks && use_.attempt && queue_.intents_.contains(*use_.attempt);
+  const bool is_claimed_by_older = use_.takes_lock && !holds_this_lock &&
+                                   queue_.claims_.has_conflict(lock_, [this](const Waiter* other) {
+                                     return other->priority_ < priority_;
+                                   });
   if (!is_claimed_by_older && !queue_.intents_.is_locked(lock_, use_.attempt)) {
     return Verdict::kProceed;
   }

@@ -123,6 +123,26 @@ TEST_F(TransactionTest, LateDuplicatePrepareIsDroppedWhileTheCommitRecordExists)
   EXPECT_EQ(get_attributes(file_).value().link_count, 2);
 }
 
+TEST_F(TransactionTest, RepeatedPrepareDoesNotWaitBehindARequestThatItBlocks) {
+  is_held_ = is_decision;
+  proto::Request request;
+  request.set_group(2);
+  proto::PrepareRequest& prepare = *request.mutable_prepare();
+  prepare.mutable_attempt()->set_home(1);
+  prepare.mutable_priority()->set_time(INT64_MAX);
+  prepare.mutable_step()->set_object(to_underlying(b_));
+  prepare.mutable_step()->mutable_inspect_entry()->set_name("target");
+  prepare.set_is_only_lock(true);
+  ASSERT_TRUE(send(request));
+  const Call& older_lookup = start(make_lookup(b_, "target"));
+  run_for(milliseconds(10));
+  ASSERT_FALSE(older_lookup);
+
+  const Call& repeated_prepare = start(request);
+  run_for(milliseconds(10));
+  EXPECT_TRUE(repeated_prepare.has_value());
+}
+
 TEST_F(TransactionTest, AbortedMkdirFreesItsNumber) {
   const Call& first = start(make_mkdir(a_, "directory", 2));
   const Call& second = start(make_mkdir(a_, "directory", 2));
