@@ -4,8 +4,7 @@ include_directories(${CMAKE_CURRENT_SOURCE_DIR})
 
 add_custom_target(unit_tests)
 
-foreach(directory simulation unit cluster)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
-endforeach()
+add_subdirectory(simulation)
+add_subdirectory(unit)
+add_subdirectory(cluster)
+add_subdirectory(black_box)

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+namespace tetherfs::black_box {
+
+// The wall clock of the test process, so that faults on other hosts can be given in Unix time.
+// Histories are ordered by counters, never by this clock.
+using WallTime = std::chrono::system_clock::time_point;
+
+// What a workload may ask about the faults. Every method is thread-safe.
+class FaultLog {
+ public:
+  virtual ~FaultLog() = default;
+
+  // Whether any fault was in effect at some instant of [start, end].
+  [[nodiscard]] virtual bool overlaps_fault(WallTime start, WallTime end) const = 0;
+  // Whether `server` could exchange no message with a majority of any group throughout
+  // [start, end], so that it must have refused every change and fresh read sent in that interval.
+  [[nodiscard]] virtual bool was_isolated(int server, WallTime start, WallTime end) const = 0;
+  // Whether the daemon of mount `index` was killed at some instant of [start, end]. It is mounted
+  // again at the same path, and descriptors of the old mount fail from then on.
+  [[nodiscard]] virtual bool was_mount_killed(std::size_t index, WallTime start,
+                                              WallTime end) const = 0;
+};
+
+struct WorkloadContext {
+  std::filesystem::path client_config;
+  int server_count = 0;  // Servers are numbered from 1.
+  // Each has its own daemon. While a daemon is being replaced, calls below its path fail.
+  std::vector<std::filesystem::path> mountpoints;
+  std::string directory_name;  // Unused in the root directory. The workload stays below it.
+  std::uint64_t seed = 0;
+  const FaultLog& faults;
+  // Requested once every fault has ended and every server and mount daemon is running.
+  std::stop_token stop;
+};
+
+struct Violation {
+  std::string promise;  // As named in docs/guarantees.md.
+  std::string history;  // The few operations that show it.
+};
+
+struct WorkloadReport {
+  std::map<std::string, std::uint64_t> counts;
+  std::vector<Violation> violations;
+};
+
+// Each workload records and checks calls until `context.stop`, in bounded memory, then verifies
+// that every acknowledged change is still present. It returns at once after a violation.
+[[nodiscard]] WorkloadReport run_library_workload(const WorkloadContext& context);
+[[nodiscard]] WorkloadReport run_mount_workload(const WorkloadContext& context);
+
+}  // namespace tetherfs::black_box
