@@ -1,4 +1,5 @@
 #include <exception>
+#include <string>
 
 #include <CLI/CLI.hpp>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -6,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/planted_bug_option.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -33,6 +35,10 @@ int run_command_line(int argument_count, char** arguments) {
   app.set_version_flag("--version", "tetherfs " TETHERFS_VERSION);
   app.require_subcommand(1);
   add_commands(app);
+#ifdef TETHERFS_PLANTED_BUGS
+  std::string planted_bug_name;
+  add_planted_bug_option(app, planted_bug_name);
+#endif
   set_examples(app, {"tetherfs cluster start /tmp/cluster",
                      "tetherfs mount --config /tmp/cluster/client.toml /mnt/tetherfs",
                      "tetherfs COMMAND --help"});

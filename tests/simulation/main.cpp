@@ -7,7 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <fmt/core.h>
 
-#include "base/planted_bug.h"
+#include "cli/planted_bug_option.h"
 #include "simulation/seed_pool.h"
 
 namespace tetherfs::simulation {
@@ -99,22 +99,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_flag("--require-coverage", arguments.is_coverage_required,
                "Fail unless the seeds together reach each rare situation");
 #ifdef TETHERFS_PLANTED_BUGS
-  static const std::map<std::string, PlantedBug> planted_bugs = {
-      {"no-ancestor-validation", PlantedBug::kNoAncestorValidation},
-      {"read-ignores-intent", PlantedBug::kReadIgnoresIntent},
-      {"no-stored-reply", PlantedBug::kNoStoredReply},
-      {"no-generation-check", PlantedBug::kNoGenerationCheck},
-      {"acknowledge-before-sync", PlantedBug::kAcknowledgeBeforeSync},
-      {"no-chunk-fence", PlantedBug::kNoChunkFence},
-      {"no-lock-fence", PlantedBug::kNoLockFence},
-      {"chunk-acknowledged-before-sync", PlantedBug::kChunkAcknowledgedBeforeSync},
-      {"vote-after-data-loss", PlantedBug::kVoteAfterDataLoss},
-  };
-  CLI::Option* bug =
-      app.add_option("--planted-bug", arguments.planted_bug,
-                     "Enable a bug that the checks must detect")
-          ->check(CLI::IsMember(planted_bugs))
-          ->each([](const std::string& name) { planted_bug = planted_bugs.at(name); });
+  CLI::Option* bug = cli::add_planted_bug_option(app, arguments.planted_bug);
   app.add_option("--expect-violations", arguments.expected_violation_count,
                  "Succeed as soon as this many seeds have a violation, and fail if fewer do")
       ->needs(bug);

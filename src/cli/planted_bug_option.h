@@ -1,0 +1,36 @@
+#pragma once
+
+#ifdef TETHERFS_PLANTED_BUGS
+
+#include <map>
+#include <string>
+
+#include <CLI/CLI.hpp>
+
+#include "base/planted_bug.h"
+
+namespace tetherfs::cli {
+
+// Adds --planted-bug to `app`. Its default is the environment variable TETHERFS_PLANTED_BUG, which
+// also reaches the servers that `tetherfs cluster start` spawns. Stores the chosen name in `name`.
+inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
+  static const std::map<std::string, PlantedBug> planted_bugs = {
+      {"no-ancestor-validation", PlantedBug::kNoAncestorValidation},
+      {"read-ignores-intent", PlantedBug::kReadIgnoresIntent},
+      {"no-stored-reply", PlantedBug::kNoStoredReply},
+      {"no-generation-check", PlantedBug::kNoGenerationCheck},
+      {"acknowledge-before-sync", PlantedBug::kAcknowledgeBeforeSync},
+      {"no-chunk-fence", PlantedBug::kNoChunkFence},
+      {"no-lock-fence", PlantedBug::kNoLockFence},
+      {"chunk-acknowledged-before-sync", PlantedBug::kChunkAcknowledgedBeforeSync},
+      {"vote-after-data-loss", PlantedBug::kVoteAfterDataLoss},
+  };
+  return app.add_option("--planted-bug", name, "Enable a bug that the checks must detect")
+      ->envname("TETHERFS_PLANTED_BUG")
+      ->check(CLI::IsMember(planted_bugs))
+      ->each([](const std::string& value) { planted_bug = planted_bugs.at(value); });
+}
+
+}  // namespace tetherfs::cli
+
+#endif
