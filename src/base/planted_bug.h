@@ -17,6 +17,12 @@ enum class PlantedBug : std::uint8_t {
   kNoLockFence,
   kChunkAcknowledgedBeforeSync,
   kVoteAfterDataLoss,
+  kNoReadBarrier,
+  kNoLogReplay,
+  kNoListingSnapshot,
+  kOpenReportIgnored,
+  kObservedTimeIgnored,
+  kOnlyFirstExtentStored,
 };
 
 #ifdef TETHERFS_PLANTED_BUGS

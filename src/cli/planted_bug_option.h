@@ -24,6 +24,12 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"no-lock-fence", PlantedBug::kNoLockFence},
       {"chunk-acknowledged-before-sync", PlantedBug::kChunkAcknowledgedBeforeSync},
       {"vote-after-data-loss", PlantedBug::kVoteAfterDataLoss},
+      {"no-read-barrier", PlantedBug::kNoReadBarrier},
+      {"no-log-replay", PlantedBug::kNoLogReplay},
+      {"no-listing-snapshot", PlantedBug::kNoListingSnapshot},
+      {"open-report-ignored", PlantedBug::kOpenReportIgnored},
+      {"observed-time-ignored", PlantedBug::kObservedTimeIgnored},
+      {"only-first-extent-stored", PlantedBug::kOnlyFirstExtentStored},
   };
   return app.add_option("--planted-bug", name, "Enable a bug that the checks must detect")
       ->envname("TETHERFS_PLANTED_BUG")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::metadata {
@@ -20,6 +21,7 @@ class HybridClock {
 
   // Ignores a `time` more than the maximum skew ahead, so that one wrong clock does not spread.
   void observe(Timestamp time) {
+    if (is_planted(PlantedBug::kObservedTimeIgnored)) return;
     if (time > latest_ && time <= get_wall_time() + max_skew_) latest_ = time;
   }
 

@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/limits.h"
+#include "base/planted_bug.h"
 #include "protocol/group_placement.h"
 #include "replication/stored_log.h"
 
@@ -131,6 +132,7 @@ runtime::Future<Result<std::any>> GroupReplica::await_entry(LogIndex index) {
 
 Task<Result<void>> GroupReplica::wait_for_read_barrier() {
   if (!is_leading()) co_return Error::kNotLeader;
+  if (is_planted(PlantedBug::kNoReadBarrier)) co_return Result<void>();
   ++shard_.counters.read_barriers;
   barriers_.push_back({*node_.request_read_round(), node_.get_commit_index(),
                        runtime::Promise<Result<void>>(shard_.loop)});

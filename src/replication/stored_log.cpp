@@ -7,6 +7,7 @@
 
 #include "base/big_endian.h"
 #include "base/damage.h"
+#include "base/planted_bug.h"
 #include "storage/record.h"
 #include "tetherfs/result.h"
 
@@ -84,6 +85,7 @@ raft::Node recover_node(ShardContext& shard, GroupId group, ReplicaId replica_id
   // This is the membership at the applied index, and none before that index is ever asked for.
   const proto::Membership membership = read_applied_membership(group, store, initial_membership);
   raft::Log log = make_empty_log(recovered.base, membership);
+  if (is_planted(PlantedBug::kNoLogReplay) && is_partition(group)) recovered.entries.clear();
   for (storage::LogEntry& entry : recovered.entries) log.append(decode_entry(group, entry));
 
   // The store is ahead after a snapshot, or if other members committed entries before this one

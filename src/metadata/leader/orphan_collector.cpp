@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/planted_bug.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {
@@ -15,6 +16,7 @@ OrphanCollector::OrphanCollector(LeaderTerm& term)
     : term_(term), grace_period_(term.shard.get_orphan_grace_period()) {}
 
 void OrphanCollector::handle_report(const proto::ReportOpenRequest& request) {
+  if (is_planted(PlantedBug::kOpenReportIgnored)) return;
   for (const std::uint64_t object : request.objects()) {
     // A client may report any id. Only ids that exist may grow the set beyond the object count.
     if (reported_in_this_period_.size() < term_.state.header->object_count() ||

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/ids.h"
+#include "base/planted_bug.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -59,6 +60,7 @@ void EntryHistory::restore_page(ObjectId directory, std::uint64_t version,
                                 proto::ReadDirectoryReply& page) const {
   if (version == page.version()) return;
   page.set_version(version);
+  if (is_planted(PlantedBug::kNoListingSnapshot)) return;
 
   // The first change to a name at or after `version` holds its state at that version.
   using Key = std::pair<std::uint64_t, std::string_view>;

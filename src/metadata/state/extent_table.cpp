@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/planted_bug.h"
 #include "protocol/extent.h"
 
 namespace tetherfs::metadata {
@@ -60,6 +61,7 @@ void ExtentTable::write(Object& file, const ExtentList& extents, std::uint64_t b
   for (proto::Extent extent : extents) {
     extent.set_offset(base_offset + extent.offset());
     if (extent.length() > 0) place(file, std::move(extent), index);
+    if (is_planted(PlantedBug::kOnlyFirstExtentStored)) return;
   }
 }
 
