@@ -11,6 +11,7 @@ std::size_t HistoryRecorder::record_invocation(std::uint32_t client, Credentials
                       .credentials = std::move(credentials),
                       .call = std::move(call),
                       .invoked_at = next_event_++});
+  if (observer_) observer_(history_.back());
   return history_.size() - 1;
 }
 
@@ -18,6 +19,7 @@ void HistoryRecorder::record_return(std::size_t index, Result<Reply> result) {
   const std::lock_guard lock(mutex_);
   history_[index].result = std::move(result);
   history_[index].returned_at = next_event_++;
+  if (observer_) observer_(history_[index]);
 }
 
 void HistoryRecorder::extend_listing(std::size_t index, const DirectoryPage& page) {

@@ -2,7 +2,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <mutex>
+#include <utility>
 
 #include "verify/history.h"
 
@@ -12,6 +14,12 @@ namespace tetherfs::verify {
 // agrees with real time without reading a clock. Thread-safe.
 class HistoryRecorder {
  public:
+  // Is called once per event, in the order of their indexes, and must not call the recorder.
+  using EventObserver = std::function<void(const Operation&)>;
+
+  HistoryRecorder() = default;
+  explicit HistoryRecorder(EventObserver observer) : observer_(std::move(observer)) {}
+
   // Call before the request is sent. Returns the operation's index in the history.
   std::size_t record_invocation(std::uint32_t client, Credentials credentials, Call call);
   // Call after the result has arrived.
@@ -24,6 +32,7 @@ class HistoryRecorder {
   [[nodiscard]] std::size_t get_operation_count() const;
 
  private:
+  EventObserver observer_;
   mutable std::mutex mutex_;
   History history_;
   EventIndex next_event_ = 0;

@@ -19,6 +19,9 @@ struct WorkloadOptions {
   double unprivileged_probability = 0;
   double short_timeout_probability = 0;
   double large_content_probability = 0;
+  // The workload stays within this directory. The path has no trailing slash.
+  ObjectId root_id = kRootId;
+  std::string root_path;
 };
 
 // What one seed runs. The faults and the operation mix are drawn by their own classes.

@@ -10,12 +10,14 @@ constexpr double kMismatchProbability = 0.06;
 
 }  // namespace
 
-TreeHints::TreeHints(Random& random, std::uint32_t name_count, unsigned object_number_bits)
+TreeHints::TreeHints(Random& random, ObjectId root_id, std::uint32_t name_count,
+                     unsigned object_number_bits)
     : random_(random),
+      root_id_(root_id),
       name_count_(name_count),
       object_number_bits_(object_number_bits),
-      seen_ids_{kRootId},
-      ids_by_number_{{get_number(kRootId), {kRootId}}} {}
+      seen_ids_{root_id_},
+      ids_by_number_{{get_number(root_id_), {root_id_}}} {}
 
 void TreeHints::set_entry(const EntryKey& key, ObjectId id, ObjectType type) {
   if (key.name == kReservedName) return;
@@ -56,13 +58,13 @@ std::string TreeHints::choose_name() {
 }
 
 ObjectId TreeHints::choose_directory() {
-  return random_.generate_bool(0.15) ? kRootId : choose_object(ObjectType::kDirectory);
+  return random_.generate_bool(0.15) ? root_id_ : choose_object(ObjectType::kDirectory);
 }
 
 ObjectId TreeHints::choose_object(std::optional<ObjectType> type) {
   if (random_.generate_bool(kMismatchProbability)) return random_.choose_element(seen_ids_);
   const std::vector<EntryHint> entries = list_entries(type);
-  if (entries.empty()) return kRootId;
+  if (entries.empty()) return root_id_;
   const ObjectId id = random_.choose_element(entries).id;
   if (!random_.generate_bool(kMismatchProbability)) return id;
   // Any generation of the object's number.

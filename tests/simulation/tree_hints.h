@@ -35,7 +35,8 @@ struct EntryHint {
 // choice of arguments towards existing names; no check depends on it.
 class TreeHints {
  public:
-  TreeHints(Random& random, std::uint32_t name_count, unsigned object_number_bits);
+  TreeHints(Random& random, ObjectId root_id, std::uint32_t name_count,
+            unsigned object_number_bits);
 
   void set_entry(const EntryKey& key, ObjectId id, ObjectType type);
   void remove_entry(const EntryKey& key) { entries_.erase(key); }
@@ -63,6 +64,7 @@ class TreeHints {
   [[nodiscard]] ObjectNumber get_number(ObjectId id) const;
 
   Random& random_;
+  ObjectId root_id_;
   std::uint32_t name_count_;
   unsigned object_number_bits_;
   std::map<EntryKey, EntryHint> entries_;

@@ -28,7 +28,7 @@ Task<void> run_concurrently(runtime::EventLoop& loop, Task<void> first, Task<voi
 Workload::Workload(Random& random, const Configuration& configuration)
     : random_(random),
       options_(configuration.workload),
-      hints_(random, options_.name_count,
+      hints_(random, options_.root_id, options_.name_count,
              configuration.cluster_map.parameters().object_number_bits()) {
   const std::pair<Scenario, int> base_weights[] = {
       {&Workload::create_random_file, 4},
@@ -205,7 +205,7 @@ Task<void> Workload::list_random_directory(Session session) {
 }
 
 Task<void> Workload::lookup_random_path(Session session) {
-  std::string path;
+  std::string path = options_.root_path;
   for (int depth = random_.generate_between(1, 3); depth > 0; --depth) {
     path += "/" + hints_.choose_name();
   }
@@ -355,7 +355,8 @@ Task<void> Workload::rename_entry(Session session, EntryKey source, EntryKey tar
 
 Task<void> Workload::move_entries(Session session, std::vector<EntryKey> keys) {
   for (const EntryKey& key : keys) {
-    const EntryKey target{random_.choose_value({kRootId, key.directory}), hints_.choose_name()};
+    const EntryKey target{random_.choose_value({options_.root_id, key.directory}),
+                          hints_.choose_name()};
     co_await rename_entry(session, key, target, RenameMode::kReplace);
   }
 }
