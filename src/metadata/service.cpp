@@ -34,7 +34,11 @@ class PartitionReplica final : public Partition {
     const auto command = parse_record<proto::PartitionCommand>(command_bytes);
     shard_.clock.observe(protocol::decode_time(command.time()));
     AppliedCommand applied = apply_command(state_, index, command);
-    if (leader_) leader_->on_command_applied(applied);
+    const std::uint64_t recycled_count = state_.objects.take_recycled_count();
+    if (leader_) {
+      shard_.counters.numbers_recycled += recycled_count;
+      leader_->on_command_applied(applied);
+    }
     return std::move(applied.outcome);
   }
 
@@ -112,6 +116,7 @@ class ShardService final : public Service {
             {"lock_waits", counters.lock_waits},
             {"intent_inquiries", counters.intent_inquiries},
             {"orphans_collected", counters.orphans_collected},
+            {"numbers_recycled", counters.numbers_recycled},
             {"sessions_expired", counters.sessions_expired},
             {"leases_expired", counters.leases_expired},
             {"writes_of_collected_chunks", counters.writes_of_collected_chunks},

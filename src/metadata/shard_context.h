@@ -29,6 +29,7 @@ struct Counters {
   std::uint64_t lock_waits = 0;
   std::uint64_t intent_inquiries = 0;
   std::uint64_t orphans_collected = 0;
+  std::uint64_t numbers_recycled = 0;
   std::uint64_t sessions_expired = 0;
   std::uint64_t leases_expired = 0;
   std::uint64_t writes_of_collected_chunks = 0;

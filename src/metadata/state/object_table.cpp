@@ -69,6 +69,8 @@ Result<ObjectId> ObjectTable::allocate() {
   });
   if (!is_free) return Error::kConflict;
 
+  // Serials start at 1, so the serial `number_count` is the first to use number 0.
+  if (serial > number_count) ++recycled_count_;
   const ObjectId id = make_object_id(partition_, serial);
   store_.declare_row_empty(get_row(id));
   return id;

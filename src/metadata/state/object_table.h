@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/ids.h"
 #include "metadata/state/header.h"
@@ -27,6 +28,8 @@ class ObjectTable {
   // with that id in the same command. Error::kConflict means that the search reached its bound and
   // that another command will continue it.
   Result<ObjectId> allocate();
+  // Returns how many numbers `allocate` has issued again since the last call. It is not replicated.
+  std::uint64_t take_recycled_count() { return std::exchange(recycled_count_, 0); }
   // Frees the number of an object whose row has no other cell.
   void erase(ObjectId id);
 
@@ -43,6 +46,7 @@ class ObjectTable {
   Header& header_;
   GroupId partition_;
   unsigned number_bits_;
+  std::uint64_t recycled_count_ = 0;
 };
 
 }  // namespace tetherfs::metadata
