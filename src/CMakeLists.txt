@@ -27,7 +27,7 @@ add_layer(server tetherfs_chunk tetherfs_control tetherfs_metadata)
 add_layer(client tetherfs_rpc)
 add_layer(mount tetherfs_client PkgConfig::fuse3)
 add_layer(verify tetherfs_client)
-add_layer(bench tetherfs_client tetherfs_verify)
+add_layer(bench tetherfs_client tetherfs_control tetherfs_verify)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(tetherfs ${cli_sources})

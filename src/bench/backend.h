@@ -12,7 +12,9 @@
 
 #include <tl/expected.hpp>
 
+#include "base/ids.h"
 #include "runtime/asio_event_loop.h"
+#include "tetherfs/client.h"
 #include "tetherfs/task.h"
 #include "tetherfs/types.h"
 
@@ -74,6 +76,10 @@ struct Failure {
   std::string_view message;
 };
 
+[[nodiscard]] inline Failure to_failure(Error error) {
+  return {.error_number = to_errno(error), .message = get_message(error)};
+}
+
 template <typename T>
 using Answer = tl::expected<T, Failure>;
 
@@ -96,11 +102,25 @@ class SequentialReader {
   virtual Task<Answer<std::string>> read(std::uint32_t length) = 0;
 };
 
+// The client library behind a Backend, for calls that POSIX does not have.
+class Library {
+ public:
+  virtual ~Library() = default;
+
+  [[nodiscard]] virtual Client& get_client() = 0;
+  // Returns another client, which sends every request to `server`.
+  [[nodiscard]] virtual Client& get_pinned_client(ServerId server) = 0;
+  [[nodiscard]] virtual const Context& get_context() const = 0;
+};
+
 // The calls that workloads make, as one client of some file system. Symbolic links are never
 // followed. A Task is awaited on the backend's event loop, and its arguments outlive it.
 class Backend {
  public:
   virtual ~Backend() = default;
+
+  // Returns null on a mount.
+  [[nodiscard]] virtual Library* get_library() { return nullptr; }
 
   virtual Task<Answer<Status>> get_status(const Location& location) = 0;
   virtual Task<Answer<FileData>> read_file(const Location& location) = 0;

@@ -75,6 +75,27 @@ Task<void> create_checked_directory(Backend& backend, Location location, Directo
   directory.path = location.get_path();
 }
 
+Task<void> create_placed_directory(Backend& backend, Location location, std::uint32_t partition,
+                                   Directory& directory) {
+  Library& library = *backend.get_library();
+  const auto attributes = co_await library.get_client().create_directory(
+      library.get_context(), location.directory->id, location.name,
+      {.mode = kDirectoryMode, .partition = partition});
+  directory.id = expect_success(location, attributes).id;
+  directory.path = location.get_path();
+}
+
+Task<void> extend_directory_chain(Backend& backend, std::vector<Directory>& chain,
+                                  std::size_t length) {
+  constexpr std::size_t kLevelsPerPartition = 4;
+  while (chain.size() < length) {
+    Directory directory;
+    co_await create_placed_directory(backend, {&chain.back(), "level"},
+                                     chain.size() / kLevelsPerPartition, directory);
+    chain.push_back(std::move(directory));
+  }
+}
+
 std::string generate_content(std::uint64_t seed, std::size_t size) {
   constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
   ContentGenerator generator(seed);

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include <fmt/format.h>
 
@@ -34,6 +35,11 @@ T expect_success(const Location& location, Answer<T> answer) {
   if constexpr (!std::is_void_v<T>) return std::move(*answer);
 }
 
+template <typename T>
+T expect_success(const Location& location, Result<T> result) {
+  return expect_success<T>(location, std::move(result).map_error(to_failure));
+}
+
 Listing expect_listing(const Directory& directory, Answer<Listing> answer);
 void expect_not_found(const Location& location, const Answer<Status>& answer);
 void expect_id(const Location& location, ObjectId actual, ObjectId expected);
@@ -46,6 +52,15 @@ void expect_content(const Location& location, std::string_view actual, std::stri
 
 // Creates the directory `location` and stores its id and path in `directory`.
 Task<void> create_checked_directory(Backend& backend, Location location, Directory& directory);
+
+// As create_checked_directory, in `partition` modulo the partition count. Needs the library.
+Task<void> create_placed_directory(Backend& backend, Location location, std::uint32_t partition,
+                                   Directory& directory);
+
+// Appends nested directories to `chain` until it has `length` elements. Every fourth one is in the
+// next partition. Needs the library.
+Task<void> extend_directory_chain(Backend& backend, std::vector<Directory>& chain,
+                                  std::size_t length);
 
 // Returns pseudorandom bytes. From 8 bytes on, different seeds give different content.
 [[nodiscard]] std::string generate_content(std::uint64_t seed, std::size_t size);

@@ -72,9 +72,14 @@ struct ClientPool::LoopThread {
 };
 
 ClientPool::ClientPool(const BackendFactory& create_backend, std::size_t client_count,
-                       std::size_t thread_count)
-    : threads_(std::min(thread_count, client_count)) {
+                       std::size_t thread_count, std::size_t max_backend_count)
+    : threads_(std::min({thread_count, client_count, max_backend_count})) {
   for (std::size_t index = 0; index < client_count; ++index) {
+    if (index >= max_backend_count) {
+      clients_.push_back(clients_[index % max_backend_count]);
+      clients_.back().index = index;
+      continue;
+    }
     const std::size_t thread_index = index % threads_.size();
     LoopThread& thread = threads_[thread_index];
     clients_.push_back({.index = index,

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <vector>
 
@@ -13,9 +14,9 @@ namespace tetherfs::bench {
 struct ClientContext {
   std::size_t index = 0;
   std::size_t thread_index = 0;
-  std::unique_ptr<Backend> backend;
+  std::shared_ptr<Backend> backend;
   // A second client of the file system, or the next mount, to check what `backend` has written.
-  std::unique_ptr<Backend> observer;
+  std::shared_ptr<Backend> observer;
   runtime::EventLoop& loop;
 };
 
@@ -23,8 +24,11 @@ struct ClientContext {
 // all their tasks have finished. If a Violation escaped a task, they then throw a SetupError.
 class ClientPool {
  public:
+  static constexpr std::size_t kUnlimited = std::numeric_limits<std::size_t>::max();
+
+  // If there are more clients than `max_backend_count`, they share backends in rotation.
   ClientPool(const BackendFactory& create_backend, std::size_t client_count,
-             std::size_t thread_count);
+             std::size_t thread_count, std::size_t max_backend_count = kUnlimited);
   ClientPool(const ClientPool&) = delete;
   ClientPool& operator=(const ClientPool&) = delete;
   ~ClientPool();

@@ -17,11 +17,13 @@ runtime::Duration get_scheduled_start(std::uint64_t sequence, double rate) {
 }
 
 // Returns whether the client may continue.
-Task<bool> run_operation(runtime::EventLoop& loop, Operation operation, OperationTimes times,
-                         const ClientSchedule& share, Statistics& statistics) {
+Task<bool> run_operation(runtime::EventLoop& loop, const WorkloadClient& client,
+                         Operation operation, OperationTimes times, const ClientSchedule& share,
+                         Statistics& statistics) {
   try {
     co_await operation.task;
     times.finished = loop.get_monotonic_time() - share.start_time;
+    client.classify_operation(operation);
     statistics.record_operation(operation.name, operation.rename, times);
     statistics.byte_count += operation.byte_count;
     co_return true;
@@ -46,9 +48,10 @@ Task<void> drive_client(runtime::EventLoop& loop, WorkloadClient& client, Client
        sequence < schedule.operation_limit && !client.is_finished();
        sequence += share.client_count) {
     OperationTimes times{.started = get_elapsed()};
-    times.scheduled = schedule.rate ? get_scheduled_start(sequence, *schedule.rate) : times.started;
-    if (times.scheduled >= schedule.duration) break;
-    if (times.started >= schedule.duration) {
+    times.scheduled = schedule.rate ? share.offset + get_scheduled_start(sequence, *schedule.rate)
+                                    : times.started;
+    if (times.scheduled - share.offset >= schedule.duration) break;
+    if (times.started - share.offset >= schedule.duration) {
       statistics.record_unstarted(times.started - times.scheduled);
       continue;
     }
@@ -57,14 +60,14 @@ Task<void> drive_client(runtime::EventLoop& loop, WorkloadClient& client, Client
       times.started = get_elapsed();
     }
 
-    const bool may_continue = co_await run_operation(loop, client.generate_operation(times.started),
-                                                     times, share, statistics);
+    const bool may_continue = co_await run_operation(
+        loop, client, client.generate_operation(times.started), times, share, statistics);
     if (!may_continue) co_return;
   }
   if (std::optional<Operation> operation = client.generate_final_operation()) {
     const runtime::Duration elapsed = get_elapsed();
-    co_await run_operation(loop, std::move(*operation), {.scheduled = elapsed, .started = elapsed},
-                           share, statistics);
+    co_await run_operation(loop, client, std::move(*operation),
+                           {.scheduled = elapsed, .started = elapsed}, share, statistics);
   }
 }
 

@@ -27,6 +27,7 @@ struct ClientSchedule {
   runtime::MonotonicTime start_time;
   std::size_t client_index = 0;
   std::size_t client_count = 1;
+  runtime::Duration offset{};  // From `start_time` to the start of the schedule.
 };
 
 // Runs the operations of `client` on `loop` and records them in `statistics`.

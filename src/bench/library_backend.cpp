@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <map>
 #include <utility>
 
 #include "base/ids.h"
@@ -12,10 +13,6 @@
 
 namespace tetherfs::bench {
 namespace {
-
-Failure to_failure(Error error) {
-  return {.error_number = to_errno(error), .message = get_message(error)};
-}
 
 template <typename T>
 tl::unexpected<Failure> get_failure(const Result<T>& result) {
@@ -67,14 +64,18 @@ class LibraryFile final : public SequentialWriter, public SequentialReader {
   std::uint64_t offset_ = 0;
 };
 
-class LibraryBackend final : public Backend {
+class LibraryBackend final : public Backend, private Library {
  public:
   LibraryBackend(runtime::AsioEventLoop& loop, std::shared_ptr<runtime::TlsContext> key,
-                 const client::ClientConfig& config, const LibraryOptions& options)
-      : network_(loop, std::move(key)),
-        client_(client::create_client(loop, network_, config)),
+                 client::ClientConfig config, const LibraryOptions& options)
+      : loop_(loop),
+        config_(std::move(config)),
+        network_(loop, std::move(key)),
+        client_(client::create_client(loop, network_, config_)),
         context_{.credentials = {.uid = geteuid(), .gid = getegid()}, .timeout = options.timeout},
         uses_paths_(options.uses_paths) {}
+
+  Library* get_library() override { return this; }
 
   Task<Answer<Status>> get_status(const Location& location) override {
     const ObjectId directory = co_await resolve_directory(*location.directory);
@@ -186,6 +187,19 @@ class LibraryBackend final : public Backend {
   }
 
  private:
+  Client& get_client() override { return *client_; }
+
+  Client& get_pinned_client(ServerId server) override {
+    std::unique_ptr<Client>& client = pinned_clients_[server];
+    if (!client) {
+      client =
+          client::create_client(loop_, network_, config_, {.pinned_server = to_underlying(server)});
+    }
+    return *client;
+  }
+
+  [[nodiscard]] const Context& get_context() const override { return context_; }
+
   Task<Answer<ObjectId>> write_buffered(const Attributes& attributes, const std::string& content) {
     LibraryFile file(*client_, context_, attributes);
     Answer<void> answer = co_await file.write(content);
@@ -214,8 +228,11 @@ class LibraryBackend final : public Backend {
     co_return co_await client_->lookup_entry(context_, directory, location.name);
   }
 
+  runtime::EventLoop& loop_;
+  client::ClientConfig config_;
   runtime::TcpNetwork network_;
   std::unique_ptr<Client> client_;
+  std::map<ServerId, std::unique_ptr<Client>> pinned_clients_;
   Context context_;
   bool uses_paths_;
 };

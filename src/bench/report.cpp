@@ -1,5 +1,8 @@
 #include "bench/report.h"
 
+#include <algorithm>
+#include <variant>
+
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
@@ -64,7 +67,8 @@ std::string format_json_report(const BenchmarkOptions& options, const BenchmarkR
   const RenameCounts& renames = statistics.renames;
   Json report = {
       {"workload", options.workload_type.name},
-      {"clients", options.workload.client_count},
+      {"clients", std::min(options.workload.client_count, options.max_backend_count)},
+      {"in_flight", options.workload.client_count},
       {"seed", options.workload.seed},
       {"directory", result.directory},
       {"seconds", to_seconds(statistics.elapsed)},
@@ -94,6 +98,10 @@ std::string format_json_report(const BenchmarkOptions& options, const BenchmarkR
     report["cross_partition_rename_share"] = get_ratio(renames.cross_partition, renames.total);
     report["server_cpu_us_per_op"] = get_cpu_microseconds_per_operation(result);
   }
+  for (const Figure& figure : result.figures) {
+    std::visit([&](auto value) { report[figure.name] = value; }, figure.value);
+  }
+  if (!result.warnings.empty()) report["warnings"] = result.warnings;
   if (!statistics.timeline.empty()) report["timeline"] = format_timeline(statistics);
   return report.dump(2) + '\n';
 }
@@ -124,6 +132,10 @@ std::string format_text_report(const BenchmarkResult& result) {
         "servers        {:.1f} us of CPU per operation, {:.0f}% of renames across partitions\n",
         get_cpu_microseconds_per_operation(result),
         100 * get_ratio(statistics.renames.cross_partition, statistics.renames.total));
+  }
+  for (const Figure& figure : result.figures) {
+    std::visit([&](auto value) { report += fmt::format("{:<30} {}\n", figure.name, value); },
+               figure.value);
   }
   runtime::Duration start{};
   for (const TimelineInterval& interval : statistics.timeline) {

@@ -7,8 +7,10 @@
 #include <functional>
 
 #include "base/ids.h"
+#include "bench/measurement.h"
 #include "bench/mix/mix.h"
 #include "bench/publish/publish.h"
+#include "bench/rename_race/rename_race.h"
 #include "bench/stream/stream.h"
 
 namespace tetherfs::bench {
@@ -20,9 +22,18 @@ constexpr auto kWorkloadTypes = std::to_array<WorkloadType>({
     {"mix", create_mix_workload},
     {"publish", create_publish_workload},
     {"stream", create_stream_workload, 4, kMaxFileBytes},
+    {.name = "rename-race",
+     .create = create_rename_race_workload,
+     .default_client_count = 200,
+     .default_concurrency = 2000,
+     .needs_library = true},
 });
 
 }  // namespace
+
+void Workload::measure(Measurement& measurement, const WorkloadClients& clients) {
+  measurement.run_on_schedule(clients);
+}
 
 std::size_t WorkloadOptions::get_project_count() const {
   return (client_count + kClientsPerProject - 1) / kClientsPerProject;

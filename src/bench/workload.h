@@ -2,15 +2,18 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <initializer_list>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/limits.h"
 #include "bench/backend.h"
 #include "bench/client_pool.h"
+#include "rpc/router.h"
 
 namespace tetherfs::bench {
 
@@ -43,11 +46,17 @@ class WorkloadClient {
   // The caller awaits the result before it calls again. `elapsed` is the time since the start of
   // the measurement.
   virtual Operation generate_operation(runtime::Duration elapsed) = 0;
+  // Runs after the operation's task has succeeded. Changes what depends on the answer.
+  virtual void classify_operation(Operation& /*operation*/) const {}
   // Returns whether generate_operation has nothing left.
   [[nodiscard]] virtual bool is_finished() const { return false; }
   // Returns an operation that is measured after the client's last one, however its schedule ended.
   virtual std::optional<Operation> generate_final_operation() { return std::nullopt; }
 };
+
+using WorkloadClients = std::vector<std::unique_ptr<WorkloadClient>>;
+
+class Measurement;
 
 // The state that the clients of one run share.
 class Workload {
@@ -58,20 +67,25 @@ class Workload {
   virtual void preload(ClientPool& pool, const Directory& root) = 0;
   // Called after preload. The workload and `context` outlive the result.
   [[nodiscard]] virtual std::unique_ptr<WorkloadClient> create_client(ClientContext& context) = 0;
-  // A workload that measures bandwidth returns a client for each context. These start when all
-  // clients of create_client have ended, and run without a schedule until they are finished.
-  [[nodiscard]] virtual std::unique_ptr<WorkloadClient> create_reader(ClientContext& /*context*/) {
-    return nullptr;
-  }
+  // Runs the measured phases. The default is `clients` on the schedule.
+  virtual void measure(Measurement& measurement, const WorkloadClients& clients);
+  // Checks the final state and adds the workload's own figures. Its calls are not measured.
+  virtual void verify(Measurement& /*measurement*/) {}
   // Runs after the measurement, with the location of `root`. Throws Violation.
   virtual Task<void> clean_up(Backend& /*backend*/, const Location& /*root*/) { co_return; }
 };
 
+inline constexpr std::size_t kDefaultClientCount = 64;
+
 struct WorkloadOptions {
-  std::size_t client_count = 64;
+  std::size_t client_count = kDefaultClientCount;
   std::size_t file_count = 100'000;
   std::optional<std::size_t> content_bytes;  // Empty selects the workload's default.
   std::uint64_t seed = 0;
+  // Makes a server fail. Throws SetupError. May be empty.
+  std::function<void()> inject_fault;
+  // The placement map at the start of the run. Set if the workload needs the library.
+  rpc::SharedClusterMap cluster_map;
 
   // Clients form projects of at most 50 consecutive indexes.
   [[nodiscard]] std::size_t get_project_count() const;
@@ -83,8 +97,12 @@ struct WorkloadOptions {
 struct WorkloadType {
   std::string_view name;
   std::unique_ptr<Workload> (*create)(const WorkloadOptions& options);
-  std::size_t default_client_count = WorkloadOptions().client_count;
+  std::size_t default_client_count = kDefaultClientCount;
   std::size_t max_content_bytes = kMaxReadFileBytes;
+  // Operations in flight over all clients, if that is more than one per client.
+  std::size_t default_concurrency = 0;
+  bool needs_library = false;
+  bool injects_fault = false;
 };
 
 // Returns every registered workload.

@@ -1,9 +1,6 @@
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <chrono>
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <optional>
 #include <random>
@@ -22,6 +19,7 @@
 #include "cli/cluster_health.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "runtime/descriptor_limit.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -32,6 +30,7 @@ struct BenchArguments {
   std::vector<std::filesystem::path> mount_points;
   bench::WorkloadOptions workload{.seed = std::random_device()()};
   std::optional<std::size_t> client_count;
+  std::optional<std::size_t> concurrency;
   bench::Schedule schedule;
   double seconds = 10;
   double timeout_seconds = 60;
@@ -39,30 +38,6 @@ struct BenchArguments {
   unsigned timeline_milliseconds = 0;
   bool uses_paths = false;
   bool is_json = false;
-};
-
-// Sums the CPU time that the servers spend between calls. For a server that exits, the time since
-// its last sample is lost.
-class ServerCpuMeter {
- public:
-  explicit ServerCpuMeter(client::ClientConfig config) : config_(std::move(config)) {}
-
-  std::chrono::microseconds operator()() {
-    for (const ServerHealth& server : collect_cluster_health(config_).servers) {
-      if (server.error) continue;
-      const std::chrono::microseconds sample(server.status.process_cpu_microseconds());
-      auto& previous = samples_.try_emplace(server.info.id(), sample).first->second;
-      const bool has_restarted = sample < previous;
-      total_ += has_restarted ? sample : sample - previous;
-      previous = sample;
-    }
-    return total_;
-  }
-
- private:
-  client::ClientConfig config_;
-  std::map<std::uint32_t, std::chrono::microseconds> samples_;
-  std::chrono::microseconds total_{};
 };
 
 std::chrono::milliseconds to_duration(double seconds) {
@@ -77,8 +52,10 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
       .schedule = arguments.schedule,
       .thread_count = arguments.thread_count,
       .timeline_interval = std::chrono::milliseconds(arguments.timeline_milliseconds)};
-  options.workload.client_count =
+  options.max_backend_count =
       arguments.client_count.value_or(options.workload_type.default_client_count);
+  options.workload.client_count = arguments.concurrency.value_or(
+      std::max(options.max_backend_count, options.workload_type.default_concurrency));
   options.schedule.duration = to_duration(arguments.seconds);
   options.on_preloaded = [&arguments](const std::string& directory) {
     fmt::print(stderr, "Measuring {} in {} with seed {}\n", arguments.workload_name, directory,
@@ -86,7 +63,7 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
   };
   if (arguments.config_path) {
     const client::ClientConfig config = client::load_client_config(*arguments.config_path);
-    options.sample_server_cpu = ServerCpuMeter(config);
+    options.collect_cluster_health = [config] { return collect_cluster_health(config); };
     options.create_backend = bench::make_library_factory(
         config,
         {.uses_paths = arguments.uses_paths, .timeout = to_duration(arguments.timeout_seconds)});
@@ -103,13 +80,13 @@ int run_bench(const BenchArguments& arguments) {
     print_error("bench requires --config or --mount");
     return kExitUsage;
   }
-  // Every client connects to every shard, which exceeds the usual soft limit of 1,024.
-  rlimit descriptor_limit{};
-  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  runtime::raise_descriptor_limit();
 
   const bench::BenchmarkOptions options = make_options(arguments);
+  if (options.workload_type.needs_library && !arguments.mount_points.empty()) {
+    print_error(fmt::format("--mount: {} runs only through the library", arguments.workload_name));
+    return kExitUsage;
+  }
   if (const std::size_t limit = options.workload_type.max_content_bytes;
       options.workload.content_bytes > limit) {
     print_error(
@@ -119,6 +96,7 @@ int run_bench(const BenchArguments& arguments) {
   const bench::BenchmarkResult result = bench::run_benchmark(options);
   fmt::print("{}", arguments.is_json ? bench::format_json_report(options, result)
                                      : bench::format_text_report(result));
+  for (const std::string& warning : result.warnings) print_error("warning: " + warning);
   for (const std::string& description : result.statistics.violation_descriptions) {
     print_error("violation: " + escape_name(description));
   }
@@ -136,7 +114,7 @@ CLI::Option* add_number_option(CLI::App& command, const char* name, Value& value
 void add_load_options(CLI::App& command, BenchArguments& arguments) {
   bench::WorkloadOptions& workload = arguments.workload;
   add_number_option(command, "--clients", arguments.client_count, 1, 1e5,
-                    "Clients, each with one operation in flight; default 64, or 4 for stream");
+                    "Clients; default 64, 4 for stream, 200 for rename-race and handle-storm");
   add_number_option(command, "--seconds", arguments.seconds, 0.001, 1e7,
                     "Duration of the measurement")
       ->capture_default_str();
@@ -144,7 +122,7 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
                     "End earlier, after this many operations");
   add_number_option(command, "--rate", arguments.schedule.rate, 0.001, 1e8,
                     "Start this many operations per second, instead of one per answer");
-  add_number_option(command, "--files", workload.file_count, 1, 1e10, "Files that mix preloads")
+  add_number_option(command, "--files", workload.file_count, 1, 1e10, "Files to preload")
       ->capture_default_str();
   add_number_option(
       command, "--content-bytes", workload.content_bytes, 0, kMaxFileBytes,
@@ -169,6 +147,9 @@ void add_target_options(CLI::App& command, BenchArguments& arguments) {
   command.add_flag("--paths", arguments.uses_paths, "Library: use full paths, as mounts do");
   add_number_option(command, "--threads", arguments.thread_count, 1, 1024,
                     "Library: event loops; default half of the cores")
+      ->excludes(mount);
+  add_number_option(command, "--in-flight", arguments.concurrency, 1, 1e5,
+                    "Library: operations in flight; default one per client, 2000 for rename-race")
       ->excludes(mount);
   add_number_option(command, "--timeout-seconds", arguments.timeout_seconds, 0.001, 1e6,
                     "Library: how long a call retries before it is a violation")

@@ -1,7 +1,6 @@
 #include "server/daemon.h"
 
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -23,6 +22,7 @@
 #include "base/damage.h"
 #include "protocol/cluster_map.h"
 #include "runtime/asio_event_loop.h"
+#include "runtime/descriptor_limit.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
 #include "runtime/thread_executor.h"
@@ -43,14 +43,6 @@ constexpr timespec kSpaceCheckInterval{.tv_nsec = 100'000'000};
 void configure_logging(spdlog::level::level_enum level) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %v");
   spdlog::set_level(level);
-}
-
-// Each connection needs a descriptor, and the usual soft limit is 1,024.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // Threads inherit the mask, so only sigtimedwait receives these signals.
@@ -197,7 +189,7 @@ class Threads {
 
 void run_daemon(const ServerConfig& config) {
   configure_logging(config.log_level);
-  raise_descriptor_limit();
+  runtime::raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
   const sigset_t termination_signals = block_termination_signals();
 

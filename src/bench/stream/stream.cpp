@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "bench/checks.h"
+#include "bench/measurement.h"
 
 namespace tetherfs::bench {
 namespace {
@@ -133,11 +134,19 @@ class StreamWorkload final : public Workload {
   }
 
   std::unique_ptr<WorkloadClient> create_client(ClientContext& context) override {
+    readers_.push_back(std::make_unique<StreamReader>(*context.observer, files_[context.index]));
     return std::make_unique<StreamWriter>(*context.backend, files_[context.index]);
   }
 
-  std::unique_ptr<WorkloadClient> create_reader(ClientContext& context) override {
-    return std::make_unique<StreamReader>(*context.observer, files_[context.index]);
+  void measure(Measurement& measurement, const WorkloadClients& writers) override {
+    BenchmarkResult& result = measurement.get_result();
+    const Statistics& statistics = result.statistics;
+    measurement.run_on_schedule(writers);
+    const Transfer write{.byte_count = statistics.byte_count, .duration = statistics.elapsed};
+    measurement.run_to_completion(readers_);
+    result.bandwidth = {.write = write,
+                        .read = {.byte_count = statistics.byte_count - write.byte_count,
+                                 .duration = statistics.elapsed - write.duration}};
   }
 
   Task<void> clean_up(Backend& backend, const Location& root) override {
@@ -151,6 +160,7 @@ class StreamWorkload final : public Workload {
   WorkloadOptions options_;
   Directory root_;
   std::vector<StreamFile> files_;
+  WorkloadClients readers_;
 };
 
 }  // namespace

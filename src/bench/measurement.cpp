@@ -1,0 +1,86 @@
+#include "bench/measurement.h"
+
+#include <mutex>
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "bench/checks.h"
+
+namespace tetherfs::bench {
+namespace {
+
+Task<void> run_check(Task<void> task, std::string_view name, std::mutex& mutex,
+                     Measurement& measurement) {
+  try {
+    co_await task;
+  } catch (const Violation& violation) {
+    const std::scoped_lock lock(mutex);
+    measurement.add_violation(fmt::format("{} {}", name, violation.what()));
+  }
+}
+
+}  // namespace
+
+Measurement::Measurement(ClientPool& pool, ClusterMeter* meter, const Schedule& schedule,
+                         BenchmarkResult& result)
+    : pool_(pool), meter_(meter), schedule_(schedule), result_(result) {
+  if (meter_ != nullptr) initial_usage_ = sample_usage();
+  start_time_ = std::chrono::steady_clock::now();
+}
+
+void Measurement::run_on_schedule(const WorkloadClients& clients) {
+  run_clients(clients, schedule_);
+}
+
+void Measurement::run_to_completion(const WorkloadClients& clients) {
+  run_clients(clients, {.duration = runtime::Duration::max()});
+}
+
+void Measurement::run_clients(const WorkloadClients& clients, const Schedule& schedule) {
+  std::vector<Statistics> thread_statistics(
+      pool_.get_thread_count(), {.timeline_interval = result_.statistics.timeline_interval});
+  const runtime::Duration offset = get_elapsed();
+  pool_.run_on_each_client(
+      [&](ClientContext& context) {
+        return drive_client(context.loop, *clients[context.index],
+                            {.schedule = schedule,
+                             .start_time = start_time_,
+                             .client_index = context.index,
+                             .client_count = clients.size(),
+                             .offset = offset},
+                            thread_statistics[context.thread_index]);
+      },
+      [this] {
+        if (meter_ != nullptr) meter_->sample();
+      });
+  for (const Statistics& statistics : thread_statistics) result_.statistics.merge(statistics);
+}
+
+void Measurement::run_checks(
+    std::string_view name, std::size_t item_count,
+    const std::function<Task<void>(Backend&, std::size_t index)>& create_task) {
+  std::mutex mutex;
+  pool_.run_pipelined(item_count, [&](Backend& backend, std::size_t index) {
+    return run_check(create_task(backend, index), name, mutex, *this);
+  });
+}
+
+ClusterUsage Measurement::sample_usage() {
+  meter_->sample();
+  return meter_->get_total().subtract(initial_usage_);
+}
+
+void Measurement::add_figure(std::string name, decltype(Figure::value) value) {
+  result_.figures.push_back({std::move(name), value});
+}
+
+void Measurement::add_violation(std::string description) {
+  result_.statistics.record_violation(std::move(description), {});
+}
+
+runtime::Duration Measurement::get_elapsed() const {
+  return std::chrono::steady_clock::now() - start_time_;
+}
+
+}  // namespace tetherfs::bench
