@@ -2,10 +2,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <queue>
 #include <string_view>
 #include <utility>
+#include <vector>
 
-#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include "simulation/runtime/random.h"
@@ -16,7 +17,13 @@ namespace tetherfs::simulation {
 // Events with equal times run in the order of scheduling.
 class Scheduler {
  public:
-  using EventId = std::pair<Duration, std::uint64_t>;
+  struct EventId {
+    auto operator<=>(const EventId&) const = default;
+
+    Duration time{};
+    std::uint64_t sequence = 0;
+    std::size_t slot_index = 0;
+  };
 
   explicit Scheduler(std::uint64_t seed) : random_(seed) {}
 
@@ -26,7 +33,8 @@ class Scheduler {
   // A `time` in the past means the current time.
   EventId schedule_at(Duration time, Callback callback);
   EventId schedule_after(Duration delay, Callback callback);
-  void cancel_event(EventId id) { events_.erase(id); }
+  // The event must be pending.
+  void cancel_event(EventId id) { release_slot(id); }
 
   // Runs events until `is_done` returns true or `timeout` expires. Returns false on a timeout.
   [[nodiscard]] bool run_until(absl::FunctionRef<bool()> is_done, Duration timeout);
@@ -38,11 +46,21 @@ class Scheduler {
   [[nodiscard]] std::uint64_t get_trace_hash() const { return trace_hash_; }
 
  private:
+  struct Slot {
+    std::uint64_t sequence = 0;  // 0 if the slot is free.
+    Callback callback;
+  };
+
+  Callback release_slot(EventId id);
+
   Random random_;
   Duration time_{};
   std::uint64_t scheduled_count_ = 0;
   std::uint64_t trace_hash_ = 0;
-  absl::btree_map<EventId, Callback> events_;
+  // Includes cancelled events, whose slot has another sequence.
+  std::priority_queue<EventId, std::vector<EventId>, std::greater<>> events_;
+  std::vector<Slot> slots_;
+  std::vector<std::size_t> free_slot_indexes_;
 };
 
 // Holds at most one pending event, which calls `callback` and is cancelled on destruction.

@@ -34,6 +34,7 @@ class SimulatedClock {
   static constexpr Timestamp kWallEpoch{std::chrono::seconds(1'800'000'000)};
 
   static Duration scale_duration(Duration duration, double factor) {
+    if (factor == 1) return duration;
     return Duration(std::llround(static_cast<double>(duration.count()) * factor));
   }
 

@@ -52,17 +52,16 @@ void SimulatedEventLoop::defer_until_idle(Callback callback) {
 
 runtime::TimerId SimulatedEventLoop::add_timer(runtime::MonotonicTime expiry, Callback callback) {
   const runtime::TimerId id{++added_timer_count_};
-  timer_expiries_.emplace(id, expiry);
-  timers_.emplace(TimerKey{expiry, id}, std::move(callback));
+  timers_.emplace(id, PendingTimer{expiry, std::move(callback)});
+  timer_order_.emplace(expiry, id);
   schedule_iteration();
   return id;
 }
 
 void SimulatedEventLoop::cancel_timer(runtime::TimerId id) {
-  const auto expiry = timer_expiries_.extract(id);
-  if (!expiry) return;
   // The callback's destructor may cancel another timer, so it must run after the removal.
-  const auto timer = timers_.extract(TimerKey{expiry.mapped(), id});
+  const auto timer = timers_.extract(id);
+  if (timer) timer_order_.erase({timer.mapped().expiry, id});
 }
 
 void SimulatedEventLoop::set_paused(bool is_paused) {
@@ -78,7 +77,7 @@ void SimulatedEventLoop::schedule_iteration() {
     wakeup_.schedule_by(now + scheduler_.get_random().generate_duration(latency_));
   }
   if (timers_.empty()) return;
-  const runtime::MonotonicTime expiry = timers_.begin()->first.first;
+  const runtime::MonotonicTime expiry = timer_order_.begin()->first;
   if (expiry > get_monotonic_time() + kTimerHorizon) return;
   const Duration expiry_time = clock_.to_virtual_time(std::max(expiry, get_monotonic_time()));
   wakeup_.schedule_by(std::max(expiry_time, now + Duration(1)));
@@ -107,11 +106,10 @@ void SimulatedEventLoop::run_expired_timers() {
   // A timer that is added here waits for the next iteration, so that virtual time advances.
   const runtime::TimerId last_id{added_timer_count_};
   while (!timers_.empty() && !is_paused_) {
-    const auto [expiry, id] = timers_.begin()->first;
+    const auto [expiry, id] = *timer_order_.begin();
     if (expiry > get_monotonic_time() || id > last_id) return;
-    Callback callback = std::move(timers_.begin()->second);
-    cancel_timer(id);
-    callback();
+    timer_order_.erase(timer_order_.begin());
+    timers_.extract(id).mapped().callback();
     run_deferred_callbacks();
   }
 }

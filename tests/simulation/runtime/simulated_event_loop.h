@@ -4,7 +4,7 @@
 #include <deque>
 #include <utility>
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "runtime/event_loop.h"
@@ -34,6 +34,11 @@ class SimulatedEventLoop final : public runtime::EventLoop {
  private:
   using TimerKey = std::pair<runtime::MonotonicTime, runtime::TimerId>;
 
+  struct PendingTimer {
+    runtime::MonotonicTime expiry;
+    Callback callback;
+  };
+
   void schedule_iteration();
   void run_iteration();
   void run_expired_timers();
@@ -46,8 +51,8 @@ class SimulatedEventLoop final : public runtime::EventLoop {
   bool is_in_iteration_ = false;
   std::uint64_t added_timer_count_ = 0;
   Wakeup wakeup_;
-  absl::flat_hash_map<runtime::TimerId, runtime::MonotonicTime> timer_expiries_;
-  absl::btree_map<TimerKey, Callback> timers_;
+  absl::flat_hash_map<runtime::TimerId, PendingTimer> timers_;
+  absl::btree_set<TimerKey> timer_order_;
   std::deque<Callback> posted_callbacks_;
   std::deque<Callback> deferred_callbacks_;
   std::deque<Callback> idle_callbacks_;
