@@ -6,6 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "rpc/backoff.h"
 #include "runtime/timer.h"
 
@@ -55,6 +56,7 @@ Task<void> ChunkFetcher::fetch_queued_chunks() {
     if (status.error() == Error::kCorrupt) {
       spdlog::error("cannot repair {}: no replica is intact", directory_.get_path(key));
     }
+    hit_probe<"chunk.fetch_retried">();
     queue_chunk(key);
     co_await runtime::sleep_for(shard_.loop, backoff.draw_delay(shard_.loop));
   }
@@ -71,7 +73,10 @@ Task<Result<void>> ChunkFetcher::restore_chunk(ChunkKey key) {
     if (catalog_.is_listed(key)) {
       const Result<void> status = co_await directory_.write_file(std::move(*chunk));
       if (!status) co_return status;
+      hit_probe<"chunk.fetched">();
       ++shard_.counters.chunks_fetched;
+    } else {
+      hit_probe<"chunk.deleted_during_fetch">();
     }
   }
   remove_chunk(key);
@@ -83,6 +88,7 @@ Task<Result<void>> ChunkFetcher::restore_chunk(ChunkKey key) {
 Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
                                                        const proto::ChunkRecord& record) {
   while (shard_.inbound_snapshots.get_transfer_count() > 0) {
+    hit_probe<"chunk.fetch_waited_for_snapshot">();
     co_await runtime::sleep_for(shard_.loop, kSnapshotPollInterval);
   }
   co_await runtime::sleep_for(shard_.loop, shard_.fetch_rate.reserve_bandwidth(

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/probe.h"
 #include "runtime/period_phase.h"
 #include "runtime/timer.h"
 
@@ -110,7 +111,10 @@ Task<bool> ChunkScrubber::scrub_chunk(ChunkKey key) {
                                           std::max<std::size_t>(range.length(), kMinChargedBytes)));
   const bool is_defective = co_await files_.verify_chunk(range);
   ++shard_.counters.chunks_scrubbed;
-  if (is_defective) ++shard_.counters.chunk_scrub_defects;
+  if (is_defective) {
+    hit_probe<"chunk.defect_found_by_scrub">();
+    ++shard_.counters.chunk_scrub_defects;
+  }
   co_return is_defective;
 }
 

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/probe.h"
 #include "chunk/distribution.h"
 #include "chunk/fencing.h"
 #include "protocol/cluster_map.h"
@@ -57,6 +58,7 @@ Task<Result<void>> Leader::check_owner(ObjectId owner) {
   const GroupId partition = get_partition(owner);
   if (!is_partition(partition)) co_return Error::kStale;
   if (protocol::find_group(shard_.cluster_map, partition) != nullptr) co_return {};
+  hit_probe<"chunk.owner_newer_than_map">();
   // The partition may be newer than the map.
   proto::Request request;
   request.set_group(to_underlying(partition));
@@ -89,12 +91,18 @@ Task<Result<void>> Leader::store_and_log(ChunkKey key, proto::WriteChunkRequest&
   const Result<std::vector<ServerId>> holders = co_await promise.get_future();
   // Nothing suspends between this and the proposal, so no earlier entry's watermark passes `key`.
   pending_keys_.erase(key);
-  if (!holders) co_return holders.error();
+  if (!holders) {
+    hit_probe<"chunk.distribution_failed">();
+    co_return holders.error();
+  }
 
   for (const ServerId holder : *holders) add.mutable_record()->add_holders(to_underlying(holder));
   const Result<bool> is_added = co_await propose(key.term, std::move(command));
   if (!is_added) co_return is_added.error();
-  if (!*is_added) co_return Error::kUnavailable;
+  if (!*is_added) {
+    hit_probe<"chunk.membership_changed_during_write">();
+    co_return Error::kUnavailable;
+  }
   co_return {};
 }
 
@@ -163,6 +171,7 @@ Task<void> Leader::collect_chunks(ChunkKey end) {
     if (command.confirmed_chunks().empty() && command.deleted_chunks().empty()) continue;
     if (!co_await propose(next_key_.term, command)) co_return;
     shard_.counters.chunks_confirmed += command.confirmed_chunks_size();
+    if (!command.deleted_chunks().empty()) hit_probe<"chunk.unreferenced_chunk_collected">();
     shard_.counters.chunks_collected += command.deleted_chunks_size();
   }
 }

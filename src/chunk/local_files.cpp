@@ -7,6 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::chunk {
@@ -53,7 +54,10 @@ Task<Result<void>> LocalFiles::write_file(SharedChunk chunk) {
   const auto reservation = shard_.store_budget.try_reserve(chunk->data().size());
   if (!reservation) co_return Error::kOverloaded;
   if (!catalog_.is_listed(key)) {
-    if (key < catalog_.get_watermark()) co_return Error::kChunkExpired;
+    if (key < catalog_.get_watermark()) {
+      hit_probe<"chunk.late_copy_refused">();
+      co_return Error::kChunkExpired;
+    }
     if (undecided_files_.size() >= kMaxUndecidedFiles) co_return Error::kOverloaded;
     undecided_files_[key] = true;
   }
@@ -95,6 +99,7 @@ Task<bool> LocalFiles::verify_chunk(const proto::ReadChunkRequest& range) {
 
 void LocalFiles::repair_defect(ChunkKey key, Defect defect) {
   if (!fetcher_.add_chunk(key, defect) || defect != Defect::kDamaged) return;
+  hit_probe<"chunk.damage_detected">();
   ++shard_.counters.chunks_damaged;
   spdlog::warn("{} is damaged; repairing it from the other replicas", directory_.get_path(key));
 }
@@ -108,7 +113,10 @@ void LocalFiles::start_reconciliation() {
 // Chunks that arrive after the listing may be taken for absent. The fetcher checks again.
 Task<void> LocalFiles::reconcile_files() {
   const ChunkFileList files = co_await directory_.list_files();
-  for (const ChunkKey key : files.temporary_files) co_await directory_.remove_temporary(key);
+  for (const ChunkKey key : files.temporary_files) {
+    hit_probe<"chunk.temporary_file_removed">();
+    co_await directory_.remove_temporary(key);
+  }
 
   std::size_t file_count = 0;
   for (const ChunkKey key : files.chunks) {
@@ -132,6 +140,7 @@ void LocalFiles::reconcile_file(ChunkKey key) {
   if (catalog_.is_listed(key)) {
     fetcher_.remove_if_absent(key);
   } else if (key < catalog_.get_watermark()) {
+    hit_probe<"chunk.unlisted_file_removed_by_reconciliation">();
     queue_removal(key);
   } else {
     undecided_files_[key] = true;
@@ -142,7 +151,10 @@ void LocalFiles::reconcile_file(ChunkKey key) {
 void LocalFiles::remove_abandoned_files() {
   const auto end = undecided_files_.lower_bound(catalog_.get_watermark());
   for (auto file = undecided_files_.begin(); file != end; ++file) {
-    if (!catalog_.is_listed(file->first)) queue_removal(file->first);
+    if (!catalog_.is_listed(file->first)) {
+      hit_probe<"chunk.abandoned_file_removed">();
+      queue_removal(file->first);
+    }
   }
   undecided_files_.erase(undecided_files_.begin(), end);
 }

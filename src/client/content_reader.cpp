@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/limits.h"
+#include "base/probe.h"
 #include "client/queries.h"
 #include "client/run_concurrently.h"
 #include "protocol/conversions.h"
@@ -52,6 +53,7 @@ Task<Result<FileContent>> ContentReader::read_latest_version(const Call& call, s
     auto data = co_await read_version(call, *page, offset, length);
     if (data) co_return FileContent{.attributes = attributes, .data = std::move(*data)};
     if (data.error() != Error::kChunkExpired) co_return data.error();
+    hit_probe<"client.read_restarted">();
     if (std::exchange(version, attributes.change_time) != attributes.change_time) attempt = 0;
   }
   co_return Error::kCorrupt;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "client/mutations.h"
 #include "client/run_concurrently.h"
 
@@ -67,6 +68,7 @@ Task<Result<Attributes>> commit_blocks(Session& session, const Call& call, Write
     for (const WriteBlock* block : blocks) add_block(mutation, *block);
     auto attributes = co_await mutate_object(session, call, target.file, std::move(mutation));
     if (!attributes.has_error(Error::kChunkExpired)) co_return attributes;
+    hit_probe<"client.collected_chunk_uploaded_again">();
     for (WriteBlock* block : blocks) block->chunk.reset();
   }
 }

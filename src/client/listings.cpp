@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/probe.h"
 #include "client/handle_batches.h"
 #include "client/notifier.h"
 #include "protocol/conversions.h"
@@ -110,8 +111,10 @@ class SnapshotReader final : public DirectoryReader {
   }
 
   void add_page(const proto::ReadDirectoryReply& reply) {
-    if (next_request_.has_version() && next_request_.version() != reply.version())
+    if (next_request_.has_version() && next_request_.version() != reply.version()) {
+      hit_probe<"client.listing_snapshot_lost">();
       has_one_version_ = false;
+    }
     next_request_.set_version(reply.version());
     next_request_.set_after_cookie(reply.last_cookie());
     has_fetched_all_ = reply.is_last();

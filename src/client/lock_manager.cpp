@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -179,6 +180,7 @@ Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
   std::ignore = co_await files_.synchronize(call, file.id);
   change.result.set_value({});
   if (co_await change.is_grant_received.get_future()) co_return;
+  hit_probe<"client.unclaimed_lock_grant_reverted">();
   // Another process may have written under the lease of this grant.
   std::ignore = co_await files_.drain(call, file.id);
   for (const LockRange& part : previous_parts) {
@@ -195,7 +197,10 @@ Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, L
     const bool is_same_lease = lease && (file.lease == 0 || file.lease == *lease);
     set_lease(file, is_same_lease ? *lease : kExpiredLease);
     // A new lease would hide that the file's other locks are gone.
-    if (!is_same_lease && !is_unlock) std::ignore = co_await send_range(file.id, owner, {});
+    if (!is_same_lease && !is_unlock) {
+      hit_probe<"client.lock_under_new_lease_released">();
+      std::ignore = co_await send_range(file.id, owner, {});
+    }
   }
   if (file.lease == kExpiredLease && !is_unlock) co_return Error::kLockLost;
   record_range(file, owner, range);
@@ -213,6 +218,7 @@ Task<Result<std::uint64_t>> LockManager::send_range(ObjectId file, LockOwner own
     const auto reply = co_await session_.send_mutation(call, get_partition(file), mutation);
     if (reply) co_return reply->lease();
     if (reply.error() != Error::kOutcomeUnknown) co_return reply.error();
+    hit_probe<"client.lock_request_sent_again">();
     co_await runtime::sleep_for(session_.get_loop(), kResendDelay);
   }
 }
@@ -275,6 +281,7 @@ Task<void> LockManager::renew_lease(GroupId partition, runtime::MonotonicTime de
   for (auto& [id, file] : partitions_[partition]) {
     if (file.lease != 0 && file.lease <= newest_lease &&
         file.lease != response->renew_lease().lease()) {
+      hit_probe<"client.renewal_found_lease_expired">();
       set_lease(file, kExpiredLease);
     }
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
+
 namespace tetherfs::client {
 namespace {
 
@@ -96,6 +98,7 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
     attributes = upload_status.error();
   }
   if (!attributes) {
+    hit_probe<"client.buffered_writes_discarded">();
     seal();
     uploads_.cancel_all();
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/probe.h"
 #include "control/control_group.h"
 #include "control/map_update.h"
 #include "control/membership_change.h"
@@ -35,6 +36,7 @@ runtime::Future<Result<proto::MembershipReply>> Controller::change_membership(
 }
 
 void Controller::fail_requests() {
+  if (!round_requests_.empty()) hit_probe<"control.request_interrupted">();
   for (const auto* requests : {&round_requests_, &queued_requests_}) {
     for (const PendingRequest& pending : *requests) pending.promise.set_value(Error::kInterrupted);
   }

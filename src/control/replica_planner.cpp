@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "base/probe.h"
 #include "control/load_table.h"
 #include "protocol/group_placement.h"
 
@@ -158,6 +159,7 @@ class KindPlanner {
         old_source == kNoServer || observation_.get_server(old_source).is_reachable;
     if (!can_cancel) {
       if (!has_dead_target(group)) return;
+      hit_probe<"control.source_and_target_of_move_dead">();
       source = old_source;
     }
 
@@ -169,7 +171,10 @@ class KindPlanner {
       if (has_capacity(group, target, 1)) return start_move(group, source, target);
       sizes_.add_load(target, get_weight(group));
     }
-    if (can_cancel && has_dead_target(group)) start_move(group, kNoServer, kNoServer);
+    if (can_cancel && has_dead_target(group)) {
+      hit_probe<"control.move_to_dead_target_cancelled">();
+      start_move(group, kNoServer, kNoServer);
+    }
   }
 
   // Moves the one replica that shortens the group's arc most, or else evens the loads most.
@@ -244,6 +249,7 @@ class KindPlanner {
       divergence.set_replica_count(divergence.replica_count() - 1);
       divergence.clear_last_server();
     }
+    if (group.has_move()) hit_probe<"control.move_replaced">();
     account_group(group, -1);
     protocol::start_move(group, move);
     account_group(group, 1);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <vector>
 
+#include "base/probe.h"
 #include "control/topology.h"
 #include "protocol/cluster_map.h"
 
@@ -35,6 +36,8 @@ void activate_servers(proto::ClusterMap& map, const ClusterObservation& observat
   for (ServerInfo& server : *map.mutable_servers()) {
     if (!is_ready(map, server, observation.get_server(server.id()), options)) continue;
     if (server.state() == ServerInfo::JOINING) insert_into_ring(map, server);
+    if (server.state() == ServerInfo::LOST) hit_probe<"control.lost_server_rejoined">();
+    if (server.state() == ServerInfo::DRAINED) hit_probe<"control.drain_ended_by_restart">();
     server.set_state(ServerInfo::ACTIVE);
     server.clear_drained_start_id();
   }
@@ -78,7 +81,11 @@ void declare_lost_servers(proto::ClusterMap& map, const ClusterObservation& obse
 
   const std::vector<bool> is_irreplaceable = find_irreplaceable_servers(map, observation);
   for (ServerInfo* server : candidates) {
-    if (is_irreplaceable[server->id()]) continue;
+    if (is_irreplaceable[server->id()]) {
+      hit_probe<"control.irreplaceable_server_kept">();
+      continue;
+    }
+    hit_probe<"control.server_declared_lost">();
     server->set_state(ServerInfo::LOST);
     server->clear_drained_start_id();
   }

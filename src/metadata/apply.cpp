@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error_table.h"
+#include "base/probe.h"
 #include "metadata/operations/mutations.h"
 #include "protocol/conversions.h"
 
@@ -89,7 +90,11 @@ class Applier {
       if (intent.result().error() != 0) continue;
       if (std::find(indexes.begin(), indexes.end(), index) != indexes.end()) {
         apply_step(state_, intent.step(), commit_point);
-      } else if (intent.step().has_create_directory()) {
+        continue;
+      }
+      if (!indexes.empty()) hit_probe<"transaction.unused_intent_of_commit_dropped">();
+      if (intent.step().has_create_directory()) {
+        hit_probe<"transaction.reserved_id_released">();
         state_.objects.erase(ObjectId{intent.step().object()});
       }
     }
@@ -102,6 +107,7 @@ class Applier {
     const auto is_fenced = [&](const auto& extent) { return state_.chunks.is_fenced(extent); };
     if (!file || !std::ranges::all_of(command.old_extents(), is_unchanged) ||
         std::ranges::any_of(command.new_extents(), is_fenced)) {
+      hit_probe<"metadata.compaction_outdated">();
       return false;
     }
     state_.extents.write(*file, command.new_extents(), 0, point_.index);

@@ -8,6 +8,7 @@
 
 #include "base/error_table.h"
 #include "base/limits.h"
+#include "base/probe.h"
 #include "metadata/link_collector.h"
 
 namespace tetherfs::metadata {
@@ -56,7 +57,10 @@ Task<Result<proto::ResolvePathsReply>> resolve_paths(ShardContext& shard,
     if (!later) co_return later.error();
     std::erase_if(unresolved, [&](int index) {
       auto path = confirm_path(objects[index], *earlier, *later);
-      if (path.has_error(Error::kConflict)) return false;
+      if (path.has_error(Error::kConflict)) {
+        hit_probe<"metadata.path_changed_during_resolution">();
+        return false;
+      }
       reply.mutable_items(index)->set_error(encode_status(path));
       if (path) reply.mutable_items(index)->set_path(std::move(*path));
       return true;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/probe.h"
 #include "raft/node.h"
 
 namespace tetherfs::raft {
@@ -26,7 +27,10 @@ void Node::handle_append_request(ServerId leader, proto::AppendRequest& request)
     if (index <= commit_index_ || log_.contains(index, entry.term())) continue;
     const bool contradicts_committed_entry = entry.term() < log_.get_term(index - 1);
     if (contradicts_committed_entry) return;
-    if (index <= log_.get_last_index()) log_.truncate_from(index);
+    if (index <= log_.get_last_index()) {
+      hit_probe<"raft.conflicting_entries_truncated">();
+      log_.truncate_from(index);
+    }
     append_entry(std::move(entry));
   }
   commit_index_ = std::max(commit_index_, std::min(request.commit_index(), index));

@@ -4,6 +4,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/probe.h"
 #include "raft/node.h"
 
 namespace tetherfs::raft {
@@ -58,6 +59,7 @@ Result<LogIndex> Node::propose_membership(proto::Membership membership) {
   // An uncommitted change of an earlier leader could otherwise combine with this one into disjoint
   // majorities.
   if (!has_committed_in_term() || log_.get_membership_index() > commit_index_) {
+    hit_probe<"raft.membership_change_deferred">();
     return Error::kOverloaded;
   }
   if (!is_valid(membership) || !is_voter(membership, id_) ||
@@ -129,13 +131,17 @@ bool Node::leader_needs_tick(const Leader& leader) const {
 
 void Node::tick_leader(Leader& leader) {
   if (!is_majority_reachable()) {
+    hit_probe<"raft.leader_lost_majority">();
     become_follower(std::nullopt);
     campaign();
     return;
   }
   if (leader.transfer) {
     leader.transfer->is_timeout_sent = false;
-    if (--leader.transfer->remaining_ticks == 0) leader.transfer.reset();
+    if (--leader.transfer->remaining_ticks == 0) {
+      hit_probe<"raft.transfer_timed_out">();
+      leader.transfer.reset();
+    }
   }
   for (auto& [member, progress] : leader.members) {
     if (!is_reachable(member)) continue;

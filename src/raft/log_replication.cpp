@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "raft/node.h"
 
 namespace tetherfs::raft {
@@ -48,6 +49,7 @@ void Node::replicate(ServerId member, Progress& progress, Output& output) {
   if (progress.mode == Mode::kSnapshot) return;
   if (progress.next_index <= log_.get_base_index()) {
     progress.reset(Mode::kSnapshot, progress.next_index);
+    hit_probe<"raft.member_needs_snapshot">();
     output.snapshot_receivers.push_back(member);
     return;
   }
@@ -133,6 +135,7 @@ void Node::handle_append_rejected(ServerId sender, const proto::AppendRejected& 
       rejected_index <= progress->match_index ||
       (progress->mode == Mode::kProbe && rejected_index != progress->next_index - 1);
   if (is_outdated) return;
+  hit_probe<"raft.append_rejected">();
   const LogIndex possible_match = log_.find_last_with_term_at_most(
       std::min(response.hint_index(), rejected_index - 1), response.hint_term());
   progress->reset(Mode::kProbe, std::max(possible_match, progress->match_index) + 1);

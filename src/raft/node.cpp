@@ -7,6 +7,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/check.h"
+#include "base/probe.h"
 #include "protocol/group_placement.h"
 
 namespace tetherfs::raft {
@@ -39,7 +40,10 @@ Node::Node(ServerId id, Options options, HardState hard_state, Log log, LogIndex
         "commit_index is in the log");
   // The store can become durable before the hard state of the term that it applied. No vote of that
   // term was sent then.
-  if (log_.get_last_term() > get_term()) set_hard_state({.term = log_.get_last_term()});
+  if (log_.get_last_term() > get_term()) {
+    hit_probe<"raft.term_recovered_from_store">();
+    set_hard_state({.term = log_.get_last_term()});
+  }
   wait_for_other_election();
 }
 
@@ -62,7 +66,10 @@ bool Node::is_from_current_peer(ServerId sender, const proto::RaftMessage& messa
            protocol::get_replica_id(membership, sender) == message.sender_replica_id();
   };
   if (!is_request(message)) return is_from_member();
-  if (message.receiver_replica_id() != replica_id_) return false;
+  if (message.receiver_replica_id() != replica_id_) {
+    hit_probe<"raft.request_for_other_replica_id">();
+    return false;
+  }
   return !message.has_vote_request() || get_leader().value_or(sender) == sender || is_from_member();
 }
 
@@ -98,6 +105,7 @@ bool Node::accept_term(ServerId sender, const proto::RaftMessage& message) {
   }
   if (message.term() == get_term()) return true;
   if (is_request(message)) {
+    hit_probe<"raft.request_of_old_term_refused">();
     proto::RaftMessage refusal;
     refusal.mutable_vote_response();
     send(sender, std::move(refusal));

@@ -9,6 +9,7 @@
 
 #include "base/limits.h"
 #include "base/planted_bug.h"
+#include "base/probe.h"
 #include "protocol/group_placement.h"
 #include "replication/stored_log.h"
 
@@ -194,6 +195,7 @@ void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
   } else {
     // The leader sends the entries again after its next probe.
     if (message.has_append_request() && is_backlogged()) {
+      hit_probe<"replication.append_dropped_by_backlog">();
       message.mutable_append_request()->clear_entries();
     }
     node_.receive(sender, std::move(message));
@@ -312,6 +314,7 @@ void GroupReplica::set_tracked_peers(raft::ServerList peers) {
 }
 
 Task<void> GroupReplica::fetch_entries(raft::Output::Fetch fetch) {
+  hit_probe<"replication.entries_read_from_log">();
   ++shard_.counters.log_reads;
   std::vector<storage::LogEntry> entries =
       co_await shard_.log.read_entries(shard_.loop, group_, fetch.first_index, fetch.last_index,
@@ -362,6 +365,7 @@ void GroupReplica::end_leadership() {
   move_executor_.resume_writes(*state_machine_);
   ++shard_.counters.leaderships_lost;
   state_machine_->on_leadership_lost();
+  if (!proposals_.empty()) hit_probe<"replication.proposal_interrupted">();
   for (const Proposal& proposal : proposals_) proposal.result.set_value(Error::kInterrupted);
   for (const Barrier& barrier : barriers_) barrier.result.set_value(Error::kNotLeader);
   proposals_.clear();

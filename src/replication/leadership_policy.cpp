@@ -6,6 +6,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/probe.h"
 #include "protocol/group_placement.h"
 #include "replication/move_plan.h"
 
@@ -32,6 +33,7 @@ void LeadershipPolicy::begin_term() {
   if (!return_time) return;
   const bool is_flapping = replica_.shard.loop.get_monotonic_time() - *return_time <
                            replica_.shard.options.flapping_window;
+  if (is_flapping) hit_probe<"replication.preferred_leader_flapping">();
   failed_return_count_ = is_flapping ? std::min(failed_return_count_ + 1, kMaxDelayDoublings) : 0;
 }
 
@@ -48,6 +50,7 @@ void LeadershipPolicy::tick() {
 
   const DiskMonitor& disk = replica_.shard.disk_monitor;
   if (must_leave() || (disk.is_stalled() && has_healthy_majority())) {
+    if (!must_leave()) hit_probe<"replication.leader_left_stalled_disk">();
     const raft::ServerList successors = list_successors();
     if (!successors.empty()) start_transfer(successors[transfer_count_ % successors.size()]);
   } else if (!can_return_leadership() || has_slow_disk(*find_preferred_leader())) {

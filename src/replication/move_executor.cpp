@@ -8,6 +8,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "replication/move_plan.h"
 
 namespace tetherfs::replication {
@@ -79,9 +80,11 @@ void MoveExecutor::pause_writes(StateMachine& state_machine) {
   const runtime::MonotonicTime now = replica_.shard.loop.get_monotonic_time();
   const runtime::Duration max_pause = replica_.shard.options.max_write_pause;
   if (!pause_end_time_ && now >= next_pause_time_) {
+    hit_probe<"replication.writes_paused_for_move">();
     pause_end_time_ = now + max_pause;
     state_machine.set_writes_paused(true);
   } else if (pause_end_time_ && now >= *pause_end_time_) {
+    hit_probe<"replication.write_pause_timed_out">();
     next_pause_time_ = now + max_pause;
     resume_writes(state_machine);
   }

@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/damage.h"
+#include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
 #include "replication/stored_log.h"
@@ -118,6 +119,8 @@ Task<void> ReplicaManager::replace_replica(GroupId group, std::optional<ReplicaI
   co_await write_log_batch(batch);
 
   if (state.stored_id) {
+    hit_probe<"replication.replica_deleted">();
+    if (successor) hit_probe<"replication.replica_replaced_on_same_server">();
     ++shard.counters.replicas_deleted;
     spdlog::info("deleted the replica of group {}", to_underlying(group));
   }

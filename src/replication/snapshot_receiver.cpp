@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/probe.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::replication {
@@ -16,10 +17,12 @@ void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotC
 
   if (replica_.node.commit_if_present(chunk.metadata())) {
     if (is_current()) {
+      hit_probe<"replication.snapshot_obsolete_during_transfer">();
       chunk_write_.cancel_all();
       abandon_transfer();
     }
   } else if (!is_current() && chunk.sequence() == 0 && !begin_transfer(sender, transfer_id)) {
+    hit_probe<"replication.snapshot_deferred">();
     return respond(sender, transfer_id, /*is_deferred=*/true);
   }
 
@@ -35,6 +38,7 @@ void SnapshotReceiver::tick() {
   transfer_->idle_time += replica_.shard.options.tick_interval;
   if (replica_.node.get_leader() != transfer_->sender ||
       transfer_->idle_time >= replica_.shard.options.snapshot_timeout) {
+    hit_probe<"replication.snapshot_sender_lost">();
     abandon_transfer();
   }
 }
@@ -46,7 +50,10 @@ void SnapshotReceiver::cancel() {
 
 bool SnapshotReceiver::begin_transfer(ServerId sender, std::uint64_t transfer_id) {
   chunk_write_.cancel_all();
-  if (transfer_) abandon_transfer();
+  if (transfer_) {
+    hit_probe<"replication.snapshot_superseded">();
+    abandon_transfer();
+  }
   TransferLimiter::Slot slot = replica_.shard.limiters.inbound.try_acquire_slot();
   if (!slot) return false;
   replica_.store.begin_snapshot();
@@ -74,6 +81,7 @@ Task<void> SnapshotReceiver::store_chunk(ServerId sender, proto::SnapshotChunk c
     co_await install_snapshot(chunk.metadata());
     transfer_.reset();
   } else if (!stored || chunk.is_last()) {
+    hit_probe<"replication.complete_snapshot_abandoned">();
     abandon_transfer();
   }
   respond(sender, chunk.transfer_id());
@@ -88,6 +96,7 @@ Task<void> SnapshotReceiver::install_snapshot(const proto::SnapshotMetadata& met
   replica_.shard.log_batch.reset_log(replica_.group, position);
   replica_.node.restore_snapshot(metadata);
   is_installing_ = false;
+  hit_probe<"replication.snapshot_installed">();
   ++replica_.shard.counters.snapshots_installed;
 }
 

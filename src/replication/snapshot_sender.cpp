@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::replication {
@@ -58,6 +59,7 @@ void SnapshotSender::tick() {
       options.snapshot_timeout) {
     return replica_.node.on_snapshot_ended(receiver_);
   }
+  hit_probe<"replication.snapshot_chunk_retransmitted">();
   retry_ticks_ +=
       std::min(retry_ticks_, kMaxRetransmitTimeouts * options.raft.election_timeout_ticks);
   replica_.send(receiver_, message_);

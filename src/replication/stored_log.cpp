@@ -8,6 +8,7 @@
 #include "base/big_endian.h"
 #include "base/damage.h"
 #include "base/planted_bug.h"
+#include "base/probe.h"
 #include "storage/record.h"
 #include "tetherfs/result.h"
 
@@ -91,6 +92,7 @@ raft::Node recover_node(ShardContext& shard, GroupId group, ReplicaId replica_id
   // The store is ahead after a snapshot, or if other members committed entries before this one
   // synced them. The log then holds only entries that are applied or can never commit.
   if (!log.contains(applied.index, applied.term)) {
+    hit_probe<"replication.store_ahead_of_log">();
     log = make_empty_log(applied, membership);
     shard.log_batch.reset_log(group, applied);
   }

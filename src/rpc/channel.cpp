@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "base/probe.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
 #include "runtime/future.h"
@@ -211,7 +212,10 @@ void Channel::check_connection() {
     server_.is_unresponsive = true;
     fail_all_calls();
   }
-  if (silence >= pool_.options_.close_timeout) return on_close();
+  if (silence >= pool_.options_.close_timeout) {
+    hit_probe<"rpc.silent_connection_closed">();
+    return on_close();
+  }
   if (is_established_ && silence > runtime::Duration()) send_ping();
   service_calls();
 }

@@ -7,6 +7,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/error_table.h"
+#include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "rpc/backoff.h"
 #include "runtime/future.h"
@@ -131,6 +132,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
       if (result) learn_from_response(route, attempt->server, *result);
       if (result && !route.may_be_applied && !route.is_restamped &&
           restamp_refused_mutation(*request, *result)) {
+        hit_probe<"rpc.mutation_restamped">();
         route.is_restamped = true;
         route.round = {};
         continue;
@@ -199,6 +201,7 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
       std::exchange(route.round.has_left_group, true)) {
     return std::nullopt;
   }
+  hit_probe<"rpc.request_routed_outside_group">();
   ++any_server_index_;
   return choose_any_server(route);
 }

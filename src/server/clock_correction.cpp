@@ -8,6 +8,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "protocol/conversions.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -75,6 +76,7 @@ Task<void> correct_clock_periodically(runtime::EventLoop& loop, rpc::Router& rou
     if (!offset) continue;
     const bool is_wrong = std::chrono::abs(*offset) > tolerance;
     if (!std::exchange(was_wrong, is_wrong) && is_wrong) {
+      hit_probe<"server.clock_corrected">();
       spdlog::warn("correcting timestamps by {} s to agree with the clocks of other servers",
                    *offset / std::chrono::seconds(1));
     }

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "runtime/timer.h"
 
@@ -37,6 +38,7 @@ void Dispatcher::add_group(const replication::Replica& replica, Handler handler)
 Task<void> Dispatcher::remove_group(GroupId group) {
   const std::unique_ptr<Group> removed = std::move(groups_.extract(group).mapped());
   while (removed->finished_count < removed->request_count) {
+    hit_probe<"server.group_removed_during_request">();
     co_await runtime::sleep_for(loop_, kRemovalPollInterval);
   }
 }
@@ -89,6 +91,7 @@ Task<proto::Response> Dispatcher::redirect_request(const proto::Request& request
     if (!target) target = protocol::list_hosts(map, placement).front();
   } else if (protocol::has_replica_on(placement, self) &&
              get_shard(group, identity_.shard_count) != identity_.endpoint.shard) {
+    hit_probe<"server.request_forwarded_to_own_shard">();
     target = self;  // The sender did not know this server's shard count.
   }
   if (!target) co_return make_error_response(Error::kNotLeader);
@@ -106,6 +109,7 @@ Task<proto::Response> Dispatcher::forward_request(proto::Request request, Server
   Result<proto::Response> response =
       co_await pool_.call(endpoint, request, loop_.get_monotonic_time() + forward_timeout_);
   if (!response) {
+    hit_probe<"server.forward_failed">();
     skip_replica(group, target);
     // The sender would take kIncompatible to be about this server.
     co_return make_error_response(response.has_error(Error::kIncompatible) ? Error::kUnavailable

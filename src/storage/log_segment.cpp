@@ -10,6 +10,7 @@
 #include "base/big_endian.h"
 #include "base/damage.h"
 #include "base/limits.h"
+#include "base/probe.h"
 
 namespace tetherfs::storage {
 namespace {
@@ -144,6 +145,9 @@ void LogSegment::replay_tail(FrameVisitor visitor) {
     }
   }
 
+  if (decode_header(std::string_view(bytes).substr(frames_.end - frames_.begin), salt_, frames_.end)
+          .value_or(0) > 0)
+    hit_probe<"storage.torn_frame_discarded">();
   // After a failed sync, Linux keeps the pages readable but no longer writes them back.
   std::string tail =
       bytes.substr(last_frame_offset - frames_.begin, frames_.end - last_frame_offset);

@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/damage.h"
 #include "base/limits.h"
+#include "base/probe.h"
 
 namespace tetherfs::storage {
 namespace {
@@ -63,6 +64,7 @@ void SegmentedLog::open_files() {
   for (const std::string& name : disk_.list_files()) {
     SegmentNumber number = 0;
     if (name.starts_with(kSparePrefix)) {
+      hit_probe<"storage.spare_segment_recovered">();
       spare_names_.insert(name);
     } else if (name.starts_with(kSegmentPrefix) &&
                absl::SimpleAtoi(name.substr(kSegmentPrefix.size()), &number)) {
@@ -89,6 +91,7 @@ void SegmentedLog::replay_segments() {
     if (number == get_newest_number()) {
       segment.replay_tail(apply_frame);
     } else if (const auto next = segments_.find(number + 1); next != segments_.end()) {
+      hit_probe<"storage.sealed_segment_replayed">();
       segment.replay_sealed(next->second.get_checkpoint().previous_segment_end(), apply_frame);
     } else {
       throw_missing(number + 1);
@@ -213,6 +216,7 @@ void SegmentedLog::release_segments() {
 
 std::vector<CompactionRequest> SegmentedLog::get_compaction_requests() const {
   if (segments_.size() <= budget_segment_count_) return {};
+  hit_probe<"storage.log_budget_exceeded">();
   return catalog_.find_entries_up_to(get_newest_number() - budget_segment_count_);
 }
 

@@ -32,7 +32,15 @@ endfunction()
 if(TETHERFS_SANITIZERS)
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 20)
 else()
-  add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200 --require-coverage)
+  # The other probes include some that only a long run is certain to hit.
+  add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200 --require-coverage
+                      --coverage-prefix simulator. chunk.damage_detected chunk.fetched
+                      chunk.unreferenced_chunk_collected metadata.lease_expired
+                      metadata.window_compacted metadata.write_of_collected_chunk
+                      replication.replica_deleted)
+  add_simulation_test(missed_probe_fails_the_run ${CMAKE_COMMAND}
+                      -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
+                      -P ${CMAKE_CURRENT_SOURCE_DIR}/expect_missed_probe.cmake)
   add_simulation_test(replay ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
                       -P ${CMAKE_CURRENT_SOURCE_DIR}/compare_replays.cmake)
 endif()

@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::simulation {
@@ -28,7 +29,7 @@ void AdminNode::start_change(const proto::MembershipRequest& change, MapHandler 
   proto::Request request;
   request.set_group(to_underlying(kControlGroup));
   *request.mutable_change_membership() = change;
-  changes_.spawn(run_change(std::move(request), std::move(on_accepted)));
+  requests_.spawn(run_change(std::move(request), std::move(on_accepted)));
 }
 
 Task<void> AdminNode::run_change(proto::Request request, MapHandler on_accepted) {
@@ -44,6 +45,15 @@ Task<void> AdminNode::run_change(proto::Request request, MapHandler on_accepted)
       ++refusal_count;
     }
     co_await runtime::sleep_for(loop, kRetryDelay);
+  }
+}
+
+Task<void> AdminNode::request_scrub(GroupId group) {
+  proto::Request request;
+  request.set_group(to_underlying(group));
+  request.mutable_scrub();
+  if (co_await router_.call(std::move(request), runtime::kNoDeadline)) {
+    hit_probe<"simulator.scrub_started">();
   }
 }
 

@@ -7,7 +7,7 @@
 
 namespace tetherfs::simulation {
 
-// A machine that sends membership changes to the control group.
+// A machine that sends membership changes and scrub requests.
 class AdminNode {
  public:
   using MapHandler = std::function<void(const proto::ClusterMap&)>;
@@ -18,15 +18,18 @@ class AdminNode {
   // Repeats `change` until it has a reply, and a few times after a transient refusal. Unless it is
   // refused, calls `on_accepted` with a map that includes it.
   void start_change(const proto::MembershipRequest& change, MapHandler on_accepted);
-  [[nodiscard]] bool is_idle() const { return changes_.get_task_count() == 0; }
+  // Repeats the request until it has a reply.
+  void start_scrub(GroupId group) { requests_.spawn(request_scrub(group)); }
+  [[nodiscard]] bool is_idle() const { return requests_.get_task_count() == 0; }
 
  private:
   Task<void> run_change(proto::Request request, MapHandler on_accepted);
+  Task<void> request_scrub(GroupId group);
 
   Process process_;
   rpc::ConnectionPool pool_;
   rpc::Router router_;
-  runtime::TaskScope changes_;
+  runtime::TaskScope requests_;
 };
 
 }  // namespace tetherfs::simulation

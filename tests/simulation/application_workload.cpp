@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/limits.h"
+#include "base/probe.h"
 #include "runtime/timer.h"
 #include "verify/history_format.h"
 
@@ -27,6 +28,7 @@ bool ApplicationWorkload::check_status(std::string_view call_name, const Result<
   if (result) return true;
   const Error error = result.error();
   ++counters_[fmt::format("application.error.{}", get_message(error))];
+  if (error == Error::kLockLost) hit_probe<"simulator.application_lost_lock">();
   // The results of an expired lease, orphan grace period or session.
   const bool is_expiry =
       error == Error::kLockLost || error == Error::kStale || error == Error::kOutcomeUnknown;
@@ -123,8 +125,9 @@ Task<void> ApplicationWorkload::read_published_file(Session session) {
       co_await runtime::sleep_for(session.loop, 2 * configuration_.get_orphan_grace());
   }
   if (!co_await compare_content(id, *file, version)) co_return;
-  ++counters_[version == 0 ? "application.reads_after_rename" : "application.reads_after_flush"];
-  if (is_old_orphan) ++counters_["application.reads_of_orphans_after_grace"];
+  if (version == 0) hit_probe<"simulator.read_after_rename">();
+  if (version > 0) hit_probe<"simulator.read_after_flush">();
+  if (is_old_orphan) hit_probe<"simulator.read_of_orphan_after_grace">();
 }
 
 Task<Result<Attributes>> ApplicationWorkload::lookup_published_file(Session session) {
@@ -215,7 +218,7 @@ Task<void> ApplicationWorkload::increment_locked_counter(Session session, File& 
              !check_status("flush", co_await file.flush(context_))) {
     co_return;
   }
-  ++counters_["application.increments"];
+  hit_probe<"simulator.counter_incremented">();
   if (acknowledged_values_.insert(value).second) co_return;
   report_violation(fmt::format("two lock holders have written the counter value {}", value));
 }

@@ -39,6 +39,11 @@ ServerNode* Cluster::find_leader(GroupId group) {
 }
 
 void Cluster::check_digests() {
+  for (const proto::GroupPlacement* group : protocol::list_groups(get_newest_map())) {
+    if (!group->has_divergence()) continue;
+    throw SeedFailure(Outcome::kViolation,
+                      "a scrub reported a diverged replica: " + group->ShortDebugString());
+  }
   for (const auto& [group, replicas] : list_replicas()) {
     for (const auto& [node, status] : replicas) {
       const std::uint64_t digest = node->get_server().compute_store_digest(group);

@@ -28,7 +28,7 @@ class Cluster {
   [[nodiscard]] ServerNode* find_leader(GroupId group);
 
   // Throws SeedFailure if a running replica's digest differs from any digest that a call has seen
-  // for the same group and applied index.
+  // for the same group and applied index, or if a scrub has reported such a difference.
   void check_digests();
   // Returns whether, in each group, all running replicas have applied the whole of the same log,
   // and none knows of a chunk that it has yet to fetch or repair.

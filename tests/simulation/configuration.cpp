@@ -105,6 +105,8 @@ server::ServerOptions generate_server_options(Random& random) {
   options.chunk.remaining_copy_timeout =
       vary_option(random, options.chunk.remaining_copy_timeout, {1ms});
   options.chunk.fetch_delay = vary_option(random, options.chunk.fetch_delay, {1ms});
+  options.chunk.scrub_period = options.replication.scrub_period =
+      vary_option(random, options.chunk.scrub_period, {3s, 20s});
   control::ControlOptions& control = options.control;
   control.poll_interval = vary_option(random, control.poll_interval, {200ms});
   control.move_target_timeout = vary_option(random, control.move_target_timeout, {500ms, 2s});

@@ -6,6 +6,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
+
 namespace tetherfs::simulation {
 
 using namespace std::chrono_literals;
@@ -42,6 +44,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"power_loss_after_stalled_syncs",
        bind_own(&FaultInjector::cut_power_after_stalling_all_syncs)},
       {"stalled_sync", bind_own(&FaultInjector::stall_sync)},
+      {"stalled_disk", bind_own(&FaultInjector::stall_disk)},
       {"pause", bind_own(&FaultInjector::pause_server)},
       {"slow_disk", bind_own(&FaultInjector::slow_down_disk)},
       {"clock_jump", bind_own(&FaultInjector::jump_server_clock)},
@@ -53,6 +56,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"silent_connection", bind_own(&FaultInjector::silence_connections)},
       {"client", bind_own(&FaultInjector::disturb_client)},
       {"chunk_damage", bind_membership(&MembershipFaults::damage_chunks)},
+      {"scrub", [this](ServerNode& /*target*/) { membership_.start_scrubs(); }},
       {"slow_writer", bind_own(&FaultInjector::suspend_writer)},
       {"slow_lock_holder", bind_own(&FaultInjector::suspend_lock_holder)},
       {"drain", bind_membership(&MembershipFaults::drain_server)},
@@ -120,6 +124,13 @@ void FaultInjector::cut_power_after_stalling_all_syncs(ServerNode& target) {
 void FaultInjector::stall_sync(ServerNode& target) {
   target.stall_log_after_next_write();
   schedule_recovery("stalled sync of " + target.get_address(), [&target] { target.resume(); });
+}
+
+// Lasts long enough for the server to notice it and give up its leaderships.
+void FaultInjector::stall_disk(ServerNode& target) {
+  target.stall_executors(random_.choose_value({0.3, 1.0}));
+  schedule_recovery("disk stall of " + target.get_address(), random_.generate_duration({1s, 6s}),
+                    [&target] { target.resume(); });
 }
 
 void FaultInjector::pause_server(ServerNode& target) {
@@ -232,7 +243,7 @@ void FaultInjector::suspend_writer(ServerNode& /*target*/) {
   writer.start_background_task(
       [this, &writer] { return workload_.write_chunk(writer.get_session()); });
   if (!simulation_.run_until([&] { return count_chunk_files() > file_count; }, 50ms)) return;
-  ++counters_["fault.suspended_writers"];
+  hit_probe<"simulator.writer_suspended">();
   const Duration grace = configuration_.get_orphan_grace();
   suspend_client(writer, random_.generate_duration({grace, 3 * grace}));
 }
@@ -250,7 +261,7 @@ void FaultInjector::suspend_lock_holder(ServerNode& /*target*/) {
   start_increment(holder);
   const Client& client = holder.get_unrecorded_session().client;
   if (!simulation_.run_until([&] { return applications_.is_lock_holder(client); }, 300ms)) return;
-  ++counters_["fault.suspended_lock_holders"];
+  hit_probe<"simulator.lock_holder_suspended">();
   const Duration lease = configuration_.get_lock_lease();
   if (random_.generate_bool(0.25)) {
     holder.restart();

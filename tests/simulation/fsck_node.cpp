@@ -1,5 +1,6 @@
 #include "simulation/fsck_node.h"
 
+#include "base/probe.h"
 #include "simulation/outcome.h"
 
 namespace tetherfs::simulation {
@@ -27,7 +28,7 @@ Task<void> FsckNode::run_check() {
   }
   last_report_ =
       co_await verify::run_fsck(process_.get_loop(), router_, *router_.get_cluster_map());
-  if (last_report_.scan_count > 2) ++confirming_check_count_;
+  if (last_report_.scan_count > 2) hit_probe<"simulator.fsck_confirmed_suspects">();
 }
 
 }  // namespace tetherfs::simulation

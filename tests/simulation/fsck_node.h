@@ -21,8 +21,6 @@ class FsckNode {
 
   // Returns the report of the last finished check. Throws SeedFailure if it lists a defect.
   const verify::FsckReport& check_last_report() const;
-  // Returns how many checks had a suspect object to confirm.
-  [[nodiscard]] std::uint64_t get_confirming_check_count() const { return confirming_check_count_; }
 
  private:
   Task<void> run_check();
@@ -31,7 +29,6 @@ class FsckNode {
   rpc::ConnectionPool pool_;
   rpc::Router router_;
   verify::FsckReport last_report_;
-  std::uint64_t confirming_check_count_ = 0;
   runtime::TaskScope checks_;
 };
 

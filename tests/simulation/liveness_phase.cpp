@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/limits.h"
+#include "base/probe.h"
 #include "simulation/leak_check.h"
 #include "verify/history_format.h"
 
@@ -44,7 +45,7 @@ class LivenessPhase {
     run_new_applications();
     wait_for_report("fsck finds no defect", [](const auto& /*report*/) { return true; });
     for (const ServerNode& node : testbed_.cluster.get_nodes()) {
-      testbed_.counters["check.chunk_files_freed"] += node.list_chunk_files().size();
+      if (!node.list_chunk_files().empty()) hit_probe<"simulator.leak_check_has_chunk_files">();
     }
     remove_application_files();
 

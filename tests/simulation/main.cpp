@@ -1,58 +1,21 @@
+#include <algorithm>
 #include <cstdint>
 #include <cstdlib>
 #include <map>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include <CLI/CLI.hpp>
 #include <fmt/core.h>
 
+#include "base/probe.h"
 #include "cli/planted_bug_option.h"
 #include "simulation/seed_pool.h"
 
 namespace tetherfs::simulation {
 
 namespace {
-
-// The rare situations that a run of many seeds must reach.
-constexpr const char* kCoverageCounters[] = {
-    "application.error.file lock expired",
-    "application.increments",
-    "application.reads_after_flush",
-    "application.reads_after_rename",
-    "application.reads_of_orphans_after_grace",
-    "check.chunk_files_freed",
-    "check.fsck_runs_with_suspects",
-    "disk.recoveries",
-    "disk.restores_with_evidence",
-    "disk.restores_without_evidence",
-    "disk.rollbacks_detected_by_peers",
-    "disk.wipes",
-    "fault.flipped_bits",
-    "fault.suspended_lock_holders",
-    "fault.suspended_writers",
-    "membership.additions",
-    "membership.dead_servers_removed",
-    "membership.drains",
-    "membership.live_servers_removed",
-    "membership.lost_servers_replaced",
-    "membership.undrains",
-    "server.chunks_collected",
-    "server.chunks_damaged",
-    "server.chunks_fetched",
-    "server.leases_expired",
-    "server.replicas_deleted",
-    "server.windows_compacted",
-    "server.writes_of_collected_chunks",
-    "success.append",
-    "success.create_special_file",
-    "success.punch_hole",
-    "success.set_lock",
-    "success.set_xattr",
-    "workload.chunked_writes",
-    "workload.snapshots_across_renames",
-    "workload.sparse_writes",
-};
 
 struct Arguments {
   std::string program;
@@ -61,6 +24,7 @@ struct Arguments {
   unsigned job_count = std::max(std::thread::hardware_concurrency(), 1U);
   bool is_verbose = false;
   bool is_coverage_required = false;
+  std::vector<std::string> coverage_prefixes = {""};
   std::string planted_bug;
   std::uint64_t expected_violation_count = 0;
 };
@@ -69,6 +33,8 @@ struct Totals {
   std::map<Outcome, std::uint64_t> seed_counts;
   std::uint64_t trace_hash = 0;  // Independent of the order in which the seeds finish.
   Counters counters;
+  Counters probe_hit_counts = Probe::get_hit_counts();
+  Counters probe_seed_counts;
 };
 
 std::string_view get_name(Outcome outcome) {
@@ -96,8 +62,11 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--jobs", arguments.job_count, "Seeds that run at once (default: one per core)")
       ->check(CLI::PositiveNumber);
   app.add_flag("--verbose", arguments.is_verbose, "Print the whole log and history of each seed");
-  app.add_flag("--require-coverage", arguments.is_coverage_required,
-               "Fail unless the seeds together reach each rare situation");
+  CLI::Option* coverage = app.add_flag("--require-coverage", arguments.is_coverage_required,
+                                       "Fail unless the seeds together hit each probe");
+  app.add_option("--coverage-prefix", arguments.coverage_prefixes,
+                 "Require only the probes whose name starts with one of these")
+      ->needs(coverage);
 #ifdef TETHERFS_PLANTED_BUGS
   CLI::Option* bug = cli::add_planted_bug_option(app, arguments.planted_bug);
   app.add_option("--expect-violations", arguments.expected_violation_count,
@@ -111,6 +80,10 @@ void report_seed(const Arguments& arguments, const FinishedSeed& finished, Total
   ++totals.seed_counts[result.outcome];
   totals.trace_hash += result.trace_hash;
   for (const auto& [name, count] : result.counters) totals.counters[name] += count;
+  for (const auto& [name, count] : result.probe_hit_counts) {
+    totals.probe_hit_counts[name] += count;
+    totals.probe_seed_counts[name] += count > 0 ? 1 : 0;
+  }
 
   fmt::print("{}", finished.output);
   if (result.outcome == Outcome::kPassed) return;
@@ -119,19 +92,23 @@ void report_seed(const Arguments& arguments, const FinishedSeed& finished, Total
              arguments.planted_bug.empty() ? "" : " --planted-bug " + arguments.planted_bug);
 }
 
-void print_totals(const Totals& totals) {
+void print_totals(Totals& totals) {
   for (const auto& [name, count] : totals.counters) fmt::print("{:<48} {:>12}\n", name, count);
+  for (const auto& [name, count] : totals.probe_hit_counts) {
+    fmt::print("probe {:<54} {:>9} in {} seeds\n", name, count, totals.probe_seed_counts[name]);
+  }
   fmt::print("trace hash: {:016x}\n", totals.trace_hash);
   for (const auto& [outcome, count] : totals.seed_counts) {
     if (count > 0) fmt::print("{}: {} seeds\n", get_name(outcome), count);
   }
 }
 
-bool check_coverage(Counters& counters) {
+bool check_coverage(const Counters& probe_hit_counts, const std::vector<std::string>& prefixes) {
   bool is_complete = true;
-  for (const char* name : kCoverageCounters) {
-    if (counters[name] > 0) continue;
-    fmt::print("not covered: {}\n", name);
+  for (const auto& [name, count] : probe_hit_counts) {
+    const auto is_prefix = [&](const std::string& prefix) { return name.starts_with(prefix); };
+    if (count > 0 || std::ranges::none_of(prefixes, is_prefix)) continue;
+    fmt::print("probe never hit: {}\n", name);
     is_complete = false;
   }
   return is_complete;
@@ -155,7 +132,9 @@ bool run_seeds(const Arguments& arguments) {
            !has_expected_violations());
   print_totals(totals);
   if (arguments.expected_violation_count > 0) return has_expected_violations();
-  if (arguments.is_coverage_required && !check_coverage(totals.counters)) return false;
+  if (arguments.is_coverage_required &&
+      !check_coverage(totals.probe_hit_counts, arguments.coverage_prefixes))
+    return false;
   return totals.seed_counts[Outcome::kPassed] == arguments.seed_count;
 }
 

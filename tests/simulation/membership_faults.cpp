@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "protocol/cluster_map.h"
 
 namespace tetherfs::simulation {
@@ -34,7 +35,7 @@ MembershipFaults::MembershipFaults(Simulation& simulation, const Configuration& 
 void MembershipFaults::drain_server(ServerNode& target) {
   proto::MembershipRequest change;
   change.set_drain_server(to_underlying(target.get_id()));
-  start_change(change, "membership.drains");
+  start_change(change, hit_probe<"simulator.server_drained">);
   // The undrain also withdraws an unfinished removal.
   simulation_.schedule_after(random_.generate_duration({200ms, 4s}), [this, &target] {
     if (!are_faults_ended_) start_undrain(target.get_id());
@@ -53,7 +54,7 @@ void MembershipFaults::add_server() {
   change.mutable_add_server()->set_address(format_server_address(id));
   admin_.start_change(change, [this, id](const proto::ClusterMap& map) {
     is_adding_server_ = false;
-    ++counters_["membership.additions"];
+    hit_probe<"simulator.server_added">();
     cluster_.add_node(map, ServerId{id});
   });
 }
@@ -97,7 +98,13 @@ void MembershipFaults::damage_chunks(ServerNode& target) {
       continue;
     spdlog::info("a bit of {} flips", name);
     target.get_disk().flip_random_bit(name);
-    ++counters_["fault.flipped_bits"];
+    hit_probe<"simulator.chunk_bit_flipped">();
+  }
+}
+
+void MembershipFaults::start_scrubs() {
+  for (const proto::GroupPlacement* group : protocol::list_groups(cluster_.get_newest_map())) {
+    admin_.start_scrub(GroupId{group->group()});
   }
 }
 
@@ -124,8 +131,8 @@ void MembershipFaults::update_servers() {
         !removed_servers_.insert(node.get_id()).second)
       continue;
     spdlog::info("{} was removed and stops", node.get_address());
-    ++counters_[node.is_disabled() ? "membership.dead_servers_removed"
-                                   : "membership.live_servers_removed"];
+    if (node.is_disabled()) hit_probe<"simulator.dead_server_removed">();
+    if (!node.is_disabled()) hit_probe<"simulator.live_server_removed">();
     node.disable();
     if (dead_node_ == &node) dead_node_ = nullptr;
     if (recovering_node_ == &node) recovering_node_ = nullptr;
@@ -133,7 +140,7 @@ void MembershipFaults::update_servers() {
   if (dead_node_ != nullptr) update_dead_server(map);
   if (recovering_node_ != nullptr && cluster_.is_recovered(*recovering_node_)) {
     spdlog::info("{} has recovered its data", recovering_node_->get_address());
-    ++counters_["disk.recoveries"];
+    hit_probe<"simulator.disk_recovered">();
     recovering_node_ = nullptr;
   }
   for (ClientNode& client : clients_) {
@@ -145,24 +152,21 @@ void MembershipFaults::update_servers() {
   }
 }
 
-void MembershipFaults::start_change(const proto::MembershipRequest& change,
-                                    const std::string& counter_name) {
-  admin_.start_change(change, [this, counter_name](const proto::ClusterMap& /*map*/) {
-    ++counters_[counter_name];
-  });
+void MembershipFaults::start_change(const proto::MembershipRequest& change, void (*on_accepted)()) {
+  admin_.start_change(change, [on_accepted](const proto::ClusterMap& /*map*/) { on_accepted(); });
 }
 
 void MembershipFaults::start_undrain(ServerId server) {
   proto::MembershipRequest change;
   change.set_undrain_server(to_underlying(server));
-  start_change(change, "membership.undrains");
+  start_change(change, hit_probe<"simulator.server_undrained">);
 }
 
 void MembershipFaults::start_removal(const ServerNode& target) {
   removal_targets_.insert(target.get_id());
   proto::MembershipRequest change;
   change.set_remove_server(to_underlying(target.get_id()));
-  start_change(change, "membership.removal_requests");
+  start_change(change, hit_probe<"simulator.removal_accepted">);
 }
 
 void MembershipFaults::stop_until_replaced(ServerNode& target) {
@@ -177,6 +181,10 @@ void MembershipFaults::replace_disk(ServerNode& target, const ServerNode::Image&
   if (!can_lose_data(target)) return;
   spdlog::info("{} restarts on another disk: {}", target.get_address(), counter_name);
   ++counters_[counter_name];
+  if (image.files.empty()) hit_probe<"simulator.disk_wiped">();
+  if (!image.files.empty() && !evidence.empty())
+    hit_probe<"simulator.disk_restored_with_evidence">();
+  if (evidence.empty()) hit_probe<"simulator.disk_restored_without_evidence">();
   recovering_node_ = &target;
   target.restart_on_image(image, std::move(evidence));
 }
@@ -191,7 +199,7 @@ void MembershipFaults::update_dead_server(const proto::ClusterMap& map) {
         return protocol::has_replica_on(*group, id);
       });
   if (is_replaced) {
-    ++counters_["membership.lost_servers_replaced"];
+    hit_probe<"simulator.lost_server_replaced">();
   } else if (!are_faults_ended_ && simulation_.get_time() < dead_node_restart_time_) {
     return;
   }

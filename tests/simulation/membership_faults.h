@@ -33,6 +33,8 @@ class MembershipFaults {
   // reachable.
   void roll_back_disk(ServerNode& target, const ServerNode::Image& image);
   void damage_chunks(ServerNode& target);
+  // Requests a scrub of every group.
+  void start_scrubs();
 
   [[nodiscard]] bool can_lose_data(const ServerNode& target);
   // Replaces the image of each running server with a small probability.
@@ -46,7 +48,7 @@ class MembershipFaults {
   [[nodiscard]] bool is_idle() const { return admin_.is_idle() && dead_node_ == nullptr; }
 
  private:
-  void start_change(const proto::MembershipRequest& change, const std::string& counter_name);
+  void start_change(const proto::MembershipRequest& change, void (*on_accepted)());
   void start_undrain(ServerId server);
   void start_removal(const ServerNode& target);
   void stop_until_replaced(ServerNode& target);

@@ -34,6 +34,7 @@ struct SeedResult {
   Outcome outcome = Outcome::kPassed;
   std::uint64_t trace_hash = 0;
   Counters counters;
+  Counters probe_hit_counts;
 };
 
 }  // namespace tetherfs::simulation

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/limits.h"
+#include "base/probe.h"
 #include "simulation/liveness_phase.h"
 #include "simulation/testbed.h"
 #include "simulation/trace.h"
@@ -86,11 +87,21 @@ std::optional<SeedFailure> check_history(const verify::History& history, Testbed
   return SeedFailure(is_violation ? Outcome::kViolation : Outcome::kUndecided, result.explanation);
 }
 
+// For the calls that few scenarios make, or that seldom succeed.
+void hit_success_probes(std::string_view call_name) {
+  if (call_name == "append") hit_probe<"simulator.append_succeeded">();
+  if (call_name == "create_special_file") hit_probe<"simulator.create_special_file_succeeded">();
+  if (call_name == "punch_hole") hit_probe<"simulator.punch_hole_succeeded">();
+  if (call_name == "set_lock") hit_probe<"simulator.set_lock_succeeded">();
+  if (call_name == "set_xattr") hit_probe<"simulator.set_xattr_succeeded">();
+}
+
 void count_operations(const verify::History& history, Counters& counters) {
   counters["history.operations"] += history.size();
   for (const verify::Operation& operation : history) {
     if (operation.result) {
       ++counters[fmt::format("success.{}", verify::get_name(operation.call))];
+      hit_success_probes(verify::get_name(operation.call));
     } else {
       ++counters[fmt::format("error.{}", get_message(operation.result.error()))];
     }
@@ -129,12 +140,10 @@ SeedResult run_seed(std::uint64_t seed, bool is_verbose) {
 
   Counters& counters = testbed.counters;
   count_operations(history, counters);
-  counters.insert(testbed.workload.get_counters().begin(), testbed.workload.get_counters().end());
   testbed.cluster.add_counters(counters);
-  counters["check.fsck_runs_with_suspects"] += testbed.fsck.get_confirming_check_count();
   counters["history.recycled_numbers"] += testbed.workload.get_hints().get_recycled_count();
   counters["history.virtual_seconds"] += simulation.get_time() / 1s;
-  return {outcome, simulation.get_trace_hash(), counters};
+  return {outcome, simulation.get_trace_hash(), counters, Probe::get_hit_counts()};
 }
 
 }  // namespace tetherfs::simulation

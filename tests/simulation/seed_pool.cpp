@@ -15,7 +15,7 @@
 
 namespace tetherfs::simulation {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeedResult, outcome, trace_hash, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeedResult, outcome, trace_hash, counters, probe_hit_counts)
 
 namespace {
 

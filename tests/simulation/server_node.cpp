@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "server/message_file.h"
 
 namespace tetherfs::simulation {
@@ -100,6 +101,12 @@ void ServerNode::stall_log_after_next_write() {
   disk_.call_after_next_write([this] { executors_[0]->set_paused(true); });
 }
 
+void ServerNode::stall_executors(double probability) {
+  for (SimulatedExecutor* executor : executors_) {
+    if (simulation_.get_random().generate_bool(probability)) executor->set_paused(true);
+  }
+}
+
 void ServerNode::resume() {
   disk_.call_after_next_write(nullptr);
   process_->resume();
@@ -123,7 +130,7 @@ void ServerNode::add_counters(Counters& counters) const {
 }
 
 void ServerNode::restart_after_rollback() {
-  ++previous_counters_["disk.rollbacks_detected_by_peers"];
+  hit_probe<"simulator.rollback_detected_by_peer">();
   crash(CrashKind::kKill);
   simulation_.schedule_after(std::chrono::milliseconds(10), [this] { ensure_running(); });
 }

@@ -59,6 +59,8 @@ class ServerNode {
   void pause() { process_->pause(); }
   // Pauses only the log's executor, which is then usually between a write and its sync.
   void stall_log_after_next_write();
+  // Pauses each executor of the log, the store and the chunks with `probability`.
+  void stall_executors(double probability);
   // Ends a pause and a stall.
   void resume();
   void set_wall_offset(Duration offset);

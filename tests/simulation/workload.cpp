@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/limits.h"
+#include "base/probe.h"
 #include "runtime/when_all.h"
 #include "simulation/discard_result.h"
 
@@ -314,7 +315,7 @@ Task<void> Workload::list_during_renames(Session session) {
   for (int page_index = 0;; ++page_index) {
     const Result<DirectoryPage> page = co_await reader->read_page();
     if (!page || !reader->is_snapshot()) co_return;
-    if (first_affected_page == page_index) ++counters_["workload.snapshots_across_renames"];
+    if (first_affected_page == page_index) hit_probe<"simulator.listing_snapshot_across_rename">();
     if (page->is_last) co_return;
     const EntryKey source{directory, page->entries.back().name};
     const EntryKey target{directory, hints_.choose_name()};

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "simulation/configuration.h"
-#include "simulation/outcome.h"
 #include "simulation/tree_hints.h"
 #include "tetherfs/client.h"
 
@@ -34,7 +33,6 @@ class Workload {
   // From now on every operation retries until it has a result.
   void disable_timeouts() { options_.short_timeout_probability = 0; }
   [[nodiscard]] const TreeHints& get_hints() const { return hints_; }
-  [[nodiscard]] const Counters& get_counters() const { return counters_; }
 
  private:
   using Scenario = Task<void> (Workload::*)(Session);
@@ -103,7 +101,6 @@ class Workload {
   TreeHints hints_;
   std::vector<Scenario> scenarios_;  // Each is repeated in proportion to its probability.
   std::uint64_t content_count_ = 0;
-  Counters counters_;
 };
 
 }  // namespace tetherfs::simulation

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "base/probe.h"
 #include "simulation/discard_result.h"
 #include "simulation/workload.h"
 
@@ -136,8 +137,8 @@ Task<void> Workload::write_data(Session session, ObjectId file, std::optional<st
   Client& client = session.client;
   const Result<Attributes> result =
       co_await client.write(generate_context(), file, offset, std::move(data), via);
-  if (result && is_chunk) ++counters_["workload.chunked_writes"];
-  if (result && result->size > kSparseOffset) ++counters_["workload.sparse_writes"];
+  if (result && is_chunk) hit_probe<"simulator.chunked_write">();
+  if (result && result->size > kSparseOffset) hit_probe<"simulator.sparse_write">();
   // An overwrite changes no attribute, so only a read tells the checker whether it was applied.
   // A chunk may be overwritten soon, so it is read while that can still show its loss.
   if (is_chunk || result.has_error(Error::kOutcomeUnknown) ||

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/probe.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -33,7 +34,10 @@ Task<void> deliver_abort(ShardContext& shard, proto::AttemptId attempt, GroupId 
 }  // namespace
 
 void AttemptRegistry::start() {
-  for (auto& commit : term_.state.commits.list()) term_.spawn(deliver_commit(std::move(commit)));
+  for (auto& commit : term_.state.commits.list()) {
+    hit_probe<"transaction.commit_delivered_by_new_leader">();
+    term_.spawn(deliver_commit(std::move(commit)));
+  }
 }
 
 AttemptId AttemptRegistry::begin_attempt() {
@@ -75,12 +79,16 @@ Task<Result<proto::InquireReply>> AttemptRegistry::handle_inquire(
   if (!status) co_return status.error();
 
   proto::InquireReply reply;
-  if (attempts_in_progress_.contains(decode(request.attempt()))) co_return reply;
+  const AttemptId attempt = decode(request.attempt());
+  if (attempts_in_progress_.contains(attempt)) co_return reply;
   proto::Decision& decision = *reply.mutable_decision();
   if (const auto commit = term_.state.commits.find(request.attempt())) {
     for (const auto& participant : commit->participants()) {
       if (participant.partition() == request.participant()) decision = participant.decision();
     }
+    hit_probe<"transaction.inquiry_found_commit">();
+  } else if (attempt.term < term_.get_term()) {
+    hit_probe<"transaction.abort_after_home_leader_change">();
   }
   co_return reply;
 }
@@ -89,6 +97,7 @@ Task<void> AttemptRegistry::deliver_decision(const proto::AttemptId& attempt,
                                              const proto::CommitRecord::Participant& participant) {
   while (!co_await send_decision(term_.shard, attempt, GroupId{participant.partition()},
                                  participant.decision())) {
+    hit_probe<"transaction.decision_sent_again">();
     co_await runtime::sleep_for(term_.shard.loop, kRetryDelay);
   }
 }

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/probe.h"
 #include "metadata/apply.h"
 #include "metadata/link_collector.h"
 #include "metadata/operations/mutations.h"
@@ -52,7 +53,10 @@ Task<Result<proto::ReplyRecord>> Coordinator::run() {
 Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
   std::optional<Lock> blocking_lock;
   while (term_.is_active()) {
-    if (term_.shard.loop.get_monotonic_time() >= deadline_) co_return Error::kUnavailable;
+    if (term_.shard.loop.get_monotonic_time() >= deadline_) {
+      hit_probe<"transaction.attempt_timed_out">();
+      co_return Error::kUnavailable;
+    }
     Prerequisites prerequisites = find_prerequisites();
     if (blocking_lock) prerequisites.blocking_lock = std::exchange(blocking_lock, std::nullopt);
     if (!prerequisites.are_met()) {
@@ -66,6 +70,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     auto& outcome = std::any_cast<MutateOutcome&>(*applied);
     commit_ = std::move(outcome.commit);
     if (outcome.reply) co_return std::move(*outcome.reply);
+    hit_probe<"transaction.conflict_at_commit">();
     blocking_lock = std::move(outcome.blocking_lock);
   }
   co_return Error::kNotLeader;
@@ -102,6 +107,7 @@ Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) 
 
 Task<Result<void>> Coordinator::prepare_steps(std::vector<proto::Step> steps) {
   if (++prepare_round_count_ > kMaxUndisturbedPrepareRounds && !plan_.locks_home_entries()) {
+    hit_probe<"transaction.home_entries_locked">();
     plan_.set_locks_home_entries(true);
     co_return {};
   }
@@ -148,7 +154,10 @@ Task<Result<void>> Coordinator::validate_ancestors(DirectoryMove move) {
   const auto links = co_await collector.collect({move.new_parent});
   if (!links) co_return links.error();
   const Chain chain = follow_links(*links, move.new_parent, move.directory);
-  if (!chain.reaches_end) co_return Error::kConflict;
+  if (!chain.reaches_end) {
+    hit_probe<"transaction.ancestor_removed">();
+    co_return Error::kConflict;
+  }
 
   const ObjectId top =
       chain.links.empty() ? move.new_parent : chain.links.back()->second->link.directory;
@@ -157,7 +166,11 @@ Task<Result<void>> Coordinator::validate_ancestors(DirectoryMove move) {
     // The links were read at different instants. A refusal needs one at which they all held.
     const auto later_links = co_await collector.collect_again(*links);
     if (!later_links) co_return later_links.error();
-    if (!chain.is_confirmed_by(*later_links)) co_return Error::kConflict;
+    if (!chain.is_confirmed_by(*later_links)) {
+      hit_probe<"transaction.cycle_not_confirmed">();
+      co_return Error::kConflict;
+    }
+    hit_probe<"transaction.cycle_refused">();
     ++term_.shard.counters.cycles_refused;
   }
   auto& ancestor_check = *plan_.add_ancestor_checks();

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/probe.h"
 #include "protocol/extent.h"
 #include "protocol/features.h"
 #include "runtime/timer.h"
@@ -154,7 +155,10 @@ Task<void> repack(LeaderTerm& term, const Object& file, const std::vector<Fragme
     }
   }
   const auto is_replaced = co_await term.propose(command);
-  if (is_replaced && std::any_cast<bool>(*is_replaced)) ++shard.counters.windows_compacted;
+  if (is_replaced && std::any_cast<bool>(*is_replaced)) {
+    hit_probe<"metadata.window_compacted">();
+    ++shard.counters.windows_compacted;
+  }
 }
 
 // Returns false if the window needs no compaction.

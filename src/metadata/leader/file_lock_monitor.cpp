@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "runtime/timer.h"
 
@@ -28,7 +29,10 @@ Task<Result<proto::RenewLeaseReply>> FileLockMonitor::handle_renewal(
   renew_lease(request.client());
   const auto status = co_await term_.wait_for_read_barrier();
   if (!status) co_return status.error();
-  if (is_expiring) co_return Error::kUnavailable;
+  if (is_expiring) {
+    hit_probe<"metadata.renewal_during_lease_expiry">();
+    co_return Error::kUnavailable;
+  }
   proto::RenewLeaseReply reply;
   reply.set_lease(term_.state.file_locks.get_lease(request.client()));
   co_return reply;
@@ -76,6 +80,7 @@ Task<void> FileLockMonitor::expire_lease(std::uint64_t client, LogIndex lease) {
   command.mutable_expire_lease()->set_client(client);
   command.mutable_expire_lease()->set_lease(lease);
   if (co_await term_.propose(command)) {
+    hit_probe<"metadata.lease_expired">();
     ++term_.shard.counters.leases_expired;
     missed_check_counts_.erase(client);
   }

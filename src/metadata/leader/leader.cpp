@@ -6,6 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/error_table.h"
+#include "base/probe.h"
 #include "metadata/leader/coordinator.h"
 #include "metadata/leader/extent_compaction.h"
 #include "metadata/leader/session_expiry.h"
@@ -112,7 +113,10 @@ Task<Result<void>> Leader::handle_mutation(const proto::Mutation& mutation,
                                            proto::Response& response) {
   // A retry that ran beside its original would compete with it for the same locks.
   const std::pair key(mutation.id().client(), mutation.id().sequence());
-  if (!running_mutations_.insert(key).second) co_return Error::kInterrupted;
+  if (!running_mutations_.insert(key).second) {
+    hit_probe<"session.retry_during_original">();
+    co_return Error::kInterrupted;
+  }
   const absl::Cleanup end_mutation = [&] { running_mutations_.erase(key); };
 
   ++term_.shard.counters.mutations;
@@ -128,7 +132,10 @@ Task<Result<void>> Leader::handle_mutation(const proto::Mutation& mutation,
   priorities_.forget_mutation(mutation.id());
 
   const auto status = decode_status(record->error());
-  if (status.has_error(Error::kChunkExpired)) ++term_.shard.counters.writes_of_collected_chunks;
+  if (status.has_error(Error::kChunkExpired)) {
+    hit_probe<"metadata.write_of_collected_chunk">();
+    ++term_.shard.counters.writes_of_collected_chunks;
+  }
   // A client whose estimate of time is behind the horizon would be refused again.
   if (status.has_error(Error::kOutcomeUnknown)) {
     response.set_time(term_.state.header->session_horizon());

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/probe.h"
 #include "metadata/apply.h"
 #include "runtime/timer.h"
 
@@ -26,6 +27,7 @@ Task<Result<proto::PrepareReply>> Participant::handle_prepare(
     if (!applied) co_return applied.error();
     auto& outcome = std::any_cast<PrepareOutcome&>(*applied);
     if (outcome.reply) co_return std::move(*outcome.reply);
+    hit_probe<"transaction.conflict_at_prepare">();
   }
 }
 

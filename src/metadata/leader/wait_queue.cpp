@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {
@@ -25,8 +26,14 @@ Task<Result<void>> WaitQueue::Waiter::wait_until_free(Lock lock, LockUse use) {
     const Verdict verdict = get_verdict();
     if (verdict == Verdict::kProceed) co_return {};
     claim_lock();
-    if (verdict == Verdict::kDie) co_return Error::kConflict;
-    if (loop.get_monotonic_time() >= deadline_) co_return Error::kUnavailable;
+    if (verdict == Verdict::kDie) {
+      hit_probe<"transaction.younger_request_died">();
+      co_return Error::kConflict;
+    }
+    if (loop.get_monotonic_time() >= deadline_) {
+      hit_probe<"transaction.lock_wait_timed_out">();
+      co_return Error::kUnavailable;
+    }
 
     ++queue_.shard_.counters.lock_waits;
     if (!timeout.is_pending()) timeout.start_at(deadline_, [this] { wake(); });

@@ -1,5 +1,7 @@
 #include "metadata/state/orphan_queue.h"
 
+#include "base/probe.h"
+
 namespace tetherfs::metadata {
 
 void OrphanQueue::push(Item item) {
@@ -22,9 +24,13 @@ std::vector<OrphanQueue::Item> OrphanQueue::list(Item after, LogIndex max_index,
 void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex index) {
   for (const auto& orphan : command.orphans()) {
     const std::string column = make_column({orphan.queue_index(), orphan.object()});
-    if (!store_.get(kOrphanRow, column)) continue;
+    if (!store_.get(kOrphanRow, column)) {
+      hit_probe<"orphan.collected_twice">();
+      continue;
+    }
     store_.erase(kOrphanRow, column);
     if (orphan.is_open()) {
+      hit_probe<"orphan.retained_by_report">();
       push({index, ObjectId{orphan.object()}});
     } else {
       trims_.delete_object(ObjectId{orphan.object()}, index);

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "base/planted_bug.h"
+#include "base/probe.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::metadata {
@@ -29,12 +30,17 @@ std::optional<proto::ReplyRecord> SessionTable::find_reply(const proto::RequestI
   if (session) {
     auto reply =
         find_record<proto::ReplyRecord>(store_, get_row(id.client()), make_column({id.sequence()}));
-    if (reply) return reply;
+    if (reply) {
+      hit_probe<"session.stored_reply_found">();
+      return reply;
+    }
   }
   // Only a session that expired before the current one began can have executed the request.
   const std::int64_t horizon = session ? session->horizon() : header_->session_horizon();
   const bool is_trimmed = session && id.sequence() < session->watermark();
   if (id.first_send_time() >= horizon && !is_trimmed) return std::nullopt;
+  if (is_trimmed) hit_probe<"session.request_below_watermark">();
+  if (!is_trimmed) hit_probe<"session.request_before_horizon">();
   proto::ReplyRecord refusal;
   refusal.set_error(to_underlying(Error::kOutcomeUnknown));
   return refusal;
@@ -114,6 +120,7 @@ void SessionTable::expire(const proto::ExpireSessionsCommand& command) {
   for (const std::uint64_t client : command.clients()) {
     const auto session = find_session(client);
     if (!session || session->latest_send_time() >= command.cutoff_time()) continue;
+    hit_probe<"session.expired">();
     erase_replies(client, 0, std::numeric_limits<std::uint64_t>::max());
     store_.erase(get_row(client), kRecordColumn);
     // The horizon follows the forgotten requests and not the cutoff, so a leader whose clock is far
