@@ -47,7 +47,7 @@ lint: test-packages
 	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
 	cmake --build build/release -j $(JOBS) --target tetherfs_protocol
 	@echo clang-tidy; printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | \
-	  xargs -n 1 -P $(JOBS) clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+	  xargs -n 1 -P $(JOBS) clang-tidy-22 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
 
 format: test-packages
 	@clang-format-19 -i $(CXX_FILES)

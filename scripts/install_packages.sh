@@ -13,7 +13,7 @@ case "${1:-}" in
   build) ;;
   test)
     packages+=(
-      binutils clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
+      binutils clang-format-19 clang-tidy-22 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
       bwa git rsync samtools snakemake shellcheck sqlite3
     )
     ;;

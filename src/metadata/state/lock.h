@@ -49,7 +49,7 @@ inline void encode(Priority priority, proto::Priority& message) {
 template <typename Value>
 class LockIndex {
  public:
-  using Position = typename std::multimap<Lock, Value>::const_iterator;
+  using Position = std::multimap<Lock, Value>::const_iterator;
 
   Position insert(Lock lock, Value value) { return values_.emplace(std::move(lock), value); }
   void erase(Position position) { values_.erase(position); }
