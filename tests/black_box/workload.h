@@ -24,6 +24,8 @@ class FaultLog {
   // Whether `server` could exchange no message with a majority of any group throughout
   // [start, end], so that it must have refused every change and fresh read sent in that interval.
   [[nodiscard]] virtual bool was_isolated(int server, WallTime start, WallTime end) const = 0;
+  // Whether the clock of some server was wrong by more than 10 s at some instant of [start, end].
+  [[nodiscard]] virtual bool was_clock_far_off(WallTime start, WallTime end) const = 0;
   // Whether the daemon of mount `index` was killed at some instant of [start, end]. It is mounted
   // again at the same path, and descriptors of the old mount fail from then on.
   [[nodiscard]] virtual bool was_mount_killed(std::size_t index, WallTime start,
@@ -40,6 +42,13 @@ struct WorkloadContext {
   const FaultLog& faults;
   // Requested once every fault has ended and every server and mount daemon is running.
   std::stop_token stop;
+  // The format options of the file system. Numbers are recycled only if they are few, and orphans
+  // and locks are held for several of their periods.
+  unsigned object_number_bits = 32;
+  std::chrono::seconds orphan_grace{300};
+  std::chrono::seconds lock_lease{15};
+  // Runs only the checkers of these promises, such as "atomic-rename". Empty runs all.
+  std::vector<std::string> promises;
 };
 
 struct Violation {
