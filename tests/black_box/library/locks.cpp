@@ -1,0 +1,193 @@
+// Three scenarios run at once. All clients increment a counter under a lock. Each holds another
+// lock for several lease periods. A client that is paused past its lease writes under the expired
+// lock.
+
+#include <future>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "black_box/library/contact_monitor.h"
+#include "black_box/library/promises.h"
+#include "black_box/library/transcript.h"
+#include "runtime/timer.h"
+#include "runtime/when_all.h"
+#include "tetherfs/client_thread.h"
+
+namespace tetherfs::black_box::library {
+namespace {
+
+constexpr LockOwner kOwner{.token = 1};
+constexpr LockOwner kOtherOwner{.token = 2};
+constexpr std::uint32_t kCounterBytes = 20;
+constexpr int kHeldPeriodCount = 2;
+
+Task<Result<void>> lock_file(Client& client, ObjectId file) {
+  return client.set_lock(make_unlimited_context(), file, kOwner, {LockMode::kExclusive},
+                         OnLockConflict::kWait);
+}
+
+Task<Result<void>> unlock_file(Client& client, ObjectId file) {
+  return client.set_lock(make_unlimited_context(), file, kOwner, {}, OnLockConflict::kFail);
+}
+
+Task<Result<Attributes>> write_text(Client& client, ObjectId file, std::string text) {
+  return client.write(make_unlimited_context(), file, 0, std::move(text), Via::kDescriptor);
+}
+
+Task<Attributes> create_locked_file(Checker& checker, const std::vector<ObjectId>& directories) {
+  return checker.create_file(checker.get_random().choose_element(directories),
+                             checker.generate_name("file"));
+}
+
+class LockedCounter {
+ public:
+  LockedCounter(Checker& checker, const Attributes& file) : checker_(checker), file_(file) {}
+
+  Task<void> run_worker(std::size_t client_index) {
+    Client& client = checker_.get_client(client_index);
+    // The file stays open, so taking the lock must drop its cached bytes.
+    const std::unique_ptr<File> file = client.open_file(file_, std::nullopt);
+    while (checker_.is_running()) {
+      if (co_await transcript_.record_call(client_index, "lock", lock_file(client, file_.id))) {
+        co_await increment(client_index, *file);
+      }
+      std::ignore =
+          co_await transcript_.record_call(client_index, "unlock", unlock_file(client, file_.id));
+      co_await checker_.wait_think_time();
+    }
+  }
+
+ private:
+  Task<void> increment(std::size_t client_index, File& file) {
+    const WallTime start = get_wall_time();
+    const std::uint64_t min_value = acknowledged_value_;
+    const auto text = co_await transcript_.expect_success(checker_, client_index, "read",
+                                                          file.read(context_, 0, kCounterBytes));
+    if (!text) co_return;
+    std::uint64_t value = 0;
+    if ((!text->empty() && !absl::SimpleAtoi(*text, &value)) || value < min_value) {
+      transcript_.report_violation(checker_, fmt::format("expected at least {}", min_value));
+    }
+    ++value;
+    if (!co_await file.write(context_, 0, fmt::format("{:{}}", value, kCounterBytes)) ||
+        !co_await transcript_.record_call(client_index, fmt::format("flush of {}", value),
+                                          file.flush(context_))) {
+      checker_.add_count("failed_increments");
+      co_return;
+    }
+    // A holder may see its acknowledgement only after its lock has expired and others have written.
+    if (!recent_values_.insert(value).second) {
+      transcript_.report_violation(checker_, fmt::format("two holders have written {}", value));
+    }
+    if (recent_values_.size() > kMaxRecentValueCount) recent_values_.erase(recent_values_.begin());
+    acknowledged_value_ = *recent_values_.rbegin();
+    checker_.add_count_since("increments", start);
+  }
+
+  static constexpr std::size_t kMaxRecentValueCount = 100'000;
+
+  Checker& checker_;
+  const Attributes file_;
+  const Context context_ = make_unlimited_context();
+  std::set<std::uint64_t> recent_values_;
+  std::uint64_t acknowledged_value_ = 0;
+  Transcript transcript_;
+};
+
+// Returns at the end of the hold time, or when the lock has expired.
+Task<void> hold_lock(Checker& checker, std::size_t client_index, ObjectId file) {
+  Client& client = checker.get_client(client_index);
+  const std::chrono::seconds lease = checker.get_context().lock_lease;
+  ContactMonitor contact;
+  Transcript transcript;
+  if (!co_await transcript.record_call(client_index, "lock", lock_file(client, file))) co_return;
+  const WallTime lock_time = get_wall_time();
+  while (get_wall_time() - lock_time < kHeldPeriodCount * lease) {
+    if (!checker.is_running()) co_return;
+    const auto conflict =
+        co_await checker.get_client(checker.choose_routing_client())
+            .test_lock(make_unlimited_context(), file, kOtherOwner, {LockMode::kShared});
+    const WallTime start = get_wall_time();
+    const auto written =
+        co_await transcript.record_call(client_index, "write", write_text(client, file, "held"));
+    contact.record_answer(start);
+    if (written.has_error(Error::kLockLost) && contact.may_have_missed(lease)) {
+      checker.add_count("expired_without_contact");
+      co_return;
+    }
+    if (!written && !is_permitted_failure(written.error())) {
+      transcript.report_violation(checker, "a client in contact must keep its lock");
+    } else if (written && (!conflict || !conflict->has_value())) {
+      transcript.report_violation(checker, "test_lock did not find the lock before the last write");
+    }
+    co_await runtime::sleep_for(checker.get_loop(), 100ms);
+  }
+  checker.add_count_since("held_for_two_periods", lock_time);
+}
+
+Task<void> hold_locks(Checker& checker, std::size_t client_index,
+                      const std::vector<ObjectId>& directories) {
+  const ObjectId file = (co_await create_locked_file(checker, directories)).id;
+  while (checker.is_running()) {
+    co_await hold_lock(checker, client_index, file);
+    std::ignore = co_await unlock_file(checker.get_client(client_index), file);
+  }
+}
+
+template <typename T>
+Task<T> wait_for_future(runtime::EventLoop& loop, std::future<T> future) {
+  while (future.wait_for(0s) != std::future_status::ready) co_await runtime::sleep_for(loop, 10ms);
+  co_return future.get();
+}
+
+Task<void> write_under_expired_lock(Checker& checker, ObjectId file) {
+  runtime::EventLoop& loop = checker.get_loop();
+  Client& successor = checker.get_client(0);
+  Transcript transcript;
+  ClientThread holder(checker.get_context().client_config);
+  // Its destruction also resumes the holder.
+  std::promise<void> resumption;
+  if (!co_await wait_for_future(
+          loop, holder.submit([file](Client& client) { return lock_file(client, file); }))) {
+    co_return;
+  }
+  // Blocks the holder's event loop, as a pause of its process would.
+  auto late_write = holder.submit([file, resumed = resumption.get_future()](Client& client) {
+    resumed.wait();
+    return write_text(client, file, "late");
+  });
+  if (co_await transcript.record_call(0, "lock", lock_file(successor, file))) {
+    resumption.set_value();
+    const auto written = co_await transcript.record_call(
+        1, "write of the paused holder", wait_for_future(loop, std::move(late_write)));
+    if (written) transcript.report_violation(checker, "a write under an expired lock succeeded");
+    checker.add_count("fenced_writes");
+  }
+  std::ignore = co_await unlock_file(successor, file);
+}
+
+Task<void> expire_locks(Checker& checker, const std::vector<ObjectId>& directories) {
+  const ObjectId file = (co_await create_locked_file(checker, directories)).id;
+  while (checker.is_running()) co_await write_under_expired_lock(checker, file);
+}
+
+}  // namespace
+
+Task<void> check_locks(Checker& checker) {
+  const std::vector<ObjectId> directories =
+      co_await checker.create_directories(checker.get_directory(), 8);
+  LockedCounter counter(checker, co_await create_locked_file(checker, directories));
+  std::vector<Task<void>> tasks;
+  tasks.push_back(
+      checker.run_workers([&](std::size_t index) { return counter.run_worker(index); }));
+  tasks.push_back(checker.run_workers(
+      [&](std::size_t index) { return hold_locks(checker, index, directories); }));
+  tasks.push_back(expire_locks(checker, directories));
+  co_await runtime::when_all(checker.get_loop(), std::move(tasks));
+}
+
+}  // namespace tetherfs::black_box::library
