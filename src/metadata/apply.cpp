@@ -210,6 +210,7 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
     case proto::PartitionCommand::kExpireLease:
       applied.unlocked_files = state.file_locks.expire(command.expire_lease());
       break;
+    case proto::PartitionCommand::kRecover:
     case proto::PartitionCommand::KIND_NOT_SET:
       abort_process("the log holds a command that this version cannot apply");
   }
