@@ -1,0 +1,134 @@
+// One mount moves, deletes and re-creates files whose handles and descriptors the others hold. A
+// handle must give its own file until the deletion and ESTALE after it, also on a later daemon and
+// once the object number is in use again. A descriptor must keep reading its own file.
+
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+
+#include <fmt/format.h>
+
+#include "black_box/mount/round.h"
+
+namespace tetherfs::black_box::mount {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kFileCount = 16;
+// The versions of a file.
+constexpr int kLinked = 0;
+constexpr int kDeleted = 1;
+
+struct TrackedFile {
+  std::string name;
+  std::string content;
+  ObjectId inode{};
+  KernelHandle handle;
+  VersionBounds bounds;
+};
+
+class HandleRound final : public Round {
+ public:
+  explicit HandleRound(const RoundParameters& parameters)
+      : Round(parameters, promises::kHandleIdentity) {}
+
+  void set_up(MountCaller& caller) override {
+    first_directory_ = create_top_directory(caller);
+    second_directory_ = create_top_directory(caller);
+    const OpenObject directory = caller.open_directory(first_directory_);
+    for (std::size_t index = 0; index < kFileCount; ++index) {
+      TrackedFile& file = files_[index];
+      file.name = fmt::format("file-{}", index);
+      const Entry entry{directory, file.name};
+      file.content = entry.get_path();
+      file.inode = caller.create_file(entry, file.content);
+      file.handle = caller.get_handle(entry);
+    }
+  }
+
+  void run() override {
+    run_writers_and_readers(
+        1, [this](const Worker& worker) { change_files(worker); }, get_mount_count(),
+        [this](const Worker& worker) {
+          TrackedFile& file = files_[worker.random.draw_below(kFileCount)];
+          const auto opened = open_file(worker.caller, file);
+          worker.random.sleep_up_to(40ms);
+          if (opened) check_content(worker.caller, file, *opened);
+        });
+  }
+
+  void audit(MountCaller& caller) override {
+    for (TrackedFile& file : files_) {
+      if (const auto opened = open_file(caller, file)) check_content(caller, file, *opened);
+    }
+  }
+
+  [[nodiscard]] std::string_view get_lasting_promise() const override {
+    return promises::kHandleIdentity;
+  }
+
+ private:
+  void change_files(const Worker& worker) {
+    MountCaller& caller = worker.caller;
+    const OpenObject first = caller.open_directory(first_directory_);
+    const OpenObject second = caller.open_directory(second_directory_);
+    for (TrackedFile& file : files_) {
+      worker.random.sleep_up_to(40ms);
+      const Entry entry{first, file.name};
+      const Entry other{second, file.name};
+      if (worker.random.draw_one_in(4)) {
+        caller.rename(entry, other);
+      } else {
+        const OpenObject opened = *caller.open(entry, O_RDONLY);
+        const bool is_replaced = worker.random.draw_one_in(2);
+        caller.create_file(other, "another file");
+        file.bounds.begin_write();
+        is_replaced ? caller.rename(other, entry) : caller.unlink(entry);
+        file.bounds.raise_minimum(kDeleted);
+        check_content(caller, file, opened);
+      }
+    }
+  }
+
+  // Only root may open a handle.
+  std::optional<OpenObject> open_file(MountCaller& caller, TrackedFile& file) {
+    if (geteuid() != 0) return std::nullopt;
+    const int minimum = file.bounds.get_minimum();
+    auto opened = caller.open_handle(file.handle, {ESTALE});
+    if (opened && opened->inode != file.inode) {
+      get_log().report_violation("a handle gave another inode number", file.handle.path);
+    }
+    if (opened ? minimum == kDeleted : file.bounds.get_maximum() == kLinked) {
+      get_log().report_violation(opened ? "the handle of a deleted file gave an object"
+                                        : "a linked file's handle is stale",
+                                 file.handle.path);
+    }
+    if (opened) return std::move(*opened);
+    file.bounds.raise_minimum(kDeleted);
+    get_log().get_state().add_count("stale_handles");
+    return std::nullopt;
+  }
+
+  void check_content(MountCaller& caller, const TrackedFile& file, const OpenObject& opened) {
+    const auto content = caller.read(opened, {ESTALE});
+    // A daemon that cannot report its open files for the orphan grace period loses them.
+    if (!content && caller.has_seen_fault() && file.bounds.get_maximum() == kDeleted) return;
+    if (content != file.content) {
+      get_log().report_violation("a descriptor did not read its own file", file.handle.path);
+    }
+  }
+
+  std::string first_directory_;
+  std::string second_directory_;
+  std::array<TrackedFile, kFileCount> files_;
+};
+
+}  // namespace
+
+std::unique_ptr<Round> make_handle_round(const RoundParameters& parameters) {
+  return std::make_unique<HandleRound>(parameters);
+}
+
+}  // namespace tetherfs::black_box::mount

@@ -1,0 +1,92 @@
+// Workers on all mounts increment a counter under a file lock, through descriptors that stay open.
+// No two acknowledged increments may write the same value, and none may be lost. A lock may expire
+// during a fault, but its holder must then get EIO.
+
+#include <cerrno>
+#include <cstdlib>
+#include <set>
+
+#include <fmt/format.h>
+
+#include "black_box/mount/round.h"
+
+namespace tetherfs::black_box::mount {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kIncrementsPerWorker = 10;
+
+std::string format_counter(int value) { return fmt::format("{:08}", value); }
+
+class LockRound final : public Round {
+ public:
+  explicit LockRound(const RoundParameters& parameters)
+      : Round(parameters, promises::kLocks),
+        kind_(get_random().draw_one_in(2) ? LockKind::kFlock : LockKind::kOpenFileDescription) {}
+
+  void set_up(MountCaller& caller) override {
+    path_ = create_top_directory(caller) + "/counter";
+    caller.create_file({caller.get_top(), path_}, format_counter(0));
+  }
+
+  void run() override {
+    run_workers(get_mount_count() + 1, [this](const Worker& worker) {
+      const OpenObject file = *worker.caller.open({worker.caller.get_top(), path_}, O_RDWR);
+      for (int count = 0; count < kIncrementsPerWorker; ++count) {
+        if (try_increment(worker, file)) continue;
+        if (!worker.caller.has_seen_fault()) {
+          get_log().report_violation("a lock expired without a fault", path_);
+        }
+        return get_log().get_state().add_count("expired_locks");
+      }
+    });
+  }
+
+  void audit(MountCaller& caller) override {
+    const int minimum = bounds_.get_minimum();
+    const std::string content = caller.read_file({caller.get_top(), path_});
+    check_version(bounds_, minimum, parse_counter(content), path_);
+  }
+
+ private:
+  int parse_counter(const std::string& content) {
+    const int value = std::atoi(content.c_str());
+    if (content != format_counter(value)) get_log().report_violation("the counter is torn", path_);
+    return value;
+  }
+
+  // Returns false after EIO.
+  bool try_increment(const Worker& worker, const OpenObject& file) {
+    MountCaller& caller = worker.caller;
+    worker.random.sleep_up_to(20ms);
+    if (caller.set_lock(file, kind_, true, {EIO}) != 0) return false;
+    const int value = parse_counter(*caller.read(file)) + 1;
+    worker.random.sleep_up_to(20ms);
+    bounds_.begin_write();
+    if (caller.write(file, format_counter(value), 0, {EIO}) != 0) return false;
+    // Unlocking must store the write by itself. The fsync only reports whether it did.
+    caller.set_lock(file, kind_, false);
+    if (caller.fsync(file, {EIO}) != 0) return false;
+    bounds_.raise_minimum(value);
+    const std::scoped_lock lock(mutex_);
+    if (!acknowledged_values_.insert(value).second) {
+      get_log().report_violation(fmt::format("two lock holders wrote the value {}", value), path_);
+    }
+    return true;
+  }
+
+  LockKind kind_;
+  std::string path_;
+  VersionBounds bounds_;  // The maximum counts the attempts.
+  std::mutex mutex_;
+  std::set<int> acknowledged_values_;
+};
+
+}  // namespace
+
+std::unique_ptr<Round> make_lock_round(const RoundParameters& parameters) {
+  return std::make_unique<LockRound>(parameters);
+}
+
+}  // namespace tetherfs::black_box::mount

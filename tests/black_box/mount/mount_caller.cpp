@@ -1,0 +1,301 @@
+#include "black_box/mount/mount_caller.h"
+
+#include <dirent.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <cstring>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "base/ids.h"
+#include "black_box/mount/promises.h"
+#include "verify/history_format.h"
+
+namespace tetherfs::black_box::mount {
+namespace {
+
+using runtime::FileDescriptor;
+using SteadyClock = std::chrono::steady_clock;
+
+// Bounds the wait for a daemon's replacement, and for the kernel to accept a moved directory.
+constexpr std::chrono::minutes kRetryTimeout{5};
+constexpr std::chrono::milliseconds kRetryInterval{10};
+
+// Makes no upcall.
+long get_inode(const FileDescriptor& descriptor, ObjectId& inode) {
+  struct statx values{};
+  const int result =
+      statx(descriptor.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &values);
+  inode = ObjectId{values.stx_ino};
+  return result;
+}
+
+CallDescription describe_mutation(std::string name, const Entry& source, const Entry& target) {
+  return {std::move(name),
+          {source.get_path(), target.get_path()},
+          true,
+          get_partition(source.directory.inode) != get_partition(target.directory.inode)};
+}
+
+void append_entries(std::string_view buffer, std::vector<DirectoryEntry>& entries) {
+  while (!buffer.empty()) {
+    const auto* entry = reinterpret_cast<const dirent64*>(buffer.data());
+    const std::string name = entry->d_name;
+    if (name != "." && name != "..") {
+      entries.push_back({name, ObjectId{entry->d_ino}, ObjectType{entry->d_type},
+                         static_cast<std::uint64_t>(entry->d_off)});
+    }
+    buffer.remove_prefix(entry->d_reclen);
+  }
+}
+
+}  // namespace
+
+MountCaller::MountCaller(CallLog& log, std::size_t mount_index, bool creates_top)
+    : log_(log), mount_index_(mount_index) {
+  const auto deadline = SteadyClock::now() + kRetryTimeout;
+  while (!try_connect(creates_top)) {
+    if (SteadyClock::now() > deadline) {
+      log_.report_violation(fmt::format("mount {} stayed unusable", mount_index), "");
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+bool MountCaller::try_connect(bool creates_top) {
+  log_.get_state().throw_if_aborted();
+  const WorkloadContext& context = log_.get_state().get_context();
+  connected_at_ = WallTime::clock::now();
+  OpenObject root{.descriptor = FileDescriptor(
+                      ::open(context.mountpoints[mount_index_].c_str(), O_PATH | O_CLOEXEC))};
+  struct statfs values{};
+  if (fstatfs(root.descriptor.get(), &values) != 0 || values.f_type != FUSE_SUPER_MAGIC) {
+    return false;
+  }
+  try {
+    if (creates_top) mkdir({root, context.directory_name}, {EEXIST});
+    top_ = *open({root, context.directory_name}, O_RDONLY | O_DIRECTORY);
+    top_.path.clear();
+    return true;
+  } catch (const DaemonKilled&) {
+    return false;
+  }
+}
+
+bool MountCaller::has_seen_fault() const {
+  return log_.get_state().get_context().faults.overlaps_fault(connected_at_,
+                                                              WallTime::clock::now());
+}
+
+bool MountCaller::was_killed() const {
+  return log_.get_state().get_context().faults.was_mount_killed(mount_index_, connected_at_,
+                                                                WallTime::clock::now());
+}
+
+int MountCaller::make_call(const CallDescription& description, AllowedErrors allowed,
+                           const std::function<long()>& system_call) {
+  const auto deadline = SteadyClock::now() + kRetryTimeout;
+  while (true) {
+    log_.get_state().throw_if_aborted();
+    last_call_ = log_.record_invocation(mount_index_, description);
+    const int error = system_call() < 0 ? errno : 0;
+    const std::string result = error == 0 ? "ok" : strerrorname_np(error);
+    const bool is_unknown = error != 0 && was_killed();
+    log_.record_return(last_call_, is_unknown ? "unknown outcome" : result, is_unknown);
+    if (is_unknown) throw DaemonKilled();
+    if (error == 0 || std::ranges::count(allowed, error) > 0) return error;
+    if (error != ESTALE || !expects_moved_directories_ || SteadyClock::now() > deadline) {
+      log_.report_violation(fmt::format("{}({}) on mount {} failed with {}", description.name,
+                                        fmt::join(description.paths, ", "), mount_index_, result),
+                            description.paths.back());
+    }
+    log_.get_state().add_count("retries_after_directory_move");
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+CallResult<OpenObject> MountCaller::make_open_call(const CallDescription& description,
+                                                   AllowedErrors allowed,
+                                                   const std::function<int()>& system_call) {
+  OpenObject object{.path = description.paths.front()};
+  const int error = make_call(description, allowed, [&] {
+    object.descriptor = FileDescriptor(system_call());
+    return object.descriptor.is_open() ? get_inode(object.descriptor, object.inode) : -1;
+  });
+  if (error != 0) return tl::unexpected(error);
+  describe_result(verify::format_id(object.inode));
+  return object;
+}
+
+CallResult<OpenObject> MountCaller::open(const Entry& entry, int flags, AllowedErrors allowed) {
+  const bool is_create = (flags & O_CREAT) != 0;
+  auto object =
+      make_open_call({is_create ? "create" : "open", {entry.get_path()}, is_create}, allowed, [&] {
+        return openat(entry.directory.descriptor.get(), entry.name.c_str(), flags | O_CLOEXEC,
+                      0644);
+      });
+  if (object && (flags & O_EXCL) != 0 &&
+      !log_.get_state().register_new_inode(to_underlying(object->inode))) {
+    log_.report_violation(promises::kHandleIdentity,
+                          "a new file has an earlier file's inode number", object->path);
+  }
+  return object;
+}
+
+OpenObject MountCaller::open_directory(const std::string& path) {
+  return *open({top_, path}, O_RDONLY | O_DIRECTORY);
+}
+
+ObjectId MountCaller::create_file(const Entry& entry, std::string_view content) {
+  OpenObject file = *open(entry, O_WRONLY | O_CREAT | O_EXCL);
+  const ObjectId inode = file.inode;
+  if (!content.empty()) write(file, content, 0);
+  close(std::move(file));
+  return inode;
+}
+
+std::string MountCaller::read_file(const Entry& entry) { return *read(*open(entry, O_RDONLY)); }
+
+CallResult<struct stat> MountCaller::stat(const Entry& entry, AllowedErrors allowed) {
+  struct stat values{};
+  const int error = make_call({"stat", {entry.get_path()}}, allowed, [&] {
+    return fstatat(entry.directory.descriptor.get(), entry.name.c_str(), &values, 0);
+  });
+  if (error != 0) return tl::unexpected(error);
+  describe_result(verify::format_id(ObjectId{values.st_ino}));
+  return values;
+}
+
+int MountCaller::mkdir(const Entry& entry, AllowedErrors allowed) {
+  return make_call({"mkdir", {entry.get_path()}, true}, allowed, [&] {
+    return mkdirat(entry.directory.descriptor.get(), entry.name.c_str(), 0755);
+  });
+}
+
+int MountCaller::rmdir(const Entry& entry, AllowedErrors allowed) {
+  return make_call({"rmdir", {entry.get_path()}, true}, allowed, [&] {
+    return unlinkat(entry.directory.descriptor.get(), entry.name.c_str(), AT_REMOVEDIR);
+  });
+}
+
+int MountCaller::unlink(const Entry& entry, AllowedErrors allowed) {
+  return make_call({"unlink", {entry.get_path()}, true}, allowed, [&] {
+    return unlinkat(entry.directory.descriptor.get(), entry.name.c_str(), 0);
+  });
+}
+
+int MountCaller::link(const Entry& source, const Entry& target, AllowedErrors allowed) {
+  return make_call(describe_mutation("link", source, target), allowed, [&] {
+    return linkat(source.directory.descriptor.get(), source.name.c_str(),
+                  target.directory.descriptor.get(), target.name.c_str(), 0);
+  });
+}
+
+int MountCaller::rename(const Entry& source, const Entry& target, unsigned flags,
+                        AllowedErrors allowed) {
+  const char* name = flags == RENAME_EXCHANGE    ? "exchange"
+                     : flags == RENAME_NOREPLACE ? "rename_noreplace"
+                                                 : "rename";
+  return make_call(describe_mutation(name, source, target), allowed, [&] {
+    return renameat2(source.directory.descriptor.get(), source.name.c_str(),
+                     target.directory.descriptor.get(), target.name.c_str(), flags);
+  });
+}
+
+void MountCaller::chmod(const Entry& entry, mode_t mode) {
+  make_call({fmt::format("chmod {:04o}", mode), {entry.get_path()}, true}, {}, [&] {
+    return fchmodat(entry.directory.descriptor.get(), entry.name.c_str(), mode, 0);
+  });
+}
+
+std::vector<DirectoryEntry> MountCaller::list(const OpenObject& directory,
+                                              std::size_t buffer_bytes) {
+  std::vector<DirectoryEntry> entries;
+  make_call({"list", {directory.path}}, {}, [&]() -> long {
+    const FileDescriptor stream(openat(directory.descriptor.get(), ".", O_RDONLY | O_CLOEXEC));
+    if (!stream.is_open()) return -1;
+    entries.clear();
+    std::vector<char> buffer(buffer_bytes);
+    while (true) {
+      const ssize_t size = getdents64(stream.get(), buffer.data(), buffer.size());
+      if (size <= 0) return size;
+      append_entries(std::string_view(buffer.data(), size), entries);
+    }
+  });
+  describe_result(fmt::format("{} entries", entries.size()));
+  return entries;
+}
+
+CallResult<std::string> MountCaller::read(const OpenObject& file, AllowedErrors allowed) {
+  std::string content;
+  const int error = make_call({"read", {file.path}}, allowed, [&] {
+    while (true) {
+      const std::size_t offset = content.size();
+      content.resize(2 * offset + 4096);
+      const ssize_t size = pread(file.descriptor.get(), &content[offset], content.size() - offset,
+                                 static_cast<off_t>(offset));
+      content.resize(offset + std::max<ssize_t>(size, 0));
+      if (size <= 0) return size;
+    }
+  });
+  if (error != 0) return tl::unexpected(error);
+  describe_result(verify::quote_bytes(content));
+  return content;
+}
+
+int MountCaller::write(const OpenObject& file, std::string_view data, off_t offset,
+                       AllowedErrors allowed) {
+  return make_call({"write " + verify::quote_bytes(data), {file.path}, true}, allowed, [&] {
+    errno = ERANGE;  // Stands for a short write.
+    return pwrite(file.descriptor.get(), data.data(), data.size(), offset) == std::ssize(data) ? 0
+                                                                                               : -1;
+  });
+}
+
+int MountCaller::fsync(const OpenObject& file, AllowedErrors allowed) {
+  return make_call({"fsync", {file.path}, true}, allowed,
+                   [&] { return ::fsync(file.descriptor.get()); });
+}
+
+void MountCaller::close(OpenObject file) {
+  make_call({"close", {file.path}, true}, {}, [&] { return ::close(file.descriptor.release()); });
+}
+
+int MountCaller::set_lock(const OpenObject& file, LockKind kind, bool is_locked,
+                          AllowedErrors allowed) {
+  return make_call({is_locked ? "lock" : "unlock", {file.path}, true}, allowed, [&] {
+    if (kind == LockKind::kFlock)
+      return flock(file.descriptor.get(), is_locked ? LOCK_EX : LOCK_UN);
+    struct flock range{.l_type = static_cast<short>(is_locked ? F_WRLCK : F_UNLCK)};
+    return fcntl(file.descriptor.get(), F_OFD_SETLKW, &range);
+  });
+}
+
+KernelHandle MountCaller::get_handle(const Entry& entry) {
+  KernelHandle handle{std::vector<char>(sizeof(file_handle) + MAX_HANDLE_SZ), entry.get_path()};
+  make_call({"name_to_handle_at", {handle.path}}, {}, [&] {
+    auto* header = reinterpret_cast<file_handle*>(handle.bytes.data());
+    header->handle_bytes = MAX_HANDLE_SZ;
+    int mount_id = 0;
+    return name_to_handle_at(entry.directory.descriptor.get(), entry.name.c_str(), header,
+                             &mount_id, 0);
+  });
+  return handle;
+}
+
+CallResult<OpenObject> MountCaller::open_handle(KernelHandle handle, AllowedErrors allowed) {
+  return make_open_call({"open_by_handle_at", {handle.path}}, allowed, [&] {
+    return open_by_handle_at(top_.descriptor.get(),
+                             reinterpret_cast<file_handle*>(handle.bytes.data()),
+                             O_RDONLY | O_CLOEXEC);
+  });
+}
+
+}  // namespace tetherfs::black_box::mount

@@ -1,0 +1,153 @@
+// Runs each scenario on its own thread, round after round. A round is audited when it ends, kept
+// through later faults, and audited again before its files are removed.
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <array>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "black_box/mount/round.h"
+#include "black_box/workload.h"
+
+namespace tetherfs::black_box::mount {
+namespace {
+
+// Per scenario. A random one is retired for each new one, so some are kept much longer than others.
+constexpr std::size_t kMaxKeptRoundCount = 16;
+
+struct Scenario {
+  std::string_view name;
+  std::unique_ptr<Round> (*make_round)(const RoundParameters&);
+};
+
+constexpr auto kScenarios = std::to_array<Scenario>({
+    {"deep-path", make_deep_path_round},
+    {"exactly-once", make_exactly_once_round},
+    {"handle", make_handle_round},
+    {"listing", make_listing_round},
+    {"lock", make_lock_round},
+    {"namespace", make_namespace_round},
+    {"publish", make_publish_round},
+    {"race", make_race_round},
+});
+
+class ScenarioRunner {
+ public:
+  ScenarioRunner(WorkloadState& state, const Scenario& scenario, std::uint64_t seed)
+      : state_(state), scenario_(scenario), random_(seed) {}
+
+  void run() {
+    for (std::uint64_t number = 0; !state_.get_context().stop.stop_requested(); ++number) {
+      run_round(scenario_.make_round(
+          {state_, fmt::format("{}-{}", scenario_.name, number), random_.draw_seed()}));
+      if (kept_rounds_.size() > kMaxKeptRoundCount) {
+        std::swap(kept_rounds_[random_.draw_below(kMaxKeptRoundCount)], kept_rounds_.back());
+        retire_last_round();
+      }
+    }
+    while (!kept_rounds_.empty()) retire_last_round();
+  }
+
+ private:
+  using Phase = void (Round::*)(MountCaller&);
+
+  // Returns false if the daemon was killed.
+  bool try_phase(Round& round, Phase phase) {
+    try {
+      MountCaller caller(round.get_log(),
+                         random_.draw_below(state_.get_context().mountpoints.size()));
+      (round.*phase)(caller);
+      return true;
+    } catch (const DaemonKilled&) {
+      return false;
+    }
+  }
+
+  void complete_phase(Round& round, Phase phase) {
+    while (!try_phase(round, phase)) {
+    }
+  }
+
+  void run_round(std::unique_ptr<Round> round) {
+    if (!try_phase(*round, &Round::set_up)) return remove_round(*round);
+    round->run();
+    complete_phase(*round, &Round::audit);
+    round->get_log().set_promise(round->get_lasting_promise());
+    state_.add_count(fmt::format("scenario.{}.rounds", scenario_.name));
+    kept_rounds_.push_back({std::move(round), WallTime::clock::now()});
+  }
+
+  void retire_last_round() {
+    const KeptRound kept = std::move(kept_rounds_.back());
+    kept_rounds_.pop_back();
+    const bool follows_fault =
+        state_.get_context().faults.overlaps_fault(kept.audited_at, WallTime::clock::now());
+    complete_phase(*kept.round, &Round::audit);
+    state_.add_count("durability_audits");
+    state_.add_count("durability_audits_after_fault", follows_fault ? 1 : 0);
+    remove_round(*kept.round);
+  }
+
+  void remove_round(Round& round) {
+    complete_phase(round, &Round::remove_files);
+    round.get_log().count_calls(std::string(scenario_.name));
+  }
+
+  struct KeptRound {
+    std::unique_ptr<Round> round;
+    WallTime audited_at;
+  };
+
+  WorkloadState& state_;
+  const Scenario& scenario_;
+  Random random_;
+  std::vector<KeptRound> kept_rounds_;
+};
+
+// Gives this thread and those that it starts their own descriptors and umask. Otherwise each child
+// process of the test would inherit descriptors on the mounts, and closing them at exec would wait
+// for a daemon that is paused or has no servers.
+void isolate_thread() {
+  check(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0, "close_range failed");
+  check(unshare(CLONE_FS) == 0, "unshare failed");
+  umask(022);
+}
+
+void run_until_aborted(const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const WorkloadAborted&) {
+    return;
+  }
+}
+
+void run_scenarios(WorkloadState& state) {
+  isolate_thread();
+  CallLog log(state, "setup", promises::kLinearizability);
+  const MountCaller top_creator(log, 0, true);
+  Random random(state.get_context().seed);
+  std::vector<std::jthread> threads;
+  threads.reserve(kScenarios.size());
+  for (const Scenario& scenario : kScenarios) {
+    threads.emplace_back(run_until_aborted, [&state, &scenario, seed = random.draw_seed()] {
+      ScenarioRunner(state, scenario, seed).run();
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::black_box::mount
+
+namespace tetherfs::black_box {
+
+WorkloadReport run_mount_workload(const WorkloadContext& context) {
+  mount::WorkloadState state(context);
+  std::thread(mount::run_until_aborted, [&state] { mount::run_scenarios(state); }).join();
+  return state.get_report();
+}
+
+}  // namespace tetherfs::black_box

@@ -1,0 +1,110 @@
+#include "black_box/mount/round.h"
+
+#include <atomic>
+#include <cerrno>
+#include <latch>
+#include <optional>
+#include <thread>
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+namespace tetherfs::black_box::mount {
+namespace {
+
+// A mutation of unknown outcome may still add or remove an entry.
+void remove_tree(MountCaller& caller, const Entry& entry) {
+  while (caller.rmdir(entry, {ENOENT, ENOTEMPTY}) == ENOTEMPTY) {
+    const auto directory = caller.open(entry, O_RDONLY | O_DIRECTORY, {ENOENT});
+    if (!directory) return;
+    for (const DirectoryEntry& child : caller.list(*directory)) {
+      if (child.type == ObjectType::kDirectory) {
+        remove_tree(caller, {*directory, child.name});
+      } else {
+        caller.unlink({*directory, child.name}, {ENOENT});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void Random::sleep_up_to(std::chrono::microseconds limit) {
+  std::this_thread::sleep_for(std::chrono::microseconds(draw_below(limit.count())));
+}
+
+Round::Round(const RoundParameters& parameters, std::string_view promise)
+    : name_(parameters.name), log_(parameters.state, name_, promise), random_(parameters.seed) {}
+
+void Round::remove_files(MountCaller& caller) {
+  caller.set_expects_moved_directories(true);
+  for (const std::string& name : top_names_) remove_tree(caller, {caller.get_top(), name});
+}
+
+std::size_t Round::get_mount_count() const {
+  return log_.get_state().get_context().mountpoints.size();
+}
+
+std::string Round::make_top_name() {
+  const std::scoped_lock lock(mutex_);
+  return top_names_.emplace_back(fmt::format("{}.{}", name_, top_names_.size()));
+}
+
+std::string Round::create_top_directory(MountCaller& caller) {
+  std::string name = make_top_name();
+  caller.mkdir({caller.get_top(), name});
+  return name;
+}
+
+void Round::run_workers(std::size_t worker_count, const WorkerFunction& function) {
+  const std::size_t first_mount = random_.draw_below(get_mount_count());
+  std::latch all_connected(static_cast<std::ptrdiff_t>(worker_count));
+  const auto run_worker = [&](std::size_t index, Random random) {
+    std::optional<MountCaller> caller;
+    try {
+      {
+        const absl::Cleanup arrive = [&] { all_connected.count_down(); };
+        caller.emplace(log_, (first_mount + index) % get_mount_count());
+      }
+      all_connected.wait();
+      function({index, *caller, random});
+    } catch (const DaemonKilled&) {
+      log_.get_state().add_count("interrupted_workers");
+    } catch (const WorkloadAborted&) {
+      return;
+    }
+  };
+  std::vector<std::jthread> threads;
+  threads.reserve(worker_count);
+  for (std::size_t index = 0; index < worker_count; ++index) {
+    threads.emplace_back(run_worker, index, Random(random_.draw_seed()));
+  }
+  threads.clear();
+  log_.get_state().throw_if_aborted();
+}
+
+void Round::run_writers_and_readers(std::size_t writer_count, const WorkerFunction& write,
+                                    std::size_t reader_count, const WorkerFunction& read) {
+  std::atomic<std::size_t> running_writer_count = writer_count;
+  run_workers(writer_count + reader_count, [&](const Worker& worker) {
+    if (worker.index < writer_count) {
+      const absl::Cleanup finish = [&] { --running_writer_count; };
+      return write(worker);
+    }
+    while (running_writer_count > 0) read(worker);
+    read(worker);
+  });
+}
+
+void Round::check_version(VersionBounds& bounds, int minimum, int version,
+                          const std::string& path) {
+  const int maximum = bounds.get_maximum();
+  if (version < minimum || version > maximum) {
+    log_.report_violation(fmt::format("a read of {} returned version {}, expected {} to {}", path,
+                                      version, minimum, maximum),
+                          path);
+  }
+  bounds.raise_minimum(version);
+}
+
+}  // namespace tetherfs::black_box::mount

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "black_box/mount/mount_caller.h"
+#include "black_box/mount/promises.h"
+#include "black_box/mount/version_bounds.h"
+
+namespace tetherfs::black_box::mount {
+
+class Random {
+ public:
+  explicit Random(std::uint64_t seed) : engine_(seed) {}
+
+  std::uint64_t draw_seed() { return engine_(); }
+  std::size_t draw_below(std::size_t limit) { return engine_() % limit; }
+  bool draw_one_in(std::size_t count) { return draw_below(count) == 0; }
+  // Sleeps bound the workload's CPU use, and vary the interleaving.
+  void sleep_up_to(std::chrono::microseconds limit);
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+struct RoundParameters {
+  WorkloadState& state;
+  std::string name;  // Unique.
+  std::uint64_t seed = 0;
+};
+
+// One thread of a round.
+struct Worker {
+  std::size_t index = 0;  // Consecutive workers use different mounts.
+  MountCaller& caller;
+  Random& random;
+};
+
+// A short, concurrent experiment in directories of its own. The methods are called in the order of
+// their declaration.
+class Round {
+ public:
+  Round(const RoundParameters& parameters, std::string_view promise);
+  virtual ~Round() = default;
+
+  // If this throws DaemonKilled, only remove_files follows.
+  virtual void set_up(MountCaller& caller) = 0;
+  virtual void run() = 0;
+  // Checks the stored state against the recorded calls. Called repeatedly, on any mount.
+  virtual void audit(MountCaller& caller) = 0;
+  void remove_files(MountCaller& caller);
+
+  // Returns the promise that is broken if an audit fails after an earlier one has passed.
+  [[nodiscard]] virtual std::string_view get_lasting_promise() const {
+    return promises::kDurability;
+  }
+  [[nodiscard]] CallLog& get_log() { return log_; }
+
+ protected:
+  [[nodiscard]] std::size_t get_mount_count() const;
+  [[nodiscard]] Random& get_random() { return random_; }
+
+  // Returns an unused name in the workload's directory, which remove_files will remove. The servers
+  // spread directories of that level over the partitions. Thread-safe.
+  [[nodiscard]] std::string make_top_name();
+  // Creates a directory with such a name, and returns the name.
+  std::string create_top_directory(MountCaller& caller);
+
+  using WorkerFunction = std::function<void(const Worker&)>;
+  // Runs `function` on each of `worker_count` threads, which start together. DaemonKilled ends only
+  // the thread that throws it.
+  void run_workers(std::size_t worker_count, const WorkerFunction& function);
+  // The readers repeat `read` until every writer has ended, and once more after that.
+  void run_writers_and_readers(std::size_t writer_count, const WorkerFunction& write,
+                               std::size_t reader_count, const WorkerFunction& read);
+
+  // Checks the `version` that a read of `path` has just returned. `minimum` is that of `bounds`
+  // before the read.
+  void check_version(VersionBounds& bounds, int minimum, int version, const std::string& path);
+
+ private:
+  std::string name_;
+  CallLog log_;
+  Random random_;
+  std::mutex mutex_;
+  std::vector<std::string> top_names_;
+};
+
+// Each is described in its source file.
+std::unique_ptr<Round> make_deep_path_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_exactly_once_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_handle_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_listing_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_lock_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_namespace_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_publish_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_race_round(const RoundParameters& parameters);
+
+}  // namespace tetherfs::black_box::mount
