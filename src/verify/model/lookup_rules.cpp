@@ -50,7 +50,9 @@ StepReply execute(Step& step, const calls::LookupPath& call) {
     return continue_at(step, require_component(step, names[step.cursor.step_count]));
   }
   const Object& object = get_found_object(step);
-  step.errors.allow_if(!object.has_name(), Error::kNotFound);
+  // A name that a rename replaces is never absent, so only a final "." or ".." may fail here.
+  const bool ends_with_dots = !names.empty() && (names.back() == "." || names.back() == "..");
+  step.errors.allow_if(ends_with_dots && !object.has_name(), Error::kNotFound);
   return object.get_attributes();
 }
 

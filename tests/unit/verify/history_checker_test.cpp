@@ -233,6 +233,14 @@ TEST_F(HistoryCheckerTest, ReadFileIsNeverStaleWhileItsNameIsReplaced) {
   expect_violation_after([&] { finish_call(read, Error::kStale); });
 }
 
+TEST_F(HistoryCheckerTest, PathIsNeverAbsentWhileItsNameIsReplaced) {
+  add_file("a", kFirst);
+  add_file("b", kSecond);
+  const std::size_t lookup = start_call(calls::LookupPath{"/a"});
+  add_call(make_rename("b", "a"), kSuccess);
+  expect_violation_after([&] { finish_call(lookup, Error::kNotFound); });
+}
+
 TEST_F(HistoryCheckerTest, LaterPageOfAListingMustShowTheInstantOfItsFirst) {
   add_file("a", kFirst);
   add_file("b", kSecond);
