@@ -78,8 +78,8 @@ class Client {
   virtual Task<Result<DirectoryPage>> read_directory(Context context, ObjectId directory,
                                                      std::uint64_t after_cookie,
                                                      std::uint32_t max_entries) = 0;
-  // Like read_directory, and needs search permission too. Each entry is read as by lookup, in
-  // batched requests per partition, and is left out if its object is deleted in between.
+  // Like read_directory, and needs search permission too. Attributes are read as by lookup, in
+  // batches. An object that is deleted in between has link_count 0, and only its id and type.
   virtual Task<Result<std::vector<EntryWithAttributes>>> lookup_entries(
       Context context, ObjectId directory, std::uint64_t after_cookie,
       std::uint32_t max_entries) = 0;

@@ -169,9 +169,11 @@ Task<Result<std::vector<EntryWithAttributes>>> lookup_entries(Session& session, 
   for (const proto::Entry& entry : reply->entries()) {
     const Result<Attributes> attributes =
         entry.has_attributes() ? protocol::decode(entry.attributes()) : *next_fetched++;
-    if (attributes.has_error(Error::kStale)) continue;
-    if (!attributes) co_return attributes.error();
-    entries.push_back({protocol::decode(entry), *attributes});
+    if (!attributes && attributes.error() != Error::kStale) co_return attributes.error();
+    // The name of a stale object stays listed, because a rename may have replaced it.
+    const DirectoryEntry listed = protocol::decode(entry);
+    entries.push_back(
+        {listed, attributes.value_or(Attributes{.id = listed.id, .type = listed.type})});
   }
   co_return entries;
 }

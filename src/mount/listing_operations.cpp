@@ -91,8 +91,10 @@ Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
     const auto current = std::ranges::lower_bound(
         current_entries, entry.cookie, {},
         [](const EntryWithAttributes& other) { return other.entry.cookie; });
-    if (current == current_entries.end() || current->entry != entry)
+    if (current == current_entries.end() || current->entry != entry ||
+        current->attributes.link_count == 0) {
       return fuse_entry_param{.attr = to_minimal_stat(entry)};
+    }
     return upcall.make_entry(current->attributes);
   };
   co_return encode_entries(upcall, *entries, request.max_bytes, fuse_add_direntry_plus, describe);

@@ -59,6 +59,7 @@ class PublicationChecker {
       for (int count = 0; count < 3; ++count) {
         co_await read_version(client_index, checker_.get_random().choose_element(names_));
       }
+      co_await list_names(client_index);
       co_await checker_.wait_think_time();
     }
   }
@@ -125,6 +126,21 @@ class PublicationChecker {
                 : std::string(get_message(content.error())));
     published.transcript.report_violation(
         checker_, fmt::format("expected the whole content of version {} or later", min_version));
+  }
+
+  // A listing with attributes reads the objects of other partitions after the entries.
+  Task<void> list_names(std::size_t client_index) {
+    const WallTime start = get_wall_time();
+    const auto entries = co_await checker_.get_client(client_index)
+                             .lookup_entries(context_, directory_, 0, kMaxPageEntries);
+    for (PublishedName& published : names_) {
+      const auto get_name = [](const EntryWithAttributes& listed) { return listed.entry.name; };
+      if (entries && std::ranges::count(*entries, published.name, get_name) == 1) continue;
+      published.transcript.add_line(client_index, start, "lookup_entries",
+                                    entries ? "other names" : get_message(entries.error()));
+      published.transcript.report_violation(checker_,
+                                            fmt::format("{} must be listed once", published.name));
+    }
   }
 
   Checker& checker_;

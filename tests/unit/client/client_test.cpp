@@ -158,6 +158,29 @@ TEST_F(ClientTest, OpensHandlesInBatchesAndKeepsTheirOrder) {
   }
 }
 
+TEST_F(ClientTest, UnavailablePartitionFailsOnlyItsOwnHandles) {
+  answer = [](const proto::Request& request) {
+    return request.group() == 0 ? make_attributes(kRootId) : make_error(Error::kNotLeader);
+  };
+  const auto results = simulation.run_task(
+      client->open_handles({}, {client->get_handle(kRemoteObject), client->get_handle(kRootId)}));
+  EXPECT_TRUE(results.at(0).has_error(Error::kUnavailable));
+  EXPECT_EQ(results.at(1).value().id, kRootId);
+}
+
+TEST_F(ClientTest, ListingWithAttributesKeepsANameWhoseObjectWasReplaced) {
+  proto::Response page;
+  proto::Entry& entry = *page.mutable_query()->mutable_read_directory()->add_entries();
+  entry.set_name("f");
+  entry.set_id(to_underlying(kRemoteObject));
+  entry.set_type(to_underlying(ObjectType::kSymlink));
+  script = {page, make_attributes(Error::kStale)};
+  const auto entries = simulation.run_task(client->lookup_entries({}, kRootId, 0, 10)).value();
+  ASSERT_THAT(entries, SizeIs(1));
+  EXPECT_EQ(entries[0].entry.name, "f");
+  EXPECT_EQ(entries[0].attributes, (Attributes{.id = kRemoteObject, .type = ObjectType::kSymlink}));
+}
+
 TEST_F(ClientTest, ReportsOnlyObjectsThatStayRetained) {
   client->retain(kRemoteObject);
   client->retain(kRemoteObject);
