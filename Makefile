@@ -44,6 +44,7 @@ lint: test-packages
 	@echo shellcheck; shellcheck $(SHELL_FILES)
 	scripts/check_layers_test.sh
 	scripts/check_layers.sh .
+	scripts/check_guarantees.sh
 	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
 	cmake --build build/release -j $(JOBS) --target tetherfs_protocol
 	@echo clang-tidy; printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | \
