@@ -80,6 +80,7 @@ void FaultInjector::inject_fault() {
 
 void FaultInjector::heal_all_faults() {
   spdlog::info("all faults end");
+  ++heal_count_;
   network_.set_options({.latency = configuration_.network.latency});
   network_.heal_partitions();
   for (ServerNode& node : cluster_.get_nodes()) {
@@ -126,11 +127,16 @@ void FaultInjector::stall_sync(ServerNode& target) {
   schedule_recovery("stalled sync of " + target.get_address(), [&target] { target.resume(); });
 }
 
-// Lasts long enough for the server to notice it and give up its leaderships.
+// Lasts long enough for the server to give up its leaderships. If a power loss ends a stall of the
+// log alone, the store is ahead of the log by whole terms.
 void FaultInjector::stall_disk(ServerNode& target) {
   target.stall_executors(random_.choose_value({0.3, 1.0}));
+  const bool ends_in_power_loss = random_.generate_bool(0.3);
   schedule_recovery("disk stall of " + target.get_address(), random_.generate_duration({1s, 6s}),
-                    [&target] { target.resume(); });
+                    [this, &target, ends_in_power_loss, heal_count = heal_count_] {
+                      if (ends_in_power_loss && heal_count == heal_count_) return cut_power(target);
+                      target.resume();
+                    });
 }
 
 void FaultInjector::pause_server(ServerNode& target) {

@@ -79,6 +79,7 @@ class FaultInjector {
   ApplicationWorkload& applications_;
   Counters& counters_;
   std::vector<Fault> enabled_faults_;
+  std::uint32_t heal_count_ = 0;  // Calls of heal_all_faults.
 };
 
 }  // namespace tetherfs::simulation

@@ -24,10 +24,7 @@ std::vector<OrphanQueue::Item> OrphanQueue::list(Item after, LogIndex max_index,
 void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex index) {
   for (const auto& orphan : command.orphans()) {
     const std::string column = make_column({orphan.queue_index(), orphan.object()});
-    if (!store_.get(kOrphanRow, column)) {
-      hit_probe<"orphan.collected_twice">();
-      continue;
-    }
+    if (!store_.get(kOrphanRow, column)) continue;
     store_.erase(kOrphanRow, column);
     if (orphan.is_open()) {
       hit_probe<"orphan.retained_by_report">();
