@@ -108,7 +108,10 @@ class Library {
   virtual ~Library() = default;
 
   [[nodiscard]] virtual Client& get_client() = 0;
-  // Returns another client, which sends every request to `server`.
+  [[nodiscard]] virtual runtime::EventLoop& get_loop() = 0;
+  // Returns the servers of the config file.
+  [[nodiscard]] virtual std::vector<ServerId> get_servers() const = 0;
+  // Returns another client, which sends every request to `server`, one of get_servers().
   [[nodiscard]] virtual Client& get_pinned_client(ServerId server) = 0;
   [[nodiscard]] virtual const Context& get_context() const = 0;
 };

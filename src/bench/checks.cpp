@@ -96,6 +96,24 @@ Task<void> extend_directory_chain(Backend& backend, std::vector<Directory>& chai
   }
 }
 
+Task<ObjectId> create_empty_file(Backend& backend, Location location) {
+  const std::string content;
+  co_return expect_success(location, co_await backend.write_file(location, content, {}));
+}
+
+Task<std::optional<ObjectId>> create_and_delete_file(Backend& backend, Location location) {
+  const std::string content;
+  const Answer<ObjectId> answer = co_await backend.write_file(location, content, {});
+  if (!answer && answer.error().error_number == ENOSPC) co_return std::nullopt;
+  const ObjectId id = expect_success(location, answer);
+  expect_success(location, co_await backend.unlink(location));
+  co_return id;
+}
+
+std::string describe_handle(ObjectId id) {
+  return fmt::format("handle of id {}", to_underlying(id));
+}
+
 std::string generate_content(std::uint64_t seed, std::size_t size) {
   constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
   ContentGenerator generator(seed);

@@ -62,6 +62,14 @@ Task<void> create_placed_directory(Backend& backend, Location location, std::uin
 Task<void> extend_directory_chain(Backend& backend, std::vector<Directory>& chain,
                                   std::size_t length);
 
+Task<ObjectId> create_empty_file(Backend& backend, Location location);
+
+// Returns the file's id, or nothing if its partition has no free number.
+Task<std::optional<ObjectId>> create_and_delete_file(Backend& backend, Location location);
+
+// Returns the subject of a Violation that has no path.
+[[nodiscard]] std::string describe_handle(ObjectId id);
+
 // Returns pseudorandom bytes. From 8 bytes on, different seeds give different content.
 [[nodiscard]] std::string generate_content(std::uint64_t seed, std::size_t size);
 

@@ -2,8 +2,10 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <map>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/limits.h"
@@ -188,6 +190,14 @@ class LibraryBackend final : public Backend, private Library {
 
  private:
   Client& get_client() override { return *client_; }
+
+  runtime::EventLoop& get_loop() override { return loop_; }
+
+  [[nodiscard]] std::vector<ServerId> get_servers() const override {
+    std::vector<ServerId> servers(config_.servers.size());
+    std::ranges::transform(config_.servers, servers.begin(), &client::SeedServer::id);
+    return servers;
+  }
 
   Client& get_pinned_client(ServerId server) override {
     std::unique_ptr<Client>& client = pinned_clients_[server];

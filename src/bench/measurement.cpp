@@ -79,6 +79,16 @@ void Measurement::add_violation(std::string description) {
   result_.statistics.record_violation(std::move(description), {});
 }
 
+void Measurement::add_warning(std::string warning) {
+  result_.warnings.push_back(std::move(warning));
+}
+
+std::uint64_t Measurement::get_operation_count(std::string_view name) const {
+  const auto& counts = result_.statistics.counts_by_name;
+  const auto count = counts.find(name);
+  return count == counts.end() ? 0 : count->second;
+}
+
 runtime::Duration Measurement::get_elapsed() const {
   return std::chrono::steady_clock::now() - start_time_;
 }

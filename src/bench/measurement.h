@@ -64,9 +64,10 @@ class Measurement {
 
   void add_figure(std::string name, decltype(Figure::value) value);
   void add_violation(std::string description);
+  void add_warning(std::string warning);
 
+  [[nodiscard]] std::uint64_t get_operation_count(std::string_view name) const;
   [[nodiscard]] runtime::Duration get_elapsed() const;
-  [[nodiscard]] ClientPool& get_pool() const { return pool_; }
   [[nodiscard]] ClusterMeter& get_meter() const { return *meter_; }
   [[nodiscard]] BenchmarkResult& get_result() const { return result_; }
 

@@ -7,6 +7,9 @@
 #include <functional>
 
 #include "base/ids.h"
+#include "bench/handle_storm/handle_storm.h"
+#include "bench/hot_directory/hot_directory.h"
+#include "bench/identity_reuse/identity_reuse.h"
 #include "bench/measurement.h"
 #include "bench/mix/mix.h"
 #include "bench/publish/publish.h"
@@ -27,6 +30,13 @@ constexpr auto kWorkloadTypes = std::to_array<WorkloadType>({
      .default_client_count = 200,
      .default_concurrency = 2000,
      .needs_library = true},
+    {.name = "handle-storm",
+     .create = create_handle_storm_workload,
+     .default_client_count = 200,
+     .needs_library = true,
+     .injects_fault = true},
+    {.name = "identity-reuse", .create = create_identity_reuse_workload, .needs_library = true},
+    {.name = "hot-directory", .create = create_hot_directory_workload, .needs_library = true},
 });
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <chrono>
+#include <cstdlib>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -31,6 +32,7 @@ struct BenchArguments {
   bench::WorkloadOptions workload{.seed = std::random_device()()};
   std::optional<std::size_t> client_count;
   std::optional<std::size_t> concurrency;
+  std::optional<std::string> fault_command;
   bench::Schedule schedule;
   double seconds = 10;
   double timeout_seconds = 60;
@@ -42,6 +44,13 @@ struct BenchArguments {
 
 std::chrono::milliseconds to_duration(double seconds) {
   return std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
+}
+
+// The command's output goes to standard error, because standard output is for the report.
+void run_fault_command(const std::string& command) {
+  if (std::system(("exec >&2; " + command).c_str()) != 0) {
+    throw SetupError("--fault-command failed: " + command);
+  }
 }
 
 bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
@@ -61,6 +70,9 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
     fmt::print(stderr, "Measuring {} in {} with seed {}\n", arguments.workload_name, directory,
                arguments.workload.seed);
   };
+  if (arguments.fault_command) {
+    options.workload.inject_fault = [&arguments] { run_fault_command(*arguments.fault_command); };
+  }
   if (arguments.config_path) {
     const client::ClientConfig config = client::load_client_config(*arguments.config_path);
     options.collect_cluster_health = [config] { return collect_cluster_health(config); };
@@ -85,6 +97,10 @@ int run_bench(const BenchArguments& arguments) {
   const bench::BenchmarkOptions options = make_options(arguments);
   if (options.workload_type.needs_library && !arguments.mount_points.empty()) {
     print_error(fmt::format("--mount: {} runs only through the library", arguments.workload_name));
+    return kExitUsage;
+  }
+  if (arguments.fault_command && !options.workload_type.injects_fault) {
+    print_error(fmt::format("--fault-command: {} does not run one", arguments.workload_name));
     return kExitUsage;
   }
   if (const std::size_t limit = options.workload_type.max_content_bytes;
@@ -174,11 +190,17 @@ void add_bench_command(CLI::App& app) {
   add_load_options(command, *arguments);
   add_number_option(command, "--timeline-ms", arguments->timeline_milliseconds, 1, 1e7,
                     "Also report each interval of this length");
+  command
+      .add_option("--fault-command", arguments->fault_command,
+                  "handle-storm: shell command that makes a server fail before the storm")
+      ->type_name("COMMAND");
   add_json_flag(command, arguments->is_json);
   set_examples(command, {"tetherfs bench mix --config client.toml --clients 256 --files 1000000",
                          "tetherfs bench mix --config client.toml --rate 50000 --timeline-ms 100",
                          "tetherfs bench publish --mount /mnt/a --mount /mnt/b --json",
-                         "tetherfs bench stream --mount /mnt/a --mount /mnt/b --clients 8"});
+                         "tetherfs bench stream --mount /mnt/a --mount /mnt/b --clients 8",
+                         "tetherfs bench handle-storm --config client.toml --fault-command 'kill "
+                         "-9 $(cat server-1/pid)'"});
   set_action(command, [arguments] { return run_bench(*arguments); });
 }
 

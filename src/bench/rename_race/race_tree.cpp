@@ -70,8 +70,7 @@ Task<void> RaceTree::create_movable(Backend& backend, std::size_t movable) {
 Task<void> RaceTree::create_file(Backend& backend, std::size_t index) {
   const Location location{&movables_[get_leaf(index % client_count_)],
                           fmt::format("{}{}", kFilePrefix, index)};
-  const std::string content;
-  file_ids_[index] = expect_success(location, co_await backend.write_file(location, content, {}));
+  file_ids_[index] = co_await create_empty_file(backend, location);
 }
 
 void RaceTree::verify(Measurement& measurement,

@@ -174,12 +174,13 @@ class RenameRaceWorkload final : public Workload {
 
  private:
   void add_figures(Measurement& measurement) const {
-    auto counts = measurement.get_result().statistics.counts_by_name;
-    measurement.add_figure("renames_succeeded", counts[kLeafMove] + counts[kHotParentMove]);
-    measurement.add_figure("renames_einval", counts[kCycleRefusal]);
-    measurement.add_figure("renames_enoent", counts[kMissingSource]);
+    measurement.add_figure("renames_succeeded",
+                           measurement.get_operation_count(kLeafMove) +
+                               measurement.get_operation_count(kHotParentMove));
+    measurement.add_figure("renames_einval", measurement.get_operation_count(kCycleRefusal));
+    measurement.add_figure("renames_enoent", measurement.get_operation_count(kMissingSource));
     measurement.add_figure("renames_starved", race_.starved_count.load());
-    measurement.add_figure("hot_parent_moves", counts[kHotParentMove]);
+    measurement.add_figure("hot_parent_moves", measurement.get_operation_count(kHotParentMove));
     measurement.add_figure("opposing_pairs", race_.scheduler.get_pair_count());
     measurement.add_figure("longer_rings", race_.scheduler.get_longer_ring_count());
     const ClusterUsage usage = measurement.sample_usage();
