@@ -17,7 +17,7 @@ PRESET_TESTS = test-release test-planted test-asan test-tsan
 
 # Each step uses JOBS cores by itself.
 .NOTPARALLEL:
-.PHONY: build demo test lint format clean test-packages $(PRESET_TESTS)
+.PHONY: black-box build demo test lint format clean test-packages $(PRESET_TESTS)
 
 build:
 	@scripts/install_packages.sh build
@@ -27,6 +27,13 @@ build:
 
 demo: build
 	@scripts/demo.sh build/release/tetherfs
+
+# Example: make black-box DURATION=3600 OPTIONS='--replicas 5 --seed 7'
+DURATION ?= 300
+black-box: test-packages
+	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
+	cmake --build build/release -j $(JOBS) --target tetherfs_black_box
+	build/release/tetherfs_black_box --duration-seconds $(DURATION) $(OPTIONS)
 
 test: lint $(PRESET_TESTS)
 	scripts/check_planted_bugs.sh build/release/tetherfs build/planted/tetherfs

@@ -1,6 +1,11 @@
-file(GLOB_RECURSE workload_sources CONFIGURE_DEPENDS library/*.cpp mount/*.cpp)
-if(workload_sources)
-  add_library(tetherfs_black_box_workloads STATIC ${workload_sources})
-  target_link_libraries(tetherfs_black_box_workloads PUBLIC tetherfs_verify
-                        tetherfs_conflict_workload)
-endif()
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_executable(tetherfs_black_box ${sources})
+target_link_libraries(tetherfs_black_box PRIVATE tetherfs_cluster_support tetherfs_conflict_workload
+                      tetherfs_verify)
+add_dependencies(tetherfs_black_box tetherfs skewed_clock)
+foreach(name MOUNT)
+  string(TOLOWER ${name} directory)
+  if(sources MATCHES "black_box/${directory}/")
+    set_property(SOURCE test_run.cpp APPEND PROPERTY COMPILE_DEFINITIONS HAS_${name}_WORKLOAD)
+  endif()
+endforeach()

@@ -35,7 +35,8 @@ class FaultLog {
 struct WorkloadContext {
   std::filesystem::path client_config;
   int server_count = 0;  // Servers are numbered from 1.
-  // Each has its own daemon. While a daemon is being replaced, calls below its path fail.
+  // Each has its own daemon. While a daemon is being replaced, calls below its path fail. A path
+  // may be a symbolic link whose target changes with the daemon, so it must not be canonicalized.
   std::vector<std::filesystem::path> mountpoints;
   std::string directory_name;  // Unused in the root directory. The workload stays below it.
   std::uint64_t seed = 0;

@@ -1,12 +1,19 @@
-# Tests on real processes. Each test has its own directory and ports, so they can run in parallel.
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(cluster_test ${sources})
-target_link_libraries(cluster_test PRIVATE tetherfs_bench tetherfs_server tetherfs_conflict_workload
-                      GTest::gmock GTest::gtest_main)
+# Starts, signals and partitions real processes. The black-box test uses it too.
+set(support_sources build_paths.cpp cluster_access.cpp cluster_proxy.cpp mount_fixture.cpp
+                    process.cpp test_cluster.cpp)
+add_library(tetherfs_cluster_support STATIC ${support_sources})
+target_link_libraries(tetherfs_cluster_support PUBLIC tetherfs_client GTest::gtest)
 set_property(SOURCE build_paths.cpp PROPERTY COMPILE_DEFINITIONS
              TETHERFS_BINARY="$<TARGET_FILE:tetherfs>"
              EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples"
              PRELOAD_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
+
+# Tests on real processes. Each test has its own directory and ports, so they can run in parallel.
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
+list(REMOVE_ITEM sources ${support_sources})
+add_executable(cluster_test ${sources})
+target_link_libraries(cluster_test PRIVATE tetherfs_bench tetherfs_server tetherfs_cluster_support
+                      tetherfs_conflict_workload GTest::gmock GTest::gtest_main)
 add_dependencies(cluster_test tetherfs)
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                      PROPERTIES LABELS cluster TIMEOUT 300 PROCESSORS 2)

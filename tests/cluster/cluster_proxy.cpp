@@ -32,7 +32,7 @@ class ClusterProxy::Relay {
     }
 
     void on_frame(std::string_view frame) override {
-      if (!relay.is_discarded(frame)) other.connection->send(frame);
+      if (!relay.is_discarded(*this, frame)) other.connection->send(frame);
     }
     void on_close() override {
       relay.proxy_.relays_.remove_if(
@@ -44,11 +44,14 @@ class ClusterProxy::Relay {
     Side& other;
   };
 
-  bool is_discarded(std::string_view frame) {
+  bool is_discarded(const Side& source, std::string_view frame) {
     proto::Envelope envelope;
     if (!rpc::parse_envelope(frame, envelope)) return false;
     if (envelope.has_hello()) opener_ = static_cast<int>(envelope.hello().sender_server());
-    return proxy_.is_discarded({.opener = opener_, .server = server_, .envelope = envelope});
+    return proxy_.is_discarded({.opener = opener_,
+                                .server = server_,
+                                .is_from_opener = &source == &inbound_,
+                                .envelope = envelope});
   }
 
   ClusterProxy& proxy_;

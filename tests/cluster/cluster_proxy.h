@@ -22,7 +22,11 @@ class ClusterProxy {
   struct Frame {
     int opener;  // The server that opened the connection, or 0 for a client.
     int server;  // The server that accepted it.
+    bool is_from_opener;
     const proto::Envelope& envelope;
+
+    [[nodiscard]] int get_sender() const { return is_from_opener ? opener : server; }
+    [[nodiscard]] int get_receiver() const { return is_from_opener ? server : opener; }
   };
   using Filter = std::function<bool(const Frame&)>;
 

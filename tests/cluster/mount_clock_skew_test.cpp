@@ -23,8 +23,10 @@ class MountClockSkewTest : public MountTest, public testing::WithParamInterface<
     if (IsSkipped()) return;
     cluster->kill_server(kSkewedServer);
     Arguments command = make_tetherfs_command({"cluster", "start", cluster->get_directory()});
+    const fs::path skew_path = cluster->get_scratch_directory() / "clock-skew";
+    set_clock_skew(skew_path, std::chrono::seconds(GetParam()));
     command.insert(command.begin(), {"env", make_preload_variable("skewed_clock"),
-                                     fmt::format("CLOCK_SKEW_SECONDS={}", GetParam())});
+                                     "CLOCK_SKEW_FILE=" + skew_path.string()});
     const CommandResult result = run_command(command);
     ASSERT_EQ(result.exit_status, 0) << result;
     cluster->wait_until_replicated();

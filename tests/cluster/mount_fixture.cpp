@@ -17,9 +17,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// $1 is the test process, $2 the daemon and $3 the mountpoint. The timeout is below that of CTest.
+// $1 is the test process, $2 the daemon, $3 the mountpoint and $4 the timeout in seconds. The link
+// `exe` disappears with the main thread, even if another thread still waits for a FUSE reply.
 constexpr const char* kWatchdogScript = R"(
-  for second in $(seq 240); do kill -0 "$1" && sleep 1 || break; done >/dev/null 2>&1
+  trap '' HUP INT TERM
+  for second in $(seq "$4"); do test -e "/proc/$1/exe" && sleep 1 || break; done >/dev/null 2>&1
   kill -KILL "$2"
   fusermount3 -uzq "$3")";
 
@@ -60,9 +62,9 @@ bool is_mounted(const fs::path& path) {
          std::string::npos;
 }
 
-Process start_watchdog(pid_t daemon, const fs::path& mountpoint) {
+Process start_watchdog(pid_t daemon, const fs::path& mountpoint, std::chrono::seconds timeout) {
   return Process({"sh", "-c", kWatchdogScript, "watchdog", std::to_string(getpid()),
-                  std::to_string(daemon), mountpoint});
+                  std::to_string(daemon), mountpoint, std::to_string(timeout.count())});
 }
 
 TestMount::TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options)

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -20,8 +21,10 @@ namespace tetherfs::cluster_test {
 [[nodiscard]] bool is_mounted(const std::filesystem::path& path);
 
 // A thread that waits for a FUSE reply cannot be killed. While the returned process runs, it kills
-// `daemon` and unmounts `mountpoint` if the test exits or exceeds a timeout.
-[[nodiscard]] Process start_watchdog(pid_t daemon, const std::filesystem::path& mountpoint);
+// `daemon` and unmounts `mountpoint` if the test exits or exceeds `timeout`, whose default is below
+// that of CTest.
+[[nodiscard]] Process start_watchdog(pid_t daemon, const std::filesystem::path& mountpoint,
+                                     std::chrono::seconds timeout = std::chrono::minutes(4));
 
 // A `tetherfs mount --foreground` process with a watchdog, on a new directory of the cluster's
 // scratch directory.

@@ -63,9 +63,7 @@ class OneWayPartitionTest : public PartialFailureTest, public testing::WithParam
 
   // The parameter selects the frames that server 1 sends, or else those that it receives.
   static bool has_blocked_direction(const ClusterProxy::Frame& frame) {
-    const bool is_from_acceptor = frame.envelope.has_response() || frame.envelope.has_pong() ||
-                                  frame.envelope.has_hello_reply();
-    return (is_from_acceptor == GetParam() ? frame.server : frame.opener) == 1;
+    return (GetParam() ? frame.get_sender() : frame.get_receiver()) == 1;
   }
 
   ClusterProxy proxy_{cluster_};

@@ -113,6 +113,11 @@ Arguments make_tetherfs_command(Arguments arguments) {
   return arguments;
 }
 
+Arguments redirect_output(Arguments arguments, const std::string& log_path) {
+  arguments.insert(arguments.begin(), {"sh", "-c", R"(exec "$@" >>"$0" 2>&1)", log_path});
+  return arguments;
+}
+
 CommandResult run_tetherfs(Arguments arguments, std::chrono::seconds timeout) {
   return run_command(make_tetherfs_command(std::move(arguments)), timeout);
 }

@@ -51,6 +51,10 @@ CommandResult run_command(const Arguments& arguments,
 // Returns `arguments` preceded by the path of the tetherfs binary.
 [[nodiscard]] Arguments make_tetherfs_command(Arguments arguments);
 
+// Returns a command that runs `arguments` in the same process, and appends its output to
+// `log_path`.
+[[nodiscard]] Arguments redirect_output(Arguments arguments, const std::string& log_path);
+
 CommandResult run_tetherfs(Arguments arguments, std::chrono::seconds timeout = kDefaultTimeout);
 
 // Returns false once every thread of `pid` has exited, even if it has not been reaped.

@@ -17,6 +17,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/build_paths.h"
+#include "runtime/file_descriptor.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -29,6 +30,7 @@ constexpr const char* kCleanupScript = R"(
   exec <"$1/cleanup" >/dev/null 2>&1
   setsid --fork sh -c '
     read -r line
+    for mountpoint in "$1"/*; do fusermount3 -uzq "$mountpoint"; done
     for cluster in "$1"/*/; do timeout 60 "$2" cluster stop "$cluster"; done
     rm -rf --one-file-system "$1"' cleanup "$1" "$2")";
 
@@ -59,6 +61,14 @@ std::string read_text_file(const fs::path& path) {
 void write_text_file(const fs::path& path, std::string_view text) {
   std::ofstream file(path);
   require(static_cast<bool>(file << text << std::flush), "cannot write " + path.string());
+}
+
+void set_clock_skew(const fs::path& path, std::chrono::seconds skew) {
+  // The file is mapped, so it must not be truncated.
+  const runtime::FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  const std::int64_t seconds = skew.count();
+  require(write(file.get(), &seconds, sizeof seconds) == sizeof seconds,
+          "cannot write " + path.string());
 }
 
 TemporaryDirectory::TemporaryDirectory() {

@@ -12,6 +12,9 @@ namespace tetherfs::cluster_test {
 
 [[nodiscard]] std::string read_text_file(const std::filesystem::path& path);
 void write_text_file(const std::filesystem::path& path, std::string_view text);
+// Sets the offset of the wall clock of each process that has loaded preload/skewed_clock.cpp with
+// CLOCK_SKEW_FILE=`path`. Call it once before such a process starts.
+void set_clock_skew(const std::filesystem::path& path, std::chrono::seconds skew);
 
 // A new directory below TMPDIR. When this object is destroyed, or the test process dies in any way,
 // each cluster in an immediate subdirectory is stopped and the directory is removed. Unmount

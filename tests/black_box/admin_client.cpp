@@ -1,0 +1,37 @@
+#include "black_box/admin_client.h"
+
+namespace tetherfs::black_box {
+namespace {
+
+using cluster_test::CommandResult;
+
+// Below cluster_test::kDefaultTimeout, so that the command reports what it waited for.
+constexpr const char* kTimeoutOption = "--timeout-seconds=80";
+
+}  // namespace
+
+CommandResult AdminClient::run_command(cluster_test::Arguments arguments) const {
+  arguments.insert(arguments.begin(), binary_);
+  arguments.insert(arguments.end(), {"--config", config_path_});
+  return cluster_test::run_command(arguments);
+}
+
+nlohmann::json AdminClient::get_status() const {
+  const CommandResult result = run_command({"status", "--json"});
+  if (result.output.empty()) throw std::runtime_error("status failed: " + result.error_output);
+  return nlohmann::json::parse(result.output);
+}
+
+void AdminClient::wait_until_healthy() const {
+  const CommandResult result = run_command({"status", "--wait", kTimeoutOption});
+  if (result.exit_status == 0) return;
+  throw ViolationError("recovery", "the cluster is not healthy although no fault is in effect\n" +
+                                       run_command({"status"}).output + result.error_output);
+}
+
+void AdminClient::run_fsck() const {
+  const CommandResult result = run_command({"fsck", kTimeoutOption});
+  if (result.exit_status != 0) throw ViolationError("fsck", result.output + result.error_output);
+}
+
+}  // namespace tetherfs::black_box

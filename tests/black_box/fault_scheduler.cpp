@@ -1,0 +1,106 @@
+#include "black_box/fault_scheduler.h"
+
+#include <algorithm>
+#include <future>
+#include <numeric>
+#include <string>
+#include <thread>
+#include <utility>
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace tetherfs::black_box {
+namespace {
+
+bool needs_server(Resource resource) {
+  return resource == Resource::kServer || resource == Resource::kServerData ||
+         resource == Resource::kAllServers;
+}
+
+// Faults on single servers are compatible, because they get different targets.
+bool are_compatible(Resource left, Resource right) {
+  if (left == Resource::kAllServers) return !needs_server(right);
+  if (right == Resource::kAllServers) return !needs_server(left);
+  return left != right || left == Resource::kNone || left == Resource::kServer;
+}
+
+void run_fault(const FaultKind& kind, Fault fault, std::chrono::milliseconds delay) {
+  std::this_thread::sleep_for(delay);
+  const std::string target = kind.resource == Resource::kMount
+                                 ? fmt::format("mount {}", fault.mount_index)
+                                 : fmt::format("servers {}", fault.servers);
+  spdlog::info("begin {}: {}, {} ms", kind.name, target, fault.duration.count());
+  const FaultIntervals::Scope interval(fault.testbed.intervals, {.kind = std::string(kind.name)});
+  kind.inject(fault);
+  spdlog::info("end {}: {}", kind.name, target);
+}
+
+}  // namespace
+
+void FaultScheduler::run_round() {
+  const std::vector<const FaultKind*> kinds = draw_kinds();
+  if (std::ranges::count(kinds, Resource::kServerData, &FaultKind::resource) > 0 &&
+      std::exchange(may_lack_data_, true)) {
+    testbed_.admin.wait_until_healthy();
+  }
+  std::vector<int> servers = draw_server_order();
+  std::vector<std::future<void>> faults;
+  for (const FaultKind* kind : kinds) {
+    Fault fault{.testbed = testbed_,
+                .servers = servers,
+                .mount_index = random_() % std::max<std::size_t>(testbed_.mounts.size(), 1),
+                .duration = draw_duration(100, 2500),
+                .random = std::mt19937_64(random_())};
+    faults.push_back(std::async(std::launch::async, run_fault, std::cref(*kind), std::move(fault),
+                                faults.empty() ? draw_duration(0, 0) : draw_duration(0, 800)));
+    std::ranges::rotate(servers, servers.begin() + 1);
+  }
+  for (std::future<void>& fault : faults) fault.get();
+  std::this_thread::sleep_for(draw_duration(200, 1500));
+  testbed_.require_running();
+}
+
+std::vector<const FaultKind*> FaultScheduler::draw_kinds() {
+  const std::size_t max_count = std::discrete_distribution<std::size_t>({0, 4, 4, 2})(random_);
+  std::vector<const FaultKind*> kinds;
+  while (kinds.size() < max_count) {
+    if (queue_.empty()) refill_queue();
+    if (queue_.empty() || !std::ranges::all_of(kinds, [&](const FaultKind* kind) {
+          return are_compatible(kind->resource, queue_.front()->resource);
+        })) {
+      break;
+    }
+    kinds.push_back(queue_.front());
+    queue_.pop_front();
+  }
+  return kinds;
+}
+
+void FaultScheduler::refill_queue() {
+  for (const FaultKind& kind : get_fault_kinds()) {
+    if (kind.resource == Resource::kMount && testbed_.mounts.empty()) continue;
+    if (std::ranges::count(testbed_.options.fault_kinds, kind.name) > 0) queue_.push_back(&kind);
+  }
+  std::ranges::shuffle(queue_, random_);
+}
+
+// Leadership avoids a server that keeps failing, so a uniform target would often lead nothing.
+std::vector<int> FaultScheduler::draw_server_order() {
+  std::vector<int> servers(testbed_.options.server_count);
+  std::iota(servers.begin(), servers.end(), 1);
+  std::ranges::shuffle(servers, random_);
+  const nlohmann::json::json_pointer pointer(
+      fmt::format("/groups/{}/leader", random_() % testbed_.options.partition_count));
+  const nlohmann::json status = testbed_.admin.get_status();
+  if (status.contains(pointer) && status[pointer].is_number()) {
+    std::iter_swap(servers.begin(), std::ranges::find(servers, status[pointer].get<int>()));
+  }
+  return servers;
+}
+
+std::chrono::milliseconds FaultScheduler::draw_duration(int minimum_ms, int maximum_ms) {
+  return std::chrono::milliseconds(std::uniform_int_distribution(minimum_ms, maximum_ms)(random_));
+}
+
+}  // namespace tetherfs::black_box

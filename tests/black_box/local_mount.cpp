@@ -1,0 +1,68 @@
+#include "black_box/local_mount.h"
+
+#include <csignal>
+#include <system_error>
+
+#include <fmt/core.h>
+
+#include "black_box/admin_client.h"
+#include "cluster/mount_fixture.h"
+
+namespace tetherfs::black_box {
+
+namespace fs = std::filesystem;
+
+LocalMount::Daemon::Daemon(const LocalMount& owner, const fs::path& path)
+    : mountpoint(path),
+      process(cluster_test::redirect_output(
+          cluster_test::make_tetherfs_command({"mount", "--foreground", "--timeout-seconds=80",
+                                               "--config", owner.client_config_, path}),
+          owner.log_path_)),
+      watchdog(cluster_test::start_watchdog(process.get_pid(), path, owner.watchdog_timeout_)) {}
+
+LocalMount::Daemon::~Daemon() {
+  kill(process.get_pid(), SIGKILL);
+  cluster_test::run_command({"fusermount3", "-uzq", mountpoint});
+  std::error_code ignored;
+  fs::remove(mountpoint, ignored);
+}
+
+LocalMount::LocalMount(const Options& options, const cluster_test::TestCluster& cluster,
+                       std::size_t index)
+    : client_config_(cluster.get_client_config()),
+      link_path_(fs::canonical(cluster.get_scratch_directory()) / fmt::format("mount-{}", index)),
+      log_path_(options.output_directory / fmt::format("mount-{}.log", index)),
+      watchdog_timeout_(options.get_timeout() + std::chrono::minutes(1)) {
+  start_daemon();
+}
+
+void LocalMount::start_daemon() {
+  if (daemons_.size() > 1) daemons_.pop_front();
+  const fs::path mountpoint = fmt::format("{}.{}", link_path_.string(), ++generation_);
+  fs::create_directory(mountpoint);
+  daemons_.emplace_back(*this, mountpoint);
+  const bool is_mounted = cluster_test::wait_until([&] {
+    require_running();
+    return cluster_test::is_mounted(mountpoint);
+  });
+  if (!is_mounted)
+    throw ViolationError("recovery", "timeout while mounting " + mountpoint.string());
+  const fs::path new_link_path = fs::path(link_path_).concat(".new");
+  fs::create_directory_symlink(mountpoint, new_link_path);
+  fs::rename(new_link_path, link_path_);
+}
+
+void LocalMount::send_signal(int signal) const {
+  require_running();
+  kill(daemons_.back().process.get_pid(), signal);
+}
+
+void LocalMount::require_running() const {
+  if (cluster_test::is_process_running(daemons_.back().process.get_pid())) return;
+  throw ViolationError(
+      "no-crash",
+      fmt::format("the daemon of {} has exited. Its log ends with:\n{}", link_path_.string(),
+                  cluster_test::run_command({"tail", "-n5", log_path_}).output));
+}
+
+}  // namespace tetherfs::black_box

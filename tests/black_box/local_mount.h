@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <filesystem>
+#include <list>
+
+#include "black_box/options.h"
+#include "cluster/process.h"
+#include "cluster/test_cluster.h"
+
+namespace tetherfs::black_box {
+
+// A mount whose daemon can be replaced. Its path is a symbolic link, which points to the dead mount
+// until the next one serves, so that no call ever reaches a local directory. A method that needs a
+// running daemon throws ViolationError if that has crashed.
+class LocalMount {
+ public:
+  LocalMount(const Options& options, const cluster_test::TestCluster& cluster, std::size_t index);
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return link_path_; }
+
+  // Returns when the new daemon serves, which needs an available cluster.
+  void start_daemon();
+  void send_signal(int signal) const;
+  void require_running() const;
+
+ private:
+  // Destruction kills the process and removes the mountpoint.
+  struct Daemon {
+    Daemon(const LocalMount& owner, const std::filesystem::path& path);
+    ~Daemon();
+
+    std::filesystem::path mountpoint;
+    cluster_test::Process process;
+    cluster_test::Process watchdog;
+  };
+
+  std::filesystem::path client_config_;
+  std::filesystem::path link_path_;
+  std::filesystem::path log_path_;
+  std::chrono::seconds watchdog_timeout_;
+  int generation_ = 0;
+  // The last is current. Its predecessor stays mounted for the calls that have just read the link.
+  std::list<Daemon> daemons_;
+};
+
+}  // namespace tetherfs::black_box

@@ -1,0 +1,124 @@
+#include "black_box/local_servers.h"
+
+#include <csignal>
+#include <string>
+
+#include <fmt/core.h>
+
+#include "black_box/admin_client.h"
+#include "cluster/build_paths.h"
+#include "cluster/cluster_access.h"
+
+namespace tetherfs::black_box {
+namespace {
+
+namespace fs = std::filesystem;
+using cluster_test::Arguments;
+
+// Short periods make numbers recycle and replicas move within a run.
+Arguments make_format_options(const Options& options) {
+  return {fmt::format("--replicas={}", options.replica_count),
+          fmt::format("--partitions={}", options.partition_count),
+          fmt::format("--object-number-bits={}", options.object_number_bits),
+          fmt::format("--orphan-grace-seconds={}", options.orphan_grace_seconds),
+          fmt::format("--lock-lease-seconds={}", options.lock_lease_seconds),
+          fmt::format("--lost-server-seconds={}", LocalServers::kLostServerTimeout.count())};
+}
+
+}  // namespace
+
+LocalServers::LocalServers(const Options& options)
+    : output_directory_(options.output_directory),
+      cluster_(options.server_count, make_format_options(options)),
+      processes_(options.server_count + 1) {
+  for (int server = 1; server <= options.server_count; ++server) {
+    // A short log makes a returning server need snapshots.
+    cluster_test::set_config_value(cluster_, server, "wal_mebibytes", "16");
+    cluster_test::set_config_value(cluster_, server, "cache_mebibytes", "64");
+    set_clock_skew(server, {});
+    start_server(server, 2);
+  }
+}
+
+fs::path LocalServers::get_path(int server, const char* name) const {
+  return cluster_.get_server_directory(server) / name;
+}
+
+fs::path LocalServers::get_log_path(int server) const {
+  return output_directory_ / fmt::format("server-{}.log", server);
+}
+
+void LocalServers::start_server(int server, int core_count) {
+  cluster_test::set_config_value(cluster_, server, "cores", std::to_string(core_count));
+  Arguments command = cluster_test::make_server_command(cluster_, server);
+  command.insert(command.begin(), {"env", cluster_test::make_preload_variable("skewed_clock"),
+                                   "CLOCK_SKEW_FILE=" + get_path(server, "clock-skew").string()});
+  processes_[server].emplace(cluster_test::redirect_output(command, get_log_path(server)));
+}
+
+void LocalServers::kill_servers(const std::vector<int>& servers) {
+  for (const int server : servers) send_signal(server, SIGKILL);
+  for (const int server : servers) processes_[server].reset();
+}
+
+void LocalServers::terminate_server(int server) {
+  send_signal(server, SIGTERM);
+  const int exit_status = processes_[server]->wait_for_exit().exit_status;
+  processes_[server].reset();
+  if (exit_status == 0) return;
+  throw ViolationError("no-crash", fmt::format("server {} exited with status {} after SIGTERM",
+                                               server, exit_status));
+}
+
+void LocalServers::send_signal(int server, int signal) const {
+  require_running(server);
+  kill(processes_[server]->get_pid(), signal);
+}
+
+void LocalServers::require_running(int server) const {
+  if (processes_[server] && cluster_test::is_process_running(processes_[server]->get_pid())) return;
+  throw ViolationError(
+      "no-crash",
+      fmt::format("server {} has exited. Its log ends with:\n{}", server,
+                  cluster_test::run_command({"tail", "-n5", get_log_path(server)}).output));
+}
+
+void LocalServers::set_clock_skew(int server, std::chrono::seconds skew) const {
+  cluster_test::set_clock_skew(get_path(server, "clock-skew"), skew);
+}
+
+void LocalServers::erase_data(int server) const { fs::remove_all(get_path(server, "data")); }
+
+void LocalServers::save_data_copy(int server) const {
+  fs::remove_all(get_path(server, "data-copy"));
+  fs::copy(get_path(server, "data"), get_path(server, "data-copy"), fs::copy_options::recursive);
+}
+
+bool LocalServers::has_data_copy(int server) const {
+  return fs::exists(get_path(server, "data-copy"));
+}
+
+void LocalServers::restore_data_copy(int server) const {
+  erase_data(server);
+  fs::rename(get_path(server, "data-copy"), get_path(server, "data"));
+}
+
+void LocalServers::block_links(const std::vector<Link>& links) {
+  const std::scoped_lock lock(links_mutex_);
+  blocked_links_.insert(links.begin(), links.end());
+  update_filter();
+}
+
+void LocalServers::unblock_links(const std::vector<Link>& links) {
+  const std::scoped_lock lock(links_mutex_);
+  for (const Link& link : links) blocked_links_.erase(blocked_links_.find(link));
+  update_filter();
+}
+
+void LocalServers::update_filter() {
+  proxy_.discard_frames([links = blocked_links_](const cluster_test::ClusterProxy::Frame& frame) {
+    return links.contains({frame.get_sender(), frame.get_receiver()});
+  });
+}
+
+}  // namespace tetherfs::black_box

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "black_box/options.h"
+#include "cluster/cluster_proxy.h"
+#include "cluster/process.h"
+#include "cluster/test_cluster.h"
+
+namespace tetherfs::black_box {
+
+// The server processes of a new cluster on this machine, and the network between them. Servers are
+// numbered from 1 and log to the output directory. Threads may work on different servers at once.
+// A method that needs a running server throws ViolationError if that server has crashed.
+class LocalServers {
+ public:
+  // A sender and a receiver. Either may be kClients.
+  using Link = std::pair<int, int>;
+  static constexpr int kClients = 0;
+  // After this long, the cluster replaces the replicas of an unreachable server.
+  static constexpr std::chrono::seconds kLostServerTimeout{5};
+
+  explicit LocalServers(const Options& options);
+
+  [[nodiscard]] const cluster_test::TestCluster& get_cluster() const { return cluster_; }
+
+  // Returns before the server answers.
+  void start_server(int server, int core_count);
+  // Sends SIGKILL to all `servers` at once, and returns when they have exited.
+  void kill_servers(const std::vector<int>& servers);
+  // Sends SIGTERM, and requires the exit status 0.
+  void terminate_server(int server);
+  void send_signal(int server, int signal) const;
+  void require_running(int server) const;
+  void set_clock_skew(int server, std::chrono::seconds skew) const;
+
+  // These need a stopped server. Only the latest copy of each server's data is kept.
+  void erase_data(int server) const;
+  void save_data_copy(int server) const;
+  [[nodiscard]] bool has_data_copy(int server) const;
+  void restore_data_copy(int server) const;
+
+  // A link discards every frame until each block_links that named it has been undone.
+  void block_links(const std::vector<Link>& links);
+  void unblock_links(const std::vector<Link>& links);
+
+ private:
+  [[nodiscard]] std::filesystem::path get_path(int server, const char* name) const;
+  [[nodiscard]] std::filesystem::path get_log_path(int server) const;
+  void update_filter();
+
+  std::filesystem::path output_directory_;
+  cluster_test::TestCluster cluster_;
+  cluster_test::ClusterProxy proxy_{cluster_};
+  std::deque<std::optional<cluster_test::Process>> processes_;  // By server id.
+  std::mutex links_mutex_;
+  std::multiset<Link> blocked_links_;
+};
+
+}  // namespace tetherfs::black_box

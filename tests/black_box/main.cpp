@@ -1,0 +1,125 @@
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <random>
+#include <string>
+#include <vector>
+
+#include <CLI/CLI.hpp>
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "black_box/faults.h"
+#include "black_box/options.h"
+#include "black_box/test_run.h"
+#include "cli/planted_bug_option.h"
+#include "cluster/mount_fixture.h"
+
+namespace tetherfs::black_box {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kExitSkipped = 77;
+
+void add_common_options(CLI::App& app, Options& options) {
+  app.add_option("--duration-seconds", options.duration_seconds, "How long faults are injected")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--seed", options.seed, "For the faults and the workloads (default: random)")
+      ->default_str("");
+  app.add_option("--workload", options.workloads, "Run only these workloads")
+      ->delimiter(',')
+      ->check(CLI::IsMember(options.workloads));
+  app.add_option("--promises", options.promises, "Run only the checkers of these promises")
+      ->delimiter(',');
+  const char* format_description = "A format option, which must match an existing cluster";
+  app.add_option("--object-number-bits", options.object_number_bits, format_description);
+  app.add_option("--orphan-grace-seconds", options.orphan_grace_seconds, format_description);
+  app.add_option("--lock-lease-seconds", options.lock_lease_seconds, format_description);
+  app.add_option("--expect-violation", options.expected_promises,
+                 "Succeed only if one of these promises is violated")
+      ->delimiter(',');
+#ifdef TETHERFS_PLANTED_BUGS
+  cli::add_planted_bug_option(app, options.planted_bug);
+#endif
+}
+
+void add_local_cluster_options(CLI::App& group, Options& options) {
+  group.add_option("--servers", options.server_count)->check(CLI::Range(3, 20));
+  group.add_option("--replicas", options.replica_count)->check(CLI::IsMember({3, 5}));
+  group.add_option("--partitions", options.partition_count)->check(CLI::PositiveNumber);
+  group.add_option("--mounts", options.mount_count)->check(CLI::Range(2, 20));
+  std::vector<std::string> names = {"none"};
+  for (const FaultKind& kind : get_fault_kinds()) names.emplace_back(kind.name);
+  options.fault_kinds = names;
+  group.add_option("--faults", options.fault_kinds, "Inject only these kinds")
+      ->delimiter(',')
+      ->default_str("")
+      ->check(CLI::IsMember(names));
+}
+
+void add_existing_cluster_options(CLI::App& group, Options& options) {
+  CLI::Option* config = group.add_option("--config", options.client_config, "Client config file")
+                            ->check(CLI::ExistingFile);
+  config->needs(group.add_option("--admin-config", options.admin_config, "For status and fsck")
+                    ->check(CLI::ExistingFile)
+                    ->needs(config));
+  group.add_option("--mount", options.mountpoints, "A mount of the cluster; repeat for each")
+      ->check(CLI::ExistingDirectory)
+      ->needs(config);
+  group
+      .add_option("--fault-file", options.fault_file,
+                  "Lines of START END KIND [ISOLATED_SERVER...] in Unix time; reread every 50 ms")
+      ->check(CLI::ExistingFile)
+      ->needs(config);
+  group.add_option("--tetherfs", options.tetherfs_binary, "The binary that runs status and fsck")
+      ->needs(config);
+}
+
+int run_test(Options& options) {
+  const bool is_local = options.client_config.empty();
+  if (std::ranges::count(options.workloads, "mount") == 0) {
+    options.mount_count = 0;
+  } else if (!is_local && options.mountpoints.size() < 2) {
+    throw std::runtime_error("the mount workload needs --mount at least twice");
+  } else if (const auto error = is_local ? cluster_test::find_fuse_error() : std::nullopt) {
+    fmt::print(stderr, "{}. --workload library needs no mount.\n", *error);
+    return kExitSkipped;
+  }
+  if (options.replica_count > options.server_count) {
+    throw std::runtime_error("--replicas must not exceed --servers");
+  }
+  // Servers and mount daemons inherit it.
+  setenv("TETHERFS_PLANTED_BUG", options.planted_bug.c_str(), /*replace=*/1);
+  std::string directory = fs::temp_directory_path() / "tetherfs-black-box-XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr) throw std::runtime_error("cannot create " + directory);
+  options.output_directory = directory;
+  // Only the standard descriptors are valid in every thread.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("test"));
+  spdlog::info("seed {}, logs of the processes in {}", options.seed, directory);
+  return TestRun(options).execute() ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace tetherfs::black_box
+
+int main(int argc, char** argv) try {
+  namespace black_box = tetherfs::black_box;
+  CLI::App app("Checks the promises of TetherFS on real processes under faults.");
+  app.option_defaults()->always_capture_default();
+  black_box::Options options{.seed = std::random_device()()};
+  black_box::add_common_options(app, options);
+  CLI::App& local = *app.add_option_group("Local cluster", "Started by the test, with faults");
+  CLI::App& existing = *app.add_option_group("Existing cluster", "Its faults come from outside");
+  black_box::add_local_cluster_options(local, options);
+  black_box::add_existing_cluster_options(existing, options);
+  local.excludes(&existing);
+  CLI11_PARSE(app, argc, argv);
+  return black_box::run_test(options);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "error: %s\n", error.what());
+  return EXIT_FAILURE;
+}

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cluster/build_paths.h"
+
+namespace tetherfs::black_box {
+
+// main.cpp describes each field.
+struct Options {
+  int duration_seconds = 300;
+  std::uint64_t seed = 0;
+  std::vector<std::string> workloads = {"library", "mount"};
+  std::filesystem::path output_directory;  // New for this run.
+  std::string planted_bug;
+  std::vector<std::string> promises;
+  std::vector<std::string> expected_promises;
+  unsigned object_number_bits = 12;
+  int orphan_grace_seconds = 5;
+  int lock_lease_seconds = 3;
+
+  // For a local cluster.
+  int server_count = 5;
+  int replica_count = 3;
+  int partition_count = 8;
+  int mount_count = 3;
+  std::vector<std::string> fault_kinds;
+
+  // For an existing cluster.
+  std::filesystem::path client_config;
+  std::filesystem::path admin_config;
+  std::vector<std::filesystem::path> mountpoints;
+  std::filesystem::path fault_file;
+  std::filesystem::path tetherfs_binary = cluster_test::kTetherfsBinary;
+
+  // Returns the time after which the whole run is aborted as stalled.
+  [[nodiscard]] std::chrono::seconds get_timeout() const {
+    return std::chrono::seconds(duration_seconds) + std::chrono::minutes(6);
+  }
+};
+
+}  // namespace tetherfs::black_box

@@ -1,0 +1,212 @@
+#include "black_box/test_run.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <cstdio>
+#include <cstdlib>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "black_box/fault_scheduler.h"
+#include "tetherfs/blocking_client.h"
+
+namespace tetherfs::black_box {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// Gives this thread and its future threads a table without any file. A child of another thread
+// would otherwise inherit their files on the mounts, and closing those flushes them and may block.
+void unshare_descriptor_table() {
+  if (close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
+    throw std::system_error(errno, std::generic_category(), "close_range");
+  }
+}
+
+template <typename T>
+T require_progress(Result<T> result, std::string_view operation) {
+  if (!result) {
+    throw ViolationError("recovery", fmt::format("{} failed in a healthy cluster: {}", operation,
+                                                 get_message(result.error())));
+  }
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+}  // namespace
+
+bool TestRun::execute() {
+  {
+    const std::jthread watchdog(std::bind_front(&TestRun::abort_if_stalled, this));
+    run_step([this] {
+      options_.client_config.empty() ? test_local_cluster() : test_existing_cluster();
+    });
+  }
+  return print_report();
+}
+
+void TestRun::test_local_cluster() {
+  Testbed testbed(options_, intervals_);
+  FaultScheduler scheduler(testbed);
+  Target target{.client_config = testbed.servers.get_cluster().get_client_config(),
+                .admin = testbed.admin,
+                .advance_faults = [&] { scheduler.run_round(); },
+                .require_running = [&] { testbed.require_running(); }};
+  for (const LocalMount& mount : testbed.mounts) target.mountpoints.push_back(mount.get_path());
+  test_target(target);
+}
+
+void TestRun::test_existing_cluster() {
+  const AdminClient admin(options_.tetherfs_binary, options_.admin_config);
+  const auto reload_faults = [this] {
+    if (!options_.fault_file.empty()) intervals_.load_file(options_.fault_file);
+    std::this_thread::sleep_for(50ms);
+  };
+  reload_faults();
+  admin.wait_until_healthy();
+  test_target({.client_config = options_.client_config,
+               .mountpoints = options_.mountpoints,
+               .admin = admin,
+               .advance_faults = reload_faults});
+}
+
+void TestRun::test_target(const Target& target) {
+  const std::string prefix = fmt::format("black-box-{}-{}", std::time(nullptr), getpid());
+  const auto server_count = static_cast<int>(target.admin.get_status().at("servers").size());
+  const std::stop_source stop;
+  std::vector<std::jthread> workloads;
+  workloads.reserve(options_.workloads.size());
+  for (const std::string& name : options_.workloads) {
+    workloads.emplace_back(
+        &TestRun::run_workload, this, name,
+        WorkloadContext{.client_config = target.client_config,
+                        .server_count = server_count,
+                        .mountpoints = target.mountpoints,
+                        .directory_name = fmt::format("{}-{}", prefix, name),
+                        .seed = options_.seed,
+                        .faults = intervals_,
+                        .stop = stop.get_token(),
+                        .object_number_bits = options_.object_number_bits,
+                        .orphan_grace = std::chrono::seconds(options_.orphan_grace_seconds),
+                        .lock_lease = std::chrono::seconds(options_.lock_lease_seconds),
+                        .promises = options_.promises});
+  }
+  const bool has_recovered = run_step([&] {
+    const Clock::time_point end = Clock::now() + std::chrono::seconds(options_.duration_seconds);
+    std::this_thread::sleep_for(1s);
+    while (Clock::now() < end && !has_violation()) target.advance_faults();
+    if (has_expected_violation()) return;
+    spdlog::info("the faults have ended");
+    target.admin.wait_until_healthy();
+  });
+  stop.request_stop();
+  // The workloads might wait for a crashed or unavailable server until the timeout.
+  if (!has_recovered || has_expected_violation()) exit_with_report();
+  workloads.clear();
+  spdlog::info("the workloads have ended");
+  run_step([&] { check_progress(target, prefix); });
+  run_step([&] { target.admin.wait_until_healthy(); });
+  run_step([&] { target.admin.run_fsck(); });
+  run_step(target.require_running);
+}
+
+void TestRun::run_workload(const std::string& name, const WorkloadContext& context) {
+  run_step([&] {
+    unshare_descriptor_table();
+    WorkloadReport report;
+    if (name == "library") report = run_library_workload(context);
+#ifdef HAS_MOUNT_WORKLOAD
+    if (name == "mount") report = run_mount_workload(context);
+#endif
+    for (Violation& violation : report.violations) add_violation(std::move(violation));
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [key, count] : report.counts) report_.counts[name + "." + key] = count;
+  });
+}
+
+// Every partition must accept a change that involves the partition of the root.
+void TestRun::check_progress(const Target& target, const std::string& directory_name) const {
+  BlockingClient client(target.client_config, {.timeout = 30s});
+  const nlohmann::json status = target.admin.get_status();
+  for (const nlohmann::json& group : status.at("groups")) {
+    if (group.at("kind") != "partition") continue;
+    const auto partition = group.at("id").get<std::uint32_t>();
+    require_progress(client.create_directory(kRootId, directory_name, {.partition = partition}),
+                     fmt::format("create_directory in partition {}", partition));
+    require_progress(client.remove_directory(kRootId, directory_name),
+                     fmt::format("remove_directory in partition {}", partition));
+  }
+}
+
+bool TestRun::run_step(const std::function<void()>& step) {
+  try {
+    step();
+    return true;
+  } catch (const ViolationError& error) {
+    add_violation({error.promise, error.what()});
+  } catch (const std::exception& error) {
+    add_violation({"test-error", error.what()});
+  }
+  return false;
+}
+
+void TestRun::add_violation(Violation violation) {
+  spdlog::error("violation of {}", violation.promise);
+  const std::scoped_lock lock(mutex_);
+  report_.violations.push_back(std::move(violation));
+}
+
+bool TestRun::has_violation() const {
+  const std::scoped_lock lock(mutex_);
+  return !report_.violations.empty();
+}
+
+bool TestRun::has_expected_violation() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(report_.violations, [this](const Violation& violation) {
+    return std::ranges::count(options_.expected_promises, violation.promise) > 0;
+  });
+}
+
+void TestRun::abort_if_stalled(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, options_.get_timeout(), [] { return false; });
+  if (stop.stop_requested()) return;
+  add_violation({"recovery", fmt::format("the run has not finished within {} s",
+                                         options_.get_timeout().count())});
+  exit_with_report();
+}
+
+// The watchdogs of the mounts and of the cluster's directory end the other processes.
+void TestRun::exit_with_report() const { std::_Exit(print_report() ? EXIT_SUCCESS : EXIT_FAILURE); }
+
+bool TestRun::print_report() const {
+  const bool has_passed =
+      options_.expected_promises.empty() ? !has_violation() : has_expected_violation();
+  const std::scoped_lock lock(mutex_);
+  auto counts = report_.counts;
+  for (const auto& [kind, count] : intervals_.count_by_kind()) counts["faults." + kind] = count;
+  for (const auto& [name, count] : counts) fmt::print("{:<64} {:>12}\n", name, count);
+  for (const Violation& violation : report_.violations) {
+    fmt::print("\nViolation of {}:\n{}\n", violation.promise, violation.history);
+  }
+  fmt::print("\n{}: {} violations with seed {}.\n", has_passed ? "PASSED" : "FAILED",
+             report_.violations.size(), options_.seed);
+  if (has_passed) {
+    std::error_code ignored;
+    std::filesystem::remove_all(options_.output_directory, ignored);
+  } else {
+    fmt::print("The logs are in {}\n", options_.output_directory.string());
+  }
+  std::fflush(stdout);
+  return has_passed;
+}
+
+}  // namespace tetherfs::black_box
