@@ -25,8 +25,9 @@ nlohmann::json AdminClient::get_status() const {
 void AdminClient::wait_until_healthy() const {
   const CommandResult result = run_command({"status", "--wait", kTimeoutOption});
   if (result.exit_status == 0) return;
-  throw ViolationError("recovery", "the cluster is not healthy although no fault is in effect\n" +
-                                       run_command({"status"}).output + result.error_output);
+  throw ViolationError("availability",
+                       "the cluster is not healthy although no fault is in effect\n" +
+                           run_command({"status"}).output + result.error_output);
 }
 
 void AdminClient::run_fsck() const {

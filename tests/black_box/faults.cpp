@@ -88,7 +88,8 @@ void drain_server(Fault& fault) {
   }
   sleep_for(fault.duration);
   const auto result = admin.run_command({"undrain", server, "--timeout-seconds=80"});
-  if (result.exit_status != 0) throw ViolationError("recovery", "undrain: " + result.error_output);
+  if (result.exit_status != 0)
+    throw ViolationError("availability", "undrain: " + result.error_output);
 }
 
 void skew_clock(Fault& fault, std::chrono::seconds magnitude) {

@@ -46,7 +46,7 @@ void LocalMount::start_daemon() {
     return cluster_test::is_mounted(mountpoint);
   });
   if (!is_mounted)
-    throw ViolationError("recovery", "timeout while mounting " + mountpoint.string());
+    throw ViolationError("availability", "timeout while mounting " + mountpoint.string());
   const fs::path new_link_path = fs::path(link_path_).concat(".new");
   fs::create_directory_symlink(mountpoint, new_link_path);
   fs::rename(new_link_path, link_path_);

@@ -33,8 +33,8 @@ void unshare_descriptor_table() {
 template <typename T>
 T require_progress(Result<T> result, std::string_view operation) {
   if (!result) {
-    throw ViolationError("recovery", fmt::format("{} failed in a healthy cluster: {}", operation,
-                                                 get_message(result.error())));
+    throw ViolationError("availability", fmt::format("{} failed in a healthy cluster: {}",
+                                                     operation, get_message(result.error())));
   }
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
@@ -119,11 +119,8 @@ void TestRun::test_target(const Target& target) {
 void TestRun::run_workload(const std::string& name, const WorkloadContext& context) {
   run_step([&] {
     unshare_descriptor_table();
-    WorkloadReport report;
-    if (name == "library") report = run_library_workload(context);
-#ifdef HAS_MOUNT_WORKLOAD
-    if (name == "mount") report = run_mount_workload(context);
-#endif
+    WorkloadReport report =
+        name == "library" ? run_library_workload(context) : run_mount_workload(context);
     for (Violation& violation : report.violations) add_violation(std::move(violation));
     const std::scoped_lock lock(mutex_);
     for (const auto& [key, count] : report.counts) report_.counts[name + "." + key] = count;
@@ -179,8 +176,8 @@ void TestRun::abort_if_stalled(const std::stop_token& stop) {
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop, options_.get_timeout(), [] { return false; });
   if (stop.stop_requested()) return;
-  add_violation({"recovery", fmt::format("the run has not finished within {} s",
-                                         options_.get_timeout().count())});
+  add_violation({"availability", fmt::format("the run has not finished within {} s",
+                                             options_.get_timeout().count())});
   exit_with_report();
 }
 
