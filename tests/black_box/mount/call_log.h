@@ -17,12 +17,13 @@ struct CallDescription {
   bool is_mutation = false;
   // Judged by the inode numbers of the directories in the arguments, so this is a lower bound.
   bool is_cross_partition = false;
+  bool creates_object = false;
 };
 
 // The system calls of one round. Thread-safe.
 class CallLog {
  public:
-  // Violations name `promise`, unless set_promise replaces it.
+  // A violation names `promise` unless it has another. set_promise replaces it.
   CallLog(WorkloadState& state, std::string round_name, std::string_view promise)
       : state_(state), round_name_(std::move(round_name)), promise_(promise) {}
 

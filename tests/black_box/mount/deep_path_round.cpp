@@ -37,8 +37,7 @@ using WalkResult = CallResult<ObjectId>;
 
 class DeepPathRound final : public Round {
  public:
-  explicit DeepPathRound(const RoundParameters& parameters)
-      : Round(parameters, promises::kLinearizability) {
+  explicit DeepPathRound(const RoundParameters& parameters) : Round(parameters) {
     for (std::size_t level = 0; level < kDepth; ++level) {
       states_[0].names[level] = fmt::format("d{}", level);
     }

@@ -24,7 +24,7 @@ std::string make_line(std::size_t worker, int number) {
 class ExactlyOnceRound final : public Round {
  public:
   explicit ExactlyOnceRound(const RoundParameters& parameters)
-      : Round(parameters, promises::kExactlyOnce), line_counts_(get_mount_count() + 1) {}
+      : Round(parameters), line_counts_(get_mount_count() + 1) {}
 
   void set_up(MountCaller& caller) override {
     first_directory_ = create_top_directory(caller);

@@ -31,8 +31,7 @@ struct TrackedFile {
 
 class HandleRound final : public Round {
  public:
-  explicit HandleRound(const RoundParameters& parameters)
-      : Round(parameters, promises::kHandleIdentity) {}
+  using Round::Round;
 
   void set_up(MountCaller& caller) override {
     first_directory_ = create_top_directory(caller);
@@ -112,9 +111,8 @@ class HandleRound final : public Round {
   }
 
   void check_content(MountCaller& caller, const TrackedFile& file, const OpenObject& opened) {
-    const auto content = caller.read(opened, {ESTALE});
-    // A daemon that cannot report its open files for the orphan grace period loses them.
-    if (!content && caller.has_seen_fault() && file.bounds.get_maximum() == kDeleted) return;
+    const auto content = caller.read_possible_orphan(opened);
+    if (!content && file.bounds.get_maximum() == kDeleted) return;
     if (content != file.content) {
       get_log().report_violation("a descriptor did not read its own file", file.handle.path);
     }

@@ -1,11 +1,16 @@
 // Mounts keep renaming the entries of one directory while others list it with many small reads.
 // Each listing must show every entry under exactly one name, and that name must be current.
+//
+// A snapshot round adds hard links until the directory has two pages. A fault may cost such a
+// listing its snapshot, and only the links, which are never renamed, are checked then.
 
 #include <array>
 #include <cstdio>
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
+#include "base/limits.h"
 #include "black_box/mount/round.h"
 
 namespace tetherfs::black_box::mount {
@@ -15,8 +20,13 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kEntryCount = 24;
 constexpr std::size_t kWriterCount = 2;
-constexpr int kRenamesPerWriter = 60;
-constexpr std::size_t kListingBufferBytes = 256;
+
+struct ListingShape {
+  std::size_t link_count = 0;
+  int renames_per_writer = 0;
+  std::size_t buffer_bytes = 0;
+  std::chrono::milliseconds max_listing_interval;
+};
 
 std::string make_name(std::size_t entry, int version) {
   return fmt::format("entry-{}-version-{}", entry, version);
@@ -24,8 +34,8 @@ std::string make_name(std::size_t entry, int version) {
 
 class ListingRound final : public Round {
  public:
-  explicit ListingRound(const RoundParameters& parameters)
-      : Round(parameters, promises::kAtomicRename) {}
+  ListingRound(const RoundParameters& parameters, const ListingShape& shape)
+      : Round(parameters), shape_(shape) {}
 
   void set_up(MountCaller& caller) override {
     directory_ = create_top_directory(caller);
@@ -38,6 +48,10 @@ class ListingRound final : public Round {
       inodes_[entry] = caller.create_file(is_moved_in ? Entry{origin, target.name} : target);
       if (is_moved_in) caller.rename({origin, target.name}, target);
     }
+    for (std::size_t link = 0; link < shape_.link_count; ++link) {
+      caller.link({directory, make_name(link % kEntryCount, 0)},
+                  {directory, fmt::format("link-{}", link)});
+    }
   }
 
   void run() override {
@@ -45,7 +59,7 @@ class ListingRound final : public Round {
         kWriterCount, [this](const Worker& worker) { rename_entries(worker); }, get_mount_count(),
         [this](const Worker& worker) {
           audit(worker.caller);
-          worker.random.sleep_up_to(40ms);
+          worker.random.sleep_up_to(shape_.max_listing_interval);
         });
   }
 
@@ -54,7 +68,12 @@ class ListingRound final : public Round {
     std::array<int, kEntryCount> minimums{};
     std::ranges::transform(bounds_, minimums.begin(), &VersionBounds::get_minimum);
     std::array<std::vector<int>, kEntryCount> versions;
-    for (const DirectoryEntry& listed : caller.list(directory, kListingBufferBytes)) {
+    const WallTime start = WallTime::clock::now();
+    std::vector<DirectoryEntry> listing = caller.list(directory, shape_.buffer_bytes);
+    remove_links(listing);
+    if (shape_.link_count > 0 && get_context().faults.overlaps_fault(start, WallTime::clock::now()))
+      return;
+    for (const DirectoryEntry& listed : listing) {
       std::size_t entry = 0;
       int version = 0;
       if (std::sscanf(listed.name.c_str(), "entry-%zu-version-%d", &entry, &version) != 2 ||
@@ -75,9 +94,24 @@ class ListingRound final : public Round {
   }
 
  private:
+  void remove_links(std::vector<DirectoryEntry>& listing) {
+    absl::flat_hash_set<std::string> names;
+    const std::size_t count = std::erase_if(listing, [&names](const DirectoryEntry& entry) {
+      if (!entry.name.starts_with("link-")) return false;
+      names.insert(entry.name);
+      return true;
+    });
+    if (count != shape_.link_count || names.size() != count) {
+      get_log().report_violation(fmt::format("a listing has {} links with {} names, expected {}",
+                                             count, names.size(), shape_.link_count),
+                                 directory_);
+    }
+  }
+
   void rename_entries(const Worker& worker) {
     const OpenObject directory = worker.caller.open_directory(directory_);
-    for (int count = 0; count < kRenamesPerWriter; ++count) {
+    for (int count = 0; count < shape_.renames_per_writer && !get_context().stop.stop_requested();
+         ++count) {
       const std::size_t entry =
           worker.random.draw_below(kEntryCount / kWriterCount) * kWriterCount + worker.index;
       const int version = bounds_[entry].begin_write();
@@ -88,6 +122,7 @@ class ListingRound final : public Round {
     }
   }
 
+  ListingShape shape_;
   std::string directory_;
   std::array<ObjectId, kEntryCount> inodes_{};
   std::array<VersionBounds, kEntryCount> bounds_;
@@ -96,7 +131,12 @@ class ListingRound final : public Round {
 }  // namespace
 
 std::unique_ptr<Round> make_listing_round(const RoundParameters& parameters) {
-  return std::make_unique<ListingRound>(parameters);
+  return std::make_unique<ListingRound>(parameters, ListingShape{0, 60, 256, 40ms});
+}
+
+std::unique_ptr<Round> make_snapshot_round(const RoundParameters& parameters) {
+  return std::make_unique<ListingRound>(parameters,
+                                        ListingShape{kMaxPageEntries * 9 / 8, 4000, 32768, 1000ms});
 }
 
 }  // namespace tetherfs::black_box::mount

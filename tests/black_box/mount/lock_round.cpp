@@ -22,7 +22,7 @@ std::string format_counter(int value) { return fmt::format("{:08}", value); }
 class LockRound final : public Round {
  public:
   explicit LockRound(const RoundParameters& parameters)
-      : Round(parameters, promises::kLocks),
+      : Round(parameters),
         kind_(get_random().draw_one_in(2) ? LockKind::kFlock : LockKind::kOpenFileDescription) {}
 
   void set_up(MountCaller& caller) override {
@@ -35,7 +35,7 @@ class LockRound final : public Round {
       const OpenObject file = *worker.caller.open({worker.caller.get_top(), path_}, O_RDWR);
       for (int count = 0; count < kIncrementsPerWorker; ++count) {
         if (try_increment(worker, file)) continue;
-        if (!worker.caller.has_seen_fault()) {
+        if (!worker.caller.may_have_been_silent(file, get_context().lock_lease)) {
           get_log().report_violation("a lock expired without a fault", path_);
         }
         return get_log().get_state().add_count("expired_locks");

@@ -15,6 +15,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "base/limits.h"
 #include "black_box/mount/promises.h"
 #include "verify/history_format.h"
 
@@ -24,7 +25,7 @@ namespace {
 using runtime::FileDescriptor;
 using SteadyClock = std::chrono::steady_clock;
 
-// Bounds the wait for a daemon's replacement, and for the kernel to accept a moved directory.
+// Bounds the wait for a daemon's replacement, and for the end of a transient error.
 constexpr std::chrono::minutes kRetryTimeout{5};
 constexpr std::chrono::milliseconds kRetryInterval{10};
 
@@ -63,7 +64,8 @@ MountCaller::MountCaller(CallLog& log, std::size_t mount_index, bool creates_top
   const auto deadline = SteadyClock::now() + kRetryTimeout;
   while (!try_connect(creates_top)) {
     if (SteadyClock::now() > deadline) {
-      log_.report_violation(fmt::format("mount {} stayed unusable", mount_index), "");
+      log_.report_violation(promises::kAvailability,
+                            fmt::format("mount {} stayed unusable", mount_index), "");
     }
     std::this_thread::sleep_for(kRetryInterval);
   }
@@ -89,9 +91,19 @@ bool MountCaller::try_connect(bool creates_top) {
   }
 }
 
-bool MountCaller::has_seen_fault() const {
-  return log_.get_state().get_context().faults.overlaps_fault(connected_at_,
-                                                              WallTime::clock::now());
+bool MountCaller::may_have_been_silent(const OpenObject& file, std::chrono::seconds period) const {
+  const WallTime now = WallTime::clock::now();
+  // The period may have begun with the daemon's last report before the file was opened.
+  return 2 * (now - file.opened_at) >= period &&
+         log_.get_state().get_context().faults.overlaps_fault(file.opened_at, now);
+}
+
+bool MountCaller::is_transient(const CallDescription& description, int error) const {
+  // A narrow number space is full until orphans are collected.
+  const bool is_narrow =
+      log_.get_state().get_context().object_number_bits < kDefaultObjectNumberBits;
+  return (error == ENOSPC && description.creates_object && is_narrow) ||
+         (error == ESTALE && expects_moved_directories_);
 }
 
 bool MountCaller::was_killed() const {
@@ -111,12 +123,12 @@ int MountCaller::make_call(const CallDescription& description, AllowedErrors all
     log_.record_return(last_call_, is_unknown ? "unknown outcome" : result, is_unknown);
     if (is_unknown) throw DaemonKilled();
     if (error == 0 || std::ranges::count(allowed, error) > 0) return error;
-    if (error != ESTALE || !expects_moved_directories_ || SteadyClock::now() > deadline) {
+    if (!is_transient(description, error) || SteadyClock::now() > deadline) {
       log_.report_violation(fmt::format("{}({}) on mount {} failed with {}", description.name,
                                         fmt::join(description.paths, ", "), mount_index_, result),
                             description.paths.back());
     }
-    log_.get_state().add_count("retries_after_directory_move");
+    log_.get_state().add_count("retries_after_" + result);
     std::this_thread::sleep_for(kRetryInterval);
   }
 }
@@ -124,7 +136,7 @@ int MountCaller::make_call(const CallDescription& description, AllowedErrors all
 CallResult<OpenObject> MountCaller::make_open_call(const CallDescription& description,
                                                    AllowedErrors allowed,
                                                    const std::function<int()>& system_call) {
-  OpenObject object{.path = description.paths.front()};
+  OpenObject object{.path = description.paths.front(), .opened_at = WallTime::clock::now()};
   const int error = make_call(description, allowed, [&] {
     object.descriptor = FileDescriptor(system_call());
     return object.descriptor.is_open() ? get_inode(object.descriptor, object.inode) : -1;
@@ -136,8 +148,9 @@ CallResult<OpenObject> MountCaller::make_open_call(const CallDescription& descri
 
 CallResult<OpenObject> MountCaller::open(const Entry& entry, int flags, AllowedErrors allowed) {
   const bool is_create = (flags & O_CREAT) != 0;
-  auto object =
-      make_open_call({is_create ? "create" : "open", {entry.get_path()}, is_create}, allowed, [&] {
+  auto object = make_open_call(
+      {is_create ? "create" : "open", {entry.get_path()}, is_create, false, is_create}, allowed,
+      [&] {
         return openat(entry.directory.descriptor.get(), entry.name.c_str(), flags | O_CLOEXEC,
                       0644);
       });
@@ -174,7 +187,7 @@ CallResult<struct stat> MountCaller::stat(const Entry& entry, AllowedErrors allo
 }
 
 int MountCaller::mkdir(const Entry& entry, AllowedErrors allowed) {
-  return make_call({"mkdir", {entry.get_path()}, true}, allowed, [&] {
+  return make_call({"mkdir", {entry.get_path()}, true, false, true}, allowed, [&] {
     return mkdirat(entry.directory.descriptor.get(), entry.name.c_str(), 0755);
   });
 }
@@ -248,6 +261,16 @@ CallResult<std::string> MountCaller::read(const OpenObject& file, AllowedErrors 
   if (error != 0) return tl::unexpected(error);
   describe_result(verify::quote_bytes(content));
   return content;
+}
+
+std::optional<std::string> MountCaller::read_possible_orphan(const OpenObject& file) {
+  CallResult<std::string> content = read(file, {ESTALE});
+  if (content) return std::move(*content);
+  if (!may_have_been_silent(file, log_.get_state().get_context().orphan_grace)) {
+    log_.report_violation(promises::kOpenOrphans, "an open descriptor became stale", file.path);
+  }
+  log_.get_state().add_count("collected_open_orphans");
+  return std::nullopt;
 }
 
 int MountCaller::write(const OpenObject& file, std::string_view data, off_t offset,

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,7 @@ struct OpenObject {
   runtime::FileDescriptor descriptor;
   std::string path;  // At the time of opening, relative to the workload's directory.
   ObjectId inode{};
+  WallTime opened_at;  // The start of that call.
 };
 
 // A name or a relative path in `directory`.
@@ -64,7 +66,10 @@ class MountCaller {
   [[nodiscard]] std::size_t get_mount_index() const { return mount_index_; }
   // Returns the workload's directory.
   [[nodiscard]] const OpenObject& get_top() const { return top_; }
-  [[nodiscard]] bool has_seen_fault() const;
+  // Returns whether a fault may have kept the daemon from reaching a leader for `period`, at some
+  // time since `file` was opened.
+  [[nodiscard]] bool may_have_been_silent(const OpenObject& file,
+                                          std::chrono::seconds period) const;
 
   // docs/posix.md lets the kernel fail a call with ESTALE after another mount has given a directory
   // a new parent. While this is set, such a call is repeated.
@@ -90,6 +95,9 @@ class MountCaller {
 
   // Reads from offset 0 to the end.
   CallResult<std::string> read(const OpenObject& file, AllowedErrors allowed = {});
+  // Like read, for a file whose removal may have been requested. Returns nothing if the servers may
+  // have collected it, because the daemon could not report it for the orphan grace period.
+  std::optional<std::string> read_possible_orphan(const OpenObject& file);
   // Makes one pwrite(2), which must not be short.
   int write(const OpenObject& file, std::string_view data, off_t offset,
             AllowedErrors allowed = {});
@@ -107,6 +115,7 @@ class MountCaller {
  private:
   [[nodiscard]] bool try_connect(bool creates_top);
   [[nodiscard]] bool was_killed() const;
+  [[nodiscard]] bool is_transient(const CallDescription& description, int error) const;
   // `system_call` returns a negative value and sets errno on failure.
   int make_call(const CallDescription& description, AllowedErrors allowed,
                 const std::function<long()>& system_call);

@@ -2,8 +2,9 @@
 // through later faults, and audited again before its files are removed.
 
 #include <sched.h>
-#include <unistd.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <thread>
 
@@ -16,24 +17,35 @@
 namespace tetherfs::black_box::mount {
 namespace {
 
-// Per scenario. A random one is retired for each new one, so some are kept much longer than others.
-constexpr std::size_t kMaxKeptRoundCount = 16;
-
 struct Scenario {
   std::string_view name;
+  std::string_view promise;
   std::unique_ptr<Round> (*make_round)(const RoundParameters&);
+  // A random kept round is retired for each new one, so some are kept much longer than others.
+  std::size_t max_kept_round_count = 16;
 };
 
 constexpr auto kScenarios = std::to_array<Scenario>({
-    {"deep-path", make_deep_path_round},
-    {"exactly-once", make_exactly_once_round},
-    {"handle", make_handle_round},
-    {"listing", make_listing_round},
-    {"lock", make_lock_round},
-    {"namespace", make_namespace_round},
-    {"publish", make_publish_round},
-    {"race", make_race_round},
+    {"deep-path", promises::kLinearizability, make_deep_path_round},
+    {"exactly-once", promises::kExactlyOnce, make_exactly_once_round},
+    {"handle", promises::kHandleIdentity, make_handle_round},
+    {"listing", promises::kAtomicRename, make_listing_round},
+    {"lock", promises::kLocks, make_lock_round},
+    {"name-race", promises::kLinearizability, make_race_round},
+    {"namespace", promises::kLinearizability, make_namespace_round},
+    {"orphan", promises::kOpenOrphans, make_orphan_round},
+    {"publish", promises::kPublication, make_publish_round},
+    {"rename-race", promises::kAtomicRename, make_race_round},
+    {"snapshot", promises::kSnapshotListing, make_snapshot_round, 0},
 });
+
+// Every scenario checks durability.
+bool is_selected(const Scenario& scenario, const std::vector<std::string>& selection) {
+  return selection.empty() || std::ranges::any_of(selection, [&](std::string_view name) {
+           return name == scenario.promise || name == scenario.name ||
+                  name == promises::kDurability;
+         });
+}
 
 class ScenarioRunner {
  public:
@@ -42,10 +54,10 @@ class ScenarioRunner {
 
   void run() {
     for (std::uint64_t number = 0; !state_.get_context().stop.stop_requested(); ++number) {
-      run_round(scenario_.make_round(
-          {state_, fmt::format("{}-{}", scenario_.name, number), random_.draw_seed()}));
-      if (kept_rounds_.size() > kMaxKeptRoundCount) {
-        std::swap(kept_rounds_[random_.draw_below(kMaxKeptRoundCount)], kept_rounds_.back());
+      run_round(scenario_.make_round({state_, fmt::format("{}-{}", scenario_.name, number),
+                                      scenario_.promise, random_.draw_seed()}));
+      if (kept_rounds_.size() > scenario_.max_kept_round_count) {
+        std::swap(kept_rounds_[random_.draw_below(kept_rounds_.size())], kept_rounds_.back());
         retire_last_round();
       }
     }
@@ -108,15 +120,6 @@ class ScenarioRunner {
   std::vector<KeptRound> kept_rounds_;
 };
 
-// Gives this thread and those that it starts their own descriptors and umask. Otherwise each child
-// process of the test would inherit descriptors on the mounts, and closing them at exec would wait
-// for a daemon that is paused or has no servers.
-void isolate_thread() {
-  check(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0, "close_range failed");
-  check(unshare(CLONE_FS) == 0, "unshare failed");
-  umask(022);
-}
-
 void run_until_aborted(const std::function<void()>& function) {
   try {
     function();
@@ -126,13 +129,16 @@ void run_until_aborted(const std::function<void()>& function) {
 }
 
 void run_scenarios(WorkloadState& state) {
-  isolate_thread();
+  // The other threads of the process keep their umask.
+  check(unshare(CLONE_FS) == 0, "unshare failed");
+  umask(022);
   CallLog log(state, "setup", promises::kLinearizability);
   const MountCaller top_creator(log, 0, true);
   Random random(state.get_context().seed);
   std::vector<std::jthread> threads;
   threads.reserve(kScenarios.size());
   for (const Scenario& scenario : kScenarios) {
+    if (!is_selected(scenario, state.get_context().promises)) continue;
     threads.emplace_back(run_until_aborted, [&state, &scenario, seed = random.draw_seed()] {
       ScenarioRunner(state, scenario, seed).run();
     });

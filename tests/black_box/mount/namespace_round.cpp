@@ -131,8 +131,7 @@ class ModelCaller {
 
 class NamespaceRound final : public Round {
  public:
-  explicit NamespaceRound(const RoundParameters& parameters)
-      : Round(parameters, promises::kLinearizability) {}
+  using Round::Round;
 
   void set_up(MountCaller& caller) override {
     for (std::string& name : directory_names_) {

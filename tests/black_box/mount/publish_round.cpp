@@ -26,7 +26,7 @@ std::size_t draw_size(Random& random) {
 class PublishRound final : public Round {
  public:
   explicit PublishRound(const RoundParameters& parameters)
-      : Round(parameters, promises::kPublish), content_seed_(parameters.seed) {}
+      : Round(parameters), content_seed_(parameters.seed) {}
 
   void set_up(MountCaller& caller) override {
     output_directory_ = create_top_directory(caller);
@@ -46,12 +46,9 @@ class PublishRound final : public Round {
   void audit(MountCaller& caller) override {
     const int minimum = bounds_.get_minimum();
     const OpenObject file = *caller.open(get_published_entry(caller), O_RDONLY);
-    const auto content = caller.read(file, {ESTALE});
-    if (!content) {
-      // A daemon that cannot report its open files for the orphan grace period loses them.
-      if (caller.has_seen_fault() && bounds_.get_maximum() > minimum) return;
-      get_log().report_violation("an open descriptor became stale", file.path);
-    }
+    const auto content = caller.read_possible_orphan(file);
+    if (!content && bounds_.get_maximum() > minimum) return;
+    if (!content) get_log().report_violation("the published file is stale", file.path);
     const int version = std::atoi(content->c_str());
     const std::string expected = make_content(version);
     if (*content != expected) {

@@ -135,15 +135,21 @@ constexpr auto kRaceKinds = std::to_array<RaceKind>({
      prepare_removal_or_insertion, shows_removal_or_insertion},
 });
 
+const RaceKind& draw_kind(Random& random, std::string_view promise) {
+  while (true) {
+    const RaceKind& kind = kRaceKinds[random.draw_below(kRaceKinds.size())];
+    if (kind.promise == promise) return kind;
+  }
+}
+
 enum class Outcome : std::uint8_t { kNotStarted, kUnknown, kSucceeded, kFailed };
 
 class RaceRound final : public Round {
  public:
   explicit RaceRound(const RoundParameters& parameters)
-      : Round(parameters, promises::kAtomicRename),
-        kind_(kRaceKinds[get_random().draw_below(kRaceKinds.size())]),
+      : Round(parameters),
+        kind_(draw_kind(get_random(), parameters.promise)),
         contestant_count_(kind_.has_two_contestants ? 2 : get_mount_count() + 1) {
-    get_log().set_promise(kind_.promise);
     outcomes_.fill(std::vector<Outcome>(contestant_count_));
   }
 

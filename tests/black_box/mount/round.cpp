@@ -33,16 +33,14 @@ void Random::sleep_up_to(std::chrono::microseconds limit) {
   std::this_thread::sleep_for(std::chrono::microseconds(draw_below(limit.count())));
 }
 
-Round::Round(const RoundParameters& parameters, std::string_view promise)
-    : name_(parameters.name), log_(parameters.state, name_, promise), random_(parameters.seed) {}
+Round::Round(const RoundParameters& parameters)
+    : name_(parameters.name),
+      log_(parameters.state, name_, parameters.promise),
+      random_(parameters.seed) {}
 
 void Round::remove_files(MountCaller& caller) {
   caller.set_expects_moved_directories(true);
   for (const std::string& name : top_names_) remove_tree(caller, {caller.get_top(), name});
-}
-
-std::size_t Round::get_mount_count() const {
-  return log_.get_state().get_context().mountpoints.size();
 }
 
 std::string Round::make_top_name() {

@@ -32,6 +32,7 @@ class Random {
 struct RoundParameters {
   WorkloadState& state;
   std::string name;  // Unique.
+  std::string_view promise;
   std::uint64_t seed = 0;
 };
 
@@ -46,7 +47,7 @@ struct Worker {
 // their declaration.
 class Round {
  public:
-  Round(const RoundParameters& parameters, std::string_view promise);
+  explicit Round(const RoundParameters& parameters);
   virtual ~Round() = default;
 
   // If this throws DaemonKilled, only remove_files follows.
@@ -63,7 +64,10 @@ class Round {
   [[nodiscard]] CallLog& get_log() { return log_; }
 
  protected:
-  [[nodiscard]] std::size_t get_mount_count() const;
+  [[nodiscard]] const WorkloadContext& get_context() const {
+    return log_.get_state().get_context();
+  }
+  [[nodiscard]] std::size_t get_mount_count() const { return get_context().mountpoints.size(); }
   [[nodiscard]] Random& get_random() { return random_; }
 
   // Returns an unused name in the workload's directory, which remove_files will remove. The servers
@@ -99,7 +103,9 @@ std::unique_ptr<Round> make_handle_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_listing_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_lock_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_namespace_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_orphan_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_publish_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_race_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_snapshot_round(const RoundParameters& parameters);
 
 }  // namespace tetherfs::black_box::mount
