@@ -24,3 +24,12 @@ foreach(source ${preload_sources})
   add_library(${name} MODULE ${source})
   add_dependencies(cluster_test ${name})
 endforeach()
+
+if(TETHERFS_PLANTED_BUGS)
+  add_executable(bench_detection_test planted/bench_detection_test.cpp bench_process.cpp
+                 build_paths.cpp process.cpp test_cluster.cpp)
+  target_link_libraries(bench_detection_test PRIVATE tetherfs_base GTest::gmock GTest::gtest_main)
+  add_dependencies(bench_detection_test tetherfs)
+  gtest_discover_tests(bench_detection_test DISCOVERY_MODE PRE_TEST
+                       PROPERTIES LABELS planted TIMEOUT 300 PROCESSORS 2)
+endif()

@@ -100,6 +100,8 @@ TEST(BenchCommandTest, RejectsBadArguments) {
         {"bench", "mix", "--config", "client.toml", "--clients=0"},
         {"bench", "mix", "--config", "client.toml", "--rate=0"},
         {"bench", "publish", "--mount", ".", "--content-bytes=2000000000"},
+        {"bench", "rename-race", "--mount", "."},
+        {"bench", "mix", "--mount", ".", "--fault-command=true"},
         {"bench", "mix", "--mount", "missing-directory"}}) {
     const CommandResult result = run_tetherfs(arguments);
     EXPECT_EQ(result.exit_status, 2) << result;
