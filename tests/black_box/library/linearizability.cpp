@@ -6,11 +6,14 @@
 #include "black_box/library/promises.h"
 #include "black_box/library/round.h"
 #include "runtime/timer.h"
+#include "runtime/when_all.h"
 #include "simulation/workload.h"
 
 namespace tetherfs::black_box::library {
 namespace {
 
+// More workers on one tree would make the search exponential, so load comes from several trees.
+constexpr std::size_t kSequenceCount = 4;
 constexpr std::size_t kOperationsPerRound = 600;
 // Each one widens the search, so a round that has this many uses no more timeouts.
 constexpr std::size_t kMaxUnknownOutcomesPerRound = 6;
@@ -83,11 +86,19 @@ class RoundSequence {
   bool is_starting_ = false;
 };
 
+Task<void> run_sequence(Checker& checker) {
+  RoundSequence rounds(checker);
+  co_await checker.run_workers([&](std::size_t index) { return rounds.run_worker(index); });
+}
+
 }  // namespace
 
 Task<void> check_linearizability(Checker& checker) {
-  RoundSequence rounds(checker);
-  co_await checker.run_workers([&](std::size_t index) { return rounds.run_worker(index); });
+  std::vector<Task<void>> sequences;
+  sequences.reserve(kSequenceCount);
+  for (std::size_t index = 0; index < kSequenceCount; ++index)
+    sequences.push_back(run_sequence(checker));
+  return runtime::when_all(checker.get_loop(), std::move(sequences));
 }
 
 }  // namespace tetherfs::black_box::library
