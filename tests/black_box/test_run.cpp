@@ -22,14 +22,6 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// Gives this thread and its future threads a table without any file. A child of another thread
-// would otherwise inherit their files on the mounts, and closing those flushes them and may block.
-void unshare_descriptor_table() {
-  if (close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
-    throw std::system_error(errno, std::generic_category(), "close_range");
-  }
-}
-
 template <typename T>
 T require_progress(Result<T> result, std::string_view operation) {
   if (!result) {
@@ -118,7 +110,6 @@ void TestRun::test_target(const Target& target) {
 
 void TestRun::run_workload(const std::string& name, const WorkloadContext& context) {
   run_step([&] {
-    unshare_descriptor_table();
     WorkloadReport report =
         name == "library" ? run_library_workload(context) : run_mount_workload(context);
     for (Violation& violation : report.violations) add_violation(std::move(violation));
