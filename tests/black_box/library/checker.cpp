@@ -11,6 +11,8 @@ namespace tetherfs::black_box::library {
 namespace {
 
 constexpr runtime::Duration kRetryDelay = 50ms;
+// A client stamps its requests with the time that it last got from a server.
+constexpr std::chrono::seconds kClockAftermath = 60s;
 constexpr std::uint32_t kPartitionChoiceCount = 1000;
 
 }  // namespace
@@ -53,6 +55,7 @@ Task<Directory> Checker::create_directory(Directory parent, std::string name,
   Client& client = get_client(choose_routing_client());
   const Context context = make_unlimited_context();
   while (true) {
+    const WallTime start = get_wall_time();
     const DirectoryOptions options{
         .partition = partition.value_or(get_random().generate_below(kPartitionChoiceCount))};
     auto created = co_await client.create_directory(context, parent.get_id(), name, options);
@@ -63,7 +66,7 @@ Task<Directory> Checker::create_directory(Directory parent, std::string name,
       parent.components.push_back({std::move(name), *created});
       co_return parent;
     }
-    if (!is_permitted_failure(created.error())) {
+    if (!is_permitted_failure(created.error(), start)) {
       report_violation(fmt::format("create_directory({}/{}) -> {}", parent.get_path(), name,
                                    get_message(created.error())));
     }
@@ -86,14 +89,21 @@ Task<Attributes> Checker::create_file(ObjectId directory, std::string name,
                                       std::string content) const {
   const CreateOptions options{.content = std::move(content), .exclusive = false};
   while (true) {
+    const WallTime start = get_wall_time();
     const auto created = co_await get_client(choose_routing_client())
                              .create_file(make_unlimited_context(), directory, name, options);
     if (created) co_return created->attributes;
-    if (!is_permitted_failure(created.error())) {
+    if (!is_permitted_failure(created.error(), start)) {
       report_violation(fmt::format("create_file({}) -> {}", name, get_message(created.error())));
     }
     co_await runtime::sleep_for(get_loop(), kRetryDelay);
   }
+}
+
+bool Checker::is_permitted_failure(Error error, WallTime start) const {
+  return error == Error::kNoSpace ||
+         (error == Error::kOutcomeUnknown &&
+          get_context().faults.was_clock_far_off(start - kClockAftermath, get_wall_time()));
 }
 
 std::string Checker::generate_name(std::string_view prefix) {

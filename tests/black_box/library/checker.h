@@ -92,6 +92,10 @@ class Checker {
   Task<Attributes> create_file(ObjectId directory, std::string name,
                                std::string content = {}) const;
 
+  // Whether a mutation that was sent at `start` without a timeout may end with `error`: if the
+  // object numbers of a partition are used up, or a wrong clock has expired the client's session.
+  [[nodiscard]] bool is_permitted_failure(Error error, WallTime start) const;
+
   // Returns a name that no other call returns.
   [[nodiscard]] std::string generate_name(std::string_view prefix);
 
@@ -111,11 +115,5 @@ class Checker {
   Directory directory_;
   std::uint64_t name_count_ = 0;
 };
-
-// Whether `error` ends a mutation without a timeout although no promise is broken: the object
-// numbers of a partition are used up, or a wrong clock has expired the client's session.
-[[nodiscard]] inline bool is_permitted_failure(Error error) {
-  return error == Error::kNoSpace || error == Error::kOutcomeUnknown;
-}
 
 }  // namespace tetherfs::black_box::library

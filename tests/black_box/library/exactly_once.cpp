@@ -3,8 +3,11 @@
 
 #include <tuple>
 
+#include <fmt/format.h>
+
 #include "black_box/library/promises.h"
 #include "black_box/library/round.h"
+#include "black_box/library/transcript.h"
 
 namespace tetherfs::black_box::library {
 namespace {
@@ -43,8 +46,15 @@ Task<void> run_rounds(Checker& checker, std::size_t client_index) {
     const std::vector<ObjectId> directories = co_await round->create_directories(2);
     for (int count = 0; count < kSequencesPerRound && directories.size() == 2; ++count) {
       const WallTime start = get_wall_time();
+      const std::size_t unknown_outcome_count = round->get_unknown_outcome_count();
       co_await run_sequence(round->get_client(client_index), directories[0], directories[1]);
       checker.add_count_since("sequences", start);
+      if (round->get_unknown_outcome_count() > unknown_outcome_count &&
+          !checker.is_permitted_failure(Error::kOutcomeUnknown, start)) {
+        checker.report_violation(fmt::format(
+            "a mutation of client {} after {} had no timeout, but its outcome is unknown",
+            client_index, format_time(start)));
+      }
       co_await checker.wait_think_time();
     }
     co_await round->finish();

@@ -119,7 +119,7 @@ Task<void> hold_lock(Checker& checker, std::size_t client_index, ObjectId file) 
       checker.add_count("expired_without_contact");
       co_return;
     }
-    if (!written && !is_permitted_failure(written.error())) {
+    if (!written && !checker.is_permitted_failure(written.error(), start)) {
       transcript.report_violation(checker, "a client in contact must keep its lock");
     } else if (written && (!conflict || !conflict->has_value())) {
       transcript.report_violation(checker, "test_lock did not find the lock before the last write");
@@ -162,8 +162,9 @@ Task<void> write_under_expired_lock(Checker& checker, ObjectId file) {
   });
   if (co_await transcript.record_call(0, "lock", lock_file(successor, file))) {
     resumption.set_value();
-    const auto written = co_await transcript.record_call(
-        1, "write of the paused holder", wait_for_future(loop, std::move(late_write)));
+    const auto written =
+        co_await transcript.record_call(kSeparateClient, "write of the paused holder",
+                                        wait_for_future(loop, std::move(late_write)));
     if (written) transcript.report_violation(checker, "a write under an expired lock succeeded");
     checker.add_count("fenced_writes");
   }

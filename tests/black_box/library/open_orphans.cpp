@@ -21,8 +21,8 @@ class OpenOrphan {
       : checker_(checker),
         client_index_(client_index),
         client_(checker.get_client(client_index)),
-        content_(checker.get_random().generate_bytes(
-            checker.get_random().choose_value({100UL, kMaxInlineBytes + 1}))) {}
+        content_(checker.generate_name("content") +
+                 std::string(checker.get_random().choose_value({0UL, kMaxInlineBytes}), '.')) {}
 
   Task<void> create_and_hold(ObjectId directory) {
     const std::string name = checker_.generate_name("file");

@@ -65,6 +65,12 @@ Task<void> run_worker(Checker& checker, std::size_t client_index,
   while (checker.is_running()) {
     checker.get_random().shuffle_elements(files);
     co_await run_pipeline_step(checker, client_index, files[0], files[1]);
+    for (Attributes& file : files) {
+      if (file.change_time <= get_wall_time() + kMaxInputLead) continue;
+      // A clock that was far ahead has stamped the file, which would now excuse every output.
+      const ObjectId directory = checker.get_random().choose_element(directories);
+      file = co_await checker.create_file(directory, checker.generate_name("file"));
+    }
     co_await checker.wait_think_time();
   }
 }

@@ -10,6 +10,13 @@ constexpr std::size_t kMaxLineCount = 12;
 // The first lines tell how the subject was made, so they are kept.
 constexpr std::ptrdiff_t kKeptLineCount = 5;
 
+std::string format_client(std::size_t index) {
+  if (index == kSeparateClient) return "another client";
+  const int server = get_pinned_server(index);
+  return server == 0 ? fmt::format("client {}", index)
+                     : fmt::format("client {} at server {}", index, server);
+}
+
 }  // namespace
 
 std::string format_time(WallTime time) {
@@ -19,10 +26,9 @@ std::string format_time(WallTime time) {
 void Transcript::add_line(std::size_t client_index, WallTime start, std::string_view call,
                           std::string_view result) {
   if (lines_.size() == kMaxLineCount) lines_.erase(lines_.begin() + kKeptLineCount);
-  const int server = get_pinned_server(client_index);
-  lines_.push_back(fmt::format(
-      "[{}, {}] client {}{}: {} -> {}", format_time(start), format_time(get_wall_time()),
-      client_index, server == 0 ? "" : fmt::format(" at server {}", server), call, result));
+  lines_.push_back(fmt::format("[{}, {}] {}: {} -> {}", format_time(start),
+                               format_time(get_wall_time()), format_client(client_index), call,
+                               result));
 }
 
 void Transcript::report_violation(const Checker& checker, std::string_view reason) const {

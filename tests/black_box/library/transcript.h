@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <limits>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -11,6 +12,9 @@
 #include "verify/history_format.h"
 
 namespace tetherfs::black_box::library {
+
+// The client index of a client that is not one of the checker's.
+inline constexpr std::size_t kSeparateClient = std::numeric_limits<std::size_t>::max();
 
 // Returns the time of day in UTC, with milliseconds.
 [[nodiscard]] std::string format_time(WallTime time);
@@ -31,9 +35,10 @@ class Transcript {
   template <typename T>
   Task<Result<T>> expect_success(Checker& checker, std::size_t client_index, std::string call,
                                  Task<Result<T>> task) {
+    const WallTime start = get_wall_time();
     Result<T> result = co_await record_call(client_index, std::move(call), std::move(task));
     if (result) co_return result;
-    if (is_permitted_failure(result.error())) {
+    if (checker.is_permitted_failure(result.error(), start)) {
       checker.add_count(result.has_error(Error::kNoSpace) ? "no_space" : "unknown_outcomes");
     } else {
       report_violation(checker, "the last call must succeed");
