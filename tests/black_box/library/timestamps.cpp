@@ -59,6 +59,7 @@ Task<void> run_pipeline_step(Checker& checker, std::size_t client_index, Attribu
 Task<void> run_worker(Checker& checker, std::size_t client_index,
                       const std::vector<ObjectId>& directories) {
   std::vector<Attributes> files;
+  files.reserve(directories.size());
   for (const ObjectId directory : directories) {
     files.push_back(co_await checker.create_file(directory, checker.generate_name("file")));
   }
