@@ -10,6 +10,7 @@
 #include "chunk/shard_context.h"
 #include "runtime/future.h"
 #include "storage/background.h"
+#include "tetherfs/task.h"
 
 namespace tetherfs::chunk {
 
@@ -40,8 +41,12 @@ class ChunkDirectory {
     return run_in_order(key, [disk = disk_, key] { return has_chunk_file(*disk, key); });
   }
 
-  runtime::Future<ChunkFileList> list_files() {
-    return run_on_reader([disk = disk_] { return list_chunk_files(*disk); });
+  // Includes the file of every earlier write, also of another ChunkDirectory of the group.
+  Task<ChunkFileList> list_files() {
+    for (runtime::Executor* writer : shard_.executors.writers) {
+      co_await storage::run_in_background(*writer, shard_.loop, [] { return std::monostate(); });
+    }
+    co_return co_await run_on_reader([disk = disk_] { return list_chunk_files(*disk); });
   }
 
   runtime::Future<std::monostate> remove_file(ChunkKey key) {

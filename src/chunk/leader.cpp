@@ -58,7 +58,7 @@ Task<Result<void>> Leader::check_owner(ObjectId owner) {
   const GroupId partition = get_partition(owner);
   if (!is_partition(partition)) co_return Error::kStale;
   if (protocol::find_group(shard_.cluster_map, partition) != nullptr) co_return {};
-  hit_probe<"chunk.owner_newer_than_map">();
+  hit_probe<"chunk.owner_partition_not_in_map">();
   // The partition may be newer than the map.
   proto::Request request;
   request.set_group(to_underlying(partition));

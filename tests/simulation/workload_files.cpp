@@ -16,6 +16,7 @@ namespace {
 // Most file data is within this many bytes of offset 0 or of kSparseOffset, so that writes overlap.
 constexpr std::uint64_t kRegionBytes = 3 * kMaxInlineBytes;
 constexpr std::uint64_t kSparseOffset = std::uint64_t{1} << 40;
+constexpr ObjectId kIdInAbsentPartition = make_object_id(GroupId{kMaxPartitionCount - 1}, 1);
 
 }  // namespace
 
@@ -28,7 +29,8 @@ Task<void> Workload::write_random_file(Session session) {
 }
 
 Task<void> Workload::write_chunk(Session session) {
-  const ObjectId file = choose_contended_file();
+  const ObjectId file =
+      random_.generate_bool(0.01) ? kIdInAbsentPartition : choose_contended_file();
   std::optional<std::uint64_t> offset;
   if (random_.generate_bool(0.85)) offset = choose_offset();
   const std::size_t max_extra_bytes = random_.generate_bool(0.1) ? kRegionBytes : kKibibyte;

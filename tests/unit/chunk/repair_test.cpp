@@ -126,5 +126,33 @@ TEST(ChunkCatchUpTest, ReplicaFollowsASnapshotAtTheConfiguredRate) {
   cluster.expect_replicated(kChunkCount);
 }
 
+TEST(ChunkCatchUpTest, StalledWriteOfAChunkThatASnapshotDeletesLeavesNoFile) {
+  constexpr std::size_t kChunkCount = 12;
+  server::ServerOptions options;
+  options.replication.retained_entry_count = 4;
+  options.replication.max_compaction_delay = 50ms;
+  options.metadata.compaction_delay = 1h;
+  ChunkCluster cluster(1, options);
+  simulation::SimulatedNetwork& network = cluster.get_simulation().get_network();
+  cluster.get_machine(3).chunk_writer->set_paused(true);
+  cluster.append_chunk("deleted while server 3 is isolated");
+  network.partition_hosts({ChunkCluster::get_address(3)},
+                          {ChunkCluster::get_address(1), ChunkCluster::get_address(2)});
+  cluster.run_for(2s);
+  cluster.truncate_file();
+  cluster.run_for(kGracePeriod);
+  ASSERT_TRUE(cluster.list_files(1).empty());
+  for (std::size_t index = 0; index < kChunkCount; ++index) {
+    cluster.append_chunk(make_data(kKibibyte, index));
+  }
+
+  network.heal_partitions();
+  cluster.run_for(2s);
+  ASSERT_GT(cluster.get_counter(3, "snapshots_installed"), 0);
+  cluster.get_machine(3).chunk_writer->set_paused(false);
+  cluster.run_for(5s);
+  cluster.expect_replicated(kChunkCount);
+}
+
 }  // namespace
 }  // namespace tetherfs::chunk
