@@ -3,3 +3,44 @@ add_executable(tetherfs_black_box ${sources})
 target_link_libraries(tetherfs_black_box PRIVATE tetherfs_cluster_support tetherfs_conflict_workload
                       tetherfs_verify)
 add_dependencies(tetherfs_black_box tetherfs skewed_clock)
+
+function(add_black_box_test name label)
+  add_test(NAME black_box.${name} COMMAND tetherfs_black_box --seed 1 ${ARGN})
+  # The test skips itself where it needs FUSE and lacks it.
+  set_tests_properties(black_box.${name} PROPERTIES LABELS ${label} TIMEOUT 600 PROCESSORS 2
+                       SKIP_RETURN_CODE 77)
+endfunction()
+
+# The `workload` must report a violation of `promise` under `faults`. The run ends as soon as it does.
+function(add_planted_bug_test bug workload promise faults)
+  add_black_box_test(${workload}_detects_${bug} planted --planted-bug ${bug} --workload ${workload}
+                     --promises ${promise} --expect-violation ${promise} --faults ${faults}
+                     --duration-seconds 180 --servers 3 ${ARGN})
+endfunction()
+
+add_black_box_test(all_faults cluster --duration-seconds 30)
+
+if(TETHERFS_PLANTED_BUGS)
+  add_planted_bug_test(no-ancestor-validation library atomic-rename none)
+  add_planted_bug_test(read-ignores-intent library atomic-rename none)
+  add_planted_bug_test(no-stored-reply library exactly-once discard-replies)
+  add_planted_bug_test(no-generation-check library handle-identity none --object-number-bits 8
+                       --orphan-grace-seconds 1)
+  add_planted_bug_test(no-read-barrier library minority-refusal isolate,isolate-paused)
+  add_planted_bug_test(no-log-replay library durability kill-all)
+  add_planted_bug_test(no-listing-snapshot library snapshot-listing none)
+  add_planted_bug_test(only-first-extent-stored library publication none)
+  add_planted_bug_test(open-report-ignored library open-orphans none --orphan-grace-seconds 2)
+  add_planted_bug_test(no-lock-fence library locks none --lock-lease-seconds 1)
+  add_planted_bug_test(observed-time-ignored library timestamps small-clock-skew)
+  add_planted_bug_test(vote-after-data-loss library durability empty-disk-and-stale-peer)
+
+  add_planted_bug_test(no-ancestor-validation mount atomic-rename none)
+  add_planted_bug_test(no-stored-reply mount exactly-once discard-replies)
+  add_planted_bug_test(no-generation-check mount handle-identity none --object-number-bits 8
+                       --orphan-grace-seconds 1)
+  add_planted_bug_test(no-log-replay mount durability kill-all)
+  add_planted_bug_test(no-listing-snapshot mount snapshot-listing none)
+  add_planted_bug_test(only-first-extent-stored mount publication none)
+  add_planted_bug_test(open-report-ignored mount open-orphans none --orphan-grace-seconds 2)
+endif()

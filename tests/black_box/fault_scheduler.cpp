@@ -14,15 +14,15 @@ namespace tetherfs::black_box {
 namespace {
 
 bool needs_server(Resource resource) {
-  return resource == Resource::kServer || resource == Resource::kServerData ||
-         resource == Resource::kAllServers;
+  return resource == Resource::kServer || resource == Resource::kAllServers;
 }
 
-// Faults on single servers are compatible, because they get different targets.
-bool are_compatible(Resource left, Resource right) {
-  if (left == Resource::kAllServers) return !needs_server(right);
-  if (right == Resource::kAllServers) return !needs_server(left);
-  return left != right || left == Resource::kNone || left == Resource::kServer;
+bool are_compatible(const FaultKind& left, const FaultKind& right) {
+  if (left.loses_data && right.loses_data) return false;
+  // Faults on single servers get different targets.
+  if (left.resource == right.resource)
+    return left.resource == Resource::kNone || left.resource == Resource::kServer;
+  return !needs_server(left.resource) || !needs_server(right.resource);
 }
 
 void run_fault(const FaultKind& kind, Fault fault, std::chrono::milliseconds delay) {
@@ -40,8 +40,7 @@ void run_fault(const FaultKind& kind, Fault fault, std::chrono::milliseconds del
 
 void FaultScheduler::run_round() {
   const std::vector<const FaultKind*> kinds = draw_kinds();
-  if (std::ranges::count(kinds, Resource::kServerData, &FaultKind::resource) > 0 &&
-      std::exchange(may_lack_data_, true)) {
+  if (std::ranges::any_of(kinds, &FaultKind::loses_data) && std::exchange(may_lack_data_, true)) {
     testbed_.admin.wait_until_healthy();
   }
   std::vector<int> servers = draw_server_order();
@@ -67,7 +66,7 @@ std::vector<const FaultKind*> FaultScheduler::draw_kinds() {
   while (kinds.size() < max_count) {
     if (queue_.empty()) refill_queue();
     if (queue_.empty() || !std::ranges::all_of(kinds, [&](const FaultKind* kind) {
-          return are_compatible(kind->resource, queue_.front()->resource);
+          return are_compatible(*kind, *queue_.front());
         })) {
       break;
     }

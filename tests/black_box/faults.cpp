@@ -148,6 +148,21 @@ void isolate_paused_server(Fault& fault) {
   fault.testbed.servers.unblock_links(links);
 }
 
+// The other servers of a group must wait for the target, which alone has its newest changes.
+void restart_on_empty_disk_beside_stale_peer(Fault& fault) {
+  LocalServers& servers = fault.testbed.servers;
+  const int erased_server = fault.servers[1];
+  const Links links = list_two_way_links({fault.servers[2]}, fault.servers);
+  servers.block_links(links);
+  sleep_for(fault.duration);
+  servers.kill_servers({fault.get_target(), erased_server});
+  servers.erase_data(erased_server);
+  servers.unblock_links(links);
+  start_server(fault, erased_server);
+  sleep_for(2s);
+  start_server(fault, fault.get_target());
+}
+
 void split_servers(Fault& fault) {
   const auto middle = fault.servers.begin() + std::ssize(fault.servers) / 2;
   const Servers minority(fault.servers.begin(), middle);
@@ -198,8 +213,10 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"kill-all", Resource::kAllServers, kill_all_servers},
     {"lose-server", Resource::kServer, lose_server},
     {"pause", Resource::kServer, pause_server},
-    {"empty-disk", Resource::kServerData, restart_on_empty_disk},
-    {"old-disk", Resource::kServerData, restart_on_old_disk},
+    {"empty-disk", Resource::kServer, restart_on_empty_disk, /*loses_data=*/true},
+    {"empty-disk-and-stale-peer", Resource::kAllServers, restart_on_empty_disk_beside_stale_peer,
+     /*loses_data=*/true},
+    {"old-disk", Resource::kServer, restart_on_old_disk, /*loses_data=*/true},
     {"drain", Resource::kServer, drain_server},
     {"small-clock-skew", Resource::kClock, inject_small_clock_skew},
     {kLargeClockSkewKind, Resource::kClock, inject_large_clock_skew},

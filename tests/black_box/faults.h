@@ -48,8 +48,7 @@ struct Fault {
 // What a fault needs exclusively.
 enum class Resource : std::uint8_t {
   kNone,
-  kServer,      // The target's process.
-  kServerData,  // The same, and the cluster must have recovered from the previous data loss.
+  kServer,  // The target's process.
   kAllServers,
   kClock,
   kMount,
@@ -60,6 +59,8 @@ struct FaultKind {
   Resource resource;
   // Begins the fault, waits for its duration, and ends it.
   void (*inject)(Fault& fault);
+  // The cluster must then have recovered from the previous such fault.
+  bool loses_data = false;
 };
 
 [[nodiscard]] std::span<const FaultKind> get_fault_kinds();
