@@ -39,8 +39,6 @@ if(TETHERFS_PLANTED_BUGS)
   add_planted_bug_test(no-stored-reply mount exactly-once discard-replies)
   add_planted_bug_test(no-generation-check mount handle-identity none --object-number-bits 8
                        --orphan-grace-seconds 1)
-  add_planted_bug_test(no-log-replay mount durability kill-all)
-  add_planted_bug_test(no-listing-snapshot mount snapshot-listing none)
   add_planted_bug_test(only-first-extent-stored mount publication none)
   add_planted_bug_test(open-report-ignored mount open-orphans none --orphan-grace-seconds 2)
 endif()

@@ -5,8 +5,10 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "black_box/mount/round.h"
@@ -20,6 +22,7 @@ constexpr std::size_t kFileCount = 16;
 // The versions of a file.
 constexpr int kLinked = 0;
 constexpr int kDeleted = 1;
+constexpr std::size_t kNoMount = SIZE_MAX;
 
 struct TrackedFile {
   std::string name;
@@ -27,6 +30,8 @@ struct TrackedFile {
   ObjectId inode{};
   KernelHandle handle;
   VersionBounds bounds;
+  // The mount on which the deleting thread has it open. Its handle still opens there.
+  std::atomic<std::size_t> holding_mount = kNoMount;
 };
 
 class HandleRound final : public Round {
@@ -80,6 +85,8 @@ class HandleRound final : public Round {
       if (worker.random.draw_one_in(4)) {
         caller.rename(entry, other);
       } else {
+        file.holding_mount = caller.get_mount_index();
+        const absl::Cleanup release = [&file] { file.holding_mount = kNoMount; };
         const OpenObject opened = *caller.open(entry, O_RDONLY);
         const bool is_replaced = worker.random.draw_one_in(2);
         caller.create_file(other, "another file");
@@ -94,12 +101,13 @@ class HandleRound final : public Round {
   // Only root may open a handle.
   std::optional<OpenObject> open_file(MountCaller& caller, TrackedFile& file) {
     if (geteuid() != 0) return std::nullopt;
-    const int minimum = file.bounds.get_minimum();
+    const bool must_be_stale =
+        file.bounds.get_minimum() == kDeleted && file.holding_mount != caller.get_mount_index();
     auto opened = caller.open_handle(file.handle, {ESTALE});
     if (opened && opened->inode != file.inode) {
       get_log().report_violation("a handle gave another inode number", file.handle.path);
     }
-    if (opened ? minimum == kDeleted : file.bounds.get_maximum() == kLinked) {
+    if (opened ? must_be_stale : file.bounds.get_maximum() == kLinked) {
       get_log().report_violation(opened ? "the handle of a deleted file gave an object"
                                         : "a linked file's handle is stale",
                                  file.handle.path);
