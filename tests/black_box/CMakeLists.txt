@@ -22,7 +22,7 @@ add_black_box_test(all_faults cluster --duration-seconds 30)
 
 if(TETHERFS_PLANTED_BUGS)
   add_planted_bug_test(no-ancestor-validation library atomic-rename none)
-  add_planted_bug_test(read-ignores-intent library atomic-rename none)
+  add_planted_bug_test(read-ignores-intent library linearizability none)
   add_planted_bug_test(no-stored-reply library exactly-once discard-replies)
   add_planted_bug_test(no-generation-check library handle-identity none --object-number-bits 8
                        --orphan-grace-seconds 1)

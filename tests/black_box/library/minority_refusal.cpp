@@ -1,5 +1,5 @@
-// Each pinned client sends reads and changes for all partitions at a fixed rate. Any answer from a
-// server that was isolated throughout the call is a violation.
+// Each pinned client sends reads and changes for all partitions, mostly during isolation. Any
+// answer from a server that was isolated throughout the call is a violation.
 
 #include <fmt/format.h>
 
@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kDirectoryCount = 32;
 // An isolated leader steps down after 200 ms, and several requests must reach it before that.
 constexpr runtime::Duration kRequestInterval = 10ms;
+// Outside of isolation, requests only keep the connections open.
+constexpr double kIdleRequestProbability = 0.1;
 
 Task<Result<Attributes>> make_request(Client& client, ObjectId directory, bool is_change) {
   return is_change ? client.set_attributes(make_short_context(), directory,
@@ -39,11 +41,16 @@ Task<void> send_request(Checker& checker, std::size_t client_index, ObjectId dir
 
 Task<void> send_requests(Checker& checker, std::size_t client_index,
                          const std::vector<ObjectId>& directories) {
-  if (get_pinned_server(client_index) == 0) co_return;
+  const int server = get_pinned_server(client_index);
+  if (server == 0) co_return;
   runtime::TaskScope requests;
   for (std::size_t count = 0; checker.is_running(); ++count) {
-    // A stride that is coprime to the count spreads successive requests over the leaders.
-    requests.spawn(send_request(checker, client_index, directories[count * 7 % kDirectoryCount]));
+    const WallTime now = get_wall_time();
+    if (checker.get_context().faults.was_isolated(server, now, now) ||
+        checker.get_random().generate_bool(kIdleRequestProbability)) {
+      // A stride that is coprime to the count spreads successive requests over the leaders.
+      requests.spawn(send_request(checker, client_index, directories[count * 7 % kDirectoryCount]));
+    }
     co_await runtime::sleep_for(checker.get_loop(), kRequestInterval);
   }
 }

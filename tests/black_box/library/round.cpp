@@ -17,6 +17,8 @@ namespace tetherfs::black_box::library {
 namespace {
 
 constexpr std::uint32_t kMaxFinalReadBytes = 256 * kKibibyte;
+// Such rounds show how near the test comes to an undecided one.
+constexpr std::uint64_t kLongSearchStepCount = verify::CheckOptions().max_step_count / 100;
 
 struct CheckedHistory {
   verify::CheckResult result;
@@ -120,6 +122,8 @@ Task<void> Round::check_history() {
   checker_.add_count("rounds");
   checker_.add_count("operations", counts.at("operations"));
   checker_.add_total("history.search_steps", result.step_count);
+  checker_.add_total("history.rounds_with_long_search",
+                     result.step_count > kLongSearchStepCount ? 1 : 0);
   for (const auto& [name, count] : counts) checker_.add_total("history." + name, count);
   if (result.verdict == verify::Verdict::kLinearizable) co_return;
   checker_.report_violation(fmt::format(
