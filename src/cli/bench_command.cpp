@@ -48,6 +48,7 @@ std::chrono::milliseconds to_duration(double seconds) {
 
 // The command's output goes to standard error, because standard output is for the report.
 void run_fault_command(const std::string& command) {
+  // NOLINTNEXTLINE(bugprone-command-processor): the user supplies a shell command.
   if (std::system(("exec >&2; " + command).c_str()) != 0) {
     throw SetupError("--fault-command failed: " + command);
   }
@@ -195,12 +196,12 @@ void add_bench_command(CLI::App& app) {
                   "handle-storm: shell command that makes a server fail before the storm")
       ->type_name("COMMAND");
   add_json_flag(command, arguments->is_json);
-  set_examples(command, {"tetherfs bench mix --config client.toml --clients 256 --files 1000000",
-                         "tetherfs bench mix --config client.toml --rate 50000 --timeline-ms 100",
-                         "tetherfs bench publish --mount /mnt/a --mount /mnt/b --json",
-                         "tetherfs bench stream --mount /mnt/a --mount /mnt/b --clients 8",
-                         "tetherfs bench handle-storm --config client.toml --fault-command 'kill "
-                         "-9 $(cat server-1/pid)'"});
+  set_examples(command,
+               {"tetherfs bench mix --config client.toml --clients 256 --files 1000000",
+                "tetherfs bench mix --config client.toml --rate 50000 --timeline-ms 100",
+                "tetherfs bench publish --mount /mnt/a --mount /mnt/b --json",
+                "tetherfs bench stream --mount /mnt/a --mount /mnt/b --clients 8",
+                "tetherfs bench handle-storm --config client.toml --fault-command ./kill.sh"});
   set_action(command, [arguments] { return run_bench(*arguments); });
 }
 

@@ -86,6 +86,8 @@ std::vector<std::uint32_t> SavedHandles::plan_deleted_files() {
   recycles_numbers_ = recycling_partition_count > 0;
 
   std::vector<std::uint32_t> partitions;
+  partitions.reserve(minimum_count * space_.partition_count +
+                     spare_count * recycling_partition_count);
   for (std::size_t index = 0; index < minimum_count * space_.partition_count; ++index) {
     partitions.push_back(index % space_.partition_count);
   }
