@@ -27,9 +27,15 @@ Chain follow_links(const LinkMap& links, ObjectId start, ObjectId end) {
   return chain;
 }
 
-Task<Result<LinkMap>> LinkCollector::collect(std::vector<ObjectId> objects) {
+Task<Result<void>> LinkCollector::wait_for_link(ObjectId object) {
   LinkMap links;
-  std::erase(objects, kRootId);
+  co_return co_await read_links(std::move(make_requests({object}).front()), links);
+}
+
+Task<Result<LinkMap>> LinkCollector::collect(std::vector<ObjectId> objects, ObjectId end) {
+  const auto is_end = [end](ObjectId object) { return object == end || object == kRootId; };
+  LinkMap links;
+  std::erase_if(objects, is_end);
   while (!objects.empty()) {
     std::vector<Task<Result<void>>> reads;
     for (proto::Request& request : make_requests(std::exchange(objects, {}))) {
@@ -39,7 +45,7 @@ Task<Result<LinkMap>> LinkCollector::collect(std::vector<ObjectId> objects) {
       if (!status) co_return status.error();
     }
     for (const auto& [object, link] : links) {
-      if (link && link->link.directory != kRootId && !links.contains(link->link.directory)) {
+      if (link && !is_end(link->link.directory) && !links.contains(link->link.directory)) {
         objects.push_back(link->link.directory);
       }
     }
@@ -47,11 +53,11 @@ Task<Result<LinkMap>> LinkCollector::collect(std::vector<ObjectId> objects) {
   co_return links;
 }
 
-Task<Result<LinkMap>> LinkCollector::collect_again(const LinkMap& previous) {
+Task<Result<LinkMap>> LinkCollector::collect_again(const LinkMap& previous, ObjectId end) {
   std::vector<ObjectId> objects;
   objects.reserve(previous.size());
   for (const auto& [object, link] : previous) objects.push_back(object);
-  return collect(std::move(objects));
+  return collect(std::move(objects), end);
 }
 
 std::vector<proto::Request> LinkCollector::make_requests(std::vector<ObjectId> objects) const {

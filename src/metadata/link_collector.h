@@ -42,10 +42,12 @@ class LinkCollector {
                 runtime::MonotonicTime deadline)
       : shard_(shard), priority_(priority), attempt_(attempt), deadline_(deadline) {}
 
-  // Reads the links of `objects` and of all their ancestors, each once.
-  Task<Result<LinkMap>> collect(std::vector<ObjectId> objects);
+  // Returns once the link of `object` has had no intent.
+  Task<Result<void>> wait_for_link(ObjectId object);
+  // Reads the links of `objects` and of their ancestors below `end`, each once.
+  Task<Result<LinkMap>> collect(std::vector<ObjectId> objects, ObjectId end = kRootId);
   // Reads all objects of `previous` again, in parallel.
-  Task<Result<LinkMap>> collect_again(const LinkMap& previous);
+  Task<Result<LinkMap>> collect_again(const LinkMap& previous, ObjectId end = kRootId);
 
  private:
   [[nodiscard]] std::vector<proto::Request> make_requests(std::vector<ObjectId> objects) const;

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 
+#include "metadata/ancestor_search.h"
 #include "metadata/hybrid_clock.h"
 #include "metadata/read_scheduler.h"
 #include "metadata/service.h"
@@ -69,6 +70,7 @@ struct ShardContext {
   // They outlast the term and the replica of the attempt.
   runtime::TaskScope abort_deliveries;
   ReadScheduler read_scheduler{loop};
+  AncestorSearch ancestor_search{loop, caller};
 };
 
 [[nodiscard]] inline proto::Request make_request(GroupId partition) {

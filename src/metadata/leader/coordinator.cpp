@@ -6,7 +6,6 @@
 
 #include "base/probe.h"
 #include "metadata/apply.h"
-#include "metadata/link_collector.h"
 #include "metadata/operations/mutations.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -31,7 +30,8 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry,
       plan_(*command_.mutable_mutate()->mutable_plan()),
       deadline_(term.shard.make_deadline()),
       priority_(priority),
-      waiter_(term.wait_queue, priority_, deadline_) {
+      waiter_(term.wait_queue, priority_, deadline_),
+      cycle_detector_(term.shard, priority_, deadline_) {
   *command_.mutable_mutate()->mutable_mutation() = mutation;
   plan_.set_is_out_of_space(term.shard.options.is_out_of_space(term.state.partition));
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
@@ -47,6 +47,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run() {
     ++term_.shard.counters.transaction_restarts;
     const auto jitter = loop.generate_random() % static_cast<std::uint64_t>(backoff.count());
     co_await runtime::sleep_for(loop, runtime::Duration(jitter));
+    co_await cycle_detector_.wait_for_older_move();
   }
 }
 
@@ -146,37 +147,13 @@ Task<Result<void>> Coordinator::prepare_step(proto::Step step, bool is_only_lock
   co_return {};
 }
 
-// Suppose that concurrent renames formed a cycle. The one that marked its directory last began to
-// read after all the others had marked theirs, so it saw each of their links either pending, which
-// stops it, or final. It therefore followed the cycle to its own directory and did not commit.
 Task<Result<void>> Coordinator::validate_ancestors(DirectoryMove move) {
-  LinkCollector collector(term_.shard, priority_, get_attempt(plan_), deadline_);
-  const auto links = co_await collector.collect({move.new_parent});
-  if (!links) co_return links.error();
-  const Chain chain = follow_links(*links, move.new_parent, move.directory);
-  if (!chain.reaches_end) {
-    hit_probe<"transaction.ancestor_removed">();
-    co_return Error::kConflict;
-  }
-
-  const ObjectId top =
-      chain.links.empty() ? move.new_parent : chain.links.back()->second->link.directory;
-  const bool is_cycle = top == move.directory;
-  if (is_cycle) {
-    // The links were read at different instants. A refusal needs one at which they all held.
-    const auto later_links = co_await collector.collect_again(*links);
-    if (!later_links) co_return later_links.error();
-    if (!chain.is_confirmed_by(*later_links)) {
-      hit_probe<"transaction.cycle_not_confirmed">();
-      co_return Error::kConflict;
-    }
-    hit_probe<"transaction.cycle_refused">();
-    ++term_.shard.counters.cycles_refused;
-  }
+  const auto is_cycle = co_await cycle_detector_.detect_cycle(move, *get_attempt(plan_));
+  if (!is_cycle) co_return is_cycle.error();
   auto& ancestor_check = *plan_.add_ancestor_checks();
   ancestor_check.set_directory(to_underlying(move.directory));
   ancestor_check.set_new_parent(to_underlying(move.new_parent));
-  ancestor_check.set_is_cycle(is_cycle);
+  ancestor_check.set_is_cycle(*is_cycle);
   co_return {};
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "metadata/leader/attempt_registry.h"
+#include "metadata/leader/cycle_detector.h"
 #include "metadata/operations/execution.h"
 
 namespace tetherfs::metadata {
@@ -49,6 +50,7 @@ class Coordinator {
   runtime::MonotonicTime deadline_;
   Priority priority_;
   WaitQueue::Waiter waiter_;
+  CycleDetector cycle_detector_;
   std::optional<proto::CommitRecord> commit_;
   int prepare_round_count_ = 0;
 };

@@ -1,6 +1,17 @@
 #include "metadata/state/intent_table.h"
 
 namespace tetherfs::metadata {
+namespace {
+
+std::optional<ObjectId> get_pending_parent(const proto::IntentRecord& intent) {
+  if (intent.result().error() != 0) return std::nullopt;
+  const proto::Step& step = intent.step();
+  if (step.has_move_link()) return ObjectId{step.move_link().new_link().directory()};
+  if (step.has_create_directory()) return ObjectId{step.create_directory().link().directory()};
+  return std::nullopt;
+}
+
+}  // namespace
 
 void encode(AttemptId attempt, proto::AttemptId& message) {
   message.set_home(to_underlying(attempt.home));
@@ -46,8 +57,9 @@ void IntentTable::insert(Intent intent) {
 
 void IntentTable::add_to_memory(Intent intent) {
   const AttemptId attempt = decode(intent.record.attempt());
-  const auto position =
-      holders_.insert(get_lock(intent.record.step()), {attempt, decode(intent.record.priority())});
+  const auto position = holders_.insert(
+      get_lock(intent.record.step()),
+      {attempt, decode(intent.record.priority()), get_pending_parent(intent.record)});
   intents_.emplace(attempt, IndexedIntent{std::move(intent), position});
 }
 
@@ -74,6 +86,15 @@ bool IntentTable::is_locked_by_older(const Lock& lock, std::optional<AttemptId> 
   return holders_.has_conflict(lock, [&](const Holder& holder) {
     return holder.attempt != own_attempt && holder.priority < priority;
   });
+}
+
+std::vector<IntentTable::PendingParent> IntentTable::list_pending_parents(ObjectId object) const {
+  std::vector<PendingParent> parents;
+  holders_.has_conflict({object, Lock::Scope::kLinks, {}}, [&](const Holder& holder) {
+    if (holder.pending_parent) parents.push_back({*holder.pending_parent, holder.priority});
+    return false;
+  });
+  return parents;
 }
 
 std::vector<AttemptId> IntentTable::list_attempts(LogIndex max_index) const {

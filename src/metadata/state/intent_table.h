@@ -35,6 +35,12 @@ class IntentTable {
     proto::IntentRecord record;
   };
 
+  // A directory into which an intent would move an object, or in which it would create it.
+  struct PendingParent {
+    ObjectId directory{};
+    Priority priority;
+  };
+
   explicit IntentTable(storage::RowStore& store) : store_(store) {}
 
   void load();
@@ -49,6 +55,8 @@ class IntentTable {
   [[nodiscard]] bool is_locked_by_older(const Lock& lock, std::optional<AttemptId> own_attempt,
                                         Priority priority) const;
 
+  [[nodiscard]] std::vector<PendingParent> list_pending_parents(ObjectId object) const;
+
   // Returns the attempt of each intent with an index of at most `max_index`.
   [[nodiscard]] std::vector<AttemptId> list_attempts(LogIndex max_index) const;
   [[nodiscard]] std::size_t get_intent_count() const { return intents_.size(); }
@@ -57,6 +65,7 @@ class IntentTable {
   struct Holder {
     AttemptId attempt;
     Priority priority;
+    std::optional<ObjectId> pending_parent;
   };
   struct IndexedIntent {
     Intent intent;

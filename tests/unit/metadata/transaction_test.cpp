@@ -180,6 +180,55 @@ TEST_F(TransactionTest, RingOfConcurrentMovesLeavesExactlyOneRefused) {
   EXPECT_GT(get_counter("transaction_restarts"), 0);
 }
 
+TEST_F(TransactionTest, MoveDoesNotWaitForAnUnrelatedMoveOfAnAncestor) {
+  const ObjectId inner = create(make_mkdir(a_, "inner", 2));
+  const ObjectId destination = create(make_mkdir(inner, "destination", 1));
+  create(make_mkdir(c_, "leaf", 3));
+  ASSERT_EQ(count_transaction_records(), 0);
+  is_held_ = [](const proto::Request& request) {
+    return is_decision(request) && (request.group() == 2 || request.has_inquire());
+  };
+  ASSERT_TRUE(send(make_rename(a_, "inner", kRootId, "inner")));
+
+  EXPECT_TRUE(send(make_rename(c_, "leaf", destination, "leaf")));
+  EXPECT_EQ(get_counter("transaction_restarts"), 0);
+}
+
+TEST_F(TransactionTest, MoveFindsACycleThroughACommittedIntent) {
+  const ObjectId inner = create(make_mkdir(a_, "inner", 2));
+  const ObjectId destination = create(make_mkdir(inner, "destination", 1));
+  // Caches the chain of `destination`, which does not pass /c yet.
+  create(make_mkdir(b_, "leaf", 2));
+  ASSERT_TRUE(send(make_rename(b_, "leaf", destination, "leaf")));
+  ASSERT_EQ(count_transaction_records(), 0);
+  is_held_ = is_decision;
+  ASSERT_TRUE(send(make_rename(a_, "inner", c_, "inner")));
+
+  const Call& move = start(make_rename(kRootId, "c", destination, "c"));
+  run_for(milliseconds(50));
+  release_requests();
+  EXPECT_TRUE(wait_for(move).has_error(Error::kInvalidArgument));
+}
+
+TEST_F(TransactionTest, ConcurrentMovesShareTheReadsOfTheirAncestors) {
+  constexpr int kDepth = 20;
+  constexpr int kMoveCount = 100;
+  ObjectId destination = b_;
+  for (int level = 0; level < kDepth; ++level) {
+    destination = create(make_mkdir(destination, "level", level));
+  }
+  for (int index = 0; index < kMoveCount; ++index) create(make_mkdir(a_, std::to_string(index), 1));
+
+  std::vector<const Call*> moves;
+  moves.reserve(kMoveCount);
+  for (int index = 0; index < kMoveCount; ++index) {
+    const std::string name = std::to_string(index);
+    moves.push_back(&start(make_rename(a_, name, destination, name)));
+  }
+  for (const Call* move : moves) EXPECT_TRUE(wait_for(*move));
+  EXPECT_LT(get_counter("parent_link_reads"), kDepth * kMoveCount / 10);
+}
+
 TEST_F(TransactionTest, ListingIsNotStarvedByAStreamOfRenames) {
   constexpr int kRenameCount = 400;
   for (int index = 0; index < kRenameCount; ++index) create(make_create(a_, std::to_string(index)));
