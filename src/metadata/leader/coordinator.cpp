@@ -60,6 +60,10 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     }
     Prerequisites prerequisites = find_prerequisites();
     if (blocking_lock) prerequisites.blocking_lock = std::exchange(blocking_lock, std::nullopt);
+    if (!prerequisites.missing_steps.empty() && !permit_.was_requested()) {
+      co_await permit_.acquire(priority_);
+      continue;
+    }
     if (!prerequisites.are_met()) {
       const auto status = co_await meet_prerequisites(std::move(prerequisites));
       if (!status) co_return status.error();
