@@ -27,9 +27,9 @@ Chain follow_links(const LinkMap& links, ObjectId start, ObjectId end) {
   return chain;
 }
 
-Task<Result<void>> LinkCollector::wait_for_link(ObjectId object) {
+Task<Result<void>> LinkCollector::wait_for_links(std::vector<ObjectId> objects) {
   LinkMap links;
-  co_return co_await read_links(std::move(make_requests({object}).front()), links);
+  co_return co_await read_in_parallel(std::move(objects), links);
 }
 
 Task<Result<LinkMap>> LinkCollector::collect(std::vector<ObjectId> objects, ObjectId end) {
@@ -37,13 +37,8 @@ Task<Result<LinkMap>> LinkCollector::collect(std::vector<ObjectId> objects, Obje
   LinkMap links;
   std::erase_if(objects, is_end);
   while (!objects.empty()) {
-    std::vector<Task<Result<void>>> reads;
-    for (proto::Request& request : make_requests(std::exchange(objects, {}))) {
-      reads.push_back(read_links(std::move(request), links));
-    }
-    for (const auto& status : co_await runtime::when_all(shard_.loop, std::move(reads))) {
-      if (!status) co_return status.error();
-    }
+    const auto status = co_await read_in_parallel(std::exchange(objects, {}), links);
+    if (!status) co_return status.error();
     for (const auto& [object, link] : links) {
       if (link && !is_end(link->link.directory) && !links.contains(link->link.directory)) {
         objects.push_back(link->link.directory);
@@ -75,6 +70,17 @@ std::vector<proto::Request> LinkCollector::make_requests(std::vector<ObjectId> o
     requests.back().mutable_read_links()->add_objects(to_underlying(object));
   }
   return requests;
+}
+
+Task<Result<void>> LinkCollector::read_in_parallel(std::vector<ObjectId> objects, LinkMap& links) {
+  std::vector<Task<Result<void>>> reads;
+  for (proto::Request& request : make_requests(std::move(objects))) {
+    reads.push_back(read_links(std::move(request), links));
+  }
+  for (const auto& status : co_await runtime::when_all(shard_.loop, std::move(reads))) {
+    if (!status) co_return status;
+  }
+  co_return {};
 }
 
 Task<Result<void>> LinkCollector::read_links(proto::Request request, LinkMap& links) {

@@ -38,8 +38,6 @@ struct ServiceOptions {
   runtime::Duration compaction_delay = std::chrono::seconds(5);
   // Bounds the time for which one page of a scan occupies the event loop.
   std::size_t max_scan_page_cells = 2048;
-  // Further cross-partition mutations of a shard wait before they take a lock.
-  std::size_t max_active_transactions = 64;
   EntryHistoryOptions entry_history;
   // While this returns true, the partition refuses mutations that would make it grow.
   std::function<bool(GroupId)> is_out_of_space = [](GroupId) { return false; };

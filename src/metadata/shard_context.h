@@ -9,7 +9,6 @@
 #include "metadata/read_scheduler.h"
 #include "metadata/service.h"
 #include "metadata/state/lock.h"
-#include "metadata/transaction_limiter.h"
 #include "protocol/conversions.h"
 #include "runtime/task_scope.h"
 
@@ -72,7 +71,6 @@ struct ShardContext {
   runtime::TaskScope abort_deliveries;
   ReadScheduler read_scheduler{loop};
   AncestorSearch ancestor_search{loop, caller};
-  TransactionLimiter transaction_limiter{loop, options.max_active_transactions};
 };
 
 [[nodiscard]] inline proto::Request make_request(GroupId partition) {

@@ -31,7 +31,7 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry,
       deadline_(term.shard.make_deadline()),
       priority_(priority),
       waiter_(term.wait_queue, priority_, deadline_),
-      cycle_detector_(term.shard, priority_, deadline_) {
+      cycle_detector_(term.shard, priority_) {
   *command_.mutable_mutate()->mutable_mutation() = mutation;
   plan_.set_is_out_of_space(term.shard.options.is_out_of_space(term.state.partition));
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
@@ -47,24 +47,23 @@ Task<Result<proto::ReplyRecord>> Coordinator::run() {
     ++term_.shard.counters.transaction_restarts;
     const auto jitter = loop.generate_random() % static_cast<std::uint64_t>(backoff.count());
     co_await runtime::sleep_for(loop, runtime::Duration(jitter));
-    co_await cycle_detector_.wait_for_older_move();
+    co_await cycle_detector_.wait_for_older_moves();
   }
 }
 
 Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
   std::optional<Lock> blocking_lock;
+  bool is_just_validated = false;  // A validation may outlast the deadline.
   while (term_.is_active()) {
-    if (term_.shard.loop.get_monotonic_time() >= deadline_) {
+    if (!std::exchange(is_just_validated, false) &&
+        term_.shard.loop.get_monotonic_time() >= deadline_) {
       hit_probe<"transaction.attempt_timed_out">();
       co_return Error::kUnavailable;
     }
     Prerequisites prerequisites = find_prerequisites();
     if (blocking_lock) prerequisites.blocking_lock = std::exchange(blocking_lock, std::nullopt);
-    if (!prerequisites.missing_steps.empty() && !permit_.was_requested()) {
-      co_await permit_.acquire(priority_);
-      continue;
-    }
     if (!prerequisites.are_met()) {
+      is_just_validated = prerequisites.unchecked_move.has_value();
       const auto status = co_await meet_prerequisites(std::move(prerequisites));
       if (!status) co_return status.error();
       continue;

@@ -51,7 +51,6 @@ class Coordinator {
   Priority priority_;
   WaitQueue::Waiter waiter_;
   CycleDetector cycle_detector_;
-  TransactionLimiter::Permit permit_{term_.shard.transaction_limiter};
   std::optional<proto::CommitRecord> commit_;
   int prepare_round_count_ = 0;
 };

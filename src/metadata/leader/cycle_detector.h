@@ -16,25 +16,25 @@ namespace tetherfs::metadata {
 // if a chain without pending links leads to the root. It therefore did not commit.
 class CycleDetector {
  public:
-  CycleDetector(ShardContext& shard, Priority priority, runtime::MonotonicTime deadline)
-      : shard_(shard), priority_(priority), deadline_(deadline) {}
+  CycleDetector(ShardContext& shard, Priority priority) : shard_(shard), priority_(priority) {}
 
   // `attempt` must have a durable intent on the link of move.directory. Error::kConflict tells it
-  // to release its intents and restart.
+  // to release its intents and restart. Each read has its own timeout, so that a slow
+  // validation which makes progress is not started over.
   Task<Result<bool>> detect_cycle(DirectoryMove move, AttemptId attempt);
 
   // Call after the attempt has ended. Marking the directory again at once would delay the older
-  // move, if any, that detect_cycle yielded to.
-  Task<void> wait_for_older_move();
+  // moves, if any, that detect_cycle yielded to.
+  Task<void> wait_for_older_moves();
 
  private:
-  Task<Result<bool>> check_final_links(DirectoryMove move, LinkCollector& collector,
+  Task<Result<bool>> check_final_links(DirectoryMove move, AttemptId attempt,
                                        std::vector<ObjectId> possible_ancestors);
+  [[nodiscard]] LinkCollector make_collector(std::optional<AttemptId> attempt) const;
 
   ShardContext& shard_;
   Priority priority_;
-  runtime::MonotonicTime deadline_;
-  std::optional<ObjectId> older_move_;  // The directory that it moves.
+  std::vector<ObjectId> contended_route_;
 };
 
 }  // namespace tetherfs::metadata
