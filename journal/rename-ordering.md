@@ -37,3 +37,34 @@ Details that are easy to get wrong:
 
 `RingOfConcurrentMovesLeavesExactlyOneRefused` runs a ring of 12, and the simulator's planted bug
 `kNoAncestorValidation` shows that the checker notices when the validation is missing.
+
+## Starvation with 2,000 renames in flight
+
+`bench rename-race` showed that "a pending link is a conflict" does not scale. Nearly every move has a
+moving ancestor, so nearly every move waited or restarted, and each read its 30 ancestors one
+partition at a time. The simulator never has more than a few dozen renames in flight, so it could not
+show this.
+
+Each row is one or two runs of 10 s on 3 servers of 2 shards. The machine had 45 to 100 runnable
+threads on 32 cores, so one consensus round took 40 to 70 ms, and only large differences mean anything.
+
+| Validation | Renames/s | p50, ms | p99, ms | Longest, s |
+| --- | --- | --- | --- | --- |
+| A pending link is a conflict | 720 | 1,630 | 10,400 | 11.4 |
+| Follow pending links too, and share reads; on a route to the directory, as before | 3,800 to 7,700 | 250 to 490 | 470 to 1,020 | 5.0 to 9.3 |
+| Only the youngest move of a route restarts | 3,500 | 530 | 1,040 | 5.2 to 6.7 |
+| That, with at most 64 transactions per shard | 2,300 to 2,800 | 270 to 480 | 2,700 to 3,100 | 3.3 to 8.6 |
+| No limit, and a timeout per read instead of per request (chosen) | 3,000 to 5,200 | 360 to 630 | 650 to 1,160 | 4.1 to 7.0 |
+
+- Following both parents is safe by the same argument. Of the renames that would form a cycle, the
+  last to start searching sees each of the cycle's links as pending or final, and follows either.
+- A ring of 7 under plain wait-die kills all but the oldest, seven times over. One restart is enough
+  to break a ring, and the other six then commit together.
+- Traces showed validations that made steady progress and were started over by the request's 2 s
+  deadline, several times in a row. That was real starvation.
+- The limit (the commit "Limit the transactions that a shard coordinates at a time") was meant to keep
+  rounds short for the moves that conflict. It did, but in a closed loop all clients end up in the
+  queue of the shard with the most hot parents.
+
+The longest rename is still 10 to 17 times the median, because up to 14 moves of one ring really
+depend on each other and each pays the queueing delay of every round.

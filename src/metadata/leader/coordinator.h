@@ -14,7 +14,7 @@ namespace tetherfs::metadata {
 //   1. Run the operation against the applied state, without effect, to learn what it needs.
 //   2. Prepare each step of another partition: an intent that checks the step and holds its lock.
 //   3. For a directory that changes parent, and only after its intent is durable, read the links
-//      from the new parent to the root.
+//      from the new parent to the root (CycleDetector).
 //   4. Propose the mutation with the results of 2 and 3. Applying that entry runs the operation
 //      again and is the commit point. If the state has changed so that more is needed, go to 1.
 //   5. Tell the participants, after the reply.
