@@ -1,6 +1,6 @@
 #include "client/write_barrier.h"
 
-#include <algorithm>
+#include <chrono>
 #include <optional>
 #include <vector>
 
@@ -8,99 +8,64 @@
 
 #include "client/listings.h"
 #include "client/queries.h"
+#include "runtime/when_all.h"
 
 namespace tetherfs::client {
 namespace {
 
-// Flushes that end within this time make the search unnecessary.
-constexpr std::chrono::milliseconds kSearchDelay{100};
+using LostWrites = absl::btree_map<ObjectId, Error>;
 
-// Flushes the files below a directory.
-//
-// Flushing is cheaper than finding out where a file is, so every unflushed file is flushed. Only if
-// some fail or are slow is the directory's subtree searched for them, to ignore those elsewhere.
-// The search goes down and not up from each file, because it then finds every hard link and needs
-// no partition outside the subtree.
-class DirectoryBarrier {
- public:
-  DirectoryBarrier(Session& session, FileTable& files, const Call& call)
-      : session_(session), files_(files), call_(call) {}
-
-  Task<Result<void>> run(ObjectId directory) {
-    for (const ObjectId file : files_.get_unflushed_files()) unflushed_[file] = std::nullopt;
-    for (const auto& [file, error] : absl::btree_map(unflushed_)) scope_.spawn(flush_file(file));
-    if (unflushed_.empty()) co_return {};
-    scope_.spawn(search_subtree(directory));
-    while (!unflushed_.empty()) {
-      if (search_result_) {
-        if (const auto outcome = get_outcome(*search_result_)) co_return *outcome;
+// Returns the error of a file below `root` that is in `lost_writes`. The search goes down and not
+// up from each file, because it then finds every hard link.
+Task<Result<void>> find_lost_write(Session& session, const Call& call, ObjectId root,
+                                   const LostWrites& lost_writes) {
+  std::vector<ObjectId> directories{root};
+  while (!directories.empty()) {
+    const ObjectId directory = directories.back();
+    directories.pop_back();
+    // The caller may rename a directory that it may not list.
+    Context root_context{.timeout = std::nullopt};
+    if (call.deadline != runtime::kNoDeadline) {
+      const runtime::MonotonicTime now = session.get_loop().get_monotonic_time();
+      if (now >= call.deadline) co_return Error::kUnavailable;
+      root_context.timeout = std::chrono::ceil<std::chrono::milliseconds>(call.deadline - now);
+    }
+    const auto reader = open_directory(session, root_context, directory, {});
+    while (true) {
+      const auto page = co_await reader->read_page();
+      if (page.has_error(Error::kStale)) break;
+      if (!page) co_return page.error();
+      for (const DirectoryEntry& entry : page->entries) {
+        if (entry.type == ObjectType::kDirectory) directories.push_back(entry.id);
+        const auto lost_write = lost_writes.find(entry.id);
+        if (lost_write != lost_writes.end()) co_return lost_write->second;
       }
-      if (!co_await progress_.wait(call_.deadline)) co_return Error::kUnavailable;
+      if (page->is_last) break;
     }
-    co_return {};
   }
+  co_return {};
+}
 
- private:
-  using FileList = std::vector<ObjectId>;
-
-  // Returns nothing while a flush of one of `contained_files` is in progress.
-  [[nodiscard]] std::optional<Result<void>> get_outcome(
-      const Result<FileList>& contained_files) const {
-    if (!contained_files) return contained_files.error();
-    for (const ObjectId file : *contained_files) {
-      if (const auto entry = unflushed_.find(file); entry != unflushed_.end()) return entry->second;
-    }
-    return Result<void>();
+// Waits for every unflushed file, wherever it is, because another client may move it below
+// `directory` before the rename commits. A lost write never ends, so it counts only if it is there.
+Task<Result<void>> flush_directory(Session& session, FileTable& files, const Call& call,
+                                   ObjectId directory) {
+  const std::vector<ObjectId> unflushed_files(files.get_unflushed_files().begin(),
+                                              files.get_unflushed_files().end());
+  std::vector<Task<Result<void>>> flushes;
+  flushes.reserve(unflushed_files.size());
+  for (const ObjectId file : unflushed_files) {
+    flushes.push_back(files.flush_for_publication(call, file));
   }
-
-  Task<void> flush_file(ObjectId file) {
-    if (const auto status = co_await files_.flush_for_publication(call_, file)) {
-      unflushed_.erase(file);
-    } else {
-      unflushed_[file] = status.error();
-    }
-    progress_.notify_all();
+  const auto results = co_await runtime::when_all(session.get_loop(), std::move(flushes));
+  LostWrites lost_writes;
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    if (results[index].has_error(Error::kUnavailable)) co_return Error::kUnavailable;
+    if (!results[index]) lost_writes.emplace(unflushed_files[index], results[index].error());
   }
-
-  Task<void> search_subtree(ObjectId directory) {
-    co_await runtime::sleep_for(session_.get_loop(), kSearchDelay);
-    search_result_ = co_await find_unflushed_files(directory);
-    progress_.notify_all();
-  }
-
-  Task<Result<FileList>> find_unflushed_files(ObjectId root) {
-    // The caller may rename a directory that it may not list. The barrier cancels this search at
-    // its deadline.
-    const Context root_context{.timeout = std::nullopt};
-    FileList found_files;
-    std::vector<ObjectId> directories{root};
-    while (!directories.empty()) {
-      const ObjectId directory = directories.back();
-      directories.pop_back();
-      const auto reader = open_directory(session_, root_context, directory, {});
-      while (true) {
-        const auto page = co_await reader->read_page();
-        if (page.has_error(Error::kStale)) break;
-        if (!page) co_return page.error();
-        for (const DirectoryEntry& entry : page->entries) {
-          if (entry.type == ObjectType::kDirectory) directories.push_back(entry.id);
-          if (unflushed_.contains(entry.id)) found_files.push_back(entry.id);
-        }
-        if (page->is_last) break;
-      }
-    }
-    co_return found_files;
-  }
-
-  Session& session_;
-  FileTable& files_;
-  const Call& call_;
-  // Files whose flush is in progress, or has failed with this error.
-  absl::btree_map<ObjectId, std::optional<Error>> unflushed_;
-  std::optional<Result<FileList>> search_result_;
-  Notifier progress_{session_.get_loop()};
-  runtime::TaskScope scope_;
-};
+  if (lost_writes.empty()) co_return {};
+  co_return co_await find_lost_write(session, call, directory, lost_writes);
+}
 
 // Sets `moved.expected_object` to the object that was flushed. Succeeds if the entry cannot be
 // looked up, so that the rename finds the error.
@@ -117,8 +82,7 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
   if (entry->type != ObjectType::kDirectory) {
     co_return co_await files.flush_for_publication(call, entry->id);
   }
-  DirectoryBarrier barrier(session, files, call);
-  co_return co_await barrier.run(entry->id);
+  co_return co_await flush_directory(session, files, call, entry->id);
 }
 
 }  // namespace

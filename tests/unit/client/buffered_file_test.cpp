@@ -303,16 +303,31 @@ TEST_F(BufferedFileTest, UnreportedErrorReachesTheNextFileAndIsForgottenAfterRem
   EXPECT_THAT(requests, SizeIs(1));
 }
 
-TEST_F(BufferedFileTest, UnavailableFileDelaysOnlyTheRenamesThatMoveIt) {
+// Until the rename commits, another client can move the slow file into the directory.
+TEST_F(BufferedFileTest, DirectoryRenameFollowsASlowFlushOutsideTheDirectory) {
   write_errors[kOther] = Error::kOverloaded;
   ASSERT_TRUE(write(*open_file(kOther)));
-  ASSERT_TRUE(write(*file) && rename(kRootId, "inside"));
+  scope.spawn(store_result(client->rename({.timeout = std::nullopt}, kRootId, "inside", kRootId,
+                                          "new", RenameMode::kReplace),
+                           background_result));
+  simulation.run_for(10s);
+  EXPECT_THAT(mutations, IsEmpty());
+  write_errors.clear();
+  simulation.run_for(10s);
+  EXPECT_TRUE(background_result && background_result->has_value());
+  EXPECT_THAT(list_write_flags(), ElementsAre(true, false));
+}
+
+TEST_F(BufferedFileTest, UnavailableFileDelaysNoRenameOfAnotherFile) {
+  write_errors[kOther] = Error::kOverloaded;
+  ASSERT_TRUE(write(*open_file(kOther)));
   ASSERT_TRUE(write(*file) && rename(kNested, "file"));
   EXPECT_TRUE(rename(kRootId, "other").has_error(Error::kUnavailable));
-  EXPECT_THAT(list_write_flags(), ElementsAre(true, false, true, false));
+  EXPECT_TRUE(rename(kRootId, "inside").has_error(Error::kUnavailable));
+  EXPECT_THAT(list_write_flags(), ElementsAre(true, false));
   write_errors.clear();
   EXPECT_TRUE(simulation.run_task(client->drain_writes({}, std::nullopt)));
-  EXPECT_THAT(mutations, SizeIs(5));
+  EXPECT_THAT(mutations, SizeIs(3));
 }
 
 }  // namespace
