@@ -2,15 +2,14 @@
 
 #include <vector>
 
-#include "runtime/timer.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::mount {
 namespace {
 
 // The holder's close(2) returns before its RELEASE reaches its daemon, so a lock that is refused
-// may belong to a descriptor that is already closed. A refusal is final only if it repeats after
-// this.
+// may belong to a descriptor that is already closed. A request that must not wait does so for this
+// long.
 constexpr std::chrono::milliseconds kReleaseDelay{50};
 
 // Servers check no permission for a lock: the kernel has checked the descriptor's access mode.
@@ -22,19 +21,17 @@ Task<Result<void>> KernelLocks::set_fcntl_lock(ObjectId file, std::uint64_t desc
                                                std::uint64_t owner, LockRange range,
                                                OnLockConflict on_conflict) {
   if (range.mode != LockMode::kUnlocked) latest_descriptors_[{file, owner}] = descriptor;
+  if (on_conflict == OnLockConflict::kFail) return try_lock(file, {owner, LockKind::kFcntl}, range);
   return client_.set_lock(make_context(), file, {owner, LockKind::kFcntl}, range, on_conflict);
 }
 
 Task<Result<void>> KernelLocks::set_flock_lock(ObjectId file, std::uint64_t descriptor,
                                                LockMode mode, OnLockConflict on_conflict) {
   const LockOwner owner{descriptor, LockKind::kFlock};
+  if (on_conflict == OnLockConflict::kFail) co_return co_await try_lock(file, owner, {mode});
   auto status =
       co_await client_.set_lock(make_context(), file, owner, {mode}, OnLockConflict::kFail);
   if (!status.has_error(Error::kWouldBlock)) co_return status;
-  if (on_conflict == OnLockConflict::kFail) {
-    co_await runtime::sleep_for(loop_, kReleaseDelay);
-    co_return co_await client_.set_lock(make_context(), file, owner, {mode}, on_conflict);
-  }
   // As on Linux, a conversion waits without its old lock, so two of them do not deadlock.
   status = co_await unlock(file, owner);
   if (!status) co_return status;
@@ -66,6 +63,18 @@ Task<void> KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t de
     }
   }
   co_await runtime::when_all(loop_, std::move(unlocks));
+}
+
+Task<Result<void>> KernelLocks::try_lock(ObjectId file, LockOwner owner, LockRange range) {
+  const auto status =
+      co_await client_.set_lock(make_context(), file, owner, range, OnLockConflict::kFail);
+  if (!status.has_error(Error::kWouldBlock)) co_return status;
+  if (co_await client_.set_lock({.timeout = kReleaseDelay}, file, owner, range,
+                                OnLockConflict::kWait)) {
+    co_return {};
+  }
+  // The timeout may have expired without an answer, for example during a failover.
+  co_return co_await client_.set_lock(make_context(), file, owner, range, OnLockConflict::kFail);
 }
 
 Task<Result<void>> KernelLocks::unlock(ObjectId file, LockOwner owner) {

@@ -32,6 +32,7 @@ class KernelLocks {
   Task<void> release_descriptor_locks(ObjectId file, std::uint64_t descriptor);
 
  private:
+  Task<Result<void>> try_lock(ObjectId file, LockOwner owner, LockRange range);
   Task<Result<void>> unlock(ObjectId file, LockOwner owner);
 
   runtime::EventLoop& loop_;

@@ -2,31 +2,54 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/timer.h"
 #include "unit/client/client_fixture.h"
 
 namespace tetherfs::mount {
 namespace {
 
-class KernelLocksTest : public client::ClientTest {
+using namespace std::chrono_literals;
+
+// The parameter is the kind of a request that must not wait. Another client holds the lock until
+// `release_time`.
+class KernelLocksTest : public client::ClientTest, public testing::WithParamInterface<LockKind> {
  protected:
-  Result<void> try_flock() {
-    return simulation.run_task(locks.set_flock_lock(ObjectId{2}, /*descriptor=*/1,
-                                                    LockMode::kExclusive, OnLockConflict::kFail));
+  Task<proto::Response> handle_request(proto::Request& request) override {
+    if (request.has_query()) {
+      const auto now = simulation.get_time();
+      co_await runtime::sleep_for(server_process.get_loop(), std::max(release_time, now) - now);
+    } else if (request.has_mutation() && simulation.get_time() < release_time) {
+      script.push_back(client::make_error(Error::kWouldBlock));
+    } else if (request.has_mutation()) {
+      script.emplace_back().mutable_mutation()->set_lease(1);
+    }
+    co_return co_await ClientTest::handle_request(request);
   }
 
+  Result<void> try_lock() {
+    constexpr ObjectId kFile{2};
+    constexpr LockMode kMode = LockMode::kExclusive;
+    return simulation.run_task(
+        GetParam() == LockKind::kFlock
+            ? locks.set_flock_lock(kFile, /*descriptor=*/1, kMode, OnLockConflict::kFail)
+            : locks.set_fcntl_lock(kFile, /*descriptor=*/1, /*owner=*/1, {kMode},
+                                   OnLockConflict::kFail));
+  }
+
+  runtime::Duration release_time{};
   KernelLocks locks{client_process.get_loop(), *client};
 };
 
-TEST_F(KernelLocksTest, NonblockingFlockOutlastsAReleaseInFlight) {
-  script.push_back(client::make_error(Error::kWouldBlock));
-  script.emplace_back().mutable_mutation()->set_lease(1);
-  EXPECT_TRUE(try_flock());
+INSTANTIATE_TEST_SUITE_P(, KernelLocksTest, testing::Values(LockKind::kFlock, LockKind::kFcntl));
+
+TEST_P(KernelLocksTest, NonblockingRequestOutlastsAReleaseInFlight) {
+  release_time = 40ms;
+  EXPECT_TRUE(try_lock());
 }
 
-TEST_F(KernelLocksTest, NonblockingFlockFailsAtTheSecondRefusal) {
-  script.assign(2, client::make_error(Error::kWouldBlock));
-  EXPECT_TRUE(try_flock().has_error(Error::kWouldBlock));
-  EXPECT_THAT(requests, testing::SizeIs(2));
+TEST_P(KernelLocksTest, NonblockingRequestFailsWhileTheLockIsHeld) {
+  release_time = 1s;
+  EXPECT_TRUE(try_lock().has_error(Error::kWouldBlock));
 }
 
 }  // namespace
