@@ -31,11 +31,11 @@ For a file, one lookup finds the object to flush. For a directory the options we
 | Resolve the path of each unflushed file | Needs that file's partition, which may be the unavailable one, and finds one hard link only |
 | List the moved subtree | Costs its size on every rename |
 
-The barrier flushes every file, and lists the subtree only if some flush has failed or has taken
-100 ms. The lookup and the rename are two steps. The first version missed a file that another client
+The barrier waits for the flush of every file, and lists the subtree only if one has failed. It first
+listed it after 100 ms too, to skip slow files elsewhere, which was [wrong](bugs-mount.md).
+The lookup and the rename are two steps. The first version missed a file that another client
 moved to the source name between them, so the rename now names the object that was flushed, and the
-client starts again if the partition finds another. A file with a slow or failed flush is still missed
-if another client moves it into the subtree after the search has passed.
+client starts again if the partition finds another.
 
 FUSE does not report `mmap`. Every cached `O_RDWR` descriptor therefore counts as unflushed, and the
 barrier calls `fuse_lowlevel_notify_inval_inode`, which writes dirty pages back one at a time through
@@ -49,7 +49,7 @@ Read in `fs/fuse` of Linux 6.1, and tested on 7.3:
 
 | Fact | Consequence |
 | --- | --- |
-| `fuse_file_mmap` refuses `MAP_SHARED` with direct I/O | `O_RDONLY` and `O_RDWR` descriptors use the page cache |
+| `fuse_file_mmap` refuses `MAP_SHARED` with direct I/O | `O_RDONLY` descriptors use the page cache, and before Linux 6.6 `O_RDWR` ones too |
 | `fuse_fill_write_pages` ends a request at a partial page that is not cached | `O_WRONLY` and `O_APPEND` descriptors use direct I/O |
 | A direct write does not drop cached pages | The daemon drops the range if the file has a cached descriptor |
 | With `auto_inval_data`, each `read` sends GETATTR | It is off. An open drops the pages unless the change time is unchanged |

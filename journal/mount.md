@@ -28,13 +28,34 @@ any error into "invalid" and looks the name up again at once, and that second lo
 
 Repeating `ESTALE` passes, but the kernel restarts a call only once, so by its source a second
 collision reaches the application. Replying `ENOENT` was not built: it is wrong for an exchange, and
-a lookup does not carry the flags. The alias is the object id with bit 63 set. The kernel sees two
+a lookup does not carry the flags. An alias is another node id for the object. The kernel sees two
 inodes and sends the `RENAME`, and the server decides by name. It costs no request, also covers hard
 links, and if it were ever given to another call it would still name the right object.
 
-The daemon recognizes the target's lookup because no `GETATTR` from that thread precedes it. That
-holds only with `default_permissions` and uncached attributes. Any caching must find another signal;
-the three tests show whether it has.
+### Recognizing the target's lookup
+
+A `LOOKUP` does not say that it is a rename's. The first version looked for two lookups of one thread
+without a `GETATTR` between them. Callers outside the daemon's PID namespace all have thread id 0, so
+[that failed](bugs-mount.md), and cached attributes would have broken it too. These replacements were
+weighed from the source, and only the last was built:
+
+| Option | Fault |
+| --- | --- |
+| Hold the reply until `notify_inval_entry` has taken the old directory's lock | An ordinary lookup holds that lock shared, so a move within one directory deadlocks |
+| Run that notification periodically, to prove that no rename is in progress | A daemon that is killed while its thread waits for the lock never exits |
+| `ESTALE` for a new name | A revalidation cannot be told from a fresh lookup, and `open` retries once however many components have moved |
+| An alias for one lookup, or for some seconds | `getcwd` fails in a directory whose alias is replaced, and a time limit assumes that no thread stalls |
+| A node per name, for all callers | Sound. But hard links and remote renames split shared mappings, FIFOs and working directories, and an `ObjectId` leaves one spare bit, so further aliases cannot be in a portable file handle |
+| A node per name only where the caller is unknown (chosen) | Those faults remain for such callers |
+
+`NodeTable` pins a node to the entry under which an unknown caller got it, until `FORGET` or a local
+rename or unlink of that entry. Those hold the directory's lock, so no rename from it is in progress.
+Every other entry of the object gets an alias. The rule uses no thread id, `GETATTR` or clock.
+
+A thread id only makes the pin shorter: it covers that thread's next lookup of another name, and a
+`GETATTR` ends it sooner. Without `GETATTR`s the result stays right, but two consecutive calls on two
+names of one object give the second a needless alias. An entry with a timeout must be pinned for every
+caller, because the kernel can use it as a rename's source without a lookup.
 
 ## Who checks permissions
 
@@ -55,7 +76,20 @@ With the page cache, dropped at each open, two tests failed. Appends from two mo
 because the kernel splits a cached write at a page boundary. An open reader kept old bytes after an
 overwrite that left size and modification time equal. With direct I/O each read and write is one
 request and both pass. The price is that `MAP_SHARED` fails: the flag that allows it with direct I/O
-is not in libfuse 3.14. Large files changed this choice: see [client-io.md](client-io.md).
+needs Linux 6.6. Large files changed this choice: see [client-io.md](client-io.md).
+
+`O_RDWR` descriptors then used the page cache, but `fcntl` can make one append, and the mode is fixed at
+the open. They now use direct I/O where the kernel has the flag. Three runs of 5,000 calls of 4 KiB on one
+`O_RDWR` descriptor, with the servers' data in memory and a load average of 90:
+
+| | `write` | Random `pread` of the bytes just written |
+| --- | --- | --- |
+| Page cache | 31 to 85 µs | 2 to 3 µs |
+| Direct I/O (chosen) | 46 to 94 µs | 1,009 to 1,371 µs |
+
+The reads are slow because the daemon caches only what it prefetches. Keeping the page cache and joining
+the fragments of an append was not built: a fragment that ends at a page boundary may be a whole `write`,
+so the daemon would have to acknowledge it and guess when to store it.
 
 ## A handle of a deleted file
 

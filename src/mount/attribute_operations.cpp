@@ -68,11 +68,11 @@ Task<Reply> get_file_system_statistics(Upcall upcall) {
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    Upcall::serve(request, get_attributes, to_object_id(node), file != nullptr);
+    Upcall::serve(request, get_attributes, get_object(request, node), file != nullptr);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields,
                           fuse_file_info* file) {
-    Upcall::serve(request, set_attributes, to_object_id(node),
+    Upcall::serve(request, set_attributes, get_object(request, node),
                   to_attribute_changes(*values, fields), file != nullptr);
   };
   operations.statfs = [](fuse_req_t request, fuse_ino_t) {

@@ -89,7 +89,7 @@ void add_data_operations(fuse_lowlevel_ops& operations) {
     Upcall::serve(request, write_file, *file, offset, std::string(data, size));
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    Upcall::serve(request, close_file, to_object_id(node), *file);
+    Upcall::serve(request, close_file, get_object(request, node), *file);
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t, int /*is_data_only*/,
                         fuse_file_info* file) { Upcall::serve(request, sync_file, file->fh); };
@@ -102,7 +102,7 @@ void add_data_operations(fuse_lowlevel_ops& operations) {
     Upcall::serve(request, seek_file, file->fh, offset, whence);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
-    Upcall::serve(request, read_symlink, to_object_id(node));
+    Upcall::serve(request, read_symlink, get_object(request, node));
   };
 }
 

@@ -5,6 +5,8 @@
 #include <system_error>
 #include <utility>
 
+#include "mount/direct_mmap.h"
+
 namespace tetherfs::mount {
 namespace {
 
@@ -14,8 +16,9 @@ constexpr int kMaxUpcallsPerWakeUp = 64;
 }  // namespace
 
 DeviceReader::DeviceReader(runtime::AsioEventLoop& loop, fuse_session& session,
-                           runtime::Callback on_unmount)
+                           PageCache& page_cache, runtime::Callback on_unmount)
     : session_(session),
+      page_cache_(page_cache),
       on_unmount_(std::move(on_unmount)),
       device_(loop.get_io_context(), fuse_session_fd(&session)) {
   device_.non_blocking(true);
@@ -38,6 +41,9 @@ void DeviceReader::read_upcalls() {
     if (result == -EAGAIN || result == -EINTR) break;
     if (result < 0) throw std::system_error(-result, std::generic_category(), "reading /dev/fuse");
     if (result == 0) return on_unmount_();
+    if (!std::exchange(has_read_init_, true) && negotiate_direct_mmap(session_, buffer_)) {
+      page_cache_.enable_direct_mmap();
+    }
     fuse_session_process_buf(&session_, &buffer_);
   }
   wait_for_upcalls();

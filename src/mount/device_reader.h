@@ -3,6 +3,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "mount/fuse.h"
+#include "mount/page_cache.h"
 #include "runtime/asio_event_loop.h"
 
 namespace tetherfs::mount {
@@ -12,7 +13,8 @@ namespace tetherfs::mount {
 class DeviceReader {
  public:
   // Destroy the reader after `loop` has finished.
-  DeviceReader(runtime::AsioEventLoop& loop, fuse_session& session, runtime::Callback on_unmount);
+  DeviceReader(runtime::AsioEventLoop& loop, fuse_session& session, PageCache& page_cache,
+               runtime::Callback on_unmount);
   DeviceReader(const DeviceReader&) = delete;
   DeviceReader& operator=(const DeviceReader&) = delete;
   ~DeviceReader();
@@ -22,8 +24,10 @@ class DeviceReader {
   void read_upcalls();
 
   fuse_session& session_;
+  PageCache& page_cache_;
   runtime::Callback on_unmount_;
   asio::posix::stream_descriptor device_;
+  bool has_read_init_ = false;
   fuse_buf buffer_{};  // libfuse allocates its memory with malloc.
 };
 

@@ -13,14 +13,6 @@ namespace tetherfs::mount {
 
 static_assert(to_underlying(kRootId) == FUSE_ROOT_ID);
 
-// A node id is an ObjectId, which has 63 bits. With this bit set, it names the same object, but the
-// kernel treats it as another inode. See ThreadTracker::record_lookup.
-inline constexpr fuse_ino_t kAliasBit = fuse_ino_t{1} << 63;
-
-[[nodiscard]] constexpr ObjectId to_object_id(fuse_ino_t node) {
-  return ObjectId{node & ~kAliasBit};
-}
-
 [[nodiscard]] constexpr mode_t to_type_bits(ObjectType type) {
   return mode_t{to_underlying(type)} << 12;
 }

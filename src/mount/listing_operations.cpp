@@ -16,6 +16,7 @@ constexpr std::uint64_t kDotDotCookie = 2;
 using Entries = std::span<const DirectoryEntry>;
 
 struct ListingRequest {
+  fuse_ino_t node = 0;
   ObjectId directory{};
   std::uint64_t descriptor = 0;
   std::uint64_t after_cookie = 0;
@@ -43,6 +44,12 @@ Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& r
   co_return co_await stream.read_entries(request.after_cookie);
 }
 
+// The kernel counts an entry of READDIRPLUS as a lookup if it has a node id.
+void count_reference(const Upcall& /*upcall*/, const struct stat& /*entry*/) {}
+void count_reference(const Upcall& upcall, const fuse_entry_param& entry) {
+  if (entry.ino != 0) upcall.get_state().nodes.add_reference(entry.ino);
+}
+
 // Calls `add_entry`, which is fuse_add_direntry or fuse_add_direntry_plus, with `describe(entry)`
 // for as many of `entries` as fit in `max_bytes`.
 template <typename AddEntry, typename Describe>
@@ -57,6 +64,7 @@ DataReply encode_entries(const Upcall& upcall, Entries entries, std::size_t max_
                   entry.name.c_str(), &description, static_cast<off_t>(entry.cookie));
     if (entry_bytes > max_bytes - used_bytes) break;
     used_bytes += entry_bytes;
+    count_reference(upcall, description);
   }
   buffer.resize(used_bytes);
   return {std::move(buffer)};
@@ -91,11 +99,12 @@ Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
     const auto current = std::ranges::lower_bound(
         current_entries, entry.cookie, {},
         [](const EntryWithAttributes& other) { return other.entry.cookie; });
+    const auto node = upcall.get_state().nodes.find_node({request.node, entry.name}, entry.id);
     if (current == current_entries.end() || current->entry != entry ||
-        current->attributes.link_count == 0) {
+        current->attributes.link_count == 0 || !node) {
       return fuse_entry_param{.attr = to_minimal_stat(entry)};
     }
-    return upcall.make_entry(current->attributes);
+    return upcall.make_entry(current->attributes, *node);
   };
   co_return encode_entries(upcall, *entries, request.max_bytes, fuse_add_direntry_plus, describe);
 }
@@ -103,9 +112,9 @@ Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
 template <auto Handler>
 void serve_listing(fuse_req_t request, fuse_ino_t node, std::size_t size, off_t offset,
                    fuse_file_info* file) {
-  Upcall::serve(
-      request, Handler,
-      ListingRequest{to_object_id(node), file->fh, static_cast<std::uint64_t>(offset), size});
+  Upcall::serve(request, Handler,
+                ListingRequest{node, get_object(request, node), file->fh,
+                               static_cast<std::uint64_t>(offset), size});
 }
 
 }  // namespace

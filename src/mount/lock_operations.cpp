@@ -51,7 +51,8 @@ void serve_change(const Upcall& upcall, Task<Result<void>> change, LockMode mode
 void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
                         struct flock* lock) {
-    Upcall::serve(request, test_lock, to_object_id(node), file->lock_owner, to_lock_range(*lock));
+    Upcall::serve(request, test_lock, get_object(request, node), file->lock_owner,
+                  to_lock_range(*lock));
   };
   operations.setlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
                         struct flock* lock, int waits) {
@@ -59,7 +60,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     const LockRange range = to_lock_range(*lock);
     const OnLockConflict on_conflict = waits != 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
     serve_change(upcall,
-                 upcall.get_state().locks.set_fcntl_lock(to_object_id(node), file->fh,
+                 upcall.get_state().locks.set_fcntl_lock(get_object(request, node), file->fh,
                                                          file->lock_owner, range, on_conflict),
                  range.mode, on_conflict);
   };
@@ -70,10 +71,10 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     if ((operation & LOCK_EX) != 0) mode = LockMode::kExclusive;
     const OnLockConflict on_conflict =
         (operation & LOCK_NB) == 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
-    serve_change(
-        upcall,
-        upcall.get_state().locks.set_flock_lock(to_object_id(node), file->fh, mode, on_conflict),
-        mode, on_conflict);
+    serve_change(upcall,
+                 upcall.get_state().locks.set_flock_lock(get_object(request, node), file->fh, mode,
+                                                         on_conflict),
+                 mode, on_conflict);
   };
 }
 

@@ -52,7 +52,7 @@ fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
 }
 
 fuse_session* create_session(MountState** state, const MountOptions& mount_options) {
-  // ThreadTracker depends on default_permissions. See journal/mount.md.
+  // For the reasons for default_permissions, see journal/mount.md.
   std::string options = "-ofsname=tetherfs,subtype=tetherfs,default_permissions";
   if (geteuid() == 0) options += ",allow_other";
   std::string program = "tetherfs";
@@ -113,13 +113,13 @@ void Mount::serve(const client::ClientConfig& config) {
   runtime::AsioEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
   const std::unique_ptr<Client> client = client::create_client(loop, network, config);
-  MountState state{loop, *client, {loop, *session_}};
+  MountState state{loop, *client, *session_};
   state_ = &state;
   runtime::TaskScope shutdown;
   const auto start_shutdown = [&] {
     if (shutdown.get_task_count() == 0) shutdown.spawn(shut_down(state, loop));
   };
-  const DeviceReader reader(loop, *session_, start_shutdown);
+  const DeviceReader reader(loop, *session_, state.page_cache, start_shutdown);
   asio::signal_set signals(loop.get_io_context(), SIGINT, SIGTERM, SIGHUP);
   signals.async_wait([&](std::error_code /*error*/, int /*signal*/) { start_shutdown(); });
   loop.run();

@@ -13,15 +13,17 @@ Reply make_entry_reply(const Upcall& upcall, const Result<Attributes>& attribute
   return upcall.make_entry(*attributes);
 }
 
-Reply make_status_reply(const Result<void>& status) {
-  if (!status) return to_entry_error(status.error());
-  return EmptyReply{};
+ObjectId get_directory(const Upcall& upcall, const NodeEntry& entry) {
+  return upcall.get_state().nodes.get_object(entry.parent);
 }
 
 // The kernel looks up "." to resolve a file handle, and ".." to reconnect a directory to the root.
-Task<Reply> lookup_by_handle(Upcall upcall, ObjectId object, bool is_parent) {
+Task<Reply> lookup_by_handle(Upcall upcall, fuse_ino_t node, bool is_parent) {
   Client& client = upcall.get_client();
   const Context context = upcall.get_context_without_groups();
+  // The kernel asks only for a node that it does not hold, and an alias ends with its inode.
+  if (!is_parent && NodeTable::is_alias(node)) co_return Error::kStale;
+  ObjectId object = upcall.get_state().nodes.get_object(node);
   if (is_parent) {
     const auto parent = co_await client.get_parent(context, object);
     if (!parent) co_return parent.error();
@@ -32,18 +34,31 @@ Task<Reply> lookup_by_handle(Upcall upcall, ObjectId object, bool is_parent) {
   co_return upcall.make_entry(*attributes);
 }
 
-Task<Reply> lookup(Upcall upcall, ObjectId directory, std::string name) {
-  if (name == "." || name == "..")
-    co_return co_await lookup_by_handle(upcall, directory, name == "..");
-  const auto attributes =
-      co_await upcall.get_client().lookup(upcall.get_context(), directory, name);
-  if (!attributes) co_return to_entry_error(attributes.error());
-  fuse_entry_param entry = upcall.make_entry(*attributes);
-  if (upcall.get_state().threads.record_lookup(upcall.get_thread(), directory, name,
-                                               attributes->id)) {
-    entry.ino |= kAliasBit;
+// Never returns the node of a rename's source for its target. See NodeTable.
+fuse_ino_t choose_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  const std::optional<fuse_ino_t> existing_node = state.nodes.find_node(entry, object);
+  fuse_ino_t node = existing_node ? *existing_node : state.nodes.add_alias(object);
+  // A pin makes other entries aliases for all callers. It is needless for a thread with an id,
+  // because only its next lookup can be the target.
+  if (thread == kUnknownThread || !existing_node) state.nodes.pin_node(node, entry);
+  if (thread == kUnknownThread) return node;
+  if (node == state.threads.start_lookup(thread, get_directory(upcall, entry), entry.name)) {
+    node = state.nodes.add_alias(object);
   }
-  co_return entry;
+  state.threads.record_lookup(thread, object, node);
+  return node;
+}
+
+Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
+  if (entry.name == "." || entry.name == "..") {
+    co_return co_await lookup_by_handle(upcall, entry.parent, entry.name == "..");
+  }
+  const auto attributes = co_await upcall.get_client().lookup(
+      upcall.get_context(), get_directory(upcall, entry), entry.name);
+  if (!attributes) co_return to_entry_error(attributes.error());
+  co_return upcall.make_entry(*attributes, choose_node(upcall, entry, attributes->id));
 }
 
 Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
@@ -79,14 +94,15 @@ Task<Reply> create_link(Upcall upcall, ObjectId object, ObjectId directory, std:
                                          upcall.get_context(), object, directory, std::move(name)));
 }
 
-Task<Reply> unlink_entry(Upcall upcall, ObjectId directory, std::string name) {
-  co_return make_status_reply(
-      co_await upcall.get_client().unlink(upcall.get_context(), directory, std::move(name)));
-}
-
-Task<Reply> remove_directory(Upcall upcall, ObjectId directory, std::string name) {
-  co_return make_status_reply(co_await upcall.get_client().remove_directory(
-      upcall.get_context(), directory, std::move(name)));
+Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
+  Client& client = upcall.get_client();
+  const ObjectId directory = get_directory(upcall, entry);
+  const auto status =
+      co_await (is_directory ? client.remove_directory(upcall.get_context(), directory, entry.name)
+                             : client.unlink(upcall.get_context(), directory, entry.name));
+  if (!status) co_return to_entry_error(status.error());
+  upcall.get_state().nodes.record_removal(entry);
+  co_return EmptyReply{};
 }
 
 Result<RenameMode> to_rename_mode(unsigned flags) {
@@ -96,45 +112,52 @@ Result<RenameMode> to_rename_mode(unsigned flags) {
   return Error::kInvalidArgument;
 }
 
-Task<Reply> rename_entry(Upcall upcall, ObjectId source_directory, std::string source_name,
-                         ObjectId target_directory, std::string target_name, unsigned flags) {
+Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsigned flags) {
   const auto mode = to_rename_mode(flags);
   if (!mode) co_return mode.error();
-  co_return make_status_reply(co_await upcall.get_client().rename(
-      upcall.get_context(), source_directory, std::move(source_name), target_directory,
-      std::move(target_name), *mode));
+  const auto status = co_await upcall.get_client().rename(
+      upcall.get_context(), get_directory(upcall, source), source.name,
+      get_directory(upcall, target), target.name, *mode);
+  if (!status) co_return to_entry_error(status.error());
+  upcall.get_state().nodes.record_rename(source, target, *mode == RenameMode::kExchange);
+  co_return EmptyReply{};
 }
 
 }  // namespace
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Upcall::serve(request, lookup, to_object_id(parent), name);
+    Upcall::serve(request, lookup, NodeEntry{parent, name});
+  };
+  operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {
+    Upcall(request).get_state().nodes.remove_references(node, count);
+    fuse_reply_none(request);
   };
   operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                         dev_t device) {
-    Upcall::serve(request, create_node, to_object_id(parent), name, mode, device);
+    Upcall::serve(request, create_node, get_object(request, parent), name, mode, device);
   };
   operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
-    Upcall::serve(request, create_directory, to_object_id(parent), name, mode);
+    Upcall::serve(request, create_directory, get_object(request, parent), name, mode);
   };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
                           const char* name) {
-    Upcall::serve(request, create_symlink, to_object_id(parent), name, target);
+    Upcall::serve(request, create_symlink, get_object(request, parent), name, target);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
-    Upcall::serve(request, create_link, to_object_id(node), to_object_id(parent), name);
+    Upcall::serve(request, create_link, get_object(request, node), get_object(request, parent),
+                  name);
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Upcall::serve(request, unlink_entry, to_object_id(parent), name);
+    Upcall::serve(request, remove_entry, NodeEntry{parent, name}, /*is_directory=*/false);
   };
   operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Upcall::serve(request, remove_directory, to_object_id(parent), name);
+    Upcall::serve(request, remove_entry, NodeEntry{parent, name}, /*is_directory=*/true);
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
                          fuse_ino_t target_parent, const char* target_name, unsigned flags) {
-    Upcall::serve(request, rename_entry, to_object_id(source_parent), source_name,
-                  to_object_id(target_parent), target_name, flags);
+    Upcall::serve(request, rename_entry, NodeEntry{source_parent, source_name},
+                  NodeEntry{target_parent, target_name}, flags);
   };
 }
 

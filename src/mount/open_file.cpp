@@ -10,23 +10,29 @@ namespace {
 
 constexpr std::chrono::seconds kInheritedCloseTimeout{2};
 
-// Reading needs the page cache for shared mappings. Writing is better off without it: the kernel
-// would split writes at page boundaries, which tears appends, and would clear setuid bits with a
-// chmod that only the owner may make.
-bool should_use_page_cache(const Attributes& file, int flags) {
-  if ((flags & O_ACCMODE) == O_RDONLY) return true;
-  return (flags & O_ACCMODE) == O_RDWR && (flags & O_APPEND) == 0 &&
-         (file.mode & (S_ISUID | S_ISGID)) == 0;
+// Writing is better off without the page cache: the kernel would split writes at page boundaries,
+// which tears appends, and would clear setuid bits with a chmod that only the owner may make. But
+// without direct mmap, a shared mapping needs a descriptor that uses the cache.
+bool should_use_direct_io(const Attributes& file, int flags, bool has_direct_mmap) {
+  if ((flags & O_ACCMODE) == O_RDONLY) return false;
+  return has_direct_mmap || (flags & O_ACCMODE) != O_RDWR || (flags & O_APPEND) != 0 ||
+         (file.mode & (S_ISUID | S_ISGID)) != 0;
+}
+
+bool is_append(const fuse_file_info& write_request) {
+  return (write_request.flags & O_APPEND) != 0 && !write_request.writepage;
 }
 
 }  // namespace
 
-OpenFile::OpenFile(Client& client, PageCache& page_cache, const Attributes& file, int flags)
+OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const Attributes& file,
+                   int flags)
     : client_(client),
       page_cache_(page_cache),
       id_(file.id),
       is_writable_((flags & O_ACCMODE) != O_RDONLY),
-      uses_page_cache_(should_use_page_cache(file, flags)) {
+      uses_direct_io_(should_use_direct_io(file, flags, page_cache.has_direct_mmap())),
+      uses_page_cache_(!uses_direct_io_ || (flags & O_ACCMODE) == O_RDWR) {
   std::optional<ExternalCache> cache;
   if (uses_page_cache_) {
     page_cache_.add_reader(id_);
@@ -35,11 +41,11 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, const Attributes& file
              .is_writable = is_writable_};
   }
   file_ = client_.open_file(file, std::move(cache));
-  keeps_pages_ = page_cache_.has_version(id_, file.change_time);
+  keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.has_version(id_, file.change_time);
   if (is_writable_) {
     // A write that is lost leaves its bytes in the pages and does not move the change time.
     page_cache_.clear_version(id_);
-  } else {
+  } else if (!NodeTable::is_alias(node)) {
     unconfirmed_version_ = file.change_time;
   }
 }
@@ -50,7 +56,7 @@ OpenFile::~OpenFile() {
 }
 
 void OpenFile::set_cache_flags(fuse_file_info& reply) const {
-  reply.direct_io = !uses_page_cache_;
+  reply.direct_io = uses_direct_io_;
   reply.keep_cache = keeps_pages_;
 }
 
@@ -68,22 +74,12 @@ Task<Result<std::string>> OpenFile::read(Context context, std::uint64_t offset,
 Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t offset,
                                    std::string data, fuse_file_info request) {
   writers_.add(request.writepage ? 0 : thread);
-  const std::size_t length = data.size();
-  // For an append, `offset` is the kernel's copy of the size, which may be out of date.
-  const bool is_append = (request.flags & O_APPEND) != 0 && !request.writepage;
-  const bool bypasses_page_cache = !uses_page_cache_ && !request.writepage;
-  // Older kernels do not write modified pages back first, and they would overwrite these bytes.
-  if (bypasses_page_cache && !is_append && page_cache_.has_writers(id_)) {
-    co_await page_cache_.evict(id_, offset, length);
+  if (request.writepage) {
+    page_cache_.apply_direct_writes(id_, data, offset);
+  } else if (uses_direct_io_) {
+    return write_directly(std::move(context), offset, std::move(data), request);
   }
-  auto status = co_await (is_append ? file_->append(context, std::move(data))
-                                    : file_->write(context, offset, std::move(data)));
-  if (status && must_flush(request)) status = co_await file_->flush(context);
-  // Other descriptors must not keep reading the old bytes from the page cache.
-  if (bypasses_page_cache && page_cache_.has_readers(id_)) {
-    co_await page_cache_.evict(id_, offset, is_append ? 0 : length);
-  }
-  co_return status;
+  return store(std::move(context), offset, std::move(data), request);
 }
 
 Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
@@ -97,6 +93,33 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   // servers. The writers still wait in their own close.
   if (writers_.has_only_other_processes(thread)) co_return {};
   co_return co_await file_->flush(std::move(context));
+}
+
+Task<Result<void>> OpenFile::write_directly(Context context, std::uint64_t offset, std::string data,
+                                            fuse_file_info request) {
+  const std::size_t length = data.size();
+  std::optional<PageCache::DirectWrite> registration;
+  if (!is_append(request) && page_cache_.has_writers(id_)) {
+    registration.emplace(page_cache_, id_, offset, data);
+  }
+  const auto status = co_await store(std::move(context), offset, std::move(data), request);
+  // Other descriptors must not keep reading the old bytes from the page cache.
+  if (page_cache_.has_readers(id_)) {
+    co_await page_cache_.evict(id_, offset, is_append(request) ? 0 : length);
+  }
+  co_return status;
+}
+
+Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::string data,
+                                   fuse_file_info request) {
+  // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
+  // it at `offset`.
+  if (is_append(request) && !uses_direct_io_) co_return Error::kUnsupported;
+  // For an append, `offset` is the kernel's copy of the size, which may be out of date.
+  auto status = co_await (is_append(request) ? file_->append(context, std::move(data))
+                                             : file_->write(context, offset, std::move(data)));
+  if (status && must_flush(request)) status = co_await file_->flush(context);
+  co_return status;
 }
 
 bool OpenFile::must_flush(const fuse_file_info& write_request) const {

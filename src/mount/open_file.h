@@ -15,8 +15,9 @@ namespace tetherfs::mount {
 // One open file description of a regular file: a File, kept coherent with the page cache.
 class OpenFile {
  public:
-  // `file` must have been read during the open, and `flags` are those of open(2).
-  OpenFile(Client& client, PageCache& page_cache, const Attributes& file, int flags);
+  // `file` must have been read during the open of `node`, and `flags` are those of open(2).
+  OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const Attributes& file,
+           int flags);
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
   ~OpenFile();
@@ -35,6 +36,10 @@ class OpenFile {
   Task<Result<void>> close(Context context, pid_t thread);
 
  private:
+  Task<Result<void>> write_directly(Context context, std::uint64_t offset, std::string data,
+                                    fuse_file_info request);
+  Task<Result<void>> store(Context context, std::uint64_t offset, std::string data,
+                           fuse_file_info request);
   [[nodiscard]] bool must_flush(const fuse_file_info& write_request) const;
   void confirm_version();
 
@@ -42,7 +47,8 @@ class OpenFile {
   PageCache& page_cache_;
   const ObjectId id_;
   const bool is_writable_;
-  const bool uses_page_cache_;
+  const bool uses_direct_io_;
+  const bool uses_page_cache_;  // For reads and writes, or only for mappings.
   bool keeps_pages_ = false;
   bool has_been_closed_ = false;
   // The change time at the open, until an upcall proves that the kernel has dropped older pages.

@@ -9,12 +9,13 @@
 namespace tetherfs::mount {
 namespace {
 
-fuse_file_info add_descriptor(const Upcall& upcall, const Attributes& object, int flags) {
+fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attributes& object,
+                              int flags) {
   MountState& state = upcall.get_state();
   fuse_file_info reply{};
   std::unique_ptr<OpenFile> file;
   if (object.type == ObjectType::kFile) {
-    file = std::make_unique<OpenFile>(state.client, state.page_cache, object, flags);
+    file = std::make_unique<OpenFile>(state.client, state.page_cache, node, object, flags);
     file->set_cache_flags(reply);
   }
   reply.fh = state.descriptors.add(object.id, std::move(file));
@@ -28,8 +29,9 @@ Task<Result<Attributes>> apply_truncate_flag(const Upcall& upcall, Attributes ob
                                                         {.size = 0}, Via::kDescriptor);
 }
 
-Task<Reply> open_object(Upcall upcall, ObjectId id, int flags) {
+Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   MountState& state = upcall.get_state();
+  const ObjectId id = state.nodes.get_object(node);
   auto object = co_await state.client.check_access(upcall.get_context(), id, to_access_mask(flags));
   if (!object) co_return object.error();
   // An object that is open on this mount can be opened again through /proc/PID/fd.
@@ -37,7 +39,7 @@ Task<Reply> open_object(Upcall upcall, ObjectId id, int flags) {
   if (state.threads.record_open(upcall.get_thread(), id, is_orphan)) co_return Error::kStale;
   object = co_await apply_truncate_flag(upcall, *object, flags);
   if (!object) co_return object.error();
-  co_return add_descriptor(upcall, *object, flags);
+  co_return add_descriptor(upcall, node, *object, flags);
 }
 
 // Another client created the name after the kernel's lookup. The kernel takes the object for a new
@@ -61,7 +63,8 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, *file, flags);
   if (!file) co_return file.error();
-  co_return CreateReply{upcall.make_entry(*file), add_descriptor(upcall, *file, flags)};
+  const fuse_entry_param entry = upcall.make_entry(*file);
+  co_return CreateReply{entry, add_descriptor(upcall, entry.ino, *file, flags)};
 }
 
 Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t descriptor) {
@@ -74,14 +77,14 @@ Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t des
 
 void add_open_operations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    Upcall::serve(request, open_object, to_object_id(node), file->flags);
+    Upcall::serve(request, open_object, node, file->flags);
   };
   operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                          fuse_file_info* file) {
-    Upcall::serve(request, create_and_open, to_object_id(parent), name, mode, file->flags);
+    Upcall::serve(request, create_and_open, get_object(request, parent), name, mode, file->flags);
   };
   operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    Upcall::serve(request, release_descriptor, to_object_id(node), file->fh);
+    Upcall::serve(request, release_descriptor, get_object(request, node), file->fh);
   };
   operations.opendir = operations.open;
   operations.releasedir = operations.release;

@@ -3,7 +3,7 @@
 #include "mount/fuse.h"
 
 // Each function sets the callbacks that the file of the same name defines. They belong to the
-// session of a Mount. FORGET has no callback, because a node id needs no state.
+// session of a Mount.
 namespace tetherfs::mount {
 
 void add_name_operations(fuse_lowlevel_ops& operations);

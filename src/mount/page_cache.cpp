@@ -1,10 +1,11 @@
 #include "mount/page_cache.h"
 
+#include <algorithm>
+#include <utility>
 #include <variant>
 
 #include <asio/post.hpp>
 
-#include "base/ids.h"
 #include "runtime/future.h"
 
 namespace tetherfs::mount {
@@ -18,9 +19,28 @@ void decrement_count(absl::flat_hash_map<ObjectId, std::uint64_t>& counts, Objec
 
 }  // namespace
 
+PageCache::DirectWrite::DirectWrite(PageCache& cache, ObjectId file, std::uint64_t offset,
+                                    std::string data)
+    : cache_(cache),
+      offset_(offset),
+      data_(std::move(data)),
+      registration_(cache.direct_writes_.emplace(file, this)) {}
+
+void PageCache::DirectWrite::copy_to(std::string& pages, std::uint64_t offset) const {
+  const std::uint64_t start = std::max(offset, offset_);
+  const std::uint64_t end = std::min(offset + pages.size(), offset_ + data_.size());
+  if (start < end) data_.copy(&pages[start - offset], end - start, start - offset_);
+}
+
 void PageCache::remove_reader(ObjectId file) { decrement_count(reader_counts_, file); }
 
 void PageCache::remove_writer(ObjectId file) { decrement_count(writer_counts_, file); }
+
+void PageCache::apply_direct_writes(ObjectId file, std::string& pages, std::uint64_t offset) const {
+  for (auto [write, end] = direct_writes_.equal_range(file); write != end; ++write) {
+    write->second->copy_to(pages, offset);
+  }
+}
 
 void PageCache::set_version(ObjectId file, Timestamp change_time) {
   if (versions_.size() == kMaxVersionCount) versions_.clear();
@@ -35,10 +55,12 @@ bool PageCache::has_version(ObjectId file, Timestamp change_time) const {
 Task<void> PageCache::evict(ObjectId file, std::uint64_t offset, std::uint64_t length) {
   const runtime::Promise<std::monostate> evicted(loop_);
   ++eviction_counts_[file];
-  asio::post(threads_, [=, this] {
-    // Fails only if the kernel has no such inode, and therefore no pages.
-    fuse_lowlevel_notify_inval_inode(&session_, to_underlying(file), static_cast<off_t>(offset),
-                                     static_cast<off_t>(length));
+  asio::post(threads_, [=, this, nodes = nodes_.list_nodes(file)] {
+    for (const fuse_ino_t node : nodes) {
+      // Fails only if the kernel has no such inode, and therefore no pages.
+      fuse_lowlevel_notify_inval_inode(&session_, node, static_cast<off_t>(offset),
+                                       static_cast<off_t>(length));
+    }
     loop_.post([=, this] {
       decrement_count(eviction_counts_, file);
       eviction_finished_.notify_all();

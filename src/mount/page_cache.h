@@ -1,12 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 
 #include <absl/container/flat_hash_map.h>
 #include <asio/thread_pool.hpp>
 
 #include "client/notifier.h"
 #include "mount/fuse.h"
+#include "mount/node_table.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/task.h"
 #include "tetherfs/types.h"
@@ -16,9 +19,33 @@ namespace tetherfs::mount {
 // Tracks and controls what the kernel caches of files' bytes.
 class PageCache {
  public:
-  PageCache(runtime::EventLoop& loop, fuse_session& session) : loop_(loop), session_(session) {}
+  // Registers a direct write until the pages of its range are evicted. A page with the bytes
+  // from before the write may be modified until then, and the kernel then writes those bytes back.
+  class DirectWrite {
+   public:
+    DirectWrite(PageCache& cache, ObjectId file, std::uint64_t offset, std::string data);
+    DirectWrite(const DirectWrite&) = delete;
+    DirectWrite& operator=(const DirectWrite&) = delete;
+    ~DirectWrite() { cache_.direct_writes_.erase(registration_); }
 
-  // Count the descriptors that read `file` through the cache.
+    // Copies the bytes that overlap `pages`, which start at `offset`.
+    void copy_to(std::string& pages, std::uint64_t offset) const;
+
+   private:
+    PageCache& cache_;
+    const std::uint64_t offset_;
+    const std::string data_;
+    const std::multimap<ObjectId, const DirectWrite*>::iterator registration_;
+  };
+
+  PageCache(runtime::EventLoop& loop, fuse_session& session, const NodeTable& nodes)
+      : loop_(loop), session_(session), nodes_(nodes) {}
+
+  // With direct mmap, the kernel permits MAP_SHARED on a descriptor with direct I/O.
+  void enable_direct_mmap() { has_direct_mmap_ = true; }
+  [[nodiscard]] bool has_direct_mmap() const { return has_direct_mmap_; }
+
+  // Count the descriptors that read `file` through the cache, or may map it.
   void add_reader(ObjectId file) { ++reader_counts_[file]; }
   void remove_reader(ObjectId file);
   [[nodiscard]] bool has_readers(ObjectId file) const { return reader_counts_.contains(file); }
@@ -27,14 +54,19 @@ class PageCache {
   void remove_writer(ObjectId file);
   [[nodiscard]] bool has_writers(ObjectId file) const { return writer_counts_.contains(file); }
 
-  // Records that no page of `file` is older than `change_time`. The record may be forgotten.
+  // Call for `pages` that the kernel writes back. Adds the bytes of each DirectWrite.
+  void apply_direct_writes(ObjectId file, std::string& pages, std::uint64_t offset) const;
+
+  // Records that no page of the primary node of `file` is older than `change_time`. The record may
+  // be forgotten.
   void set_version(ObjectId file, Timestamp change_time);
   void clear_version(ObjectId file) { versions_.erase(file); }
   [[nodiscard]] bool has_version(ObjectId file, Timestamp change_time) const;
 
-  // Makes the kernel write back and drop the pages of a range, and forget the file's attributes. A
-  // `length` of 0 extends to the end. The kernel sends upcalls meanwhile, and waits for any READ or
-  // WRITE upcall on those pages, so the handler of such an upcall must not await this.
+  // Makes the kernel write back and drop the pages of a range, and forget the file's attributes, in
+  // each of its nodes. A `length` of 0 extends to the end. The kernel sends upcalls meanwhile, and
+  // waits for any READ or WRITE upcall on those pages, so the handler of such an upcall must not
+  // await this.
   Task<void> evict(ObjectId file, std::uint64_t offset = 0, std::uint64_t length = 0);
   [[nodiscard]] bool is_evicting(ObjectId file) const { return eviction_counts_.contains(file); }
   // Await this before upcalls stop being answered, or the destructor may never return.
@@ -45,10 +77,13 @@ class PageCache {
 
   runtime::EventLoop& loop_;
   fuse_session& session_;
+  const NodeTable& nodes_;
+  bool has_direct_mmap_ = false;
   absl::flat_hash_map<ObjectId, std::uint64_t> reader_counts_;
   absl::flat_hash_map<ObjectId, std::uint64_t> writer_counts_;
   absl::flat_hash_map<ObjectId, std::uint64_t> eviction_counts_;
   absl::flat_hash_map<ObjectId, Timestamp> versions_;
+  std::multimap<ObjectId, const DirectWrite*> direct_writes_;
   client::Notifier eviction_finished_{loop_};
   asio::thread_pool threads_{kThreadCount};  // An eviction blocks its thread.
 };

@@ -6,24 +6,28 @@
 
 namespace tetherfs::mount {
 
-void ThreadTracker::record_get_attributes(pid_t thread) { get_thread(thread).first_lookup.reset(); }
+void ThreadTracker::record_get_attributes(pid_t thread) { get_thread(thread).last_lookup.reset(); }
 
-bool ThreadTracker::record_lookup(pid_t thread, ObjectId directory, std::string_view name,
-                                  ObjectId object) {
+std::optional<fuse_ino_t> ThreadTracker::start_lookup(pid_t thread, ObjectId directory,
+                                                      std::string_view name) {
+  std::optional<Lookup>& last = get_thread(thread).last_lookup;
+  // A name is looked up twice if its cached entry fails revalidation.
+  if (!last || last->directory != directory || last->name != name) {
+    last = {.directory = directory,
+            .name = std::string(name),
+            .previous_node = last ? std::optional(last->node) : std::nullopt};
+  }
+  return last->previous_node;
+}
+
+void ThreadTracker::record_lookup(pid_t thread, ObjectId object, fuse_ino_t node) {
   Thread& state = get_thread(thread);
   state.last_found_object = object;
-  std::optional<Lookup>& first = state.first_lookup;
-  // A name is looked up twice if its cached entry fails revalidation.
-  if (first && (first->directory != directory || first->name != name)) {
-    return first->object == object;
-  }
-  first = {directory, std::string(name), object};
-  return false;
+  if (state.last_lookup) state.last_lookup->node = node;
 }
 
 bool ThreadTracker::record_open(pid_t thread, ObjectId object, bool is_orphan) {
-  // All threads outside the daemon's PID namespace have id 0, so their order means nothing.
-  if (thread == 0) return false;
+  if (thread == kUnknownThread) return false;
   Thread& state = get_thread(thread);
   const bool is_stale =
       is_orphan && !(state.is_repeating_open && state.last_found_object == object);

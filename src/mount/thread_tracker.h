@@ -9,26 +9,28 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "mount/fuse.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::mount {
+
+// The id of every thread outside the daemon's PID namespace.
+inline constexpr pid_t kUnknownThread = 0;
 
 // Infers from the order of one thread's upcalls which system call they belong to, because FUSE does
 // not say. Memory is proportional to the number of live threads.
 class ThreadTracker {
  public:
-  // Call for each GETATTR. With default_permissions and a zero attribute timeout, one precedes the
-  // LOOKUP of each path component.
+  // Call for each GETATTR. None comes between the two lookups of a rename(2), so this only avoids
+  // needless aliases.
   void record_get_attributes(pid_t thread);
 
-  // Call for each successful LOOKUP. Returns true if the reply must carry an alias node id.
-  //
-  // rename(2) looks up its source and then its target, with no GETATTR in between, and returns 0
-  // without a RENAME upcall if both give the same inode. They do when another client performs the
-  // same rename between the two lookups, so both clients would succeed. An alias for the target
-  // makes the kernel send the RENAME, and the server decides.
-  [[nodiscard]] bool record_lookup(pid_t thread, ObjectId directory, std::string_view name,
-                                   ObjectId object);
+  // Call both for each successful LOOKUP by a thread other than kUnknownThread. The first returns
+  // the node of the rename's source if this lookup may be that of its target, which must then get
+  // another node.
+  [[nodiscard]] std::optional<fuse_ino_t> start_lookup(pid_t thread, ObjectId directory,
+                                                       std::string_view name);
+  void record_lookup(pid_t thread, ObjectId object, fuse_ino_t node);
 
   // Call for each OPEN that found `object`. Returns true if it must fail with ESTALE.
   //
@@ -43,11 +45,12 @@ class ThreadTracker {
   struct Lookup {
     ObjectId directory{};
     std::string name;
-    ObjectId object{};
+    fuse_ino_t node = 0;
+    std::optional<fuse_ino_t> previous_node;  // Of the last lookup of another entry.
   };
 
   struct Thread {
-    std::optional<Lookup> first_lookup;  // Since the last GETATTR.
+    std::optional<Lookup> last_lookup;  // Since the last GETATTR.
     std::optional<ObjectId> last_found_object;
     bool is_repeating_open = false;
   };

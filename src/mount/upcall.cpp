@@ -17,16 +17,21 @@ namespace {
 // Sending fails only if the file system is no longer mounted.
 struct ReplySender {
   fuse_req_t request;
+  NodeTable& nodes;
 
   void operator()(EmptyReply /*reply*/) const { fuse_reply_err(request, 0); }
   void operator()(Error error) const { fuse_reply_err(request, to_errno(error)); }
-  void operator()(const fuse_entry_param& entry) const { fuse_reply_entry(request, &entry); }
+  void operator()(const fuse_entry_param& entry) const {
+    nodes.add_reference(entry.ino);
+    fuse_reply_entry(request, &entry);
+  }
   void operator()(const Attributes& attributes) const {
     const struct stat values = to_stat(attributes);
     fuse_reply_attr(request, &values, /*attr_timeout=*/0);
   }
   void operator()(const fuse_file_info& file) const { fuse_reply_open(request, &file); }
   void operator()(const CreateReply& reply) const {
+    nodes.add_reference(reply.entry.ino);
     fuse_reply_create(request, &reply.entry, &reply.file);
   }
   void operator()(const DataReply& reply) const {
@@ -86,7 +91,7 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
       co_await run_until_cancelled(upcall, std::move(handler), cancel_on);
   std::move(answer_at_shutdown).Cancel();
   if (reply) {
-    std::visit(ReplySender{request}, *reply);
+    std::visit(ReplySender{request, upcall.get_state().nodes}, *reply);
   } else {
     fuse_reply_err(request, EINTR);
   }
@@ -110,8 +115,11 @@ Context Upcall::get_context_without_groups() const {
   return {.credentials = {.uid = caller.uid, .gid = caller.gid}, .timeout = std::nullopt};
 }
 
-fuse_entry_param Upcall::make_entry(const Attributes& attributes) const {
-  return to_entry(attributes, get_client().get_handle(attributes.id).file_system);
+fuse_entry_param Upcall::make_entry(const Attributes& attributes,
+                                    std::optional<fuse_ino_t> node) const {
+  fuse_entry_param entry = to_entry(attributes, get_client().get_handle(attributes.id).file_system);
+  if (node) entry.ino = *node;
+  return entry;
 }
 
 void Upcall::spawn(Task<Reply> handler, CancelOn cancel_on) const {

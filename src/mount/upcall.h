@@ -12,6 +12,7 @@
 #include "mount/descriptor_table.h"
 #include "mount/fuse.h"
 #include "mount/kernel_locks.h"
+#include "mount/node_table.h"
 #include "mount/signal_watcher.h"
 #include "mount/thread_tracker.h"
 #include "runtime/event_loop.h"
@@ -24,7 +25,9 @@ namespace tetherfs::mount {
 struct MountState {
   runtime::EventLoop& loop;
   Client& client;
-  PageCache page_cache;
+  fuse_session& session;
+  NodeTable nodes{loop.generate_random()};
+  PageCache page_cache{loop, session, nodes};
   DescriptorTable descriptors{client};
   KernelLocks locks{loop, client};
   ThreadTracker threads{};
@@ -95,11 +98,17 @@ class Upcall {
   // For operations that check no permission. It saves reading the caller's groups from /proc.
   [[nodiscard]] Context get_context_without_groups() const;
 
-  [[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes) const;
+  // Without `node`, the entry has the primary node id.
+  [[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes,
+                                            std::optional<fuse_ino_t> node = std::nullopt) const;
 
  private:
   fuse_req_t request_;
 };
+
+[[nodiscard]] inline ObjectId get_object(fuse_req_t request, fuse_ino_t node) {
+  return Upcall(request).get_state().nodes.get_object(node);
+}
 
 // Returns the error for an operation on an entry. In a removed directory, the library reports
 // Error::kStale and a local file system reports ENOENT.

@@ -57,17 +57,18 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
       fuse_reply_err(request, EOPNOTSUPP);
       return;
     }
-    Upcall::serve(request, get_xattr, to_object_id(node), name, size);
+    Upcall::serve(request, get_xattr, get_object(request, node), name, size);
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, std::size_t size) {
-    Upcall::serve(request, list_xattrs, to_object_id(node), size);
+    Upcall::serve(request, list_xattrs, get_object(request, node), size);
   };
   operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
                            std::size_t size, int flags) {
-    Upcall::serve(request, set_xattr, to_object_id(node), name, std::string(value, size), flags);
+    Upcall::serve(request, set_xattr, get_object(request, node), name, std::string(value, size),
+                  flags);
   };
   operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
-    Upcall::serve(request, remove_xattr, to_object_id(node), name);
+    Upcall::serve(request, remove_xattr, get_object(request, node), name);
   };
 }
 

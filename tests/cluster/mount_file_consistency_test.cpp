@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <cstring>
 #include <span>
 #include <thread>
 
@@ -42,6 +43,10 @@ class SharedMapping {
  private:
   std::span<char> bytes_;
 };
+
+bool has_direct_mmap() {
+  return strverscmp(read_text_file("/proc/sys/kernel/osrelease").c_str(), "6.6") >= 0;
+}
 
 // The parameter is the size of the data: inline, or several chunks.
 class MountFileTest : public MountTest, public testing::WithParamInterface<std::size_t> {
@@ -190,6 +195,27 @@ TEST_P(MountFileTest, AppendedLinesStayWhole) {
   }
 }
 
+TEST_P(MountFileTest, LinesStayWholeIfFcntlSetsAppend) {
+  constexpr int kLineCount = 30;
+  const std::size_t line_bytes = GetParam() / 50 + 4096;
+  std::atomic<std::size_t> written_bytes = 0;
+  run_concurrently(2, [&](int thread) {
+    const FileDescriptor file = open_file((thread == 0 ? a : b) / "log", O_RDWR | O_CREAT);
+    ASSERT_EQ(get_errno(fcntl(file.get(), F_SETFL, O_APPEND)), 0);
+    for (int index = 0; index < kLineCount; ++index) {
+      const int error = try_write(file, std::string(line_bytes, thread == 0 ? 'a' : 'b'));
+      ASSERT_TRUE(error == 0 || (error == EOPNOTSUPP && !has_direct_mmap())) << error;
+      if (error == 0) written_bytes += line_bytes;
+    }
+  });
+  const std::string content = read_content(a / "log");
+  ASSERT_EQ(content.size(), written_bytes);
+  for (std::size_t offset = 0; offset < content.size(); offset += line_bytes) {
+    ASSERT_TRUE(compare_bytes(content.substr(offset, line_bytes),
+                              std::string(line_bytes, content[offset])));
+  }
+}
+
 TEST_P(MountFileTest, MappedStoresAreVisibleAfterMsyncRenameAndMunmap) {
   std::optional<FileDescriptor> file = create_open_file(a / "temporary", O_RDWR);
   std::optional<SharedMapping> mapping(std::in_place, *file, GetParam());
@@ -211,6 +237,22 @@ TEST_P(MountFileTest, ModifiedPagesDoNotOverwriteALaterWrite) {
   EXPECT_EQ(try_write(open_file(a / "f", O_WRONLY), "later"), 0);
   EXPECT_EQ(mapping.sync(), 0);
   EXPECT_TRUE(compare_bytes(read_content(b / "f"), "later" + second.substr(5)));
+}
+
+TEST_F(MountTest, ConcurrentStoresToAPageDoNotOverwriteAWrite) {
+  write_text_file(a / "f", std::string(100, ' '));
+  const FileDescriptor file = open_file(a / "f", O_RDWR);
+  const SharedMapping mapping(file, 100);
+  const std::jthread storer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) mapping.store("x");
+  });
+  const FileDescriptor write_only_file = open_file(a / "f", O_WRONLY);
+  for (int round = 0; round < 1000; ++round) {
+    const FileDescriptor& writer = round % 2 == 0 ? write_only_file : file;
+    const std::string expected = fmt::format("{:10}", round);
+    ASSERT_EQ(pwrite(writer.get(), expected.data(), expected.size(), 90), expected.size());
+    ASSERT_EQ(read_content(file).substr(90), expected);
+  }
 }
 
 TEST_P(MountFileTest, SynchronousWritesAreVisibleBeforeClose) {

@@ -1,13 +1,16 @@
 #include "cluster/mount_fixture.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/mount.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstring>
 #include <stdexcept>
+#include <system_error>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "runtime/file_descriptor.h"
@@ -39,6 +42,16 @@ Arguments make_mount_command(const TestCluster& cluster, const fs::path& path,
   return make_tetherfs_command(arguments);
 }
 
+Process start_daemon(const Arguments& command, PidNamespace pid_namespace) {
+  if (pid_namespace == PidNamespace::kShared) return Process(command);
+  // unshare(2) applies to this thread's children until setns(2) undoes it.
+  const runtime::FileDescriptor original(open("/proc/self/ns/pid", O_RDONLY | O_CLOEXEC));
+  if (unshare(CLONE_NEWPID) != 0)
+    throw std::system_error(errno, std::generic_category(), "unshare");
+  const absl::Cleanup restore = [&original] { setns(original.get(), CLONE_NEWPID); };
+  return Process(command);
+}
+
 }  // namespace
 
 std::optional<std::string> find_fuse_error() {
@@ -67,9 +80,10 @@ Process start_watchdog(pid_t daemon, const fs::path& mountpoint, std::chrono::se
                   std::to_string(daemon), mountpoint, std::to_string(timeout.count())});
 }
 
-TestMount::TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options)
+TestMount::TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options,
+                     PidNamespace pid_namespace)
     : path_(create_mountpoint(cluster.get_scratch_directory() / name)),
-      daemon_(make_mount_command(cluster, path_, options)),
+      daemon_(start_daemon(make_mount_command(cluster, path_, options), pid_namespace)),
       watchdog_(start_watchdog(get_pid(), path_)) {
   const auto has_finished = [this] { return is_mounted(path_) || !is_process_running(get_pid()); };
   if (!wait_until(has_finished) || !is_mounted(path_)) {
@@ -98,11 +112,16 @@ void TestMount::kill_daemon() {
 
 void MountTest::SetUp() {
   if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
+  if (pid_namespace == PidNamespace::kOwn && geteuid() != 0) {
+    GTEST_SKIP() << "a new PID namespace requires root";
+  }
   cluster.emplace(3, options_);
-  a = mount_a.emplace(*cluster, "a").get_path();
+  a = mount_a.emplace(*cluster, "a", Arguments(), pid_namespace).get_path();
   remount_b();
 }
 
-void MountTest::remount_b() { b = mount_b.emplace(*cluster, "b").get_path(); }
+void MountTest::remount_b() {
+  b = mount_b.emplace(*cluster, "b", Arguments(), pid_namespace).get_path();
+}
 
 }  // namespace tetherfs::cluster_test

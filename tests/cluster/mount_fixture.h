@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -26,13 +27,17 @@ namespace tetherfs::cluster_test {
 [[nodiscard]] Process start_watchdog(pid_t daemon, const std::filesystem::path& mountpoint,
                                      std::chrono::seconds timeout = std::chrono::minutes(4));
 
+// A daemon in a PID namespace of its own gets the thread id 0 for every caller.
+enum class PidNamespace : std::uint8_t { kShared, kOwn };
+
 // A `tetherfs mount --foreground` process with a watchdog, on a new directory of the cluster's
 // scratch directory.
 class TestMount {
  public:
   // Passes `options` to `tetherfs mount`, and returns when mounted. Throws std::runtime_error on
   // failure.
-  TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options = {});
+  TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options = {},
+            PidNamespace pid_namespace = PidNamespace::kShared);
   TestMount(const TestMount&) = delete;
   TestMount& operator=(const TestMount&) = delete;
   // Unmounts, and fails the test unless the daemon exits with status 0 or was killed on purpose.
@@ -67,6 +72,7 @@ class MountTest : public testing::Test {
   std::optional<TestMount> mount_b;
   std::filesystem::path a;
   std::filesystem::path b;
+  PidNamespace pid_namespace = PidNamespace::kShared;  // Of both daemons. Set it before SetUp.
 
  private:
   Arguments options_;

@@ -47,15 +47,45 @@ class MountRaceTest : public MountTest {
   }
 };
 
-TEST_F(MountRaceTest, ExactlyOneMountClaimsAFileByRename) {
+class MountRenameRaceTest : public MountRaceTest, public testing::WithParamInterface<PidNamespace> {
+ protected:
+  MountRenameRaceTest() { pid_namespace = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(PidNamespaces, MountRenameRaceTest,
+                         testing::Values(PidNamespace::kShared, PidNamespace::kOwn));
+
+TEST_P(MountRenameRaceTest, ExactlyOneMountClaimsAFileByRename) {
   expect_one_claim_per_round([](const fs::path& path) { write_text_file(path, ""); });
 }
 
-TEST_F(MountRaceTest, ExactlyOneMountClaimsADirectoryByRename) {
+TEST_P(MountRenameRaceTest, ExactlyOneMountClaimsADirectoryByRename) {
   expect_one_claim_per_round([](const fs::path& path) { fs::create_directory(path); });
 }
 
-TEST_F(MountRaceTest, EveryConcurrentExchangeTakesEffect) {
+// Each mount's lookups interleave with those of its other threads.
+TEST_P(MountRenameRaceTest, ExactlyOneOfManyThreadsClaimsAJobWhileOthersPollIt) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    write_text_file(a / "job", "");
+    std::atomic<int> claim_count = 0;
+    run_concurrently(8, [&](int thread) {
+      const fs::path& root = thread % 2 == 0 ? a : b;
+      if (root == b) usleep(round * 10);
+      if (thread < 4) {
+        const int result = try_rename(root / "job", root / "claimed");
+        EXPECT_THAT(result, AnyOf(0, ENOENT));
+        if (result == 0) ++claim_count;
+        return;
+      }
+      for (const char* name : {"job", "claimed", "job", "claimed"}) {
+        EXPECT_THAT(try_stat(root / name), AnyOf(0, ENOENT));
+      }
+    });
+    ASSERT_EQ(claim_count, 1) << "round " << round;
+  }
+}
+
+TEST_P(MountRenameRaceTest, EveryConcurrentExchangeTakesEffect) {
   write_text_file(a / "x", "x");
   write_text_file(a / "y", "y");
   for (int round = 0; round < kRoundCount; ++round) {
@@ -66,6 +96,32 @@ TEST_F(MountRaceTest, EveryConcurrentExchangeTakesEffect) {
     ASSERT_THAT(results, ElementsAre(0, 0));
     ASSERT_EQ(read_content(b / "x") + read_content(b / "y"), "xy") << "round " << round;
   }
+}
+
+TEST_P(MountRenameRaceTest, EveryNameOfAFileHasOneInodeNumberAndSeesLocalWrites) {
+  write_text_file(a / "first", "old");
+  const FileDescriptor first = open_file(b / "first", O_RDONLY);
+  const ino_t inode = get_stat(b / "first").st_ino;
+  ASSERT_EQ(try_rename(a / "first", a / "second"), 0);
+  fs::create_hard_link(a / "second", a / "third");
+  const FileDescriptor second = open_file(b / "second", O_RDONLY);
+  EXPECT_EQ(read_content(first) + read_content(second), "oldold");
+  EXPECT_EQ(try_write(open_file(b / "third", O_WRONLY), "new"), 0);
+  EXPECT_EQ(read_content(first) + read_content(second), "newnew");
+  EXPECT_EQ(try_rename(b / "second", b / "third"), 0);
+  EXPECT_EQ(get_stat(b / "second").st_ino, inode);
+  EXPECT_EQ(get_stat(b / "third").st_ino, inode);
+}
+
+TEST_P(MountRenameRaceTest, DirectoryDescriptorKeepsItsPathAfterLocalAndRemoteRenames) {
+  fs::create_directory(b / "first");
+  const FileDescriptor old_descriptor = open_file(b / "first", O_RDONLY);
+  ASSERT_EQ(try_rename(a / "first", a / "second"), 0);
+  const FileDescriptor descriptor = open_file(b / "second", O_RDONLY);
+  ASSERT_EQ(try_rename(b / "second", b / "third"), 0);
+  write_text_file(b / "third/f", "");
+  EXPECT_EQ(fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor.get())), b / "third");
+  EXPECT_EQ(get_errno(faccessat(old_descriptor.get(), "f", F_OK, 0)), 0);
 }
 
 TEST_F(MountRaceTest, ReaderOfAReplacedNameGetsOneWholeVersion) {

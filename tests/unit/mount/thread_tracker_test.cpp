@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/ids.h"
+
 namespace tetherfs::mount {
 namespace {
 
@@ -11,8 +13,12 @@ constexpr ObjectId kOtherFile{8};
 
 class ThreadTrackerTest : public testing::Test {
  protected:
-  bool needs_alias(std::string_view name, ObjectId object, pid_t thread = kThread) {
-    return tracker.record_lookup(thread, kRootId, name, object);
+  bool needs_alias(std::string_view name, ObjectId object, pid_t thread = kThread,
+                   ObjectId directory = kRootId) {
+    const fuse_ino_t node = to_underlying(object);
+    const bool is_source_node = tracker.start_lookup(thread, directory, name) == node;
+    tracker.record_lookup(thread, object, is_source_node ? ~node : node);
+    return is_source_node;
   }
 
   bool is_orphan_refused() { return tracker.record_open(kThread, kFile, /*is_orphan=*/true); }
@@ -36,7 +42,13 @@ TEST_F(ThreadTrackerTest, RenameTargetWithTheSourceObjectIsAnAliasInEachLookup) 
 
 TEST_F(ThreadTrackerTest, SameNameInAnotherDirectoryIsARenameTarget) {
   EXPECT_FALSE(needs_alias("job", kFile));
-  EXPECT_TRUE(tracker.record_lookup(kThread, ObjectId{2}, "job", kFile));
+  EXPECT_TRUE(needs_alias("job", kFile, kThread, ObjectId{2}));
+}
+
+TEST_F(ThreadTrackerTest, RenameTargetIsAnAliasWithoutAnyGetattr) {
+  EXPECT_FALSE(needs_alias("directory", kOtherFile));
+  EXPECT_FALSE(needs_alias("source", kFile));
+  EXPECT_TRUE(needs_alias("target", kFile));
 }
 
 TEST_F(ThreadTrackerTest, SeparatePathWalksAndThreadsGetNoAlias) {

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ids.h"
+#include "mount/fuse.h"
+
+namespace tetherfs::mount {
+
+// An entry as the kernel names it in an upcall.
+struct NodeEntry {
+  fuse_ino_t parent = 0;
+  std::string name;
+};
+
+// The inodes that the kernel holds, by node id. An object's primary node id is its ObjectId. An
+// alias is another node id for it, which the kernel treats as another inode with the same st_ino.
+//
+// rename(2) looks up its source and its target, and returns 0 without a RENAME upcall if both give
+// one inode. They would if another client made the same rename between the lookups, and both
+// clients would succeed. So a node that may be the source of a rename in progress is pinned to its
+// entry, and any other entry of its object gets an alias. A pin ends when the kernel forgets the
+// node, or changes the entry under the directory lock that such a rename would hold.
+class NodeTable {
+ public:
+  // Aliases are numbered from `alias_seed`. It must be random, so that a file handle with the alias
+  // of another mount is stale.
+  explicit NodeTable(std::uint64_t alias_seed) : next_alias_(alias_seed) {}
+
+  // An ObjectId has 63 bits.
+  [[nodiscard]] static constexpr bool is_alias(fuse_ino_t node) { return (node & kAliasBit) != 0; }
+  // For an alias that the kernel does not hold, the result names no object.
+  [[nodiscard]] ObjectId get_object(fuse_ino_t node) const;
+  // Returns the primary node id and the aliases.
+  [[nodiscard]] std::vector<fuse_ino_t> list_nodes(ObjectId object) const;
+  [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
+
+  // Returns the node id for a reply that `entry` names `object`, or nothing if that needs a new
+  // alias.
+  [[nodiscard]] std::optional<fuse_ino_t> find_node(const NodeEntry& entry, ObjectId object) const;
+  // The alias must be used in a reply.
+  [[nodiscard]] fuse_ino_t add_alias(ObjectId object);
+  // `node` is a result of find_node or add_alias for `entry`, and must be used in a reply.
+  void pin_node(fuse_ino_t node, const NodeEntry& entry);
+
+  // Call for each node id in a reply that the kernel counts as a lookup, and for each FORGET.
+  void add_reference(fuse_ino_t node) { ++nodes_[node].reference_count; }
+  void remove_references(fuse_ino_t node, std::uint64_t count);
+
+  // Call before the reply to a successful UNLINK, RMDIR or RENAME.
+  void record_removal(const NodeEntry& entry);
+  void record_rename(const NodeEntry& source, const NodeEntry& target, bool is_exchange);
+
+ private:
+  using EntryKey = std::pair<ObjectId, std::string>;
+
+  struct Pin {
+    EntryKey entry;
+    // The inode whose lock excludes every rename from `entry`. 0 if the directory had several.
+    fuse_ino_t parent = 0;
+  };
+
+  struct Node {
+    std::uint64_t reference_count = 0;
+    std::optional<Pin> pin;
+  };
+
+  static constexpr fuse_ino_t kAliasBit = fuse_ino_t{1} << 63;
+
+  [[nodiscard]] EntryKey make_key(const NodeEntry& entry) const;
+  // Returns the node that was pinned to `entry`, if the lock of `entry.parent` ends that pin.
+  std::optional<fuse_ino_t> unpin_entry(const NodeEntry& entry);
+
+  std::uint64_t next_alias_;
+  absl::flat_hash_map<fuse_ino_t, Node> nodes_;
+  absl::flat_hash_map<fuse_ino_t, ObjectId> alias_objects_;
+  absl::btree_set<std::pair<ObjectId, fuse_ino_t>> aliases_;
+  // The node that was last pinned to each entry. Earlier ones keep their pins.
+  absl::flat_hash_map<EntryKey, fuse_ino_t> pinned_nodes_;
+};
+
+}  // namespace tetherfs::mount
