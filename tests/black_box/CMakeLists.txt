@@ -3,6 +3,7 @@ add_executable(tetherfs_black_box ${sources})
 target_link_libraries(tetherfs_black_box PRIVATE tetherfs_cluster_support tetherfs_conflict_workload
                       tetherfs_verify)
 add_dependencies(tetherfs_black_box tetherfs skewed_clock)
+add_dependencies(cluster_test tetherfs_black_box)
 
 function(add_black_box_test name label)
   add_test(NAME black_box.${name} COMMAND tetherfs_black_box --seed 1 ${ARGN})
@@ -18,7 +19,7 @@ function(add_planted_bug_test bug workload promise faults)
                      --duration-seconds 180 --servers 3 ${ARGN})
 endfunction()
 
-add_black_box_test(all_faults cluster --duration-seconds 30)
+add_black_box_test(short_run cluster --duration-seconds 30)
 
 if(TETHERFS_PLANTED_BUGS)
   add_planted_bug_test(no-ancestor-validation library atomic-rename none)

@@ -46,10 +46,12 @@ void FaultScheduler::run_round() {
   std::vector<int> servers = draw_server_order();
   std::vector<std::future<void>> faults;
   for (const FaultKind* kind : kinds) {
+    // Some faults outlast the lock lease and the orphan grace period.
+    const bool is_long = random_() % 12 == 0;
     Fault fault{.testbed = testbed_,
                 .servers = servers,
                 .mount_index = random_() % std::max<std::size_t>(testbed_.mounts.size(), 1),
-                .duration = draw_duration(100, 2500),
+                .duration = is_long ? draw_duration(3000, 8000) : draw_duration(100, 2500),
                 .random = std::mt19937_64(random_())};
     faults.push_back(std::async(std::launch::async, run_fault, std::cref(*kind), std::move(fault),
                                 faults.empty() ? draw_duration(0, 0) : draw_duration(0, 800)));

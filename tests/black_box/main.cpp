@@ -97,7 +97,7 @@ int run_test(Options& options) {
   std::string directory = fs::temp_directory_path() / "tetherfs-black-box-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) throw std::runtime_error("cannot create " + directory);
   options.output_directory = directory;
-  // Only the standard descriptors are valid in every thread.
+  // The threads of the mount workload share only the standard descriptors.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("test"));
   spdlog::info("seed {}, logs of the processes in {}", options.seed, directory);
   return TestRun(options).execute() ? EXIT_SUCCESS : EXIT_FAILURE;
