@@ -54,10 +54,12 @@ void LocalServers::start_server(int server, int core_count) {
   command.insert(command.begin(), {"env", cluster_test::make_preload_variable("skewed_clock"),
                                    "CLOCK_SKEW_FILE=" + get_path(server, "clock-skew").string()});
   processes_[server].emplace(cluster_test::redirect_output(command, get_log_path(server)));
+  proxy_.set_listening(server, true);
 }
 
 void LocalServers::kill_servers(const std::vector<int>& servers) {
   for (const int server : servers) send_signal(server, SIGKILL);
+  for (const int server : servers) proxy_.set_listening(server, false);
   for (const int server : servers) processes_[server].reset();
 }
 
@@ -65,6 +67,7 @@ void LocalServers::terminate_server(int server) {
   send_signal(server, SIGTERM);
   const int exit_status = processes_[server]->wait_for_exit().exit_status;
   processes_[server].reset();
+  proxy_.set_listening(server, false);
   if (exit_status == 0) return;
   throw ViolationError("no-crash", fmt::format("server {} exited with status {} after SIGTERM",
                                                server, exit_status));

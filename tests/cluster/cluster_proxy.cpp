@@ -1,11 +1,18 @@
 #include "cluster/cluster_proxy.h"
 
+#include <future>
+#include <list>
+#include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "cluster/cluster_access.h"
 #include "rpc/envelope.h"
+#include "runtime/asio_event_loop.h"
+#include "runtime/tcp_listener.h"
+#include "runtime/tcp_network.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -14,13 +21,38 @@ constexpr ShardIndex kMaxShardCount = 8;
 
 }  // namespace
 
-// One inbound connection and its counterpart to the real server.
-class ClusterProxy::Relay {
+// The address of one server. Each has its own thread, because the handshakes of all connections
+// would take one thread longer than their openers wait.
+class ClusterProxy::Port {
  public:
-  Relay(ClusterProxy& proxy, int server, std::unique_ptr<runtime::Connection> inbound,
+  Port(ClusterProxy& proxy, const TestCluster& cluster, int server);
+  ~Port();
+
+  void set_listening(bool is_listening);
+
+ private:
+  class Relay;
+
+  void add_outbound_network(const std::shared_ptr<runtime::TlsContext>& key);
+  void open_listener();
+
+  ClusterProxy& proxy_;
+  int server_;
+  std::string address_;
+  runtime::AsioEventLoop loop_;
+  std::list<runtime::TcpNetwork> inbound_networks_;  // One per shard.
+  // By the role and server id of the opener.
+  std::map<std::pair<runtime::Role, ServerId>, runtime::TcpNetwork> outbound_networks_;
+  std::optional<runtime::TcpListener> listener_;
+  std::list<Relay> relays_;
+};
+
+// One inbound connection and its counterpart to the real server.
+class ClusterProxy::Port::Relay {
+ public:
+  Relay(Port& port, std::unique_ptr<runtime::Connection> inbound,
         std::unique_ptr<runtime::Connection> outbound)
-      : proxy_(proxy),
-        server_(server),
+      : port_(port),
         inbound_(*this, std::move(inbound), outbound_),
         outbound_(*this, std::move(outbound), inbound_) {}
 
@@ -35,7 +67,7 @@ class ClusterProxy::Relay {
       if (!relay.is_discarded(*this, frame)) other.connection->send(frame);
     }
     void on_close() override {
-      relay.proxy_.relays_.remove_if(
+      relay.port_.relays_.remove_if(
           [closed = &relay](const Relay& each) { return &each == closed; });
     }
 
@@ -48,54 +80,77 @@ class ClusterProxy::Relay {
     proto::Envelope envelope;
     if (!rpc::parse_envelope(frame, envelope)) return false;
     if (envelope.has_hello()) opener_ = static_cast<int>(envelope.hello().sender_server());
-    return proxy_.is_discarded({.opener = opener_,
-                                .server = server_,
-                                .is_from_opener = &source == &inbound_,
-                                .envelope = envelope});
+    return port_.proxy_.is_discarded({.opener = opener_,
+                                      .server = port_.server_,
+                                      .is_from_opener = &source == &inbound_,
+                                      .envelope = envelope});
   }
 
-  ClusterProxy& proxy_;
+  Port& port_;
   int opener_ = 0;
-  int server_;
   Side inbound_;
   Side outbound_;
 };
 
-ClusterProxy::ClusterProxy(const TestCluster& cluster) {
-  cluster.stop();
+ClusterProxy::Port::Port(ClusterProxy& proxy, const TestCluster& cluster, int server)
+    : proxy_(proxy), server_(server), address_(get_address(cluster, server)) {
+  const std::string real_address = "127.0.0.2" + address_.substr(address_.rfind(':'));
+  set_config_value(cluster, server, "listen_address", fmt::format("'{}'", real_address));
+
   add_outbound_network(load_client_key(cluster));
   add_outbound_network(load_key(cluster, cluster.get_directory() / "admin.key"));
-  for (int server = 1; server <= cluster.get_server_count(); ++server) {
-    const std::string address = get_address(cluster, server);
-    const std::string real_address = "127.0.0.2" + address.substr(address.rfind(':'));
-    set_config_value(cluster, server, "listen_address", fmt::format("'{}'", real_address));
-
-    const auto key = load_key(cluster, get_server_key_path(cluster, server));
-    add_outbound_network(key);
-    std::vector<runtime::TcpNetwork*> shards;
-    for (ShardIndex shard = 0; shard < kMaxShardCount; ++shard) {
-      runtime::TcpNetwork& network = networks_.emplace_back(loop_, key);
-      network.set_accept_handler([=, this](std::unique_ptr<runtime::Connection> inbound) {
-        const runtime::Principal opener = inbound->get_peer();
-        relays_.emplace_back(
-            *this, server, std::move(inbound),
-            outbound_networks_.at({opener.role, opener.server}).connect(real_address, shard));
-      });
-      shards.push_back(&network);
-    }
-    listeners_.emplace_back(loop_, address, std::move(shards));
+  for (int peer = 1; peer <= cluster.get_server_count(); ++peer) {
+    add_outbound_network(load_key(cluster, get_server_key_path(cluster, peer)));
   }
+  const auto key = load_key(cluster, get_server_key_path(cluster, server));
+  for (ShardIndex shard = 0; shard < kMaxShardCount; ++shard) {
+    runtime::TcpNetwork& network = inbound_networks_.emplace_back(loop_, key);
+    network.set_accept_handler([=, this](std::unique_ptr<runtime::Connection> inbound) {
+      const runtime::Principal opener = inbound->get_peer();
+      relays_.emplace_back(
+          *this, std::move(inbound),
+          outbound_networks_.at({opener.role, opener.server}).connect(real_address, shard));
+    });
+  }
+  open_listener();
   loop_.start("proxy");
 }
 
-ClusterProxy::~ClusterProxy() {
+ClusterProxy::Port::~Port() {
   loop_.stop();
   loop_.join();
 }
 
-void ClusterProxy::add_outbound_network(const std::shared_ptr<runtime::TlsContext>& key) {
+void ClusterProxy::Port::set_listening(bool is_listening) {
+  std::packaged_task<void()> task([&] { is_listening ? open_listener() : listener_.reset(); });
+  std::future<void> result = task.get_future();
+  loop_.post(std::move(task));
+  result.get();
+}
+
+void ClusterProxy::Port::add_outbound_network(const std::shared_ptr<runtime::TlsContext>& key) {
   const runtime::Principal& principal = key->get_principal();
   outbound_networks_.try_emplace({principal.role, principal.server}, loop_, key);
+}
+
+void ClusterProxy::Port::open_listener() {
+  if (listener_) return;
+  std::vector<runtime::TcpNetwork*> shards;
+  for (runtime::TcpNetwork& network : inbound_networks_) shards.push_back(&network);
+  listener_.emplace(loop_, address_, std::move(shards));
+}
+
+ClusterProxy::ClusterProxy(const TestCluster& cluster) {
+  cluster.stop();
+  for (int server = 1; server <= cluster.get_server_count(); ++server) {
+    ports_.push_back(std::make_unique<Port>(*this, cluster, server));
+  }
+}
+
+ClusterProxy::~ClusterProxy() = default;
+
+void ClusterProxy::set_listening(int server, bool is_listening) {
+  ports_.at(server - 1)->set_listening(is_listening);
 }
 
 void ClusterProxy::discard_frames(Filter filter) {

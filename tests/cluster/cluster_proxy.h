@@ -1,17 +1,12 @@
 #pragma once
 
-#include <cstdint>
 #include <functional>
-#include <list>
-#include <map>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "cluster/test_cluster.h"
 #include "protocol/rpc.pb.h"
-#include "runtime/asio_event_loop.h"
-#include "runtime/tcp_listener.h"
-#include "runtime/tcp_network.h"
 
 namespace tetherfs::cluster_test {
 
@@ -35,27 +30,24 @@ class ClusterProxy {
   explicit ClusterProxy(const TestCluster& cluster);
   ~ClusterProxy();
 
-  // Discards the frames for which `filter` returns true, in both directions. It runs on the
-  // proxy's thread.
+  // Discards the frames for which `filter` returns true, in both directions. It runs on
+  // one of the proxy's threads at a time.
   void discard_frames(Filter filter);
   // Cuts `server` off from the other servers. Clients still reach it.
   void isolate_server(int server);
   void heal();
+  // While false, connections to `server` are refused, like those to a stopped process. Otherwise
+  // each attempt to reach a stopped server costs a handshake.
+  void set_listening(int server, bool is_listening);
 
  private:
-  class Relay;
+  class Port;
 
-  void add_outbound_network(const std::shared_ptr<runtime::TlsContext>& key);
   [[nodiscard]] bool is_discarded(const Frame& frame);
 
   std::mutex mutex_;  // Guards `filter_`.
   Filter filter_;
-  runtime::AsioEventLoop loop_;
-  std::list<runtime::TcpNetwork> networks_;  // One per server and shard.
-  // By the role and server id of the opener.
-  std::map<std::pair<runtime::Role, ServerId>, runtime::TcpNetwork> outbound_networks_;
-  std::list<runtime::TcpListener> listeners_;
-  std::list<Relay> relays_;
+  std::vector<std::unique_ptr<Port>> ports_;
 };
 
 }  // namespace tetherfs::cluster_test
