@@ -65,10 +65,57 @@ machine. The server instead records the request and executes itself again, which
 released the lock of the data directory, and a concurrent `cluster start` spawned a second server in the gap. The lock now
 outlasts the exec.
 
+## When a group may resume by itself
+
+At first, the answers of all members were enough. That is wrong once the recovering members could have formed a quorum, and the
+intact ones cannot tell: even a leader that never stopped may have been deposed without noticing. A copy of a whole cluster looks
+exactly like an old backup, so it is not provable either, and now needs the operator.
+
+The first rule that came to mind, "the recovering voters are no majority", misses the successor of the newest known membership.
+
+| Voters | Smallest quorum | Why |
+| --- | --- | --- |
+| 1, 3, 5 | 1, 2, 3 | The majority. A successor needs at least as many of them |
+| 4 | 2 | Two can commit the removal of another |
+| 2 | 2, counting learners | One voter and the learner can commit its promotion |
+| 2, in a move to 1 | 1 | One commits the removal of the other |
+
+The last row is how a wiped server could recover against removed replicas: every other change leaves a trace in an intact log,
+which names the next members to ask. The membership now records its move's target size, so the rule needs no current map. The plan
+of a move no longer passes through a single voter on its way to more.
+
+## Forced recovery
+
+The options were compared by reasoning; only the last was built.
+
+| Option | Finding |
+| --- | --- |
+| The control group commits a reset, and the survivor follows the map | The control group needs a second mechanism for itself |
+| Each recovering replica is told to accept the loss | Does not cover dead servers, and the permission is lost in a restart |
+| The survivor becomes the only member | The others delete their replicas, with chunk files that may be the last copies |
+| The survivor becomes the only voter, and the others learners | One request per group. The learners' comparison ends by the normal rule, and a normal move promotes them. Chosen |
+
+A fixed jump of the serial was the first plan. It fails when one backup is restored twice: both recoveries start from the same
+serial. Random jumps collide too often in 48 bits. The age of the file system orders all histories, and at 128 serials per
+millisecond uses half of the serials in 35 years. A fixed margin remains for a clock that is behind.
+
+Refusing retries from before the recovery with *outcome unknown* was considered and dropped. Their first execution belongs to the
+discarded history, so they run once in the surviving one.
+
+## Rollbacks that no peer reported
+
+3 of 1,397 simulated rollbacks went unreported. With half of all faults forced to be rollbacks, 3 of 2,517 did. One server had no
+replica, and two hosted no partition and had idle groups. None had lost an entry or a term that a peer knew of, so there was nothing
+to report. The simulator now compares the restarted server with the leaders' match indexes and the terms in which it led, and
+requires a report if it lacks any.
+
+The planted `vote-after-data-loss` needs three servers in particular states, which independent faults produced in about 1% of the
+seeds. Half of the disk losses now set that state up, and 21 of the first 100 seeds catch the bug.
+
 ## Remaining limits
 
-- If a majority of a group loses its disks, the group resumes from the newest log that remains, which may lack acknowledged
-  entries. The quarantined files are not read again.
-- Removed replicas whose logs name no later member can complete a comparison. The placement rules that out only if the recovering
-  server has stored a map in which a later move has added a server.
-- A copy that is restored after the cluster has already resumed from older ones belongs to another history. That is not detected.
+- The quarantined files are not read again, although one flipped byte leaves most of them intact. Chunk files that the surviving
+  log does not list are deleted.
+- Nothing fences lost servers that return with their data: together they serve the discarded history until they learn the new map.
+- `fsck` repairs nothing. Only a dangling entry can be removed.
+- A copy that is restored after a forced recovery has discarded some of its entries belongs to another history. That is not detected.

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <span>
+#include <string_view>
 #include <thread>
 #include <utility>
 
@@ -72,13 +73,21 @@ const char* get_advice(const proto::ServerInfo& server) {
 }
 
 std::string describe_problem(const GroupHealth& group) {
+  constexpr std::string_view kAdvice =
+      "; start the stopped servers, or run force-recovery if they are lost permanently";
   if (!group.awaited_servers.empty()) {
-    return fmt::format("{}: a recovering replica waits for server {}",
+    return fmt::format("{}: a recovering replica waits for server {}{}",
                        group.is_available() ? "degraded" : "unavailable",
-                       fmt::join(group.awaited_servers, " and server "));
+                       fmt::join(group.awaited_servers, " and server "),
+                       group.is_available() ? "" : kAdvice);
   }
-  if (group.has_lost_every_copy) return "unavailable: every replica is empty; restore a disk";
-  if (!group.is_available()) return "unavailable: no leader has a majority of the replicas";
+  if (!group.is_available()) {
+    if (group.has_lost_majority) {
+      return "unavailable: a majority of the replicas had an empty, old or damaged disk, so "
+             "acknowledged changes may be lost; run force-recovery";
+    }
+    return fmt::format("unavailable: no leader has a majority of the replicas{}", kAdvice);
+  }
   if (group.digests.has_conflict) {
     return "inconsistent: the digests of the replicas differ and none has a majority, so nothing "
            "is rebuilt";

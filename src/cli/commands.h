@@ -8,6 +8,7 @@ namespace tetherfs::cli {
 void add_cluster_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_mark_old_command(CLI::App& app);
+void add_force_recovery_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_drain_command(CLI::App& app);  // Also adds its reverse, undrain.

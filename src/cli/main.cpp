@@ -16,6 +16,7 @@ void add_commands(CLI::App& app) {
   add_cluster_command(app);
   add_server_command(app);
   add_mark_old_command(app);
+  add_force_recovery_command(app);
   add_mount_command(app);
   add_status_command(app);
   add_drain_command(app);

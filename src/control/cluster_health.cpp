@@ -61,7 +61,7 @@ bool has_every_chunk(const proto::ReplicaStatus& replica) {
 
 void add_recovery(const proto::ReplicaStatus& replica, GroupHealth& group) {
   group.awaited_servers.insert(replica.awaited_servers().begin(), replica.awaited_servers().end());
-  group.has_lost_every_copy |= replica.is_comparing_logs() && replica.awaited_servers().empty();
+  group.has_lost_majority |= replica.is_comparing_logs() && replica.awaited_servers().empty();
 }
 
 std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,

@@ -35,7 +35,8 @@ struct GroupHealth {
   std::vector<std::uint32_t> in_sync_servers;
   // The servers whose logs a recovering replica has yet to see.
   std::set<std::uint32_t> awaited_servers;
-  bool has_lost_every_copy = false;
+  // A recovering replica has seen all logs, and too few of them are intact to cover every commit.
+  bool has_lost_majority = false;
   DigestComparison digests;
 
   [[nodiscard]] bool is_available() const {

@@ -6,6 +6,7 @@
 #include "base/error_table.h"
 #include "control/map_update.h"
 #include "control/trust_policy.h"
+#include "protocol/recovery_epoch.h"
 
 namespace tetherfs::control {
 namespace {
@@ -59,6 +60,22 @@ Task<Result<void>> ControlGroup::propose_command(proto::ControlCommand command) 
   co_return std::any_cast<Result<void>>(*applied);
 }
 
+// The server may have stored maps that its log lacks, and other servers have acted on those.
+std::string ControlGroup::make_recovery_command(std::uint64_t epoch) const {
+  proto::ControlCommand command;
+  *command.mutable_recovered_map() = seed_map_;
+  command.mutable_recovered_map()->set_recovery_epoch(epoch);
+  command.DiscardUnknownFields();
+  return command.SerializeAsString();
+}
+
+void ControlGroup::apply_recovered_map(proto::ClusterMap map) {
+  const std::uint64_t epoch = map.recovery_epoch();
+  if (!map_ || map_->version() < map.version()) map_ = std::move(map);
+  map_->set_recovery_epoch(epoch);
+  map_->set_version(protocol::skip_lost_values(map_->version(), epoch));
+}
+
 void ControlGroup::on_leadership_lost() {
   controller_->fail_requests();
   controller_.reset();
@@ -77,13 +94,15 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   proto::ControlCommand decoded;
   check(decoded.ParseFromArray(command.data(), static_cast<int>(command.size())) &&
             decoded.operation_case() != proto::ControlCommand::OPERATION_NOT_SET &&
-            (decoded.has_seed_map() || map_),
+            (decoded.has_seed_map() || decoded.has_recovered_map() || map_),
         "a committed control command is well formed");
   Result<void> status;
   if (decoded.has_update_map()) {
     status = apply_map_update(decoded.update_map(), *map_);
   } else if (decoded.has_add_trust_policy()) {
     status = add_trust_policy(decoded.add_trust_policy(), *map_);
+  } else if (decoded.has_recovered_map()) {
+    apply_recovered_map(std::move(*decoded.mutable_recovered_map()));
   } else if (!map_) {
     map_ = std::move(*decoded.mutable_seed_map());
   }

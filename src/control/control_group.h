@@ -1,8 +1,10 @@
 #pragma once
 
 #include <any>
+#include <cstdint>
 #include <functional>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -42,9 +44,11 @@ class ControlGroup final : public replication::StateMachine {
   std::any apply(LogIndex index, std::string_view command) override;
   void on_leadership_gained(Term /*term*/) override { controller_.emplace(shard_, *this); }
   void on_leadership_lost() override;
+  [[nodiscard]] std::string make_recovery_command(std::uint64_t epoch) const override;
 
  private:
   Task<proto::Response> change_membership(const proto::MembershipRequest& request);
+  void apply_recovered_map(proto::ClusterMap map);
 
   const ShardContext& shard_;
   replication::Replica& replica_;

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
 #include "control/digest_comparison.h"
+#include "protocol/raft.pb.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::control {
@@ -24,6 +26,8 @@ struct GroupObservation {
   std::vector<std::uint32_t> caught_up_servers;  // The voters that also answered.
   std::vector<std::uint32_t> in_sync_servers;    // Those of them that hold every chunk.
 
+  // The result of a forced recovery that the placement does not reflect yet.
+  std::optional<proto::Membership> forced_membership;
   std::uint64_t completed_move_version = 0;
   std::uint64_t stored_bytes = 0;
   double requests_per_second = 0;

@@ -28,11 +28,15 @@ void finish_move(proto::GroupPlacement& placement, std::uint64_t map_version) {
   protocol::start_move(placement, move);
 }
 
-void finish_completed_moves(proto::ClusterMap& map, const ClusterObservation& observation) {
+void follow_memberships(proto::ClusterMap& map, const ClusterObservation& observation) {
   for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
-    if (group->has_move() &&
-        group->move().version() == observation.get_group(group->group()).completed_move_version) {
-      finish_move(*protocol::find_group(map, GroupId{group->group()}), map.version());
+    const GroupObservation& observed = observation.get_group(group->group());
+    proto::GroupPlacement& placement = *protocol::find_group(map, GroupId{group->group()});
+    if (observed.forced_membership) {
+      protocol::follow_forced_recovery(placement, *observed.forced_membership, map.version());
+    } else if (placement.has_move() &&
+               placement.move().version() == observed.completed_move_version) {
+      finish_move(placement, map.version());
     }
   }
 }
@@ -113,7 +117,7 @@ proto::ClusterMap plan_next_map(const proto::ClusterMap& map, const ClusterObser
                                 const ControlOptions& options) {
   proto::ClusterMap next = map;
   next.set_version(map.version() + 1);
-  finish_completed_moves(next, observation);
+  follow_memberships(next, observation);
   update_server_states(next, observation, options);
   raise_feature_version(next, observation);
   rebuild_diverged_replicas(next, observation);

@@ -238,7 +238,7 @@ class KindPlanner {
   void start_move(Placement& group, std::uint32_t source, std::uint32_t target) {
     proto::GroupMove move;
     move.set_version(version_);
-    // The same server in both fields would discard its replica.
+    // A server that is its own best replacement stays, which cancels the pending move.
     if (source != target) {
       move.set_remove_server(source);
       move.set_add_server(target);

@@ -8,11 +8,14 @@
 #include "base/probe.h"
 #include "metadata/operations/mutations.h"
 #include "protocol/conversions.h"
+#include "protocol/recovery_epoch.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr std::uint32_t kRootMode = 0755;
+// An upper bound on the average rate of one partition since the format or the last forced recovery.
+constexpr std::uint64_t kMaxOperationsPerMillisecond = 128;
 
 class Applier {
  public:
@@ -24,17 +27,15 @@ class Applier {
     state_.header.update([&](proto::PartitionHeader& header) {
       header.set_format_version(command.format_version());
     });
-    if (state_.partition != kRootPartition) return;
-    check(state_.objects.allocate() == kRootId, "the root is the first object");
-    Object root;
-    root.id = kRootId;
-    root.type = ObjectType::kDirectory;
-    root.mode = kRootMode;
-    root.uid = state_.parameters.root_uid();
-    root.gid = state_.parameters.root_gid();
-    root.link_count = 2;
-    mark_created(root, protocol::decode_time(state_.parameters.format_time()));
-    state_.objects.put(root);
+    if (state_.partition == kRootPartition) create_root();
+    if (command.recovery_epoch() != 0) skip_lost_identifiers(command.recovery_epoch());
+  }
+
+  // Lost entries may have granted or released locks, so every lease ends.
+  void recover(const proto::InitializeCommand& command) {
+    if (!state_.is_initialized()) return initialize(command);
+    skip_lost_identifiers(command.recovery_epoch());
+    state_.file_locks.expire_all();
   }
 
   // The commit point of every mutation: its conditions, its effect in this partition, its decision
@@ -115,6 +116,28 @@ class Applier {
   }
 
  private:
+  void create_root() {
+    check(state_.objects.allocate() == kRootId, "the root is the first object");
+    Object root;
+    root.id = kRootId;
+    root.type = ObjectType::kDirectory;
+    root.mode = kRootMode;
+    root.uid = state_.parameters.root_uid();
+    root.gid = state_.parameters.root_gid();
+    root.link_count = 2;
+    mark_created(root, protocol::decode_time(state_.parameters.format_time()));
+    state_.objects.put(root);
+  }
+
+  void skip_lost_identifiers(std::uint64_t epoch) {
+    state_.header.update([&](proto::PartitionHeader& header) {
+      header.set_last_serial(std::min(
+          kMaxSerial,
+          protocol::skip_lost_values(header.last_serial(), epoch, kMaxOperationsPerMillisecond)));
+      header.set_lease_offset(header.last_serial());
+    });
+  }
+
   // Holds a number for the directory of `step` with a record that has no link.
   Result<proto::StepResult> reserve_id(proto::Step& step) {
     const auto id = state_.objects.allocate();
@@ -181,6 +204,9 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
     case proto::PartitionCommand::kInitialize:
       applier.initialize(command.initialize());
       break;
+    case proto::PartitionCommand::kRecover:
+      applier.recover(command.recover());
+      break;
     case proto::PartitionCommand::kForgetCommits:
       for (const auto& attempt : command.forget_commits().attempts()) state.commits.erase(attempt);
       break;
@@ -210,7 +236,6 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
     case proto::PartitionCommand::kExpireLease:
       applied.unlocked_files = state.file_locks.expire(command.expire_lease());
       break;
-    case proto::PartitionCommand::kRecover:
     case proto::PartitionCommand::KIND_NOT_SET:
       abort_process("the log holds a command that this version cannot apply");
   }

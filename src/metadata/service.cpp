@@ -49,6 +49,13 @@ class PartitionReplica final : public Partition {
 
   void on_leadership_lost() override { stop_leader(); }
 
+  std::string make_recovery_command(std::uint64_t epoch) const override {
+    proto::PartitionCommand command;
+    command.mutable_recover()->set_format_version(kPartitionFormatVersion);
+    command.mutable_recover()->set_recovery_epoch(epoch);
+    return command.SerializeAsString();
+  }
+
   Task<proto::Response> handle_request(const proto::Request& request) override {
     shard_.clock.observe(protocol::decode_time(request.observed_time()));
     const std::shared_ptr<Leader> leader = leader_;

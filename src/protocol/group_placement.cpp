@@ -16,12 +16,13 @@ std::optional<ReplicaId> find_in_list(const ReplicaList& replicas, ServerId serv
   return std::nullopt;
 }
 
-template <typename Predicate>
-void erase_replicas(proto::GroupPlacement& placement, Predicate matches_server) {
+// Also erases the replicas of all other servers.
+void set_servers(proto::GroupPlacement& placement, const std::vector<std::uint32_t>& servers) {
+  placement.mutable_servers()->Assign(servers.begin(), servers.end());
   ReplicaList& replicas = *placement.mutable_replicas();
   replicas.erase(std::remove_if(replicas.begin(), replicas.end(),
                                 [&](const proto::ReplicaIdentity& replica) {
-                                  return matches_server(replica.server());
+                                  return !absl::c_linear_search(servers, replica.server());
                                 }),
                  replicas.end());
 }
@@ -41,9 +42,6 @@ proto::GroupPlacement make_placement(GroupId group, std::span<const std::uint32_
 
 void start_move(proto::GroupPlacement& placement, const proto::GroupMove& move) {
   *placement.mutable_move() = move;
-  if (move.add_server() == move.remove_server()) {
-    erase_replicas(placement, [&](std::uint32_t server) { return server == move.add_server(); });
-  }
   // A replica of a replaced move may be a voter by now, so it keeps its id and its data.
   if (move.add_server() == 0 || find_replica_id(placement, ServerId{move.add_server()})) return;
   proto::ReplicaIdentity& replica = *placement.add_replicas();
@@ -52,14 +50,9 @@ void start_move(proto::GroupPlacement& placement, const proto::GroupMove& move) 
 }
 
 bool fulfills_move(const proto::GroupPlacement& placement, const proto::Membership& membership) {
-  const auto has_placed_id = [&](std::uint32_t server) {
-    return find_replica_id(placement, ServerId{server}) ==
-           get_replica_id(membership, ServerId{server});
-  };
   return placement.has_move() && membership.move_version() == placement.move().version() &&
          membership.learners().empty() &&
-         absl::c_is_permutation(membership.voters(), get_target_servers(placement)) &&
-         absl::c_all_of(membership.voters(), has_placed_id);
+         absl::c_is_permutation(membership.voters(), get_target_servers(placement));
 }
 
 bool is_move_complete(const proto::GroupPlacement& placement, const proto::ReplicaStatus& status) {
@@ -67,11 +60,18 @@ bool is_move_complete(const proto::GroupPlacement& placement, const proto::Repli
 }
 
 void finish_move(proto::GroupPlacement& placement) {
-  const std::vector<std::uint32_t> servers = get_target_servers(placement);
-  placement.mutable_servers()->Assign(servers.begin(), servers.end());
+  set_servers(placement, get_target_servers(placement));
   placement.clear_move();
-  erase_replicas(placement,
-                 [&](std::uint32_t server) { return !absl::c_linear_search(servers, server); });
+}
+
+void follow_forced_recovery(proto::GroupPlacement& placement, const proto::Membership& membership,
+                            std::uint64_t map_version) {
+  std::vector<std::uint32_t> servers(membership.voters().begin(), membership.voters().end());
+  servers.insert(servers.end(), membership.learners().begin(), membership.learners().end());
+  set_servers(placement, servers);
+  placement.set_recovery_term(membership.recovery_term());
+  placement.clear_move();
+  placement.mutable_move()->set_version(map_version);
 }
 
 std::vector<std::uint32_t> get_target_servers(const proto::GroupPlacement& placement) {

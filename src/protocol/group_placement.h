@@ -20,7 +20,7 @@ namespace tetherfs::protocol {
                                                    std::span<const std::uint32_t> servers);
 
 // Makes `move` the pending move, in place of any other. Its version is that of the new map, its
-// remove_server is 0 or in `servers`, and its add_server is 0, remove_server or not in `servers`.
+// remove_server is 0 or in `servers`, and its add_server is 0 or not in `servers`.
 void start_move(proto::GroupPlacement& placement, const proto::GroupMove& move);
 
 // True if `membership` is the result of the pending move.
@@ -34,6 +34,11 @@ void start_move(proto::GroupPlacement& placement, const proto::GroupMove& move);
 // Lets servers delete the replicas that left. Requires is_move_complete for this very move, so a
 // command that calls it must name the move's version.
 void finish_move(proto::GroupPlacement& placement);
+
+// Reduces the placement to the members of `membership`, which a forced recovery has committed, and
+// starts a move that promotes its learners. `map_version` is that of the new map.
+void follow_forced_recovery(proto::GroupPlacement& placement, const proto::Membership& membership,
+                            std::uint64_t map_version);
 
 // Returns `servers` as finish_move would leave it: the added server has the removed one's position.
 [[nodiscard]] std::vector<std::uint32_t> get_target_servers(const proto::GroupPlacement& placement);

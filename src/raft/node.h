@@ -45,6 +45,9 @@ struct HardState {
 // The term and the index of a log's last entry. The greater one belongs to the more recent log.
 using LogEnd = std::pair<Term, LogIndex>;
 
+// The recovery_term and the move_version of a membership. Both only increase along the log.
+using MembershipEpoch = std::pair<Term, std::uint64_t>;
+
 // The work that a Node leaves to its driver. The parts may be done in any order.
 struct Output {
   // To be stored after all earlier writes, the hard state first, and reported with
@@ -117,15 +120,21 @@ class Node {
   // Call before any other method if the stored state may lack votes or entries. `nonce` is random.
   //
   // The node first compares logs, and meanwhile ignores all other messages. It needs the responses
-  // of all other voters or, in a new term, those of a majority that is not recovering. From then on
-  // it follows a leader, but votes as if it had the newest of those logs. It does not campaign
-  // until its own log is as recent, which ends the recovery with the write of that Output.
+  // of all other voters, with one that is not recovering in every quorum, or, in a new term, those
+  // of a majority that is not recovering. From then on it follows a leader, but votes as if it had
+  // the newest of those logs. It does not campaign until its own log is as recent, which ends the
+  // recovery with the write of that Output.
   //
   // PlantedBug::kVoteAfterDataLoss is implemented here.
   void start_recovery(std::uint64_t nonce);
-  // A membership with this move version is known to be committed. The comparison continues until a
-  // log has one, because the members of an older membership may all have been removed.
-  void set_committed_move_version(std::uint64_t version) { committed_move_version_ = version; }
+  // A membership of `epoch` is known to be committed. The comparison continues until a log has one,
+  // because the members of an older membership may all have been removed.
+  void set_committed_epoch(MembershipEpoch epoch) { committed_epoch_ = epoch; }
+  // Makes this node the only voter, which commits its whole log and loses every entry that it
+  // lacks. Appends `command`, which may be empty, and `membership` in membership.recovery_term,
+  // which must exceed every term of the group. Fails with Error::kInvalidArgument, or with
+  // Error::kConflict if the node follows a leader or leads a majority.
+  Result<void> force_recovery(proto::Membership membership, std::string command);
   [[nodiscard]] bool is_recovering() const { return comparison_ || required_log_end_; }
   [[nodiscard]] bool is_comparing_logs() const { return comparison_.has_value(); }
   // Returns the members whose responses the comparison lacks.
@@ -233,7 +242,9 @@ class Node {
   // recovery.cpp
   [[nodiscard]] proto::RecoveryResponse describe_log() const;
   [[nodiscard]] proto::RecoveryResponse find_newest_log() const;
+  [[nodiscard]] bool is_intact(const proto::Membership& membership, ServerId member) const;
   [[nodiscard]] bool has_intact_majority(const proto::Membership& membership) const;
+  [[nodiscard]] bool has_intact_member_in_every_quorum(const proto::Membership& membership) const;
   void tick_comparison();
   void handle_recovery_message(ServerId sender, proto::RaftMessage message);
   void advance_comparison();
@@ -286,7 +297,7 @@ class Node {
   // The two phases of a recovery.
   std::optional<LogComparison> comparison_;
   std::optional<LogEnd> required_log_end_;
-  std::uint64_t committed_move_version_ = 0;
+  MembershipEpoch committed_epoch_;
 
   // Counts down while there is no leader.
   std::uint32_t election_ticks_ = 0;

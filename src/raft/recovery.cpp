@@ -3,11 +3,12 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
-#include <spdlog/spdlog.h>
 
 #include "base/planted_bug.h"
+#include "base/probe.h"
 #include "protocol/group_placement.h"
 #include "raft/node.h"
+#include "raft/validation.h"
 
 namespace tetherfs::raft {
 
@@ -20,24 +21,15 @@ LogEnd get_reported_end(const proto::RecoveryResponse& response) {
 // With two voters, the promotion of a learner commits without one of them.
 ServerList list_witnesses(const proto::Membership& membership) {
   ServerList members = get_members(membership);
-  if (membership.voters_size() > 2) members.resize(membership.voters_size());
+  if (membership.voters_size() != 2) members.resize(membership.voters_size());
   return members;
 }
 
-// Entries that only recovering voters acknowledged may be in none of the compared logs.
-void warn_if_majority_is_recovering(
-    ServerId self, const proto::RecoveryResponse& newest,
-    const absl::btree_map<ServerId, proto::RaftMessage>& responses) {
-  const auto is_recovering = [&](ServerId voter) {
-    const auto found = responses.find(voter);
-    return voter == self ||
-           (found != responses.end() && found->second.recovery_response().is_recovering());
-  };
-  if (responses.empty() || !has_majority(newest.memberships(0), is_recovering)) return;
-  spdlog::warn(
-      "a majority of group {} is recovering: it resumes from index {} of term {}, and any later "
-      "acknowledged entry is lost",
-      responses.begin()->second.group(), newest.last_index(), newest.last_term());
+// Returns the fewest witnesses that suffice to commit an entry, under `membership` or under its
+// successor, which may have one voter less or count a promoted learner.
+int get_min_quorum_size(const proto::Membership& membership) {
+  if (membership.voters_size() == 2 && membership.target_voter_count() != 1) return 2;
+  return (membership.voters_size() + 1) / 2;
 }
 
 }  // namespace
@@ -45,6 +37,34 @@ void warn_if_majority_is_recovering(
 void Node::start_recovery(std::uint64_t nonce) {
   if (is_planted(PlantedBug::kVoteAfterDataLoss)) return;
   comparison_ = LogComparison{.nonce = nonce};
+}
+
+Result<void> Node::force_recovery(proto::Membership membership, std::string command) {
+  const Term term = membership.recovery_term();
+  if (!is_valid(membership) || membership.voters_size() != 1 || !is_voter(membership, id_) ||
+      protocol::get_replica_id(membership, id_) != replica_id_ || term <= get_term() ||
+      term >= kMaxCounter / 2) {
+    return Error::kInvalidArgument;
+  }
+  const auto is_member_in_sync = [&](ServerId member) { return is_in_sync(member); };
+  if (get_leader() && (!is_leader() || has_majority(log_.get_membership(), is_member_in_sync))) {
+    return Error::kConflict;
+  }
+  comparison_.reset();
+  required_log_end_.reset();
+  set_hard_state({.term = term, .vote = id_});
+  become_follower(std::nullopt);
+
+  // The command goes first, so that no log has the membership without it.
+  proto::RaftEntry entry;
+  entry.set_term(term);
+  if (!command.empty()) entry.set_command(std::move(command));
+  append_entry(entry);
+  membership.set_version(log_.get_membership().version() + 1);
+  *entry.mutable_membership() = std::move(membership);
+  append_entry(std::move(entry));
+  campaign();
+  return {};
 }
 
 ServerList Node::list_awaited_members() const {
@@ -90,13 +110,21 @@ proto::RecoveryResponse Node::find_newest_log() const {
   return newest;
 }
 
+// A server that has another replica by now has deleted the log of this member.
+bool Node::is_intact(const proto::Membership& membership, ServerId member) const {
+  const auto found = comparison_->responses.find(member);
+  return found != comparison_->responses.end() &&
+         !found->second.recovery_response().is_recovering() &&
+         found->second.sender_replica_id() == protocol::get_replica_id(membership, member);
+}
+
 bool Node::has_intact_majority(const proto::Membership& membership) const {
-  return has_majority(membership, [&](ServerId voter) {
-    const auto found = comparison_->responses.find(voter);
-    return found != comparison_->responses.end() &&
-           !found->second.recovery_response().is_recovering() &&
-           found->second.sender_replica_id() == protocol::get_replica_id(membership, voter);
-  });
+  return has_majority(membership, [&](ServerId voter) { return is_intact(membership, voter); });
+}
+
+bool Node::has_intact_member_in_every_quorum(const proto::Membership& membership) const {
+  const auto is_lost = [&](ServerId member) { return !is_intact(membership, member); };
+  return absl::c_count_if(list_witnesses(membership), is_lost) < get_min_quorum_size(membership);
 }
 
 // Members that have answered are asked again, because the membership may change during a long wait.
@@ -127,24 +155,27 @@ void Node::handle_recovery_message(ServerId sender, proto::RaftMessage message) 
 
 void Node::advance_comparison() {
   const proto::RecoveryResponse newest = find_newest_log();
-  // A group that has lost every copy must not start again as a new one.
-  if (newest.last_index() == 0) return;
-  if (newest.memberships(0).move_version() < committed_move_version_) return;
-
-  if (const ServerList awaited = list_awaited_members(); !awaited.empty()) {
-    const bool is_majority_intact = absl::c_all_of(
-        newest.memberships(), [&](const auto& members) { return has_intact_majority(members); });
-    if (!is_majority_intact) return;
-    if (!comparison_->has_started_term) {
-      // A new term costs an election, so the remaining members get time to connect.
-      const bool can_expect_response =
-          comparison_->tick_count < 2 * options_.election_timeout_ticks ||
-          absl::c_all_of(awaited, [&](ServerId member) { return is_reachable(member); });
-      if (!can_expect_response) start_comparison_in_new_term();
-      return;
-    }
+  const proto::Membership& membership = newest.memberships(0);
+  if (MembershipEpoch(membership.recovery_term(), membership.move_version()) < committed_epoch_) {
+    return;
   }
-  warn_if_majority_is_recovering(id_, newest, comparison_->responses);
+
+  const ServerList awaited = list_awaited_members();
+  const bool covers_every_commit = absl::c_all_of(newest.memberships(), [&](const auto& members) {
+    return awaited.empty() ? has_intact_member_in_every_quorum(members)
+                           : has_intact_majority(members);
+  });
+  if (!covers_every_commit) return;
+  if (!awaited.empty() && !comparison_->has_started_term) {
+    // A new term costs an election, so the remaining members get time to connect.
+    const bool can_expect_response =
+        comparison_->tick_count < 2 * options_.election_timeout_ticks ||
+        absl::c_all_of(awaited, [&](ServerId member) { return is_reachable(member); });
+    if (!can_expect_response) start_comparison_in_new_term();
+    return;
+  }
+  if (get_reported_end(newest) > get_log_end()) hit_probe<"recovery.log_is_behind">();
+  if (newest.memberships_size() > 1) hit_probe<"recovery.uncommitted_membership">();
   // This node may have voted in the current term.
   set_hard_state({.term = get_term(), .vote = id_});
   required_log_end_ = get_reported_end(newest);
@@ -155,6 +186,7 @@ void Node::advance_comparison() {
 // later one: its pre-vote took a majority to the term before. It may also lead, and hold a
 // forgotten acknowledgement, which becomes useless once a majority has left its term.
 void Node::start_comparison_in_new_term() {
+  hit_probe<"recovery.comparison_in_new_term">();
   set_hard_state({.term = get_term() + 1, .vote = id_});
   comparison_ = LogComparison{.nonce = comparison_->nonce + 1, .has_started_term = true};
 }

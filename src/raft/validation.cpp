@@ -10,9 +10,6 @@ namespace tetherfs::raft {
 
 namespace {
 
-// Terms and indexes below this value cannot overflow when they are incremented.
-constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
-
 bool is_valid_position(LogIndex index, Term term, Term sender_term) {
   return index < kMaxCounter && term <= sender_term && (index == 0) == (term == 0);
 }

@@ -11,6 +11,7 @@
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "protocol/group_placement.h"
+#include "protocol/recovery_epoch.h"
 #include "replication/stored_log.h"
 
 namespace tetherfs::replication {
@@ -31,13 +32,13 @@ proto::Membership make_initial_membership(const proto::GroupPlacement& placement
 }
 
 // A replica id is the version of the move that added it, and a finished move is committed.
-std::uint64_t get_committed_move_version(const proto::GroupPlacement& placement) {
+raft::MembershipEpoch get_committed_epoch(const proto::GroupPlacement& placement) {
   std::uint64_t version = 0;
   for (const std::uint32_t server : placement.servers()) {
     if (server == placement.move().add_server()) continue;
     version = std::max(version, protocol::find_replica_id(placement, ServerId{server}).value_or(0));
   }
-  return version;
+  return {placement.recovery_term(), version};
 }
 
 }  // namespace
@@ -58,7 +59,7 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
         end_leadership();
         state_machine_->load();
       }) {
-  node_.set_committed_move_version(get_committed_move_version(placement_.group));
+  node_.set_committed_epoch(get_committed_epoch(placement_.group));
   if (shard.is_disk_old) node_.start_recovery(shard.loop.generate_random());
   state_machine_ = create_state_machine(*this);
   state_machine_->load();
@@ -83,7 +84,7 @@ void GroupReplica::set_placement(ReplicaPlacement placement) {
     leadership_policy_.reset_in_sync_time();
   }
   update_election_priority();
-  node_.set_committed_move_version(get_committed_move_version(placement_.group));
+  node_.set_committed_epoch(get_committed_epoch(placement_.group));
   // The link to a server stays up when only its replica of this group is deleted.
   for (const proto::ReplicaIdentity& replica : previous.group.replicas()) {
     const ServerId server{replica.server()};
@@ -125,6 +126,21 @@ Task<Result<LogIndex>> GroupReplica::request_scrub() {
   co_return result ? index : result.error();
 }
 
+Result<void> GroupReplica::force_recovery(const proto::ForceRecoveryRequest& request) {
+  if (request.epoch() == 0 || request.epoch() > protocol::kMaxRecoveryEpoch) {
+    return Error::kInvalidArgument;
+  }
+  if (snapshot_receiver_.is_installing()) return Error::kConflict;
+  const Result<void> status = node_.force_recovery(
+      request.membership(), state_machine_->make_recovery_command(request.epoch()));
+  if (!status) return status;
+  spdlog::warn(
+      "forced recovery of group {} in term {}: entries that only other replicas had are lost",
+      to_underlying(group_), request.membership().recovery_term());
+  shard_.schedule_output(group_);
+  return {};
+}
+
 runtime::Future<Result<std::any>> GroupReplica::await_entry(LogIndex index) {
   proposals_.push_back({index, runtime::Promise<Result<std::any>>(shard_.loop)});
   shard_.schedule_output(group_);
@@ -147,11 +163,15 @@ proto::ReplicaStatus GroupReplica::get_status() const {
   status.set_term(node_.get_term());
   status.set_leader(to_underlying(node_.get_leader().value_or(ServerId{})));
   status.set_last_index(node_.get_log().get_last_index());
+  status.set_last_term(node_.get_log().get_last_term());
   status.set_commit_index(node_.get_commit_index());
   status.set_applied_index(get_applied_index());
   status.set_is_serving(is_leading());
   status.set_replica_id(replica_id_);
   *status.mutable_membership() = get_applied_membership();
+  if (node_.get_log().get_membership_index() > get_applied_index()) {
+    *status.mutable_unapplied_membership() = node_.get_log().get_membership();
+  }
   status.set_stored_bytes(store_.get_cell_bytes());
   status.set_is_recovering(node_.is_recovering());
   status.set_is_comparing_logs(node_.is_comparing_logs());

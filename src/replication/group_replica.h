@@ -52,6 +52,8 @@ class GroupReplica final : public Replica {
   // Has every replica compute its digest and verify its chunks. Returns the index of the entry once
   // this replica has applied it, or fails like propose.
   Task<Result<LogIndex>> request_scrub();
+  // As in raft::Node, with the state machine's recovery command.
+  Result<void> force_recovery(const proto::ForceRecoveryRequest& request);
 
   [[nodiscard]] StateMachine& get_state_machine() { return *state_machine_; }
   [[nodiscard]] bool is_recovering() const { return node_.is_recovering(); }

@@ -45,10 +45,10 @@ class MovePlan {
   [[nodiscard]] std::optional<proto::Membership> update_learners() const {
     proto::Membership next = current_;
     next.set_move_version(placement_.move().version());
+    next.set_target_voter_count(targets_.size());
     for (const std::uint32_t learner : current_.learners()) {
       if (!is_target_replica(learner)) next = remove_member(std::move(next), learner);
     }
-    // A server changes its replica id in two steps, so that the leader forgets its progress.
     for (const std::uint32_t server : targets_) {
       if (raft::is_member(current_, ServerId{server})) continue;
       next.add_learners(server);
@@ -70,11 +70,13 @@ class MovePlan {
     const std::size_t voter_count = current_.voters().size();
 
     // A dead voter goes before its replacement is promoted. In the other order, the larger
-    // majority would be lost for good if the replacement died in between.
+    // majority would be lost for good if the replacement died in between. Node's recovery relies on
+    // two voters never becoming one unless that is the target.
+    const bool is_replaceable =
+        voter_count > 2 && voter_count + ready_learners.size() > targets_.size();
     std::vector<proto::Membership> changes;
     for (const std::uint32_t voter : list_leaving_voters(leader)) {
-      const bool is_replaceable = voter_count + ready_learners.size() > targets_.size();
-      if (!has_placed_id(voter) || (is_replaceable && !is_ready(ServerId{voter}))) {
+      if (is_replaceable && !is_ready(ServerId{voter})) {
         changes.push_back(remove_member(current_, voter));
       }
     }
@@ -88,21 +90,15 @@ class MovePlan {
   }
 
   [[nodiscard]] bool is_target_replica(std::uint32_t member) const {
-    return absl::c_linear_search(targets_, member) && has_placed_id(member);
+    return absl::c_linear_search(targets_, member);
   }
 
   [[nodiscard]] bool are_all_targets_voters() const {
-    return absl::c_all_of(targets_, [&](std::uint32_t server) {
-      return raft::is_voter(current_, ServerId{server}) && has_placed_id(server);
-    });
+    return absl::c_all_of(
+        targets_, [&](std::uint32_t server) { return raft::is_voter(current_, ServerId{server}); });
   }
 
  private:
-  [[nodiscard]] bool has_placed_id(std::uint32_t member) const {
-    return protocol::find_replica_id(placement_, ServerId{member}) ==
-           protocol::get_replica_id(current_, ServerId{member});
-  }
-
   [[nodiscard]] ServerIds list_leaving_voters(ServerId leader) const {
     ServerIds voters;
     absl::c_copy_if(current_.voters(), std::back_inserter(voters), [&](std::uint32_t voter) {
@@ -120,7 +116,8 @@ class MovePlan {
 
 bool has_unfinished_move(const proto::GroupPlacement& placement,
                          const proto::Membership& membership) {
-  return placement.has_move() && placement.move().version() >= membership.move_version() &&
+  return placement.has_move() && placement.recovery_term() == membership.recovery_term() &&
+         placement.move().version() >= membership.move_version() &&
          !protocol::fulfills_move(placement, membership);
 }
 

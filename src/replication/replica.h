@@ -1,6 +1,7 @@
 #pragma once
 
 #include <any>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -32,6 +33,12 @@ class StateMachine {
   // Follows each on_leadership_gained, before any entry of a later term is applied. Pending
   // proposals and barriers fail after this call.
   virtual void on_leadership_lost() = 0;
+
+  // Returns the command that a forced recovery appends to the surviving log, or "" for none. It
+  // must keep the identifiers of lost entries from being issued again: see recovery_epoch.h.
+  [[nodiscard]] virtual std::string make_recovery_command(std::uint64_t /*epoch*/) const {
+    return {};
+  }
 
   // Has a value for a group whose entries refer to chunks, which a new voter must hold.
   [[nodiscard]] virtual std::optional<raft::ChunkStatus> get_chunk_status() const { return {}; }

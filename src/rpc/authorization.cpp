@@ -30,6 +30,7 @@ Privilege get_required_privilege(const Request& request) {
       return Privilege::kClient;
     case Request::kChangeMembership:
     case Request::kScrub:
+    case Request::kForceRecovery:
     case Request::kAddTrustPolicy:
       return Privilege::kAdmin;
     default:

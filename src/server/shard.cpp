@@ -22,9 +22,9 @@ Dispatcher::Handler make_handler(Service& service) {
   return std::bind_front(&Service::handle_request, &service);
 }
 
-Task<proto::Response> answer_with_error(Error error) {
+Task<proto::Response> answer_with_status(Result<void> status) {
   proto::Response response;
-  response.set_error(to_underlying(error));
+  response.set_error(encode_status(status));
   co_return response;
 }
 
@@ -146,20 +146,25 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       return space_tracker_.handle_request(request.get_space());
     case proto::Request::kScrub: {
       const GroupId group{request.group()};
-      if (replicas_.find_replica(group) == nullptr) return answer_with_error(Error::kNotLeader);
+      if (replicas_.find_replica(group) == nullptr) return answer_with_status(Error::kNotLeader);
       return dispatcher_.track_request(group, start_scrub(group));
+    }
+    case proto::Request::kForceRecovery: {
+      replication::GroupReplica* replica = replicas_.find_replica(GroupId{request.group()});
+      if (replica == nullptr) return answer_with_status(Error::kNotFound);
+      return answer_with_status(replica->force_recovery(request.force_recovery()));
     }
     case proto::Request::kReadChunk:
       // The sender tries another replica at once.
       if (replicas_.get_disk_monitor().is_stalled(replication::DiskRole::kChunkReader)) {
-        return answer_with_error(Error::kUnavailable);
+        return answer_with_status(Error::kUnavailable);
       }
       [[fallthrough]];
     case proto::Request::kWriteChunk:
     case proto::Request::kStoreChunk: {
       // Never forwarded, which would put chunks on the connections that carry heartbeats.
       const auto group = chunk_groups_.find(GroupId{request.group()});
-      if (group == chunk_groups_.end()) return answer_with_error(Error::kNotLeader);
+      if (group == chunk_groups_.end()) return answer_with_status(Error::kNotLeader);
       return dispatcher_.track_request(group->first, group->second->handle_bulk_request(request));
     }
     case proto::Request::kGetClusterMap:

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <functional>
 #include <string>
+#include <utility>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -12,6 +13,7 @@
 #include "cluster/bench_process.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
+#include "cluster/membership_fixture.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -86,7 +88,6 @@ class DiskRecoveryTest : public testing::Test {
     }));
     cluster_.wait_until_replicated();
     EXPECT_THAT(read_log(), HasSubstr(expected_log));
-    EXPECT_THAT(read_log(), Not(HasSubstr("a majority of group")));
     cluster_.kill_server(1);
     expect_files();
     EXPECT_THAT(run_tetherfs({"fsck", "--config", cluster_.get_admin_config()}),
@@ -117,6 +118,23 @@ class DiskRecoveryTest : public testing::Test {
     cluster_.wait_until_replicated();
     cluster_.kill_server(1);
     expect_files();
+  }
+
+  // Starts every server, and waits until all groups report that they cannot resume.
+  void start_without_majority() const {
+    EXPECT_THAT(run_tetherfs({"cluster", "start", cluster_.get_directory(), "--timeout-seconds=2"}),
+                has_exit_status(1));
+    ASSERT_TRUE(wait_until([&] {
+      const nlohmann::json status = get_status(cluster_);
+      return status["problems"].dump().find(fmt::format(
+                 "{0} of {0} groups unavailable: a majority of the replicas had an empty",
+                 status["groups"].size())) != std::string::npos;
+    }));
+  }
+
+  [[nodiscard]] CommandResult force_recovery(Arguments arguments) const {
+    arguments.insert(arguments.begin(), "force-recovery");
+    return run_admin_command(cluster_, std::move(arguments));
   }
 
   TestCluster cluster_{3, {"--partitions", "6"}};
@@ -248,39 +266,113 @@ TEST_F(DiskRecoveryTest, PeersReportAnOlderBootCount) {
       "has seen boot 2");
 }
 
-TEST_F(DiskRecoveryTest, ClusterThatWasCopiedToOtherDisksStarts) {
+// Servers 1 and 2 acknowledge a file that server 3 lacks, and both then find their logs damaged.
+TEST_F(DiskRecoveryTest, DamagedMajorityResumesOnlyAfterConfirmationAndReusesNoId) {
+  write_files();
+  const ObjectId directory = create_top_directory(*create_client(cluster_), "data", 2);
+  cluster_.wait_until_replicated();
+  cluster_.kill_server(3);
+  const ObjectId lost_file =
+      get_value(create_client(cluster_)->create_file(directory, "lost")).attributes.id;
+  cluster_.stop();
+  for (const int server : {1, 2}) flip_bytes(get_data_path(server), "/wal-", 2078);
+  start_without_majority();
+
+  const CommandResult plan = force_recovery({});
+  EXPECT_THAT(plan, has_failure(1, "add --accept-data-loss"));
+  EXPECT_THAT(plan.output, HasSubstr("partition 2: resumes from the intact log of server 3"));
+  EXPECT_EQ(describe_result(create_client(cluster_, kAnyServer, 1s)->lookup(directory, "lost")),
+            get_message(Error::kUnavailable));
+
+  ASSERT_THAT(force_recovery({"--accept-data-loss"}), has_exit_status(0));
+  cluster_.wait_until_replicated();
+  cluster_.kill_server(3);
+  const auto client = create_client(cluster_);
+  EXPECT_GT(get_value(client->create_file(directory, "new")).attributes.id, lost_file);
+  EXPECT_EQ(describe_result(client->get_attributes(lost_file)), get_message(Error::kStale));
+  expect_files();
+  EXPECT_THAT(run_admin_command(cluster_, {"fsck"}), has_exit_status(0));
+}
+
+TEST_F(DiskRecoveryTest, DeadMajorityIsReplacedAfterAForcedRecovery) {
+  write_files();
+  cluster_.wait_until_replicated();
+  EXPECT_THAT(force_recovery({"--accept-data-loss"}),
+              has_output("No group needs a forced recovery.\n"));
+  for (const int server : {1, 2}) cluster_.kill_server(server);
+  EXPECT_THAT(get_status(cluster_)["problems"].dump(), HasSubstr("force-recovery"));
+  EXPECT_THAT(force_recovery({"--accept-data-loss", "--lost-server=1"}),
+              has_failure(1, "server 2 does not answer"));
+  EXPECT_THAT(force_recovery({"--accept-data-loss", "--lost-server=3"}),
+              has_failure(1, "server 3 is running"));
+  EXPECT_THAT(run_tetherfs({"force-recovery", "--config", cluster_.get_client_config(),
+                            "--lost-server=1", "--lost-server=2", "--accept-data-loss"}),
+              has_failure(1, "needs an admin key"));
+
+  ASSERT_THAT(force_recovery({"--accept-data-loss", "--lost-server=1", "--lost-server=2"}),
+              has_exit_status(0));
+  write_files();
+  for (const char* server : {"1", "2"}) {
+    EXPECT_THAT(run_admin_command(cluster_, {"remove-server", server}), has_exit_status(0));
+  }
+  cluster_.start({"--servers=5"});
+  EXPECT_THAT(run_admin_command(cluster_, {"status", "--wait"}), has_exit_status(0));
+  cluster_.kill_server(3);
+  expect_files();
+  EXPECT_THAT(run_admin_command(cluster_, {"fsck"}), has_exit_status(0));
+}
+
+TEST_F(DiskRecoveryTest, LostServersThatReturnDiscardTheirHistory) {
+  cluster_.wait_until_replicated();
+  cluster_.kill_server(3);
+  get_value(create_client(cluster_)->create_file(kRootId, "lost"));
+  cluster_.stop();
+  const Process survivor(make_server_command(cluster_, 3));
+  ASSERT_TRUE(wait_until([&] { return get_status(cluster_)["servers"][2]["state"] == "up"; }));
+  ASSERT_THAT(force_recovery({"--accept-data-loss", "--lost-server=1", "--lost-server=2"}),
+              has_exit_status(0));
+  write_files();
+
+  cluster_.start();
+  EXPECT_THAT(run_admin_command(cluster_, {"status", "--wait"}), has_exit_status(0));
+  EXPECT_EQ(describe_result(create_client(cluster_, 1)->lookup(kRootId, "lost")),
+            get_message(Error::kNotFound));
+  expect_files();
+}
+
+TEST_F(DiskRecoveryTest, BackupThatIsRestoredTwiceIssuesDistinctIds) {
   write_files();
   cluster_.stop();
   copy_directory(cluster_.get_directory(), copy_path_);
-  fs::remove_all(cluster_.get_directory());
-  fs::rename(copy_path_, cluster_.get_directory());
-  cluster_.start();
+  ObjectId previous_file = files_.back().first;
+  for (int round = 0; round < 2; ++round) {
+    cluster_.stop();
+    fs::remove_all(cluster_.get_directory());
+    copy_directory(copy_path_, cluster_.get_directory());
+    start_without_majority();
+    ASSERT_THAT(force_recovery({"--accept-data-loss"}), has_exit_status(0));
+    expect_files();
+    const ObjectId file =
+        get_value(create_client(cluster_)->create_file(kRootId, "new")).attributes.id;
+    EXPECT_GT(file, std::exchange(previous_file, file));
+  }
   cluster_.wait_until_replicated();
-  EXPECT_THAT(read_log(), HasSubstr("copied or restored"));
-  expect_files();
 }
 
-TEST_F(DiskRecoveryTest, TwoWipedDisksOfThreeHeal) {
+TEST_F(DiskRecoveryTest, ClusterWhoseDisksAreAllEmptyRestartsOnlyByForce) {
   write_files();
-  cluster_.wait_until_replicated();
-  cluster_.stop();
-  for (const int server : {1, 2}) fs::remove_all(get_data_path(server));
-  cluster_.start();
-  cluster_.wait_until_replicated();
-  EXPECT_THAT(read_log(1) + read_log(2), HasSubstr("a majority of group 1 is recovering"));
-  cluster_.kill_server(3);
-  expect_files();
-}
-
-TEST_F(DiskRecoveryTest, ClusterWhoseDisksAreAllEmptyDoesNotRestartAsNew) {
   cluster_.stop();
   for (const int server : {1, 2, 3}) fs::remove_all(get_data_path(server));
-  EXPECT_THAT(run_tetherfs({"cluster", "start", cluster_.get_directory(), "--timeout-seconds=2"}),
-              has_exit_status(1));
-  EXPECT_TRUE(wait_until([&] {
-    return get_status(cluster_)["problems"].dump().find("every replica is empty") !=
-           std::string::npos;
-  }));
+  start_without_majority();
+  const CommandResult result = force_recovery({"--accept-data-loss"});
+  ASSERT_THAT(result, has_exit_status(0));
+  EXPECT_THAT(result.output, HasSubstr("the control group: resumes from the EMPTY log"));
+
+  const ObjectId lost_file = std::exchange(files_, {}).front().first;
+  write_files();
+  EXPECT_EQ(describe_result(create_client(cluster_)->get_attributes(lost_file)),
+            get_message(Error::kStale));
+  cluster_.wait_until_replicated();
 }
 
 TEST_F(DiskRecoveryTest, RestartsAndRenamesAreNoEvidence) {
@@ -293,6 +385,42 @@ TEST_F(DiskRecoveryTest, RestartsAndRenamesAreNoEvidence) {
   cluster_.start();
   cluster_.wait_until_replicated();
   for (const int server : {1, 2, 3}) EXPECT_THAT(read_log(server), Not(HasSubstr("recover")));
+}
+
+// Returns a partition's servers, of which only the first also hosts the root, and the partition.
+std::pair<std::vector<int>, std::uint32_t> find_partition_apart_from_root(
+    const TestCluster& cluster) {
+  const nlohmann::json groups = get_status(cluster)["groups"];
+  const std::vector<int> root_servers = groups[0]["servers"];
+  const auto hosts_root = [&](int server) { return std::ranges::count(root_servers, server) > 0; };
+  for (std::uint32_t partition = 1;; ++partition) {
+    std::vector<int> servers = groups.at(partition)["servers"];
+    if (std::ranges::partition(servers, hosts_root).size() == 2) return {servers, partition};
+  }
+}
+
+TEST(PartialLossTest, FsckReportsTheEntryOfALostDirectory) {
+  const TestCluster cluster(5, {"--partitions", "5"});
+  cluster.wait_until_replicated();
+  const auto [servers, partition] = find_partition_apart_from_root(cluster);
+  cluster.kill_server(servers[0]);
+  create_top_directory(*create_client(cluster), "lost", partition);
+  cluster.stop();
+  for (const int server : {servers[1], servers[2]}) {
+    fs::remove_all(cluster.get_server_directory(server) / "data");
+  }
+  run_tetherfs({"cluster", "start", cluster.get_directory(), "--timeout-seconds=2"});
+  ASSERT_TRUE(wait_until([&] {
+    run_admin_command(cluster, {"force-recovery", "--accept-data-loss"});
+    return get_status(cluster)["state"] == "healthy";
+  }));
+
+  const CommandResult report = run_admin_command(cluster, {"fsck"});
+  EXPECT_THAT(report, has_exit_status(1));
+  EXPECT_THAT(report.output, HasSubstr("dangling_entry"));
+  EXPECT_THAT(run_tetherfs({"fs", "rm", "--config", cluster.get_client_config(), "/lost"}),
+              has_exit_status(0));
+  EXPECT_THAT(run_admin_command(cluster, {"fsck"}), has_exit_status(0));
 }
 
 }  // namespace

@@ -64,6 +64,8 @@ void Leader::stop() {
 Task<void> Leader::initialize_partition() {
   proto::PartitionCommand command;
   command.mutable_initialize()->set_format_version(kPartitionFormatVersion);
+  // A lost version of the map may have had a partition with this number.
+  command.mutable_initialize()->set_recovery_epoch(term_.shard.cluster_map.recovery_epoch());
   while (!term_.state.is_initialized() && !co_await term_.propose(command)) {
     co_await runtime::sleep_for(term_.shard.loop, kInitializeRetryDelay);
   }

@@ -12,7 +12,8 @@ MutationResult apply_set_file_lock(const proto::SetFileLockRequest& request,
   if (locks.find_conflict(object->id, request.owner(), request.range()).has_conflict()) {
     return Error::kWouldBlock;
   }
-  const auto status = locks.set(object->id, request.owner(), request.range(), mutation.point.index);
+  const auto status = locks.set(object->id, request.owner(), request.range(),
+                                mutation.state.header->lease_offset() + mutation.point.index);
   if (!status) return status.error();
   proto::MutationReply reply;
   reply.set_lease(locks.get_lease(mutation.client));

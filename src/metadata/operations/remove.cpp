@@ -14,7 +14,8 @@ MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execu
   }
 
   const auto removed = execution.run_step(make_remove_link_step(*entry, link));
-  if (!removed) return removed.error();
+  // An entry outlives its object if a forced recovery of the object's partition has lost that.
+  if (!removed && !removed.has_error(Error::kStale)) return removed.error();
   execution.set_entry(link, std::nullopt);
   return {};
 }

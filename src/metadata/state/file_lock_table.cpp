@@ -54,7 +54,7 @@ proto::TestFileLockReply FileLockTable::find_conflict(ObjectId file,
 }
 
 Result<void> FileLockTable::set(ObjectId file, const proto::FileLockOwner& owner,
-                                const proto::FileLockRange& range, LogIndex index) {
+                                const proto::FileLockRange& range, LogIndex new_lease) {
   const storage::RowKey file_row = objects_.get_row(file);
   const storage::RowKey lease_row = get_lease_row(owner.client());
   const std::string owner_column = make_owner_column(owner);
@@ -70,9 +70,9 @@ Result<void> FileLockTable::set(ObjectId file, const proto::FileLockOwner& owner
     store_.erase(lease_row, lease_column);
     return {};
   }
-  if (leases_.try_emplace(owner.client(), index).second) {
+  if (leases_.try_emplace(owner.client(), new_lease).second) {
     store_.declare_row_empty(lease_row);
-    store_.put(lease_row, kRecordColumn, make_column({index}));
+    store_.put(lease_row, kRecordColumn, make_column({new_lease}));
   }
   store_.put(file_row, owner_column, record.SerializeAsString());
   store_.put(lease_row, lease_column, {});
@@ -99,6 +99,15 @@ std::vector<ObjectId> FileLockTable::expire(const proto::ExpireLeaseCommand& com
     store_.erase(lease_row, column);
   }
   return files;
+}
+
+void FileLockTable::expire_all() {
+  while (!leases_.empty()) {
+    proto::ExpireLeaseCommand command;
+    command.set_client(leases_.begin()->first);
+    command.set_lease(leases_.begin()->second);
+    expire(command);
+  }
 }
 
 }  // namespace tetherfs::metadata

@@ -12,7 +12,8 @@ namespace tetherfs::metadata {
 // file's row. A client's lease row lists those cells, so that its expiry finds them.
 class FileLockTable {
  public:
-  // Lease numbers by client. A lease's number is the log index at which it began.
+  // Lease numbers by client. A lease's number is PartitionHeader.lease_offset plus the log index at
+  // which it began.
   using Leases = std::map<std::uint64_t, LogIndex>;
 
   FileLockTable(storage::RowStore& store, ObjectTable& objects)
@@ -28,12 +29,13 @@ class FileLockTable {
                                                        const proto::FileLockOwner& owner,
                                                        const proto::FileLockRange& range) const;
 
-  // Begins a lease at `index` if the owner's client needs one. Does not check for conflicts.
+  // Begins the lease `new_lease` if the owner's client needs one. Does not check for conflicts.
   Result<void> set(ObjectId file, const proto::FileLockOwner& owner,
-                   const proto::FileLockRange& range, LogIndex index);
+                   const proto::FileLockRange& range, LogIndex new_lease);
 
   // Releases the locks of the lease, and returns their files.
   std::vector<ObjectId> expire(const proto::ExpireLeaseCommand& command);
+  void expire_all();
 
  private:
   storage::RowStore& store_;

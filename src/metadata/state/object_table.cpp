@@ -86,7 +86,9 @@ bool ObjectTable::has_link(const Object& object, const Link& link) const {
   return object.first_link == link || store_.get(get_row(object.id), make_link_column(link));
 }
 
+// A link outlives its entry if a forced recovery of the directory's partition has lost that entry.
 void ObjectTable::add_link(Object& object, const Link& link) {
+  if (has_link(object, link)) return;
   store_.put(get_row(object.id), make_link_column(link), {});
   ++object.link_count;
 }
@@ -113,6 +115,7 @@ void ObjectTable::remove_link(Object& object, const Link& link) {
 }
 
 void ObjectTable::move_link(Object& object, const Link& old_link, Link new_link) {
+  if (new_link != old_link && has_link(object, new_link)) return remove_link(object, old_link);
   if (old_link == object.first_link) {
     object.first_link = std::move(new_link);
     ++object.link_version;

@@ -70,6 +70,25 @@ class FakeReplica final : public replication::Replica {
     start(*state_machine_);
   }
 
+  // The state of a replica that receives no further entries.
+  struct Image {
+    MapRowStore store;
+    LogIndex applied_index;
+  };
+
+  Image capture_image() const { return {store_, applied_index_}; }
+
+  // Loses every entry after `image`.
+  void force_recovery(const Image& image, std::uint64_t epoch) {
+    ++term_;
+    state_machine_->on_leadership_lost();
+    store_ = image.store;
+    applied_index_ = image.applied_index;
+    state_machine_->load();
+    state_machine_->apply(++applied_index_, state_machine_->make_recovery_command(epoch));
+    start(*state_machine_);
+  }
+
   const std::string& get_last_command() const { return last_command_; }
 
   GroupId get_group() const override { return group_; }

@@ -111,5 +111,16 @@ TEST_F(FileLockTest, WaitingTestReturnsAtTheRelease) {
   EXPECT_FALSE(waiting.value().value().query().test_file_lock().has_conflict());
 }
 
+TEST_F(FileLockTest, ForcedRecoveryEndsEveryLeaseAndReusesNoNumber) {
+  ASSERT_TRUE(set_lock(1, make_range(Range::EXCLUSIVE, 0, 0)));
+  const FakeReplica::Image image = replicas_[0].capture_image();
+  ASSERT_TRUE(set_lock(1, make_range(Range::UNLOCKED)));
+  const std::uint64_t lost_lease = set_lock(2, make_range(Range::EXCLUSIVE))->mutation().lease();
+
+  replicas_[0].force_recovery(image, 1);
+  EXPECT_EQ(renew_lease(1), 0);
+  EXPECT_GT(set_lock(2, make_range(Range::EXCLUSIVE)).value().mutation().lease(), lost_lease);
+}
+
 }  // namespace
 }  // namespace tetherfs::metadata

@@ -10,6 +10,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/group_placement.h"
+#include "raft/membership.h"
 
 namespace tetherfs::replication {
 namespace {
@@ -104,10 +105,23 @@ TEST_F(MovePlanTest, OlderMoveHasNoEffectAfterANewerOne) {
   EXPECT_THAT(take_steps(), IsEmpty());
 }
 
-TEST_F(MovePlanTest, LostReplicaLeavesBeforeItsServerJoinsAgain) {
-  start_move(3, 3);
-  EXPECT_THAT(take_steps(), ElementsAre("123/", "12/", "12/3", "123/"));
-  EXPECT_EQ(protocol::get_replica_id(membership_, ServerId{3}), version_);
+TEST_F(MovePlanTest, TwoVotersNeverBecomeOneOnTheWayToThree) {
+  start_move(4, 3);
+  membership_.mutable_voters()->RemoveLast();
+  start_move(5, 2);
+  EXPECT_THAT(take_steps({2}), ElementsAre("12/53", "125/3", "15/3", "153/"));
+}
+
+TEST_F(MovePlanTest, PlacementFromBeforeAForcedRecoveryIsIgnored) {
+  start_move(4, 3);
+  membership_ = raft::make_membership(std::vector{kLeader}, std::vector{ServerId{2}});
+  membership_.set_recovery_term(7);
+  EXPECT_THAT(take_steps(), IsEmpty());
+
+  protocol::follow_forced_recovery(placement_, membership_, ++version_);
+  EXPECT_THAT(take_steps(), ElementsAre("1/2", "12/"));
+  EXPECT_TRUE(protocol::fulfills_move(placement_, membership_));
+  EXPECT_EQ(placement_.replicas_size(), 2);
 }
 
 }  // namespace

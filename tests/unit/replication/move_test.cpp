@@ -91,10 +91,8 @@ TEST_F(MoveTest, AddedServersNeverFormAGroupOfTheirOwn) {
   for (const ServerId server : {kServer1, kServer2, kServer3}) cluster->crash_server(server);
   start_move(kServer4, kServer1);
   start_move(kServer5, kServer1);
-  start_move(kServer2, kServer2);
-  cluster->start_server(kServer2);
   run_for(5s);
-  for (const ServerId server : {kServer2, kServer4, kServer5}) {
+  for (const ServerId server : {kServer4, kServer5}) {
     EXPECT_EQ(cluster->get_replica(server).get_status().term(), 0);
   }
 }
@@ -149,14 +147,6 @@ TEST_F(MoveTest, LeaderWithAnOlderMapDoesNotResumeACancelledMove) {
   run_for(5s);
   EXPECT_THAT(get_membership().voters(), ElementsAre(1, 2, 3));
   EXPECT_THAT(get_membership().learners(), IsEmpty());
-}
-
-TEST_F(MoveTest, ReplacesTheReplicaOfALeaderInPlace) {
-  start_with_spares();
-  start_move(kServer1, kServer1);
-  finish_move();
-  expect_convergence();
-  EXPECT_GT(cluster->get_replica(kServer1).get_status().replica_id(), 0);
 }
 
 TEST_F(MoveTest, SurvivesPowerLossAtAnyPointOfADeletion) {

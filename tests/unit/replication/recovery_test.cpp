@@ -38,6 +38,42 @@ class RecoveryTest : public ClusterTest {
     run_for(10s);
   }
 
+  // Every server runs, and yet `server` refuses to end its comparison.
+  void expect_lost_majority(ServerId server) {
+    run_for(10s);
+    const proto::ReplicaStatus status = cluster->get_replica(server).get_status();
+    EXPECT_TRUE(status.is_comparing_logs());
+    EXPECT_THAT(status.awaited_servers(), IsEmpty());
+    for (const ServerId member : cluster->get_servers()) {
+      const LogIndex commit_index = cluster->get_replica(member).get_status().commit_index();
+      cluster->start_proposal(member, kGroup);
+      run_for(1s);
+      EXPECT_EQ(cluster->get_replica(member).get_status().commit_index(), commit_index);
+    }
+  }
+
+  Result<void> force_recovery(ServerId survivor, const std::vector<ServerId>& learners,
+                              Term term = 1000) {
+    proto::ForceRecoveryRequest request;
+    request.set_epoch(1);
+    *request.mutable_membership() = raft::make_membership({&survivor, 1}, learners);
+    request.mutable_membership()->set_recovery_term(term);
+    const Result<void> status = cluster->get_replica(survivor).force_recovery(request);
+    if (status) {
+      cluster->follow_forced_recovery(kGroup, request.membership());
+      cluster->deliver_map_to_all();
+    }
+    return status;
+  }
+
+  // Only `receivers` learn the new maps.
+  void run_move(ServerId added, ServerId removed, const std::vector<ServerId>& receivers) {
+    cluster->start_move(kGroup, added, removed);
+    for (const ServerId server : receivers) cluster->deliver_map(server, cluster->get_map());
+    ASSERT_TRUE(cluster->wait_until([&] { return cluster->is_move_complete(kGroup); }));
+    cluster->finish_move(kGroup);
+  }
+
   void expect_recovery() {
     expect_convergence();
     EXPECT_TRUE(cluster->wait_until([&] { return cluster->count_old_disks() == 0; }));
@@ -95,16 +131,25 @@ TEST_F(RecoveryTest, WipedReplicaConfirmsNeitherCommitNorBarrier) {
   expect_recovery();
 }
 
-TEST_F(RecoveryTest, TwoWipedDisksOfThreeRecoverFromTheThird) {
-  start_cluster();
-  ASSERT_TRUE(cluster->commit_commands(5));
-  run_for(1s);
-  for (const ServerId server : {kServer1, kServer2}) wipe_disk(server);
-  for (const ServerId server : {kServer1, kServer2}) cluster->start_server(server);
-  expect_recovery();
+// The third server cannot know whether the other two have committed without it, even as the leader.
+TEST_F(RecoveryTest, TwoWipedDisksOfThreeNeedAForcedRecovery) {
+  for (const ServerId survivor : {kServer1, kServer3}) {
+    start_cluster();
+    ASSERT_TRUE(cluster->commit_commands(5));
+    run_for(1s);
+    const std::vector<ServerId> wiped = {kServer2, survivor == kServer1 ? kServer3 : kServer1};
+    for (const ServerId server : wiped) wipe_disk(server);
+    for (const ServerId server : wiped) cluster->start_server(server);
+    expect_lost_majority(kServer2);
+
+    ASSERT_TRUE(force_recovery(survivor, wiped));
+    expect_recovery();
+    EXPECT_TRUE(cluster->wait_until([&] { return cluster->is_move_complete(kGroup); }));
+    EXPECT_THAT(cluster->get_violations(), IsEmpty());
+  }
 }
 
-TEST_F(RecoveryTest, ClusterWhoseDisksAreAllCopiesStarts) {
+TEST_F(RecoveryTest, ClusterWhoseDisksAreAllCopiesNeedsAForcedRecovery) {
   for (const std::uint32_t server_count : {1, 3}) {
     start_cluster({.server_count = server_count});
     ASSERT_TRUE(cluster->commit_commands(5));
@@ -113,6 +158,9 @@ TEST_F(RecoveryTest, ClusterWhoseDisksAreAllCopiesStarts) {
       cluster->mark_disk_old(server);
       cluster->start_server(server);
     }
+    expect_lost_majority(kServer1);
+    ASSERT_TRUE(force_recovery(kServer1,
+                               {cluster->get_servers().begin() + 1, cluster->get_servers().end()}));
     expect_recovery();
     EXPECT_THAT(cluster->get_violations(), IsEmpty());
   }
@@ -122,11 +170,47 @@ TEST_F(RecoveryTest, GroupWhoseCopiesAreAllEmptyNeverRestarts) {
   start_cluster();
   for (const ServerId server : cluster->get_servers()) wipe_disk(server);
   for (const ServerId server : cluster->get_servers()) cluster->start_server(server);
-  run_for(10s);
-  const proto::ReplicaStatus status = cluster->get_replica(kServer1).get_status();
-  EXPECT_TRUE(status.is_comparing_logs());
-  EXPECT_THAT(status.awaited_servers(), IsEmpty());
-  EXPECT_EQ(cluster->find_leader(), std::nullopt);
+  expect_lost_majority(kServer1);
+}
+
+TEST_F(RecoveryTest, MinorityOfWipedDisksNeedsNoForcedRecovery) {
+  for (const std::uint32_t server_count : {2, 5}) {
+    start_cluster({.server_count = server_count});
+    ASSERT_TRUE(cluster->commit_commands(5));
+    for (std::uint32_t id = 1; id <= server_count / 2; ++id) wipe_disk(ServerId{id});
+    for (std::uint32_t id = 1; id <= server_count / 2; ++id) cluster->start_server(ServerId{id});
+    expect_recovery();
+    EXPECT_THAT(cluster->get_violations(), IsEmpty());
+  }
+}
+
+// Servers 1 and 2 could have removed server 4 and committed entries that 3 and 4 never received.
+TEST_F(RecoveryTest, TwoWipedDisksOfFourMayHaveBeenAQuorumOfTheNextMembership) {
+  start_cluster({.server_count = 4});
+  ASSERT_TRUE(cluster->commit_commands(5));
+  crash_all_servers();
+  for (const ServerId server : {kServer1, kServer2}) wipe_disk(server);
+  for (const ServerId server : cluster->get_servers()) cluster->start_server(server);
+  expect_lost_majority(kServer1);
+}
+
+TEST_F(RecoveryTest, ForcedRecoveryDropsDeadVoters) {
+  start_cluster();
+  ASSERT_TRUE(cluster->commit_commands(5));
+  run_for(1s);
+  for (const ServerId server : {kServer1, kServer2}) cluster->crash_server(server);
+  run_for(1s);
+  ASSERT_TRUE(force_recovery(kServer3, {}));
+  expect_recovery();
+}
+
+TEST_F(RecoveryTest, ForcedRecoveryIsRefusedWhileTheGroupServes) {
+  start_cluster();
+  EXPECT_TRUE(force_recovery(kServer1, {}).has_error(Error::kConflict));
+  EXPECT_TRUE(force_recovery(kServer2, {}).has_error(Error::kConflict));
+  EXPECT_TRUE(force_recovery(kServer1, {}, 1).has_error(Error::kInvalidArgument));
+  EXPECT_TRUE(force_recovery(kServer1, {kServer1}).has_error(Error::kInvalidArgument));
+  expect_recovery();
 }
 
 TEST_F(RecoveryTest, IntactMajorityOfFiveSufficesInANewTerm) {
@@ -142,30 +226,31 @@ TEST_F(RecoveryTest, IntactMajorityOfFiveSufficesInANewTerm) {
   EXPECT_TRUE(cluster->commit_commands(1));
 }
 
-// Servers 2 and 3 never learn the maps that replace them, and their logs name no later member.
-TEST_F(RecoveryTest, RemovedReplicasFormNoMajorityWithAWipedVoter) {
+// Servers 2 and 3 never learn the maps that replace them, and their logs name no later member. The
+// parameter says whether the wiped server has the current map or the initial one.
+class RemovedReplicasTest : public RecoveryTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RemovedReplicasTest, FormNoMajorityWithAWipedVoter) {
   start_cluster({.server_count = 5, .spare_server_count = 2});
-  const std::vector<std::pair<ServerId, ServerId>> moves = {
-      {{}, kServer2}, {{}, kServer3}, {kServer4, {}}, {kServer5, {}}};
-  for (const auto& [added, removed] : moves) {
-    cluster->start_move(kGroup, added, removed);
-    for (const ServerId server : {kServer1, kServer4, kServer5}) {
-      cluster->deliver_map(server, cluster->get_map());
-    }
-    ASSERT_TRUE(cluster->wait_until([&] { return cluster->is_move_complete(kGroup); }));
-    cluster->finish_move(kGroup);
-  }
+  const std::vector<ServerId> receivers = {kServer1, kServer4, kServer5};
+  run_move({}, kServer2, receivers);
+  run_move({}, kServer3, receivers);
+  run_move(kServer4, {}, receivers);
+  run_move(kServer5, {}, receivers);
   ASSERT_TRUE(cluster->commit_commands(5));
   crash_all_servers();
   wipe_disk(kServer1);
-  cluster->deliver_map(kServer1, cluster->get_map());
+  if (GetParam()) cluster->deliver_map(kServer1, cluster->get_map());
   for (const ServerId server : {kServer1, kServer2, kServer3}) cluster->start_server(server);
   run_for(10s);
   EXPECT_TRUE(cluster->get_replica(kServer1).get_status().is_comparing_logs());
 
+  cluster->deliver_map(kServer1, cluster->get_map());
   for (const ServerId server : {kServer4, kServer5}) cluster->start_server(server);
   expect_recovery();
 }
+
+INSTANTIATE_TEST_SUITE_P(WithCurrentMap, RemovedReplicasTest, testing::Bool());
 
 // The rollback leaves no local evidence. With a restart in between, it lowers the boot count.
 class SilentRollbackTest : public RecoveryTest, public testing::WithParamInterface<bool> {};

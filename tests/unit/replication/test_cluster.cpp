@@ -334,6 +334,11 @@ void TestCluster::finish_move(GroupId group) {
   protocol::finish_move(get_placement(group));
 }
 
+void TestCluster::follow_forced_recovery(GroupId group, const proto::Membership& membership) {
+  map_.set_version(map_.version() + 1);
+  protocol::follow_forced_recovery(get_placement(group), membership, map_.version());
+}
+
 void TestCluster::set_server_state(ServerId server, proto::ServerInfo::State state) {
   map_.set_version(map_.version() + 1);
   map_.mutable_servers(static_cast<int>(to_underlying(server)) - 1)->set_state(state);

@@ -78,6 +78,7 @@ class TestCluster {
   void start_move(GroupId group, ServerId add_server, ServerId remove_server);
   [[nodiscard]] bool is_move_complete(GroupId group);
   void finish_move(GroupId group);
+  void follow_forced_recovery(GroupId group, const proto::Membership& membership);
   void set_server_state(ServerId server, proto::ServerInfo::State state);
   [[nodiscard]] const proto::ClusterMap& get_map() const { return map_; }
   [[nodiscard]] proto::GroupPlacement& get_placement(GroupId group = {});

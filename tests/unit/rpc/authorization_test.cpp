@@ -53,8 +53,9 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
                                    "get_cluster_map", "get_shard_status"));
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
               UnorderedElementsAre("scan", "lookup_chunks"));
-  EXPECT_THAT(list_requests(kAdmin, kClient),
-              UnorderedElementsAre("add_trust_policy", "change_membership", "scrub"));
+  EXPECT_THAT(
+      list_requests(kAdmin, kClient),
+      UnorderedElementsAre("add_trust_policy", "change_membership", "force_recovery", "scrub"));
   EXPECT_THAT(list_requests({.role = Role::kServer}, kAdmin),
               testing::IsSupersetOf({"prepare", "resolve", "inquire", "read_links", "fence_chunks",
                                      "delete_chunks", "store_chunk"}));

@@ -1,0 +1,192 @@
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "base/error_table.h"
+#include "cli/admin_connection.h"
+#include "cli/commands.h"
+#include "cli/membership.h"
+#include "cli/options.h"
+#include "control/forced_recovery.h"
+#include "control/membership_change.h"
+#include "protocol/cluster_map.h"
+#include "protocol/recovery_epoch.h"
+
+namespace tetherfs::cli {
+namespace {
+
+using control::ForcedRecovery;
+
+constexpr runtime::Duration kRequestTimeout = std::chrono::seconds(10);
+
+constexpr const char* kWarning =
+    R"(Acknowledged changes that these logs lack are lost permanently:
+  - Created files and written data may vanish, and deleted or renamed files may return.
+  - An operation that involved another group may remain half applied. fsck lists those.
+  - Every file lock in these partitions is released.
+  - With the control group: changes of servers, and key revocations, that no running server has stored.
+Handles of lost objects become stale, and never match a new object.
+)";
+
+struct Arguments : MembershipArguments {
+  std::set<std::uint32_t> lost_servers;
+  bool is_confirmed = false;
+};
+
+void validate_lost_servers(const ClusterHealth& health, const Arguments& arguments) {
+  for (const std::uint32_t id : arguments.lost_servers) {
+    const ServerHealth* server = health.find_server(ServerId{id});
+    if (server == nullptr)
+      throw SetupError(fmt::format("--lost-server: there is no server {}", id));
+    if (!server->error) {
+      throw SetupError(fmt::format("--lost-server: server {} is running; omit it or stop it", id));
+    }
+  }
+}
+
+// The control group resumes with the map of its survivor, so that must be the newest.
+ClusterHealth wait_for_common_map(const client::ClientConfig& config, double timeout_seconds) {
+  return wait_for_cluster(config, timeout_seconds, [](const ClusterHealth& health) {
+    if (health.groups.empty()) throw UnavailableError("no server supplied the cluster map");
+    std::uint64_t version = 0;
+    for (const ServerHealth& server : health.servers) {
+      version = std::max(version, server.status.map_version());
+    }
+    return describe_map_distribution(health, version);
+  });
+}
+
+std::vector<ForcedRecovery> plan_recoveries(const ClusterHealth& health,
+                                            const Arguments& arguments) {
+  validate_lost_servers(health, arguments);
+  control::ForcedRecoveryPlan plan = control::plan_forced_recovery(
+      health, arguments.lost_servers,
+      protocol::get_recovery_epoch(health.map->parameters(), std::chrono::system_clock::now()));
+  if (!plan.awaited_servers.empty()) {
+    throw SetupError(fmt::format(
+        "server {} does not answer and may have newer data; start it, or pass --lost-server {} if "
+        "its data is lost permanently",
+        fmt::join(plan.awaited_servers, " and server "),
+        fmt::join(plan.awaited_servers, " --lost-server ")));
+  }
+  if (!plan.groups_without_replica.empty()) {
+    throw SetupError(
+        fmt::format("every server of {} is lost; start one of them with an empty data directory",
+                    control::describe_group(to_underlying(plan.groups_without_replica.front()))));
+  }
+  return std::move(plan.recoveries);
+}
+
+void print_plan(const std::vector<ForcedRecovery>& recoveries, bool is_json) {
+  nlohmann::ordered_json groups = nlohmann::ordered_json::array();
+  std::string text;
+  for (const ForcedRecovery& recovery : recoveries) {
+    const proto::ReplicaStatus& status = recovery.survivor_status;
+    groups.push_back({{"group", status.group()},
+                      {"server", to_underlying(recovery.survivor)},
+                      {"last_index", status.last_index()},
+                      {"last_term", status.last_term()},
+                      {"is_log_intact", !status.is_recovering()}});
+    const char* log_kind = status.is_recovering() ? "restored" : "intact";
+    text += fmt::format("{}: resumes from the {} log of server {}, at index {} of term {}\n",
+                        control::describe_group(status.group()),
+                        status.last_index() == 0 ? "EMPTY" : log_kind,
+                        to_underlying(recovery.survivor), status.last_index(), status.last_term());
+  }
+  if (is_json) {
+    fmt::print("{}\n", nlohmann::ordered_json{{"groups", groups}}.dump(2));
+  } else if (recoveries.empty()) {
+    fmt::print("No group needs a forced recovery.\n");
+  } else {
+    fmt::print("{}\n{}", text, kWarning);
+  }
+}
+
+// Returns the message of the first failure, or "".
+Task<std::string> send_requests(AdminConnection& connection, const ClusterHealth& health,
+                                const std::vector<ForcedRecovery>& recoveries) {
+  for (const ForcedRecovery& recovery : recoveries) {
+    const ServerHealth& server = *health.find_server(recovery.survivor);
+    connection.pool.set_address(recovery.survivor, server.info.address());
+    proto::Request request;
+    request.set_group(to_underlying(recovery.group));
+    *request.mutable_force_recovery() = recovery.request;
+    const Result<proto::Response> response = co_await connection.pool.call(
+        {recovery.survivor, get_shard(recovery.group, server.status.shard_count())}, request,
+        connection.loop.get_monotonic_time() + kRequestTimeout);
+    if (response && response->error() == 0) continue;
+    const Error error = response ? decode_error(response->error()) : response.error();
+    if (error == Error::kNotPermitted) co_return "this command needs an admin key";
+    co_return fmt::format("server {} did not recover {}: {}; run the command again",
+                          server.info.id(), control::describe_group(request.group()),
+                          get_message(error));
+  }
+  co_return "";
+}
+
+// A survivor that restarts before its server has left recovery needs another forced recovery.
+std::string describe_progress(const ClusterHealth& health,
+                              const std::vector<ForcedRecovery>& recoveries) {
+  const auto pending_count = std::ranges::count_if(recoveries, [&](const ForcedRecovery& recovery) {
+    const proto::GroupPlacement* placement = protocol::find_group(*health.map, recovery.group);
+    const ServerHealth* survivor = health.find_server(recovery.survivor);
+    return placement == nullptr ||
+           placement->recovery_term() < recovery.request.membership().recovery_term() ||
+           (survivor != nullptr && survivor->status.is_recovering());
+  });
+  return pending_count == 0 ? ""
+                            : fmt::format("{} of {} groups are still recovering", pending_count,
+                                          recoveries.size());
+}
+
+int force_recovery(const Arguments& arguments) {
+  const client::ClientConfig config = client::load_client_config(arguments.config_path);
+  const ClusterHealth health = wait_for_common_map(config, arguments.timeout_seconds);
+  const std::vector<ForcedRecovery> recoveries = plan_recoveries(health, arguments);
+  print_plan(recoveries, arguments.is_json);
+  if (recoveries.empty()) return kExitSuccess;
+  if (!arguments.is_confirmed) {
+    throw SetupError("nothing was changed; add --accept-data-loss to run this recovery");
+  }
+
+  AdminConnection connection(config);
+  const std::string failure = connection.run_task(send_requests(connection, health, recoveries));
+  if (!failure.empty()) throw SetupError(failure);
+  wait_for_cluster(config, arguments.timeout_seconds, [&](const ClusterHealth& current) {
+    return describe_progress(current, recoveries);
+  });
+  if (arguments.is_json) return kExitSuccess;
+  fmt::print("\nRecovered {} groups. Run fsck.\n", recoveries.size());
+  for (const std::uint32_t server : arguments.lost_servers) {
+    fmt::print(
+        "Never start server {} on its old data. Replace it with add-server and remove-server.\n",
+        server);
+  }
+  return kExitSuccess;
+}
+
+}  // namespace
+
+void add_force_recovery_command(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("force-recovery",
+                                          "Resume the groups that have lost their majority "
+                                          "permanently, from their best surviving logs");
+  add_membership_options(command, *arguments);
+  command.add_option("--lost-server", arguments->lost_servers,
+                     "Id of a stopped server whose data never returns; may be repeated");
+  command.add_flag("--accept-data-loss", arguments->is_confirmed,
+                   "Run the recovery; without this, only show what may be lost");
+  set_examples(command, {"tetherfs force-recovery --config admin.toml",
+                         "tetherfs force-recovery --config admin.toml --lost-server 2 "
+                         "--lost-server 3 --accept-data-loss"});
+  set_action(command, [arguments] { return force_recovery(*arguments); });
+}
+
+}  // namespace tetherfs::cli

@@ -1,0 +1,116 @@
+#include "control/forced_recovery.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+#include <utility>
+
+#include "protocol/group_placement.h"
+#include "protocol/recovery_epoch.h"
+#include "raft/membership.h"
+
+namespace tetherfs::control {
+namespace {
+
+using Replicas = std::map<ServerId, const proto::ReplicaStatus*>;
+
+// Returns the replicas of `placement` whose servers answered.
+Replicas list_replicas(const ClusterHealth& health, const proto::GroupPlacement& placement) {
+  Replicas replicas;
+  for (const proto::ReplicaIdentity& identity : placement.replicas()) {
+    const ServerId server{identity.server()};
+    for (const proto::ReplicaStatus& status : health.find_server(server)->status.replicas()) {
+      if (status.group() == placement.group() && status.replica_id() == identity.replica_id()) {
+        replicas[server] = &status;
+      }
+    }
+  }
+  return replicas;
+}
+
+// The most recent log contains every committed entry that any of the others has. Among equal logs a
+// leader wins, because its followers refuse the request.
+ServerId choose_survivor(const Replicas& replicas) {
+  const auto get_rank = [](const Replicas::value_type& replica) {
+    const proto::ReplicaStatus& status = *replica.second;
+    return std::tuple(status.last_term(), status.last_index(),
+                      ServerId{status.leader()} == replica.first, !status.is_recovering());
+  };
+  return std::ranges::max_element(replicas, {}, get_rank)->first;
+}
+
+bool has_intact_majority(const Replicas& replicas, const proto::ReplicaStatus& newest) {
+  return raft::has_majority(
+      newest.has_unapplied_membership() ? newest.unapplied_membership() : newest.membership(),
+      [&](ServerId voter) {
+        return replicas.contains(voter) && !replicas.at(voter)->is_recovering();
+      });
+}
+
+// The other replicas become learners, so that they keep their logs and chunk files.
+proto::Membership make_forced_membership(const proto::GroupPlacement& placement,
+                                         const Replicas& replicas, ServerId survivor) {
+  raft::ServerList learners;
+  const std::vector<std::uint32_t> targets = protocol::get_target_servers(placement);
+  for (const std::uint32_t target : targets) {
+    const ServerId server{target};
+    if (server != survivor && replicas.contains(server) && learners.size() + 1 < targets.size()) {
+      learners.push_back(server);
+    }
+  }
+  proto::Membership membership = raft::make_membership({&survivor, 1}, learners);
+  for (const ServerId member : raft::get_members(membership)) {
+    proto::ReplicaIdentity& identity = *membership.add_replicas();
+    identity.set_server(to_underlying(member));
+    identity.set_replica_id(replicas.at(member)->replica_id());
+  }
+  return membership;
+}
+
+ForcedRecovery make_recovery(const proto::GroupPlacement& placement, const Replicas& replicas,
+                             std::uint64_t map_version, std::uint64_t epoch) {
+  const ServerId survivor = choose_survivor(replicas);
+  Term term = placement.recovery_term();
+  for (const auto& [server, status] : replicas) term = std::max(term, status->term());
+
+  proto::ForceRecoveryRequest request;
+  request.set_epoch(epoch);
+  proto::Membership& membership = *request.mutable_membership();
+  membership = make_forced_membership(placement, replicas, survivor);
+  membership.set_move_version(map_version);
+  membership.set_recovery_term(protocol::skip_lost_values(term, epoch));
+  return {GroupId{placement.group()}, survivor, *replicas.at(survivor), std::move(request)};
+}
+
+}  // namespace
+
+ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
+                                        const std::set<std::uint32_t>& lost_servers,
+                                        std::uint64_t epoch) {
+  ForcedRecoveryPlan plan;
+  for (const GroupHealth& group : health.groups) {
+    if (group.is_available()) continue;
+    bool has_lost_host = false;
+    bool has_awaited_host = false;
+    for (const proto::ReplicaIdentity& replica : group.placement.replicas()) {
+      if (lost_servers.contains(replica.server())) {
+        has_lost_host = true;
+      } else if (health.find_server(ServerId{replica.server()})->error) {
+        has_awaited_host = true;
+        plan.awaited_servers.insert(replica.server());
+      }
+    }
+    if (has_awaited_host || (!has_lost_host && !group.has_lost_majority)) continue;
+
+    const Replicas replicas = list_replicas(health, group.placement);
+    if (replicas.empty()) {
+      plan.groups_without_replica.push_back(GroupId{group.placement.group()});
+    } else if (!has_intact_majority(replicas, *replicas.at(choose_survivor(replicas)))) {
+      plan.recoveries.push_back(
+          make_recovery(group.placement, replicas, health.map->version(), epoch));
+    }
+  }
+  return plan;
+}
+
+}  // namespace tetherfs::control

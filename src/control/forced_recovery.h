@@ -1,0 +1,36 @@
+// Decides which groups need a forced recovery, and from which replica each of them resumes.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "base/ids.h"
+#include "control/cluster_health.h"
+#include "protocol/cluster.pb.h"
+
+namespace tetherfs::control {
+
+struct ForcedRecovery {
+  GroupId group;
+  ServerId survivor;
+  proto::ReplicaStatus survivor_status;
+  proto::ForceRecoveryRequest request;  // For `survivor`.
+};
+
+struct ForcedRecoveryPlan {
+  std::vector<ForcedRecovery> recoveries;
+  // Unreachable hosts of unavailable groups that are not declared lost. They may have newer logs,
+  // so their groups are not in `recoveries`.
+  std::set<std::uint32_t> awaited_servers;
+  // All hosts of these groups are lost.
+  std::vector<GroupId> groups_without_replica;
+};
+
+// Plans a recovery for each group that cannot resume by itself, given that `lost_servers` never
+// return. `epoch` is a result of protocol::get_recovery_epoch.
+[[nodiscard]] ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
+                                                      const std::set<std::uint32_t>& lost_servers,
+                                                      std::uint64_t epoch);
+
+}  // namespace tetherfs::control

@@ -1,0 +1,37 @@
+// A forced recovery discards a suffix of a group's history, and nobody knows how far that suffix
+// advanced the group's counters: terms, object serials and map versions. Each counter therefore
+// jumps to a value that follows from the age of the file system, the *recovery epoch*. A fixed
+// increment would issue the same values again when one backup is restored twice.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+
+#include "protocol/cluster.pb.h"
+#include "protocol/conversions.h"
+#include "tetherfs/types.h"
+
+namespace tetherfs::protocol {
+
+// In milliseconds. It protects the counters if the clock is behind.
+inline constexpr std::uint64_t kRecoveryMargin = std::uint64_t{1} << 20;
+// About 35 years. It leaves half of the serials if the clock is far ahead.
+inline constexpr std::uint64_t kMaxRecoveryEpoch = std::uint64_t{1} << 40;
+
+// Returns the milliseconds since the format, plus a constant that exceeds kRecoveryMargin.
+[[nodiscard]] inline std::uint64_t get_recovery_epoch(const proto::FileSystemParameters& parameters,
+                                                      Timestamp now) {
+  const std::int64_t age =
+      (now - decode_time(parameters.format_time())) / std::chrono::milliseconds(1);
+  return std::min(std::max<std::int64_t>(age, 0) + 2 * kRecoveryMargin, kMaxRecoveryEpoch);
+}
+
+// Returns a value above that of the counter in any lost history in which it increased by at most
+// `rate_per_millisecond` on average. `value` is the highest that survived.
+[[nodiscard]] constexpr std::uint64_t skip_lost_values(std::uint64_t value, std::uint64_t epoch,
+                                                       std::uint64_t rate_per_millisecond = 1) {
+  return std::max(value + kRecoveryMargin * rate_per_millisecond, epoch * rate_per_millisecond);
+}
+
+}  // namespace tetherfs::protocol

@@ -1,0 +1,80 @@
+#include "control/forced_recovery.h"
+
+#include <memory>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "protocol/group_placement.h"
+
+namespace tetherfs::control {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// One group of five, without a leader, whose logs all end at index 10 of term 1.
+class ForcedRecoveryPlanTest : public testing::Test {
+ protected:
+  ForcedRecoveryPlanTest() {
+    const std::vector<std::uint32_t> ids = {1, 2, 3, 4, 5};
+    health_.groups.push_back({.placement = protocol::make_placement(GroupId{}, ids)});
+    for (const std::uint32_t id : ids) {
+      ServerHealth& server = health_.servers.emplace_back();
+      server.info.set_id(id);
+      proto::ReplicaStatus& replica = *server.status.add_replicas();
+      replica.set_last_term(1);
+      replica.set_last_index(10);
+      replica.mutable_membership()->mutable_voters()->Assign(ids.begin(), ids.end());
+    }
+  }
+
+  proto::ReplicaStatus& get_replica(std::uint32_t server) {
+    return *health_.servers[server - 1].status.mutable_replicas(0);
+  }
+
+  void stop_servers(const std::set<std::uint32_t>& servers) {
+    for (const std::uint32_t server : servers) {
+      health_.servers[server - 1].error = Error::kUnavailable;
+      health_.servers[server - 1].status.Clear();
+    }
+  }
+
+  ForcedRecoveryPlan plan_without(const std::set<std::uint32_t>& lost_servers) {
+    stop_servers(lost_servers);
+    return plan_forced_recovery(health_, lost_servers, /*epoch=*/1);
+  }
+
+  ClusterHealth health_{.map = std::make_shared<const proto::ClusterMap>()};
+};
+
+TEST_F(ForcedRecoveryPlanTest, GroupWithAnIntactMajorityIsLeftToItsElection) {
+  EXPECT_THAT(plan_without({4, 5}).recoveries, IsEmpty());
+}
+
+TEST_F(ForcedRecoveryPlanTest, MostRecentLogSurvivesAndTheOthersBecomeLearners) {
+  get_replica(1).set_last_index(20);
+  get_replica(2).set_last_term(2);
+  get_replica(2).set_is_recovering(true);
+  get_replica(3).set_term(5'000'000);
+  const ForcedRecoveryPlan plan = plan_without({4, 5});
+  ASSERT_EQ(plan.recoveries.size(), 1);
+  const proto::Membership& membership = plan.recoveries.front().request.membership();
+  EXPECT_THAT(membership.voters(), ElementsAre(2));
+  EXPECT_THAT(membership.learners(), ElementsAre(1, 3));
+  EXPECT_GT(membership.recovery_term(), 5'000'000);
+}
+
+TEST_F(ForcedRecoveryPlanTest, UndeclaredStoppedServerPreventsTheRecovery) {
+  stop_servers({3});
+  const ForcedRecoveryPlan plan = plan_without({4, 5});
+  EXPECT_THAT(plan.recoveries, IsEmpty());
+  EXPECT_THAT(plan.awaited_servers, ElementsAre(3));
+}
+
+TEST_F(ForcedRecoveryPlanTest, GroupWithoutAnyReplicaIsReported) {
+  EXPECT_THAT(plan_without({1, 2, 3, 4, 5}).groups_without_replica, ElementsAre(GroupId{}));
+}
+
+}  // namespace
+}  // namespace tetherfs::control

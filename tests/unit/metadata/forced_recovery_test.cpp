@@ -1,0 +1,77 @@
+// A partition that has lost the end of its log, and the other partitions that have not.
+#include "protocol/recovery_epoch.h"
+#include "unit/metadata/partition_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kEpoch = 2 * protocol::kRecoveryMargin;
+
+class ForcedRecoveryTest : public PartitionTest {
+ protected:
+  // Partition 1 returns to its state at the start of the test.
+  void lose_entries(std::uint64_t epoch = kEpoch) {
+    run_for(1s);
+    replicas_[1].force_recovery(image_, epoch);
+  }
+
+  ObjectId file_ = create(make_create(kRootId, "file"));
+  ObjectId directory_ = create(make_mkdir(kRootId, "directory", 1));
+  int record_count_ = count_transaction_records();  // Also waits for the resolution.
+  FakeReplica::Image image_ = replicas_[1].capture_image();
+};
+
+TEST_F(ForcedRecoveryTest, NoIdOfAnyLostHistoryIsIssuedAgain) {
+  ObjectId lost_file = create(make_create(directory_, "file"));
+  for (const std::uint64_t epoch : {kEpoch, kEpoch + 1000}) {
+    lose_entries(epoch);
+    const ObjectId file = create(make_create(directory_, "file"));
+    EXPECT_GT(file, lost_file);
+    EXPECT_TRUE(get_attributes(lost_file).has_error(Error::kStale));
+    lost_file = file;
+  }
+}
+
+TEST_F(ForcedRecoveryTest, SerialsAdvanceAlsoIfTheClockIsBehind) {
+  const ObjectId lost_file = create(make_create(directory_, "file"));
+  lose_entries(1);
+  EXPECT_GT(create(make_create(directory_, "file")), lost_file);
+}
+
+TEST_F(ForcedRecoveryTest, NewPartitionSkipsTheIdsOfALostMap) {
+  cluster_map_.set_recovery_epoch(kEpoch);
+  replicas_[2].get_store() = {};
+  replicas_[2].fail_over();
+  EXPECT_GT(to_underlying(create(make_mkdir(kRootId, "new", 2))) & kMaxSerial, kEpoch);
+}
+
+TEST_F(ForcedRecoveryTest, DanglingEntryCanBeRemoved) {
+  create(make_mkdir(kRootId, "lost", 1));
+  lose_entries();
+  EXPECT_TRUE(send(make_remove(kRootId, "lost", /*is_directory=*/true)));
+  EXPECT_TRUE(lookup(kRootId, "lost").has_error(Error::kNotFound));
+  EXPECT_EQ(count_transaction_records(), record_count_);
+}
+
+TEST_F(ForcedRecoveryTest, RepeatedLinkRestoresItsLostEntry) {
+  ASSERT_TRUE(send(make_link(file_, directory_, "link")));
+  lose_entries();
+  ASSERT_TRUE(send(make_link(file_, directory_, "link")));
+  EXPECT_EQ(get_attributes(file_).value().link_count, 2);
+  ASSERT_TRUE(send(make_remove(directory_, "link")));
+  ASSERT_TRUE(send(make_remove(kRootId, "file")));
+  EXPECT_TRUE(get_attributes(file_).has_error(Error::kStale));
+}
+
+TEST_F(ForcedRecoveryTest, RenameOntoALostEntryKeepsTheLinkCountCorrect) {
+  ASSERT_TRUE(send(make_link(file_, directory_, "link")));
+  lose_entries();
+  ASSERT_TRUE(send(make_rename(kRootId, "file", directory_, "link")));
+  EXPECT_EQ(get_attributes(file_).value().link_count, 1);
+  EXPECT_EQ(resolve_path(file_).value(), "/directory/link");
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata
