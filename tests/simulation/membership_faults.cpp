@@ -1,12 +1,15 @@
 #include "simulation/membership_faults.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "storage/segmented_log.h"
 
 namespace tetherfs::simulation {
 
@@ -18,6 +21,57 @@ constexpr Duration kMaxDeadTime = 12s;
 constexpr std::size_t kMaxAddedServerCount = 3;
 // Below the smallest cluster's size, so that a server of the clients' config remains.
 constexpr std::size_t kMaxRemovedServerCount = 2;
+constexpr Duration kRollbackDetectionTimeout = 1s;
+constexpr int kMaxLogFlipCount = 8;
+
+// What the other replicas of a group know to be durable on one server.
+struct SeenState {
+  LogIndex acknowledged_index = 0;
+  Term leader_term = 0;
+};
+
+std::map<GroupId, SeenState> list_seen_states(Cluster& cluster, ServerId server) {
+  std::map<GroupId, SeenState> states;
+  for (const ServerNode& peer : cluster.get_nodes()) {
+    if (!peer.is_running() || peer.get_id() == server) continue;
+    for (const proto::ReplicaStatus& status : peer.get_server().get_replica_statuses()) {
+      SeenState& state = states[GroupId{status.group()}];
+      if (ServerId{status.leader()} == server) state.leader_term = status.term();
+      for (const proto::MemberProgress& member : status.members()) {
+        if (ServerId{member.server()} == server) state.acknowledged_index = member.match_index();
+      }
+    }
+  }
+  return states;
+}
+
+// Returns "" if `node` still has everything in `seen_states`.
+std::string describe_lost_state(const ServerNode& node,
+                                const std::map<GroupId, SeenState>& seen_states) {
+  std::map<GroupId, proto::ReplicaStatus> statuses;
+  for (const proto::ReplicaStatus& status : node.get_server().get_replica_statuses()) {
+    statuses[GroupId{status.group()}] = status;
+  }
+  for (const auto& [group, seen] : seen_states) {
+    const proto::ReplicaStatus& status = statuses[group];
+    if (status.last_index() >= seen.acknowledged_index && status.term() >= seen.leader_term)
+      continue;
+    return fmt::format("group {} has index {} and term {} instead of at least {} and {}",
+                       to_underlying(group), status.last_index(), status.term(),
+                       seen.acknowledged_index, seen.leader_term);
+  }
+  return {};
+}
+
+bool is_log_damaged(SimulatedDisk& disk, const storage::LogOptions& options) {
+  try {
+    const storage::SegmentedLog log(disk, options, /*random_seed=*/0);
+    return false;
+  } catch (const SetupError& error) {
+    spdlog::info(error.what());
+    return true;
+  }
+}
 
 }  // namespace
 
@@ -77,17 +131,32 @@ void MembershipFaults::lose_server(ServerNode& target) {
 }
 
 void MembershipFaults::wipe_disk(ServerNode& target) {
-  replace_disk(target, {}, "the disk is empty", "disk.wipes");
+  if (!can_lose_data(target)) return;
+  if (random_.generate_bool(0.3)) return damage_log(target);
+  if (random_.generate_bool(0.5)) leave_only_outdated_peers(target);
+  if (can_lose_data(target)) replace_disk(target, {}, "the disk is empty", "disk.wipes");
 }
 
 void MembershipFaults::restore_disk(ServerNode& target) {
   const auto image = images_.find(target.get_id());
-  if (image == images_.end()) return;
+  if (image == images_.end() || !can_lose_data(target)) return;
+  if (random_.generate_bool(0.5)) leave_only_outdated_peers(target);
+  if (!can_lose_data(target)) return;
   replace_disk(target, image->second, "the disk is a copy", "disk.restores_with_evidence");
 }
 
 void MembershipFaults::roll_back_disk(ServerNode& target, const ServerNode::Image& image) {
+  if (!can_lose_data(target)) return;
+  const std::map<GroupId, SeenState> seen_states = list_seen_states(cluster_, target.get_id());
   replace_disk(target, image, "", "disk.restores_without_evidence");
+  if (target.get_server().get_shard_status(0).is_recovering()) return;
+  const std::string loss = describe_lost_state(target, seen_states);
+  // The server restarts itself when a peer reports the rollback.
+  const auto is_detected = [&] { return !target.is_running(); };
+  if (loss.empty() || simulation_.run_until(is_detected, kRollbackDetectionTimeout)) return;
+  throw SeedFailure(Outcome::kViolation,
+                    fmt::format("no peer reported the rollback of {}, although {}\n{}",
+                                target.get_address(), loss, cluster_.format_replicas()));
 }
 
 void MembershipFaults::damage_chunks(ServerNode& target) {
@@ -176,9 +245,59 @@ void MembershipFaults::stop_until_replaced(ServerNode& target) {
   dead_node_restart_time_ = simulation_.get_time() + kMaxDeadTime;
 }
 
+// In one partition of `target`, a minority misses some entries, and then all other members stop.
+// Only its refusal to vote keeps `target` from electing an outdated log once it has lost its own.
+void MembershipFaults::leave_only_outdated_peers(const ServerNode& target) {
+  std::vector<std::vector<std::uint32_t>> partitions;
+  for (const proto::GroupPlacement& partition : cluster_.get_newest_map().partitions()) {
+    std::vector<std::uint32_t> peers(partition.servers().begin(), partition.servers().end());
+    if (std::erase(peers, to_underlying(target.get_id())) > 0) partitions.push_back(peers);
+  }
+  if (partitions.empty()) return;
+  std::vector<std::uint32_t> peers = random_.choose_element(partitions);
+  random_.shuffle_elements(peers);
+  const std::size_t outdated_count = peers.size() / 2;
+  const Duration lag = random_.generate_duration({300ms, 800ms});
+
+  for (const std::uint32_t peer : std::span(peers).first(outdated_count)) stop_server(peer, lag);
+  for (ClientNode& client : clients_) client.queue_scenarios(10);
+  simulation_.run_for(lag);
+  for (const std::uint32_t peer : std::span(peers).subspan(outdated_count)) {
+    stop_server(peer, random_.generate_duration({1s, 2s}));
+  }
+  hit_probe<"simulator.disk_lost_with_outdated_peers">();
+}
+
+void MembershipFaults::stop_server(std::uint32_t id, Duration duration) {
+  ServerNode& node = cluster_.get_nodes().at(id - 1);
+  spdlog::info("{} stops", node.get_address());
+  node.crash(CrashKind::kKill);
+  simulation_.schedule_after(duration, [&node] { node.ensure_running(); });
+}
+
+// Flipped bits that the log does not report must be harmless. After a report, the log and the store
+// are discarded and the other files remain, as after server::quarantine_storage.
+void MembershipFaults::damage_log(ServerNode& target) {
+  if (!target.is_running()) return;
+  SimulatedDisk& disk = target.get_disk();
+  disk.schedule_power_loss(0, nullptr);
+  target.crash(CrashKind::kKill);
+  std::vector<std::string> names = disk.list_files();
+  std::erase_if(names, [](const std::string& name) { return !name.starts_with("wal-0"); });
+  int flip_count = 0;
+  do {
+    if (++flip_count > kMaxLogFlipCount) return target.ensure_running();
+    disk.flip_random_bit(random_.choose_element(names));
+  } while (!is_log_damaged(disk, configuration_.server.log));
+
+  hit_probe<"simulator.log_damaged">();
+  ServerNode::Image image{.files = disk.capture_image()};
+  std::erase_if(image.files, [](const auto& file) { return file.first.starts_with("wal-"); });
+  replace_disk(target, image, "the log is damaged", "disk.damaged_logs");
+}
+
 void MembershipFaults::replace_disk(ServerNode& target, const ServerNode::Image& image,
                                     std::string evidence, const std::string& counter_name) {
-  if (!can_lose_data(target)) return;
   spdlog::info("{} restarts on another disk: {}", target.get_address(), counter_name);
   ++counters_[counter_name];
   if (image.files.empty()) hit_probe<"simulator.disk_wiped">();

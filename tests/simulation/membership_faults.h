@@ -26,11 +26,13 @@ class MembershipFaults {
   void remove_dead_server(ServerNode& target);
   // Keeps `target` stopped until its replicas are replaced, or for at most 12 seconds.
   void lose_server(ServerNode& target);
+  // Empties the disk of `target`, or flips bits of its write-ahead log.
   void wipe_disk(ServerNode& target);
   // Restarts `target` on its image of capture_images, with ServerRuntime::old_disk_evidence.
   void restore_disk(ServerNode& target);
   // Restarts `target` on `image` without evidence. A peer that has seen a later state must be
-  // reachable.
+  // reachable. Throws SeedFailure if the rollback loses a state that a peer has seen, and no peer
+  // reports it.
   void roll_back_disk(ServerNode& target, const ServerNode::Image& image);
   void damage_chunks(ServerNode& target);
   // Requests a scrub of every group.
@@ -52,6 +54,10 @@ class MembershipFaults {
   void start_undrain(ServerId server);
   void start_removal(const ServerNode& target);
   void stop_until_replaced(ServerNode& target);
+  void leave_only_outdated_peers(const ServerNode& target);
+  void stop_server(std::uint32_t id, Duration duration);
+  void damage_log(ServerNode& target);
+  // Requires can_lose_data.
   void replace_disk(ServerNode& target, const ServerNode::Image& image, std::string evidence,
                     const std::string& counter_name);
   void update_dead_server(const proto::ClusterMap& map);
