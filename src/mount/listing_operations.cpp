@@ -104,7 +104,7 @@ Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
         current->attributes.link_count == 0 || !node) {
       return fuse_entry_param{.attr = to_minimal_stat(entry)};
     }
-    return upcall.make_entry(current->attributes, *node);
+    return upcall.make_entry(current->attributes, node);
   };
   co_return encode_entries(upcall, *entries, request.max_bytes, fuse_add_direntry_plus, describe);
 }
