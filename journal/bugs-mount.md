@@ -49,5 +49,6 @@
   of an OFD lock might have closed it.
 - **Cause.** The kernel sends `RELEASE` after `close` has returned. Only `flock` allowed for that.
 - **Fix.** Every nonblocking request waits up to 50 ms for a release. A slower one still causes `EAGAIN`:
-  `FLUSH` does not say whether a `close` is the last.
+  `FLUSH` does not say whether a `close` is the last. A requester cannot tell an OFD lock from a process's, so
+  every refusal takes that long: `SqliteTransactionsFromTwoMountsAddUp` went from about 8 s to 13 s (three runs each).
 - **Why tests missed it.** After a `close` they used waiting requests.
