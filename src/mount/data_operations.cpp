@@ -14,6 +14,13 @@ OpenFile& get_open_file(const Upcall& upcall, std::uint64_t descriptor) {
   return upcall.get_state().descriptors.get_open_file(descriptor);
 }
 
+// The writer's groups only decide whether a setgid bit is cleared.
+Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
+  return get_open_file(upcall, descriptor).was_opened_with_setgid()
+             ? upcall.get_context()
+             : upcall.get_context_without_groups();
+}
+
 Task<Reply> read_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
                       std::uint32_t length) {
   auto data = co_await get_open_file(upcall, file.fh)
@@ -25,7 +32,7 @@ Task<Reply> read_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
 Task<Reply> write_file(Upcall upcall, fuse_file_info file, std::uint64_t offset, std::string data) {
   const std::size_t byte_count = data.size();
   const auto status = co_await get_open_file(upcall, file.fh)
-                          .write(upcall.get_context_without_groups(), upcall.get_thread(), offset,
+                          .write(get_write_context(upcall, file.fh), upcall.get_thread(), offset,
                                  std::move(data), file);
   if (!status) co_return status.error();
   co_return WriteReply{byte_count};
@@ -51,7 +58,7 @@ Task<Reply> allocate_range(Upcall upcall, std::uint64_t descriptor, int mode, st
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return Error::kUnsupported;
   File& file = get_open_file(upcall, descriptor).get_file();
-  const Context context = upcall.get_context_without_groups();
+  const Context context = get_write_context(upcall, descriptor);
   Result<void> status;
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) status = co_await file.extend(context, offset + length);
   if (status && (mode & kZeroingModes) != 0) {

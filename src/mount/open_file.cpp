@@ -30,6 +30,7 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const
     : client_(client),
       page_cache_(page_cache),
       id_(file.id),
+      was_opened_with_setgid_((file.mode & S_ISGID) != 0),
       is_writable_((flags & O_ACCMODE) != O_RDONLY),
       uses_direct_io_(should_use_direct_io(file, flags, page_cache.has_direct_mmap())),
       uses_page_cache_(!uses_direct_io_ || (flags & O_ACCMODE) == O_RDWR) {

@@ -26,6 +26,7 @@ class OpenFile {
   void set_cache_flags(fuse_file_info& reply) const;
 
   [[nodiscard]] File& get_file() const { return *file_; }
+  [[nodiscard]] bool was_opened_with_setgid() const { return was_opened_with_setgid_; }
 
   // Each serves an upcall. `request` has the flags that the description has now.
   Task<Result<std::string>> read(Context context, std::uint64_t offset, std::uint32_t length,
@@ -46,6 +47,7 @@ class OpenFile {
   Client& client_;
   PageCache& page_cache_;
   const ObjectId id_;
+  const bool was_opened_with_setgid_;
   const bool is_writable_;
   const bool uses_direct_io_;
   const bool uses_page_cache_;  // For reads and writes, or only for mappings.

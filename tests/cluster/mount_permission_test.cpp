@@ -61,6 +61,15 @@ TEST_F(MountPermissionTest, ChecksOwnerGroupAndOtherBits) {
   run_as(kOther, [&] { EXPECT_EQ(try_open(b / "f", O_RDONLY), EACCES); });
 }
 
+TEST_F(MountPermissionTest, WriteFromOutsideTheGroupClearsSetgidWithoutGroupExecution) {
+  write_text_file(a / "f", "data");
+  set_owner_and_mode(a / "f", 02666);
+  run_as(kMember, [&] { EXPECT_EQ(try_write(open_file(b / "f", O_WRONLY), "x"), 0); });
+  EXPECT_EQ(get_stat(a / "f").st_mode & ALLPERMS, 02666);
+  run_as(kOther, [&] { EXPECT_EQ(try_write(open_file(b / "f", O_WRONLY), "x"), 0); });
+  EXPECT_EQ(get_stat(a / "f").st_mode & ALLPERMS, 0666);
+}
+
 TEST_F(MountPermissionTest, RevokedSearchPermissionAppliesToCachedEntries) {
   fs::create_directory(a / "d");
   write_text_file(a / "d/f", "");

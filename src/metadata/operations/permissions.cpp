@@ -33,9 +33,11 @@ bool has_access(const proto::Credentials& caller, const Attributes& object,
   return (access_mask & ~granted) == 0;
 }
 
-void clear_privilege_bits(Attributes& file) {
+void clear_privilege_bits(const proto::Credentials& caller, Attributes& file) {
   file.mode &= ~std::uint32_t{S_ISUID};
-  if ((file.mode & S_IXGRP) != 0) file.mode &= ~std::uint32_t{S_ISGID};
+  if ((file.mode & S_IXGRP) != 0 || !is_in_group_or_root(caller, file.gid)) {
+    file.mode &= ~std::uint32_t{S_ISGID};
+  }
 }
 
 }  // namespace tetherfs::metadata

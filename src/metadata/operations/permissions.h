@@ -17,7 +17,8 @@ inline constexpr std::uint32_t kModeMask = 07777;
 [[nodiscard]] bool has_access(const proto::Credentials& caller, const Attributes& object,
                               std::uint32_t access_mask);
 
-// Clears the bits that would run a changed file with its owner's or group's privileges.
-void clear_privilege_bits(Attributes& file);
+// Clears the bits that would run a changed file with its owner's or group's privileges. Like Linux,
+// keeps a setgid bit only if the group may not execute the file and `caller` could set that bit.
+void clear_privilege_bits(const proto::Credentials& caller, Attributes& file);
 
 }  // namespace tetherfs::metadata

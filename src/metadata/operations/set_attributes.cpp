@@ -30,12 +30,12 @@ Result<void> check_permissions(const proto::SetAttributesRequest& request,
 
 void change_owner_and_mode(const proto::SetAttributesRequest& request,
                            const proto::Credentials& caller, Object& object) {
-  if (request.has_uid()) object.uid = request.uid();
-  if (request.has_gid()) object.gid = request.gid();
   const bool changes_owner = request.has_uid() || request.has_gid();
   if ((changes_owner && !object.is_directory()) || (request.has_size() && !is_root(caller))) {
-    clear_privilege_bits(object);
+    clear_privilege_bits(caller, object);
   }
+  if (request.has_uid()) object.uid = request.uid();
+  if (request.has_gid()) object.gid = request.gid();
   if (!request.has_mode()) return;
   object.mode = request.mode() & kModeMask;
   if (!is_in_group_or_root(caller, object.gid)) object.mode &= ~std::uint32_t{S_ISGID};

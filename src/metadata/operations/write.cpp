@@ -29,7 +29,8 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
   if (!resized) return resized.error();
 
   state.extents.write(*file, request.extents(), base_offset, mutation.point.index);
-  if (!is_root(mutation.execution.get_caller())) clear_privilege_bits(*file);
+  const proto::Credentials& caller = mutation.execution.get_caller();
+  if (!is_root(caller)) clear_privilege_bits(caller, *file);
   mark_modified(*file, mutation.point.time);
   state.objects.put(*file);
   return make_attributes_reply(*file);

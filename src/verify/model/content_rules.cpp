@@ -19,7 +19,7 @@ const Object* require_file(Step& step, ObjectId id, Via via, std::uint32_t acces
 void set_content(Step& step, const Object& file, Content content) {
   Inode inode = file.inode;
   inode.content = std::move(content);
-  if (!is_superuser(step.user)) clear_privilege_bits(inode);
+  if (!is_superuser(step.user)) clear_privilege_bits(step.user, inode);
   step.tree.set_inode(file, std::move(inode));
 }
 

@@ -35,7 +35,7 @@ void require_time_change(Step& step, const Inode& inode, const calls::SetAttribu
 
 Inode apply_changes(const Credentials& user, Inode inode, const AttributeChanges& changes) {
   const bool is_chown = (changes.uid || changes.gid) && inode.type != ObjectType::kDirectory;
-  if (is_chown || (changes.size && !is_superuser(user))) clear_privilege_bits(inode);
+  if (is_chown || (changes.size && !is_superuser(user))) clear_privilege_bits(user, inode);
   if (changes.size) inode.content.resize(*changes.size);
   inode.uid = changes.uid.value_or(inode.uid);
   inode.gid = changes.gid.value_or(inode.gid);

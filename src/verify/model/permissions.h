@@ -38,8 +38,10 @@ namespace tetherfs::verify {
   return (mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0;
 }
 
-inline void clear_privilege_bits(Inode& inode) {
-  inode.mode &= ~(is_setgid_executable(inode.mode) ? S_ISUID | S_ISGID : S_ISUID);
+inline void clear_privilege_bits(const Credentials& user, Inode& inode) {
+  const bool clears_setgid =
+      is_setgid_executable(inode.mode) || !acts_as_group_member(user, inode.gid);
+  inode.mode &= ~(clears_setgid ? S_ISUID | S_ISGID : S_ISUID);
 }
 
 }  // namespace tetherfs::verify
