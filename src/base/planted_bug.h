@@ -23,6 +23,7 @@ enum class PlantedBug : std::uint8_t {
   kOpenReportIgnored,
   kObservedTimeIgnored,
   kOnlyFirstExtentStored,
+  kKernelCachesDirectories,
 };
 
 #ifdef TETHERFS_PLANTED_BUGS

@@ -30,6 +30,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"open-report-ignored", PlantedBug::kOpenReportIgnored},
       {"observed-time-ignored", PlantedBug::kObservedTimeIgnored},
       {"only-first-extent-stored", PlantedBug::kOnlyFirstExtentStored},
+      {"kernel-caches-directories", PlantedBug::kKernelCachesDirectories},
   };
   return app.add_option("--planted-bug", name, "Enable a bug that the checks must detect")
       ->envname("TETHERFS_PLANTED_BUG")

@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "base/limits.h"
+#include "base/planted_bug.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -58,11 +59,13 @@ struct stat to_stat(const Attributes& attributes) {
 fuse_entry_param to_entry(const Attributes& attributes, FileSystemId file_system) {
   // The kernel fixes the root's generation at 0, and keeps 32 bits of any other.
   const std::uint64_t bits = attributes.id == kRootId ? 0 : to_underlying(file_system);
+  const bool is_cached =
+      is_planted(PlantedBug::kKernelCachesDirectories) && attributes.type == ObjectType::kDirectory;
   return {.ino = to_underlying(attributes.id),
           .generation = static_cast<std::uint32_t>(bits ^ bits >> 32),
           .attr = to_stat(attributes),
           .attr_timeout = 0,
-          .entry_timeout = 0};
+          .entry_timeout = is_cached ? 0.4 : 0};
 }
 
 AttributeChanges to_attribute_changes(const struct stat& values, int fields) {

@@ -42,4 +42,12 @@ if(TETHERFS_PLANTED_BUGS)
                        --orphan-grace-seconds 1)
   add_planted_bug_test(only-first-extent-stored mount publication none)
   add_planted_bug_test(open-report-ignored mount open-orphans none --orphan-grace-seconds 2)
+  add_planted_bug_test(no-lock-fence mount locks pause-mount --lock-lease-seconds 1 --mounts 2)
+  # A lost change usually breaks the next call of its round, before the round is audited again.
+  add_planted_bug_test(no-log-replay mount publication kill-all --expect-violation durability)
+  foreach(scenario deep-path namespace)
+    add_black_box_test(${scenario}_detects_kernel-caches-directories planted --workload mount
+                       --planted-bug kernel-caches-directories --promises ${scenario} --servers 3
+                       --expect-violation linearizability --faults none --duration-seconds 180)
+  endforeach()
 endif()

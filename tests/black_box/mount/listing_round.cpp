@@ -49,6 +49,10 @@ class ListingRound final : public Round {
       if (is_moved_in) caller.rename({origin, target.name}, target);
     }
     for (std::size_t link = 0; link < shape_.link_count; ++link) {
+      if (get_context().stop.stop_requested()) {
+        shape_.link_count = link;
+        return;
+      }
       caller.link({directory, make_name(link % kEntryCount, 0)},
                   {directory, fmt::format("link-{}", link)});
     }

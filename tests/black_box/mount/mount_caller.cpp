@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <cstring>
 #include <thread>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -216,7 +217,14 @@ int MountCaller::rename(const Entry& source, const Entry& target, unsigned flags
   const char* name = flags == RENAME_EXCHANGE    ? "exchange"
                      : flags == RENAME_NOREPLACE ? "rename_noreplace"
                                                  : "rename";
+  bool is_retry = false;
   return make_call(describe_mutation(name, source, target), allowed, [&] {
+    // The kernel accepts a directory's new location only from a lookup outside a rename.
+    if (std::exchange(is_retry, true)) {
+      for (const Entry* entry : {&source, &target}) {
+        faccessat(entry->directory.descriptor.get(), entry->name.c_str(), F_OK, 0);
+      }
+    }
     return renameat2(source.directory.descriptor.get(), source.name.c_str(),
                      target.directory.descriptor.get(), target.name.c_str(), flags);
   });

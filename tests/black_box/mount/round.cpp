@@ -13,13 +13,14 @@ namespace tetherfs::black_box::mount {
 namespace {
 
 // A mutation of unknown outcome may still add or remove an entry.
-void remove_tree(MountCaller& caller, const Entry& entry) {
-  while (caller.rmdir(entry, {ENOENT, ENOTEMPTY}) == ENOTEMPTY) {
+void remove_tree(MountCaller& caller, const Entry& entry, const std::stop_token& stop) {
+  while (!stop.stop_requested() && caller.rmdir(entry, {ENOENT, ENOTEMPTY}) == ENOTEMPTY) {
     const auto directory = caller.open(entry, O_RDONLY | O_DIRECTORY, {ENOENT});
     if (!directory) return;
     for (const DirectoryEntry& child : caller.list(*directory)) {
+      if (stop.stop_requested()) return;
       if (child.type == ObjectType::kDirectory) {
-        remove_tree(caller, {*directory, child.name});
+        remove_tree(caller, {*directory, child.name}, stop);
       } else {
         caller.unlink({*directory, child.name}, {ENOENT});
       }
@@ -40,7 +41,9 @@ Round::Round(const RoundParameters& parameters)
 
 void Round::remove_files(MountCaller& caller) {
   caller.set_expects_moved_directories(true);
-  for (const std::string& name : top_names_) remove_tree(caller, {caller.get_top(), name});
+  for (const std::string& name : top_names_) {
+    remove_tree(caller, {caller.get_top(), name}, get_context().stop);
+  }
 }
 
 std::string Round::make_top_name() {

@@ -55,6 +55,7 @@ class Round {
   virtual void run() = 0;
   // Checks the stored state against the recorded calls. Called repeatedly, on any mount.
   virtual void audit(MountCaller& caller) = 0;
+  // Removes nothing more once the workload is stopped.
   void remove_files(MountCaller& caller);
 
   // Returns the promise that is broken if an audit fails after an earlier one has passed.
