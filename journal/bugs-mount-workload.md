@@ -9,3 +9,23 @@
   difference: the mount sent writes without supplementary groups, so a member lost the bit. It now sends them for a file that was opened with
   setgid. `WriteFromOutsideTheGroupClearsSetgidWithoutGroupExecution` covers both.
 - **Why tests missed it.** The model had the same rule as the servers, and no test with this mode used a real file system as its oracle.
+
+## A directory that another mount had moved could not be renamed
+
+- **Symptom.** The first run of the `namespace` scenario, without any fault, repeated one rename for minutes because it kept getting `ESTALE`.
+  Three calls reproduce it: B stats `queued/job`, A renames it to `running/job`, and B renames that to `done/job`. `mv` hides it by calling `stat` first.
+- **Cause.** The kernel keeps one entry per directory inode. When a lookup finds the directory under another parent, it tries to take the mount's
+  rename lock to move that entry, and fails with `ESTALE` if the lock is taken. A rename between two directories makes its lookups while holding that lock.
+- **Fix.** The daemon remembers the parent under which the kernel caches each directory. If a lookup finds another parent, and `/proc/PID/syscall`
+  shows that the caller is in a rename, it replies with an alias node id, which has no entry to move. These were rejected without being built:
+
+  | Option | Fault |
+  | --- | --- |
+  | Invalidate the old entry | It needs the old parent's lock, which the rename may hold, and an open descriptor keeps the entry |
+  | An alias for every moved directory | A working directory inside it would never learn the new location |
+  | An alias when a thread repeats a lookup | Two calls of `name_to_handle_at` look the same, and would put the alias in a handle |
+
+- **What remains.** Any other lookup of a moved directory still fails while another thread's rename holds the lock. The daemon does not learn of that
+  failure, so the next rename of that directory fails too, until a `stat` succeeds. The workload counts these as `retries_after_ESTALE`.
+- **Why tests missed it.** In the claim tests only the loser's target had moved, and the kernel's one repetition then failed at the source with the
+  expected `ENOENT`. No test passed a directory on from mount to mount. `RenamesADirectoryThatAnotherMountHasMoved` does.

@@ -17,6 +17,10 @@ ObjectId get_directory(const Upcall& upcall, const NodeEntry& entry) {
   return upcall.get_state().nodes.get_object(entry.parent);
 }
 
+void record_directory(const Upcall& upcall, fuse_ino_t node, const NodeEntry& entry) {
+  upcall.get_state().nodes.get_directories().set_entry(node, {entry.parent, entry.name});
+}
+
 // The kernel looks up "." to resolve a file handle, and ".." to reconnect a directory to the root.
 Task<Reply> lookup_by_handle(Upcall upcall, fuse_ino_t node, bool is_parent) {
   Client& client = upcall.get_client();
@@ -34,7 +38,8 @@ Task<Reply> lookup_by_handle(Upcall upcall, fuse_ino_t node, bool is_parent) {
   co_return upcall.make_entry(*attributes);
 }
 
-// Never returns the node of a rename's source for its target. See NodeTable.
+// Never returns the node of a rename's source for its target, nor one that the kernel cannot move
+// to `entry` during a rename. See NodeTable and DirectoryLocations.
 fuse_ino_t choose_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
@@ -44,7 +49,8 @@ fuse_ino_t choose_node(const Upcall& upcall, const NodeEntry& entry, ObjectId ob
   // because only its next lookup can be the target.
   if (thread == kUnknownThread || !existing_node) state.nodes.pin_node(node, entry);
   if (thread == kUnknownThread) return node;
-  if (node == state.threads.start_lookup(thread, get_directory(upcall, entry), entry.name)) {
+  if (node == state.threads.start_lookup(thread, get_directory(upcall, entry), entry.name) ||
+      (state.nodes.get_directories().has_other_parent(node, entry.parent) && is_renaming(thread))) {
     node = state.nodes.add_alias(object);
   }
   state.threads.record_lookup(thread, object, node);
@@ -58,7 +64,9 @@ Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
   const auto attributes = co_await upcall.get_client().lookup(
       upcall.get_context(), get_directory(upcall, entry), entry.name);
   if (!attributes) co_return to_entry_error(attributes.error());
-  co_return upcall.make_entry(*attributes, choose_node(upcall, entry, attributes->id));
+  const fuse_ino_t node = choose_node(upcall, entry, attributes->id);
+  if (attributes->type == ObjectType::kDirectory) record_directory(upcall, node, entry);
+  co_return upcall.make_entry(*attributes, node);
 }
 
 Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
@@ -76,10 +84,11 @@ Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mod
   co_return upcall.make_entry(file->attributes);
 }
 
-Task<Reply> create_directory(Upcall upcall, ObjectId directory, std::string name, mode_t mode) {
-  co_return make_entry_reply(
-      upcall, co_await upcall.get_client().create_directory(
-                  upcall.get_context(), directory, std::move(name), {.mode = mode & ALLPERMS}));
+Task<Reply> create_directory(Upcall upcall, NodeEntry entry, mode_t mode) {
+  const auto directory = co_await upcall.get_client().create_directory(
+      upcall.get_context(), get_directory(upcall, entry), entry.name, {.mode = mode & ALLPERMS});
+  if (directory) record_directory(upcall, to_underlying(directory->id), entry);
+  co_return make_entry_reply(upcall, directory);
 }
 
 Task<Reply> create_symlink(Upcall upcall, ObjectId directory, std::string name,
@@ -138,7 +147,7 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
     Upcall::serve(request, create_node, get_object(request, parent), name, mode, device);
   };
   operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
-    Upcall::serve(request, create_directory, get_object(request, parent), name, mode);
+    Upcall::serve(request, create_directory, NodeEntry{parent, name}, mode);
   };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
                           const char* name) {

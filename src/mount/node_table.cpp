@@ -55,6 +55,7 @@ void NodeTable::remove_references(fuse_ino_t node, std::uint64_t count) {
     if (pinned != pinned_nodes_.end() && pinned->second == node) pinned_nodes_.erase(pinned);
   }
   nodes_.erase(record);
+  directories_.remove_node(node);
   aliases_.erase({get_object(node), node});
   alias_objects_.erase(node);
 }
@@ -62,6 +63,8 @@ void NodeTable::remove_references(fuse_ino_t node, std::uint64_t count) {
 void NodeTable::record_removal(const NodeEntry& entry) { unpin_entry(entry); }
 
 void NodeTable::record_rename(const NodeEntry& source, const NodeEntry& target, bool is_exchange) {
+  directories_.record_rename({source.parent, source.name}, {target.parent, target.name},
+                             is_exchange);
   const auto source_node = unpin_entry(source);
   const auto target_node = unpin_entry(target);
   // The kernel moves its inodes to their new entries, where later lookups must find them.

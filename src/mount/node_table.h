@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/ids.h"
+#include "mount/directory_locations.h"
 #include "mount/fuse.h"
 
 namespace tetherfs::mount {
@@ -41,6 +42,8 @@ class NodeTable {
   // Returns the primary node id and the aliases.
   [[nodiscard]] std::vector<fuse_ino_t> list_nodes(ObjectId object) const;
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
+  // This table reports renames and forgotten nodes to it.
+  [[nodiscard]] DirectoryLocations& get_directories() { return directories_; }
 
   // Returns the node id for a reply that `entry` names `object`, or nothing if that needs a new
   // alias.
@@ -84,6 +87,7 @@ class NodeTable {
   absl::btree_set<std::pair<ObjectId, fuse_ino_t>> aliases_;
   // The node that was last pinned to each entry. Earlier ones keep their pins.
   absl::flat_hash_map<EntryKey, fuse_ino_t> pinned_nodes_;
+  DirectoryLocations directories_;
 };
 
 }  // namespace tetherfs::mount

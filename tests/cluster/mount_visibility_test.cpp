@@ -27,6 +27,27 @@ TEST_F(MountVisibilityTest, FindsNameThatWasJustAbsent) {
   EXPECT_EQ(try_stat(b / "f"), 0);
 }
 
+TEST_F(MountVisibilityTest, RenamesADirectoryThatAnotherMountHasMoved) {
+  for (const char* name : {"queued", "running", "done", "queued/job"})
+    fs::create_directory(b / name);
+  write_text_file(b / "queued/job/output", "data");
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_EQ(try_rename(a / "queued/job", a / "running/job"), 0);
+    ASSERT_EQ(try_rename(b / "running/job", b / "done/job"), 0);
+    ASSERT_EQ(try_rename(a / "done/job", a / "queued/job"), 0);
+  }
+  EXPECT_EQ(read_content(b / "queued/job/output"), "data");
+}
+
+TEST_F(MountVisibilityTest, DescriptorKeepsItsPathThroughRenamesOnItsOwnMount) {
+  for (const char* name : {"queued", "running", "done", "queued/job"})
+    fs::create_directory(a / name);
+  const FileDescriptor job = open_file(a / "queued/job", O_RDONLY);
+  ASSERT_EQ(try_rename(a / "queued/job", a / "running/job"), 0);
+  ASSERT_EQ(try_rename(a / "running/job", a / "done/job"), 0);
+  EXPECT_EQ(fs::read_symlink(fmt::format("/proc/self/fd/{}", job.get())), a / "done/job");
+}
+
 TEST_F(MountVisibilityTest, ReadsAppendedAndOverwrittenBytes) {
   write_text_file(a / "f", "one");
   const FileDescriptor reader = open_file(b / "f", O_RDONLY);
