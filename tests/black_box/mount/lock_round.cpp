@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kIncrementsPerWorker = 10;
+constexpr int kIncrementsPerWorker = 20;
 
 std::string format_counter(int value) { return fmt::format("{:08}", value); }
 
@@ -62,7 +62,7 @@ class LockRound final : public Round {
     worker.random.sleep_up_to(20ms);
     if (caller.set_lock(file, kind_, true, {EIO}) != 0) return false;
     const int value = parse_counter(*caller.read(file)) + 1;
-    worker.random.sleep_up_to(20ms);
+    worker.random.sleep_up_to(100ms);
     bounds_.begin_write();
     if (caller.write(file, format_counter(value), 0, {EIO}) != 0) return false;
     // Unlocking must store the write by itself. The fsync only reports whether it did.
