@@ -35,13 +35,18 @@ std::optional<HeldLock> get_requested_lock(const Operation& operation) {
       operation.call);
 }
 
+// True if `other` makes a request that conflicts with that of `holder`, and returns after the
+// invocation of `holder`.
+bool has_conflicting_request(const Operation& holder, const Operation& other) {
+  const std::optional<HeldLock> request = get_requested_lock(other);
+  return request && holder.invoked_at < other.returned_at &&
+         get_argument_ids(holder.call) == get_argument_ids(other.call) &&
+         rules::blocks_request(*get_requested_lock(holder), *request);
+}
+
 // True if a lock that `holder` was granted could have caused the kWouldBlock of `refused`.
 bool may_block_request(const Operation& holder, const Operation& refused) {
-  const std::optional<HeldLock> request = get_requested_lock(refused);
-  return request && refused.result.has_error(Error::kWouldBlock) &&
-         holder.invoked_at < refused.returned_at &&
-         get_argument_ids(holder.call) == get_argument_ids(refused.call) &&
-         rules::blocks_request(*get_requested_lock(holder), *request);
+  return refused.result.has_error(Error::kWouldBlock) && has_conflicting_request(holder, refused);
 }
 
 // Returns the SetLock operations of which an attempt may have been granted. A refused one counts
@@ -65,13 +70,25 @@ std::vector<const Operation*> list_possible_grants(const History& history) {
   return grants;
 }
 
-// Before set_lock fails, an attempt whose reply was lost may have held the lock until its lease
-// expired. A refusal that such an attempt could have caused shows nothing about the state.
-bool may_be_blocked_by_failed_request(const Operation& operation,
-                                      const std::vector<const Operation*>& possible_grants) {
+// True if a request that conflicts with that of `holder` succeeded, possibly between `refused` and
+// the return of `holder`.
+bool is_free_after_refusal(const History& history, const Operation& holder,
+                           const Operation& refused) {
+  return std::ranges::any_of(history, [&](const Operation& other) {
+    return other.result && refused.invoked_at < other.returned_at &&
+           other.invoked_at < holder.returned_at && has_conflicting_request(holder, other);
+  });
+}
+
+// Before set_lock returns, an attempt whose reply was lost may have held the lock until its lease
+// expired. A refusal that such an attempt could have caused shows nothing about the state. A call
+// that succeeds is assumed to have had one only if its lock was seen to be free again.
+bool may_be_blocked_by_expired_attempt(const History& history, const Operation& operation,
+                                       const std::vector<const Operation*>& possible_grants) {
   return std::ranges::any_of(possible_grants, [&](const Operation* other) {
-    return !other->result && other->returned_at != kNeverReturned &&
-           operation.invoked_at < other->returned_at && may_block_request(*other, operation);
+    return other->returned_at != kNeverReturned && operation.invoked_at < other->returned_at &&
+           may_block_request(*other, operation) &&
+           (!other->result || is_free_after_refusal(history, *other, operation));
   });
 }
 
@@ -86,7 +103,7 @@ History select_significant_operations(const History& history, const CheckOptions
                             is_interrupted_lock_change(operation) ||
                             (is_unavailable && options.unavailable_is_unknown);
     if (is_unknown ? !is_mutation(operation.call) : is_unavailable) continue;
-    if (may_be_blocked_by_failed_request(operation, possible_grants)) continue;
+    if (may_be_blocked_by_expired_attempt(history, operation, possible_grants)) continue;
     selected.push_back(operation);
     if (is_unknown) selected.back().result = Error::kOutcomeUnknown;
   }

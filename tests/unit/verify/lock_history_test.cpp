@@ -95,6 +95,29 @@ TEST_F(LockHistoryTest, RefusedRequestMayBlockOthersOnlyWhileItRunsAndIfLocksExp
   EXPECT_FALSE(is_linearizable_with_expiry());
 }
 
+TEST_F(LockHistoryTest, GrantedRequestMayHaveHeldAnExpiredLockWhileItRan) {
+  const std::size_t granted =
+      recorder_.record_invocation(1, {}, calls::SetLock{kFile, {}, kExclusive});
+  add_lock(2, kShared, Error::kWouldBlock);
+  add_lock(2, kShared);
+  add_lock(2, {});
+  recorder_.record_return(granted, Reply());
+  add_write(1);
+  EXPECT_TRUE(is_linearizable_with_expiry());
+  EXPECT_FALSE(is_linearizable());
+}
+
+TEST_F(LockHistoryTest, HoldersOfOverlappingConflictingRequestsCannotBothWrite) {
+  const std::size_t granted =
+      recorder_.record_invocation(1, {}, calls::SetLock{kFile, {}, kExclusive});
+  add_lock(2, kShared, Error::kWouldBlock);
+  add_lock(2, kShared);
+  recorder_.record_return(granted, Reply());
+  add_write(1);
+  add_write(2);
+  EXPECT_FALSE(is_linearizable_with_expiry());
+}
+
 TEST_F(LockHistoryTest, OverlappingRefusalsWithoutAGrantAreAViolation) {
   const std::size_t refused =
       recorder_.record_invocation(1, {}, calls::SetLock{kFile, {}, kExclusive});
