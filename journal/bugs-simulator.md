@@ -10,3 +10,36 @@ Earlier ones are in [simulator.md](simulator.md). A seed reproduces its bug only
 - **Fix.** A listing first waits for every earlier write, as the removal of a group already did.
 - **Why tests missed it.** No fault delayed a write for as long as a deletion and a snapshot take. It appeared in the first 5,000
   seeds with disk stalls.
+
+## The checker refused a lock that was granted twice
+
+This was a defect of the check, not of the product.
+
+- **Symptom.** A false violation: a request was refused while a conflicting `set_lock` was running, a later one was granted, and then
+  that `set_lock` succeeded and was not fenced.
+- **Cause.** Its first attempt was granted, the reply was lost, the lease and the session expired, and the client sent it again. The
+  checker allowed such an attempt only for a call that failed.
+- **Fix.** A refusal is also excused by a successful call that it overlaps, but only if a conflicting request succeeded before that call
+  returned. Grants and fences are checked as before.
+- **Why tests missed it.** It needs a 2 s session timeout and a client that is cut off inside `set_lock`.
+
+## Histories that the checker could not decide
+
+- **Symptom.** With more faults and short timeouts, 1 history in 300 exhausted 20 million steps, and 1 in 25 took over a million.
+- **Cause.** With about 150 mutations of unknown outcome, a wrong order could pass a target by applying one from thousands of events
+  earlier. And when a choice about one file had to be revised 100 moves later, the search multiplied the alternatives of all other objects.
+- **Fix.** Each window now has four searches: with or without *late* operations, and *focused* on the target's objects or not. A verdict
+  of violation still needs a search that omitted nothing.
+
+Thousands of steps for five of the hardest histories:
+
+| Searches | 38 | 94 | 191 | 527 | 1001694 |
+| --- | --- | --- | --- | --- | --- |
+| Unrestricted only | 19,187 | 8,292 | undecided | 4,829 | undecided |
+| Plus one without late operations | 4,432 | 10,808 | undecided | 10,267 | 230 |
+| Plus a focused one without them | 422 | 13,906 | 269 | 6,903 | 231 |
+| Plus a focused one with them | 228 | 164 | 244 | 542 | 232 |
+
+The first version decided lateness once per attempt, at its deepest state, and so excluded an operation from the positions where it
+belonged. The second scanned the whole order for each candidate, which saved steps and took minutes. Of the generated histories with
+548 unknown outcomes in [history-checker.md](history-checker.md), 16 of 20 are now decided instead of 10.

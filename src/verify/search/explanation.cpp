@@ -67,7 +67,8 @@ std::string format_section(std::string_view title, const History& history,
 std::string explain_target(const History& history, Linearization& linearization) {
   const std::size_t target = linearization.get_target();
   Model& model = linearization.get_model();
-  std::vector<std::size_t> pending = linearization.find_relevant_operations();
+  std::vector<std::size_t> pending =
+      linearization.find_relevant_operations([](std::size_t /*operation*/) { return false; });
   std::erase(pending, target);
   pending.resize(std::min(pending.size(), kMaxListedOperationCount));
   std::ranges::sort(pending);

@@ -52,10 +52,13 @@ void Linearization::undo_move() {
   moves_.pop_back();
 }
 
-std::vector<std::size_t> Linearization::find_relevant_operations() {
+std::vector<std::size_t> Linearization::find_relevant_operations(
+    absl::FunctionRef<bool(std::size_t)> is_omitted) {
   // The most recent operation of unknown outcome is the most likely to have been applied.
   std::vector<std::size_t> pending = get_pending(unfinished_known_);
-  std::ranges::reverse_copy(get_pending(unfinished_unknown_), std::back_inserter(pending));
+  std::vector<std::size_t> unknowns = get_pending(unfinished_unknown_);
+  std::erase_if(unknowns, is_omitted);
+  pending.insert(pending.end(), unknowns.rbegin(), unknowns.rend());
   std::erase(pending, get_target());
   step_count_ += pending.size();
 
@@ -90,6 +93,10 @@ Footprint Linearization::get_footprint(std::size_t operation) const {
 
 bool Linearization::is_unknown(std::size_t operation) const {
   return history_[operation].result.has_error(Error::kOutcomeUnknown);
+}
+
+bool Linearization::is_finished(std::size_t operation) const {
+  return !(is_unknown(operation) ? unfinished_unknown_ : unfinished_known_).contains(operation);
 }
 
 std::uint64_t Linearization::get_hash() const {

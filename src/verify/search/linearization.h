@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "verify/history.h"
 #include "verify/history_checker.h"
@@ -49,14 +50,18 @@ class Linearization {
   void undo_move();
 
   // Returns the pending operations that conflict with the target directly or through each other,
-  // starting with the target. No other operation needs to precede the target.
-  [[nodiscard]] std::vector<std::size_t> find_relevant_operations();
+  // starting with the target. No other operation needs to precede the target. Ignores the
+  // operations of unknown outcome for which `is_omitted` returns true.
+  [[nodiscard]] std::vector<std::size_t> find_relevant_operations(
+      absl::FunctionRef<bool(std::size_t)> is_omitted);
   [[nodiscard]] Footprint get_footprint(std::size_t operation) const;
 
   [[nodiscard]] bool is_complete() const { return target_rank_ == by_return_.size(); }
   [[nodiscard]] std::size_t get_target() const { return by_return_[target_rank_]; }
   [[nodiscard]] std::size_t get_target_rank() const { return target_rank_; }
   [[nodiscard]] bool is_unknown(std::size_t operation) const;
+  [[nodiscard]] bool is_finished(std::size_t operation) const;
+  [[nodiscard]] const History& get_history() const { return history_; }
   [[nodiscard]] const std::vector<Move>& get_moves() const { return moves_; }
   [[nodiscard]] const std::vector<ExecutedStep>& get_trail() const { return trail_; }
   [[nodiscard]] Model& get_model() { return model_; }

@@ -11,8 +11,9 @@ namespace tetherfs::verify {
 // reaches `max_step_count`. In the last two cases it is left at the furthest target reached.
 //
 // Each target is passed by depth-first searches with memoization that revise a suffix of the moves.
-// They differ in the length of that suffix and in how many more operations of unknown outcome they
-// may apply, and share the steps equally. Only a search with neither limit reports a violation.
+// They differ in the length of that suffix, in how many more operations of unknown outcome they may
+// apply, and in which operations they consider. They share the steps, and only a search that met no
+// such limit reports a violation.
 [[nodiscard]] Verdict complete_linearization(Linearization& linearization,
                                              std::uint64_t max_step_count);
 

@@ -110,6 +110,15 @@ TEST(SearchTest, AcceptsLongConcurrentHistories) {
   }
 }
 
+TEST(SearchTest, DecidesHistoriesWithHundredsOfUnknownOutcomes) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    const History history =
+        generate_history({.seed = seed, .operation_count = 5000, .unknown_probability = 0.2});
+    EXPECT_EQ(check_history(history, {.max_step_count = 1'000'000}).verdict, Verdict::kLinearizable)
+        << "seed " << seed;
+  }
+}
+
 // Appends a lookup that finds a name which no call used.
 History generate_history_with_final_violation() {
   History history = generate_history({.operation_count = 3000, .unknown_probability = 0.005});
