@@ -8,7 +8,6 @@
 #include <fmt/format.h>
 
 #include "bench/checks.h"
-#include "runtime/timer.h"
 
 namespace tetherfs::bench {
 namespace {
@@ -17,12 +16,9 @@ constexpr std::size_t kFileDepth = 30;
 constexpr std::size_t kFilesPerUnlinkedFile = 100;
 constexpr std::size_t kContentBytes = 16;
 
-// The preload recycles numbers only if that is possible within these bounds.
-constexpr std::chrono::seconds kMaxGracePeriod{60};
+// The preload recycles numbers in as many partitions as this budget of deletions allows.
 constexpr std::size_t kMinDeletionBudget = std::size_t{1} << 17;
 constexpr std::size_t kFilesPerDeletion = 10;
-
-constexpr std::chrono::milliseconds kCollectionPollInterval{500};
 
 std::span<const SavedHandle> get_share(std::span<const SavedHandle> handles, std::size_t index,
                                        std::size_t share_count) {
@@ -65,7 +61,7 @@ void SavedHandles::preload(ClientPool& pool, const Directory& root) {
   std::erase_if(deleted_files_, [](const SavedHandle& file) { return file.id == ObjectId{}; });
   if (recycles_numbers_) {
     pool.run_pipelined(deleted_files_.size(), [this](Backend& backend, std::size_t index) {
-      return wait_until_collected(backend, deleted_files_[index].id);
+      return space_.wait_until_collected(backend, deleted_files_[index].id);
     });
   }
   pool.run_pipelined(open_files_.size(), [this](Backend& backend, std::size_t index) {
@@ -80,7 +76,7 @@ std::vector<std::uint32_t> SavedHandles::plan_deleted_files() {
   const std::size_t spare_count = space_.get_numbers_per_partition() - get_files_per_partition();
   const std::size_t budget = std::max(kMinDeletionBudget, open_files_.size() / kFilesPerDeletion);
   const std::size_t recycling_partition_count =
-      space_.grace_period > kMaxGracePeriod
+      space_.grace_period > NumberSpace::kMaxAwaitedGracePeriod
           ? 0
           : std::min(space_.partition_count, budget / spare_count);
   recycles_numbers_ = recycling_partition_count > 0;
@@ -131,22 +127,6 @@ Task<void> SavedHandles::create_deleted_file(Backend& backend, std::size_t index
       (co_await create_and_delete_file(backend, location)).value_or(ObjectId{});
 }
 
-Task<void> SavedHandles::wait_until_collected(Backend& backend, ObjectId id) const {
-  Library& library = *backend.get_library();
-  runtime::EventLoop& loop = library.get_loop();
-  // Each new leader waits another period.
-  const runtime::MonotonicTime deadline =
-      loop.get_monotonic_time() + 4 * space_.grace_period + *library.get_context().timeout;
-  while (
-      !(co_await library.get_client().get_attributes(library.get_context(), id, Via::kDescriptor))
-           .has_error(Error::kStale)) {
-    if (loop.get_monotonic_time() > deadline) {
-      throw Violation(describe_handle(id), "the deleted file was not freed");
-    }
-    co_await runtime::sleep_for(loop, kCollectionPollInterval);
-  }
-}
-
 Task<void> SavedHandles::open_files(Backend& backend, std::size_t client_index) const {
   for (const SavedHandle& file : get_open_files(client_index)) {
     backend.get_library()->get_client().retain(file.id);
@@ -182,7 +162,8 @@ std::string SavedHandles::describe_number_space() const {
       "the cluster has {} partitions of 2^{} numbers and a grace period of {} s; format it with "
       "--object-number-bits {} and --orphan-grace-seconds {} or less",
       space_.partition_count, space_.number_bits, space_.grace_period / std::chrono::seconds(1),
-      std::bit_width(get_files_per_partition() + kFileDepth), kMaxGracePeriod.count());
+      std::bit_width(get_files_per_partition() + kFileDepth),
+      NumberSpace::kMaxAwaitedGracePeriod.count());
 }
 
 }  // namespace tetherfs::bench

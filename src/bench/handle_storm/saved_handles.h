@@ -56,7 +56,6 @@ class SavedHandles {
 
   Task<void> create_open_file(Backend& backend, std::size_t index);
   Task<void> create_deleted_file(Backend& backend, std::size_t index, std::uint32_t partition);
-  Task<void> wait_until_collected(Backend& backend, ObjectId id) const;
 
   NumberSpace space_;
   std::size_t client_count_;

@@ -49,6 +49,9 @@ class IdentityReuseWorkload final : public Workload {
                        [this](Backend& backend, std::size_t index) {
                          return create_deleted_file(backend, index);
                        });
+    pool.run_pipelined(
+        state_.stale_ids.get_slot_count(),
+        [this](Backend& backend, std::size_t slot) { return wait_until_free(backend, slot); });
   }
 
   std::unique_ptr<WorkloadClient> create_client(ClientContext& context) override {
@@ -62,14 +65,24 @@ class IdentityReuseWorkload final : public Workload {
     measurement.run_checks("final pass", servers_.size(), [&](Backend& backend, std::size_t index) {
       return try_all_handles(*backend.get_library(), servers_[index], checked_server_count);
     });
+    // The run leaves no partition without a free number.
+    measurement.run_checks(
+        "collection", state_.stale_ids.get_slot_count(),
+        [this](Backend& backend, std::size_t slot) { return wait_until_free(backend, slot); });
+    add_figures(measurement, recycled_count, checked_server_count);
+  }
+
+ private:
+  void add_figures(Measurement& measurement, std::uint64_t recycled_count,
+                   std::uint64_t checked_server_count) const {
     measurement.add_figure("cycles", measurement.get_operation_count("unlink"));
     measurement.add_figure("numbers_recycled", recycled_count);
     measurement.add_figure("stale_checks", state_.stale_check_count.load());
     measurement.add_figure("stale_checks_of_live_numbers", state_.recycled_check_count.load());
-    measurement.add_figure("servers_checked", checked_server_count.load());
+    measurement.add_figure("servers_checked", checked_server_count);
     if (checked_server_count < servers_.size()) {
       measurement.add_warning(fmt::format("only {} of {} servers completed the final pass",
-                                          checked_server_count.load(), servers_.size()));
+                                          checked_server_count, servers_.size()));
     }
     if (recycled_count == 0) {
       measurement.add_warning(fmt::format(
@@ -80,7 +93,15 @@ class IdentityReuseWorkload final : public Workload {
     }
   }
 
- private:
+  Task<void> wait_until_free(Backend& backend, std::size_t slot) const {
+    const auto id = state_.stale_ids.find(slot);
+    const bool is_recycling =
+        state_.stale_ids.get_slot_count() >= space_.get_numbers_per_partition();
+    if (id && is_recycling && space_.grace_period <= NumberSpace::kMaxAwaitedGracePeriod) {
+      co_await space_.wait_until_collected(backend, *id);
+    }
+  }
+
   Task<void> create_deleted_file(Backend& backend, std::size_t index) {
     const Location location{&state_.directories[index % state_.directories.size()],
                             fmt::format("deleted-{}", index)};
