@@ -15,3 +15,10 @@
 
 Not a product bug. The sequential model let `lookup_path` fail with `kNotFound` whenever the final object lost its name during the call, so
 it would have accepted a client that did not look a replaced name up again. It now allows that only for a path that ends in `.` or `..`.
+
+## The documented recovery from `kLockLost` did not work
+
+- **Symptom.** After one expiry, a client of the `locks` checker failed all of its next 34 increments, each under a new lock.
+- **Cause.** The manual said to unlock, lock again and repeat the work. But a `File` that has lost a write repeats that error, as it should.
+- **Fix.** The manual now says to open a new `File`. The checker does so, and reports any failure other than an expiry.
+- **Why tests missed it.** The simulator opens a new `File` for each increment, and the mount's test reopens its descriptor.

@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kDirectoryCount = 16;
 constexpr std::size_t kLevelSize = 4;
 constexpr std::size_t kInitialBytes = 100;
+constexpr std::size_t kFragmentBytes = 12 * kKibibyte;
 constexpr const char* kXattrName = "user.name";
 
 struct EntryName {
@@ -109,11 +110,7 @@ class FileLedger {
                                                     {.content = content.substr(0, kInitialBytes)}));
     if (!created) co_return false;
     const ObjectId id = created->attributes.id;
-    const auto written = co_await expect_success(
-        file, fmt::format("write({} bytes)", file.size - kInitialBytes),
-        client_.write(context_, id, kInitialBytes, content.substr(kInitialBytes), Via::kHandle));
-    if (!written) co_return false;
-    file.attributes = *written;
+    if (!co_await write_content(file, id, content)) co_return false;
     if (!co_await expect_success(file, "set_xattr",
                                  client_.set_xattr(context_, id, kXattrName, file.entry.name,
                                                    XattrCondition::kNone, Via::kHandle))) {
@@ -124,6 +121,22 @@ class FileLedger {
                    client_.rename(context_, temporary.directory, temporary.name,
                                   file.entry.directory, file.entry.name, RenameMode::kNoReplace)))
         .has_value();
+  }
+
+  // Sometimes writes a large file in inline fragments, which the servers later compact into a
+  // chunk.
+  Task<bool> write_content(StoredFile& file, ObjectId id, const std::string& content) {
+    const bool is_fragmented =
+        file.size < kMaxChunkBytes && checker_.get_random().generate_bool(0.3);
+    const std::size_t write_size = is_fragmented ? kFragmentBytes : file.size;
+    for (std::size_t offset = kInitialBytes; offset < file.size; offset += write_size) {
+      const auto written = co_await expect_success(
+          file, fmt::format("write at {}", offset),
+          client_.write(context_, id, offset, content.substr(offset, write_size), Via::kHandle));
+      if (!written) co_return false;
+      file.attributes = *written;
+    }
+    co_return true;
   }
 
   Task<void> verify_file(StoredFile& file) {

@@ -50,10 +50,11 @@ class LockedCounter {
   Task<void> run_worker(std::size_t client_index) {
     Client& client = checker_.get_client(client_index);
     // The file stays open, so taking the lock must drop its cached bytes.
-    const std::unique_ptr<File> file = client.open_file(file_, std::nullopt);
+    std::unique_ptr<File> file = client.open_file(file_, std::nullopt);
     while (checker_.is_running()) {
       if (co_await transcript_.record_call(client_index, "lock", lock_file(client, file_.id))) {
-        co_await increment(client_index, *file);
+        // A File repeats the error of a lost write.
+        if (!co_await increment(client_index, *file)) file = client.open_file(file_, std::nullopt);
       }
       std::ignore =
           co_await transcript_.record_call(client_index, "unlock", unlock_file(client, file_.id));
@@ -62,22 +63,26 @@ class LockedCounter {
   }
 
  private:
-  Task<void> increment(std::size_t client_index, File& file) {
+  Task<bool> increment(std::size_t client_index, File& file) {
     const WallTime start = get_wall_time();
     const std::uint64_t min_value = acknowledged_value_;
     const auto text = co_await transcript_.expect_success(checker_, client_index, "read",
                                                           file.read(context_, 0, kCounterBytes));
-    if (!text) co_return;
+    if (!text) co_return false;
     std::uint64_t value = 0;
     if ((!text->empty() && !absl::SimpleAtoi(*text, &value)) || value < min_value) {
       transcript_.report_violation(checker_, fmt::format("expected at least {}", min_value));
     }
     ++value;
-    if (!co_await file.write(context_, 0, fmt::format("{:{}}", value, kCounterBytes)) ||
-        !co_await transcript_.record_call(client_index, fmt::format("flush of {}", value),
-                                          file.flush(context_))) {
+    const auto stored = co_await transcript_.record_call(
+        client_index, fmt::format("write and flush of {}", value), store_value(file, value));
+    if (!stored) {
+      if (stored.error() != Error::kLockLost &&
+          !checker_.is_permitted_failure(stored.error(), start)) {
+        transcript_.report_violation(checker_, "only an expired lock may fail the write");
+      }
       checker_.add_count("failed_increments");
-      co_return;
+      co_return false;
     }
     // A holder may see its acknowledgement only after its lock has expired and others have written.
     if (!recent_values_.insert(value).second) {
@@ -86,6 +91,13 @@ class LockedCounter {
     if (recent_values_.size() > kMaxRecentValueCount) recent_values_.erase(recent_values_.begin());
     acknowledged_value_ = *recent_values_.rbegin();
     checker_.add_count_since("increments", start);
+    co_return true;
+  }
+
+  Task<Result<void>> store_value(File& file, std::uint64_t value) {
+    const auto buffered =
+        co_await file.write(context_, 0, fmt::format("{:{}}", value, kCounterBytes));
+    co_return buffered ? co_await file.flush(context_) : buffered;
   }
 
   static constexpr std::size_t kMaxRecentValueCount = 100'000;

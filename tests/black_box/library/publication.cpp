@@ -87,11 +87,26 @@ class PublicationChecker {
       std::ignore = co_await file->write(context_, offset, content.substr(offset, part_size));
     }
     if (checker_.get_random().generate_bool(0.5)) file.reset();
-    if (co_await expect_success("rename", client.rename(context_, directory, name, directory_,
-                                                        published.name, RenameMode::kReplace))) {
+    if (co_await expect_success("rename",
+                                rename_with_retry(client, directory, name, published.name))) {
       published.acknowledged_version = version;
       checker_.add_count_since("versions", start);
     }
+  }
+
+  // A timeout may interrupt the flush or the rename. The writes must remain buffered, and
+  // Error::kUnavailable must leave the source name in place.
+  Task<Result<void>> rename_with_retry(Client& client, ObjectId directory, std::string source,
+                                       std::string target) {
+    const Context first_context{.timeout = checker_.get_random().choose_value({2ms, 50ms, 300ms})};
+    const auto first = co_await client.rename(first_context, directory, source, directory_, target,
+                                              RenameMode::kReplace);
+    const bool is_unknown = first.has_error(Error::kOutcomeUnknown);
+    if (!is_unknown && !first.has_error(Error::kUnavailable)) co_return first;
+    checker_.add_count("renames_repeated_after_timeout");
+    const auto second = co_await client.rename(context_, directory, source, directory_, target,
+                                               RenameMode::kReplace);
+    co_return is_unknown&& second.has_error(Error::kNotFound) ? Result<void>() : second;
   }
 
   Task<Result<std::string>> read_content(Client& client, std::string name) {
