@@ -117,3 +117,33 @@ the reply to a prepare whose intent had committed. An older rename waited for th
 claim. The prepare was sent again, still marked as its attempt's only lock, and so waited behind the
 claim. The argument that such a wait is safe assumed that the attempt holds nothing. A prepare now passes
 claims if its attempt already holds that lock. Earlier tests repeated prepares only when nobody waited.
+
+## Probes
+
+The first coverage check was a list of 35 counter names in the simulator, which could only name what a server already reported.
+
+| Option | Drawback |
+| --- | --- |
+| An enum of probes in a header | Each new probe rebuilds every layer |
+| A counter that registers itself on its first hit | A probe that is never hit is unknown, and that is the one that matters |
+| A variable template keyed by a string literal (chosen) | One static constructor per probe |
+
+The first 300 seeds missed three of about 130 probes. A term that is recovered from the store needs a log that stalls across an election
+and then loses power, so some disk stalls now end that way. A chunk whose owner's partition is not in the map needed an id that was never
+issued. The third, an orphan that is collected twice, guards `apply` against a command that no leader proposes, and lost its probe.
+
+## Making a seed cheaper
+
+The goal was half the CPU time of about 0.9 s per seed, and it was missed. The profile is flat: no function exceeds 4%. A seed covers 47
+virtual seconds, in which the servers exchange 90,000 peer batches and apply 11,000 entries, all in production code.
+
+| Change | CPU seconds for seeds 1 to 24, on a loaded machine |
+| --- | --- |
+| None | 23.8 |
+| A binary heap of event ids in place of a B-tree of callbacks, with profile-guided and link-time optimization | 21.0 |
+| Plus huge pages in jemalloc | 20.7 |
+| In their place, no purging in jemalloc | 20.7 |
+
+Only the heap remains; its gain was not measured alone. The two optimized builds took 30 CPU minutes, and commit 9dc0797 has their script.
+Raising the probability of unusual options and overlapping faults in a scratch build found more per CPU second than any of these:
+it found each bug of [bugs-simulator.md](bugs-simulator.md) within 4,000 seeds.
