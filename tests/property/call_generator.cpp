@@ -1,5 +1,6 @@
 #include "property/call_generator.h"
 
+#include <algorithm>
 #include <random>
 
 #include "base/limits.h"

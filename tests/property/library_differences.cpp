@@ -71,7 +71,12 @@ bool is_alternative_error(const Call& call, const Listing& tree, int error) {
     return true;
   if (call.kind == CallKind::kRename) return applies_to_rename(call, tree, error);
   if (error == ENAMETOOLONG) return call.kind == CallKind::kLink && has_long_name(call.target);
-  if (error == EISDIR) return follows_last_symlink(call.kind) && is_directory(tree, call.path);
+  if (error == EISDIR)
+    return (follows_last_symlink(call.kind) || call.kind == CallKind::kUnlink) &&
+           is_directory(tree, call.path);
+  if (error == ENOTDIR)
+    return call.kind == CallKind::kRmdir && tree.contains(call.path) &&
+           !is_directory(tree, call.path);
   if (error == EOPNOTSUPP)
     return has_xattr_name(call.kind) && !call.target.starts_with(kXattrNamespace);
   return error == EINVAL && call.target == kXattrNamespace;

@@ -55,7 +55,7 @@ std::string format_outcome(const Outcome& outcome) {
 void collect_tree(FileSystem& file_system, const std::string& directory, Listing& tree) {
   const Outcome listing = file_system.execute({.kind = CallKind::kList, .path = directory});
   for (const auto& [name, type] : std::get<Listing>(listing.value())) {
-    const std::string path = directory == "." ? name : directory + "/" + name;
+    const std::string path = directory == "." ? name : fmt::format("{}/{}", directory, name);
     tree.emplace(path, type);
     if (type == ObjectType::kDirectory) collect_tree(file_system, path, tree);
   }
@@ -73,6 +73,7 @@ class Comparison {
 
   void apply_call(const Call& call) {
     if (interface_ == Interface::kLibrary && !has_library_equivalent(call, tree_)) return;
+    if (interface_ == Interface::kMount && is_unprivileged_rename_between_links(call)) return;
     const auto [expected, actual] = compare_call(call);
     history_ += fmt::format("  {} -> {}\n", format_call(call), format_outcome(expected));
     ++outcome_counts[expected ? "ok" : format_outcome(expected)];
@@ -100,6 +101,15 @@ class Comparison {
   static inline std::map<std::string, int> outcome_counts;
 
  private:
+  // Linux returns 0 for two names of one file without checking permissions. A mount checks them.
+  bool is_unprivileged_rename_between_links(const Call& call) {
+    if (call.kind != CallKind::kRename || call.user.uid == 0) return false;
+    const Outcome source = local_.execute({.kind = CallKind::kStat, .path = call.path});
+    const Outcome target = local_.execute({.kind = CallKind::kStat, .path = call.target});
+    return source && target && call.path != call.target &&
+           std::get<Attributes>(*source).id == std::get<Attributes>(*target).id;
+  }
+
   std::pair<Outcome, Outcome> compare_call(const Call& call) {
     Outcome expected = local_.execute(call);
     Outcome actual = tested_.execute(call);

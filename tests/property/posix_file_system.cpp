@@ -64,7 +64,7 @@ Outcome read_file(const char* path) {
   std::string content;
   while (true) {
     const Outcome piece = fill_buffer(std::bind_front(read, file.get()));
-    if (!piece) return piece;
+    if (!piece) return tl::unexpected(piece.error());
     if (std::get<std::string>(*piece).empty()) return content;
     content += std::get<std::string>(*piece);
   }

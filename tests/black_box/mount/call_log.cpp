@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include <fmt/format.h>
@@ -76,19 +77,19 @@ std::string CallLog::format_history(std::string_view path) const {
   std::size_t read_count = 0;
   std::size_t mutation_count = 0;
   std::string history;
-  for (auto call = calls_.rbegin(); call != calls_.rend(); ++call) {
-    const CallDescription& description = call->description;
+  for (const Call& call : calls_ | std::views::reverse) {
+    const CallDescription& description = call.description;
     if (!has_related_path(description, path)) continue;
     if (description.is_mutation ? ++mutation_count > kMaxListedMutationCount
                                 : ++read_count > kMaxListedReadCount) {
       continue;
     }
-    const std::chrono::duration<double> start = call->start.time_since_epoch();
+    const std::chrono::duration<double> start = call.start.time_since_epoch();
     history.insert(
-        0, fmt::format(
-               "  {:.3f} [{}, {}] mount {}: {}({}) -> {}\n", start.count(), call->invoked_at,
-               call->returned_at == kNotReturned ? "" : std::to_string(call->returned_at),
-               call->mount, description.name, fmt::join(description.paths, ", "), call->result));
+        0,
+        fmt::format("  {:.3f} [{}, {}] mount {}: {}({}) -> {}\n", start.count(), call.invoked_at,
+                    call.returned_at == kNotReturned ? "" : std::to_string(call.returned_at),
+                    call.mount, description.name, fmt::join(description.paths, ", "), call.result));
   }
   return history;
 }

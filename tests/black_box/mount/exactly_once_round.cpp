@@ -1,6 +1,7 @@
 // Each worker makes calls that would fail or leave a trace if they were applied twice. It creates,
 // links, renames and removes names of its own, and appends numbered lines to a shared file.
 
+#include <algorithm>
 #include <cstdio>
 #include <deque>
 
@@ -53,13 +54,13 @@ class ExactlyOnceRound final : public Round {
   }
 
   void audit(MountCaller& caller) override {
-    std::vector<int> minimums;
-    for (const VersionBounds& bounds : line_counts_) minimums.push_back(bounds.get_minimum());
+    std::vector<int> minimums(line_counts_.size());
+    std::ranges::transform(line_counts_, minimums.begin(), &VersionBounds::get_minimum);
     const std::string content = caller.read_file({caller.get_top(), log_path_});
     std::vector<int> counts(line_counts_.size());
     const std::vector<std::string> lines = absl::StrSplit(content, '\n', absl::SkipEmpty());
     for (const std::string& line : lines) {
-      const auto worker = static_cast<std::size_t>(std::atoi(line.c_str()));
+      const auto worker = static_cast<std::size_t>(parse_leading_number(line));
       if (worker >= counts.size() || line != make_line(worker, ++counts[worker])) {
         get_log().report_violation(
             fmt::format("the line {:.16}... of {} bytes is torn, repeated or out of order", line,

@@ -4,8 +4,8 @@
 // A snapshot round adds hard links until the directory has two pages. A fault may cost such a
 // listing its snapshot, and only the links, which are never renamed, are checked then.
 
+#include <algorithm>
 #include <array>
-#include <cstdio>
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
@@ -29,7 +29,7 @@ struct ListingShape {
 };
 
 std::string make_name(std::size_t entry, int version) {
-  return fmt::format("entry-{}-version-{}", entry, version);
+  return fmt::format("{}-version-{}", entry, version);
 }
 
 class ListingRound final : public Round {
@@ -78,10 +78,10 @@ class ListingRound final : public Round {
     if (shape_.link_count > 0 && get_context().faults.overlaps_fault(start, WallTime::clock::now()))
       return;
     for (const DirectoryEntry& listed : listing) {
-      std::size_t entry = 0;
-      int version = 0;
-      if (std::sscanf(listed.name.c_str(), "entry-%zu-version-%d", &entry, &version) != 2 ||
-          entry >= kEntryCount || listed.id != inodes_[entry]) {
+      const auto entry = static_cast<std::size_t>(parse_leading_number(listed.name));
+      const int version = parse_leading_number(listed.name.substr(listed.name.rfind('-') + 1));
+      if (listed.name != make_name(entry, version) || entry >= kEntryCount ||
+          listed.id != inodes_[entry]) {
         get_log().report_violation("a listing has a wrong entry: " + listed.name, directory_);
       }
       versions[entry].push_back(version);

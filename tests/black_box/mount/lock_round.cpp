@@ -3,7 +3,6 @@
 // during a fault, but its holder must then get EIO.
 
 #include <cerrno>
-#include <cstdlib>
 #include <set>
 
 #include <fmt/format.h>
@@ -51,7 +50,7 @@ class LockRound final : public Round {
 
  private:
   int parse_counter(const std::string& content) {
-    const int value = std::atoi(content.c_str());
+    const int value = parse_leading_number(content);
     if (content != format_counter(value)) get_log().report_violation("the counter is torn", path_);
     return value;
   }

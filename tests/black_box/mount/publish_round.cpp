@@ -1,10 +1,9 @@
 // One mount writes temporary files and renames each over the same name, sometimes before closing
 // it. Readers on all mounts must always find that name, and read one whole, current version.
 
+#include <algorithm>
 #include <array>
-#include <cerrno>
-#include <cstdlib>
-#include <cstring>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -49,7 +48,7 @@ class PublishRound final : public Round {
     const auto content = caller.read_possible_orphan(file);
     if (!content && bounds_.get_maximum() > minimum) return;
     if (!content) get_log().report_violation("the published file is stale", file.path);
-    const int version = std::atoi(content->c_str());
+    const int version = parse_leading_number(*content);
     const std::string expected = make_content(version);
     if (*content != expected) {
       get_log().report_violation(

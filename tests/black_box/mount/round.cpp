@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cerrno>
+#include <charconv>
 #include <latch>
 #include <optional>
 #include <thread>
@@ -29,6 +30,12 @@ void remove_tree(MountCaller& caller, const Entry& entry, const std::stop_token&
 }
 
 }  // namespace
+
+int parse_leading_number(std::string_view text) {
+  int number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
 
 void Random::sleep_up_to(std::chrono::microseconds limit) {
   std::this_thread::sleep_for(std::chrono::microseconds(draw_below(limit.count())));

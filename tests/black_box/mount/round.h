@@ -29,6 +29,10 @@ class Random {
   std::mt19937_64 engine_;
 };
 
+// Returns the decimal number at the start of `text`, or 0. Callers compare `text` with the one that
+// they expect for that number.
+[[nodiscard]] int parse_leading_number(std::string_view text);
+
 struct RoundParameters {
   WorkloadState& state;
   std::string name;  // Unique.
