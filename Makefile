@@ -2,11 +2,11 @@
 JOBS ?= $(shell nproc)
 
 CXX_FILES = $(shell find include src tests -name '*.cpp' -o -name '*.h')
-SHELL_FILES = .ci/run $(shell find examples scripts tests -name '*.sh')
+SHELL_FILES = .ci/run $(shell find examples scripts specs tests -name '*.sh')
 
 # What each CMake preset builds, and the labels of the tests that it runs.
 TARGETS_release = all
-LABELS_release = unit|simulation|cluster
+LABELS_release = unit|simulation|cluster|model
 TARGETS_planted = property_test tetherfs_black_box bench_detection_test tetherfs_simulator
 LABELS_planted = planted
 TARGETS_asan = unit_tests tetherfs_simulator
@@ -17,7 +17,7 @@ PRESET_TESTS = test-release test-planted test-asan test-tsan
 
 # Each step uses JOBS cores by itself.
 .NOTPARALLEL:
-.PHONY: black-box build demo test lint format clean test-packages $(PRESET_TESTS)
+.PHONY: black-box build demo test test-large-models lint format clean test-packages $(PRESET_TESTS)
 
 build:
 	@scripts/install_packages.sh build
@@ -44,6 +44,11 @@ $(PRESET_TESTS): test-%: test-packages
 	cmake --preset $* -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
 	cmake --build build/$* -j $(JOBS) --target $(TARGETS_$*)
 	ctest --test-dir build/$* -j $(JOBS) -L '$(LABELS_$*)' --no-tests=error --output-on-failure
+
+# The SPIN models with larger bounds. Each search takes up to several minutes and gigabytes.
+test-large-models: test-packages
+	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
+	ctest --test-dir build/release/specs -C large -R large_ --no-tests=error --verbose
 
 # clang-tidy needs the compilation database and the generated headers.
 lint: test-packages
