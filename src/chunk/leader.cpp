@@ -107,15 +107,19 @@ Task<Result<void>> Leader::store_and_log(ChunkKey key, proto::WriteChunkRequest&
 }
 
 Task<Result<void>> Leader::delete_chunks(const proto::DeleteChunksRequest& request) {
-  const auto is_foreign = [&](const proto::ChunkId& chunk) {
-    return GroupId{chunk.group()} != replica_.get_group();
+  const auto is_foreign = [&](const proto::OwnedChunk& item) {
+    return GroupId{item.chunk().group()} != replica_.get_group();
   };
-  if (std::cmp_greater(request.chunks_size(), kMaxChunkBatch) ||
-      std::ranges::any_of(request.chunks(), is_foreign)) {
+  if (std::cmp_greater(request.items_size(), kMaxChunkBatch) ||
+      std::ranges::any_of(request.items(), is_foreign)) {
     co_return Error::kInvalidArgument;
   }
   proto::ChunkCommand command;
-  *command.mutable_deleted_chunks() = request.chunks();
+  // A deposed leader may lack a chunk, but then its proposal fails.
+  for (const proto::OwnedChunk& item : request.items()) {
+    const auto record = catalog_.find_chunk(get_key(item.chunk()));
+    if (record && record->owner() == item.owner()) *command.add_deleted_chunks() = item.chunk();
+  }
   const Result<bool> applied = co_await propose(next_key_.term, std::move(command));
   if (!applied) co_return applied.error();
   co_return {};

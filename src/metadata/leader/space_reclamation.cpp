@@ -16,16 +16,16 @@ Task<void> trim_objects(LeaderTerm& term) {
   }
 }
 
-Task<Result<void>> delete_chunks(LeaderTerm& term, const std::vector<proto::ChunkId>& chunks) {
-  proto::Request request = make_request(GroupId{chunks.front().group()});
-  request.mutable_delete_chunks()->mutable_chunks()->Add(chunks.begin(), chunks.end());
+Task<Result<void>> delete_chunks(LeaderTerm& term, const std::vector<proto::OwnedChunk>& chunks) {
+  proto::Request request = make_request(GroupId{chunks.front().chunk().group()});
+  request.mutable_delete_chunks()->mutable_items()->Add(chunks.begin(), chunks.end());
   const auto response =
       co_await term.shard.caller.call(std::move(request), term.shard.make_deadline());
   // A group that does not exist has no chunks.
   if (!response && response.error() != Error::kStale) co_return response.error();
 
   proto::PartitionCommand command;
-  command.mutable_forget_garbage()->mutable_chunks()->Add(chunks.begin(), chunks.end());
+  command.mutable_forget_garbage()->mutable_items()->Add(chunks.begin(), chunks.end());
   if (const auto applied = co_await term.propose(command); !applied) co_return applied.error();
   term.shard.counters.chunks_released += chunks.size();
   co_return {};
@@ -35,10 +35,10 @@ Task<Result<void>> delete_chunks(LeaderTerm& term, const std::vector<proto::Chun
 Task<void> delete_garbage(LeaderTerm& term) {
   std::uint64_t next_group = 0;
   while (true) {
-    const std::vector<proto::ChunkId> chunks = term.state.chunks.list_garbage(next_group);
+    const std::vector<proto::OwnedChunk> chunks = term.state.chunks.list_garbage(next_group);
     if (chunks.empty()) co_return;
     const bool has_more = co_await delete_chunks(term, chunks) && chunks.size() == kMaxChunkBatch;
-    next_group = std::uint64_t{chunks.front().group()} + (has_more ? 0 : 1);
+    next_group = std::uint64_t{chunks.front().chunk().group()} + (has_more ? 0 : 1);
   }
 }
 

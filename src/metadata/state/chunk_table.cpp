@@ -14,6 +14,10 @@ std::string make_use_column(const proto::ChunkId& chunk) {
   return std::string(kChunkUsePrefix) + encode_chunk_id(chunk);
 }
 
+std::string make_garbage_column(const proto::OwnedChunk& item) {
+  return encode_chunk_id(item.chunk()) + make_column({item.owner()});
+}
+
 }  // namespace
 
 proto::ChunkId parse_use_column(std::string_view column) {
@@ -35,7 +39,10 @@ void ChunkTable::set_referenced_bytes(ObjectId owner, const proto::ChunkId& chun
                                       std::uint64_t byte_count) {
   if (byte_count == 0) {
     store_.erase(objects_.get_row(owner), make_use_column(chunk));
-    store_.put(kGarbageRow, encode_chunk_id(chunk), chunk.SerializeAsString());
+    proto::OwnedChunk item;
+    item.set_owner(to_underlying(owner));
+    *item.mutable_chunk() = chunk;
+    store_.put(kGarbageRow, make_garbage_column(item), item.SerializeAsString());
     return;
   }
   proto::ChunkUseRecord use;
@@ -77,20 +84,22 @@ proto::FenceChunksReply ChunkTable::fence(const proto::FenceChunksRequest& reque
   return reply;
 }
 
-std::vector<proto::ChunkId> ChunkTable::list_garbage(std::uint64_t first_group) const {
-  std::vector<proto::ChunkId> chunks;
+std::vector<proto::OwnedChunk> ChunkTable::list_garbage(std::uint64_t first_group) const {
+  std::vector<proto::OwnedChunk> items;
   store_.scan_row(kGarbageRow, make_column({first_group}),
                   [&](std::string_view /*column*/, std::string_view value) {
-                    auto chunk = parse_record<proto::ChunkId>(value);
-                    if (!chunks.empty() && chunk.group() != chunks.front().group()) return false;
-                    chunks.push_back(std::move(chunk));
-                    return chunks.size() < kMaxChunkBatch;
+                    auto item = parse_record<proto::OwnedChunk>(value);
+                    if (!items.empty() && item.chunk().group() != items.front().chunk().group()) {
+                      return false;
+                    }
+                    items.push_back(std::move(item));
+                    return items.size() < kMaxChunkBatch;
                   });
-  return chunks;
+  return items;
 }
 
 void ChunkTable::forget_garbage(const proto::ForgetGarbageCommand& command) {
-  for (const auto& chunk : command.chunks()) store_.erase(kGarbageRow, encode_chunk_id(chunk));
+  for (const auto& item : command.items()) store_.erase(kGarbageRow, make_garbage_column(item));
 }
 
 }  // namespace tetherfs::metadata

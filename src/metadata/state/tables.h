@@ -26,7 +26,7 @@ inline constexpr storage::RowKey kIntentRow{kPartitionTable, 1};   // By log ind
 inline constexpr storage::RowKey kCommitRow{kPartitionTable, 2};   // By attempt term and counter.
 inline constexpr storage::RowKey kOrphanRow{kPartitionTable, 3};   // By log index and object id.
 inline constexpr storage::RowKey kTrimRow{kPartitionTable, 4};     // By object id.
-inline constexpr storage::RowKey kGarbageRow{kPartitionTable, 5};  // By chunk id.
+inline constexpr storage::RowKey kGarbageRow{kPartitionTable, 5};  // By chunk id and owner.
 inline constexpr storage::RowKey kFenceRow{kPartitionTable, 6};    // By chunk group.
 inline constexpr storage::RowKey kWindowRow{kPartitionTable, 7};   // By object id and window.
 

@@ -57,9 +57,13 @@ ChunkCluster::ChunkCluster(std::uint64_t seed, const server::ServerOptions& opti
     restart_server(server);
   }
   run_for(10s);
+  switch_to_new_file("file");
+}
+
+void ChunkCluster::switch_to_new_file(const std::string& name) {
   proto::Mutation mutation;
   mutation.mutable_create()->set_directory(to_underlying(kRootId));
-  mutation.mutable_create()->set_name("file");
+  mutation.mutable_create()->set_name(name);
   mutation.mutable_create()->set_type(to_underlying(ObjectType::kFile));
   file_ = ObjectId{send_mutation(mutation).value().mutation().attributes().id()};
 }

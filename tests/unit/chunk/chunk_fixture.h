@@ -63,6 +63,8 @@ class ChunkCluster {
   // Makes one attempt, as a client.
   Result<proto::Response> call_replica(std::uint32_t server, proto::Request request);
 
+  // Creates the file that later calls use.
+  void switch_to_new_file(const std::string& name);
   // Appends the chunk to the file.
   Result<void> commit_chunk(const proto::ChunkReference& chunk);
   // Writes and commits a chunk, and waits for the remaining copy.

@@ -19,6 +19,18 @@ TEST(ChunkCollectionTest, TruncationFreesTheChunksOnEveryReplica) {
   EXPECT_TRUE(cluster.read_chunk(chunk).has_error(Error::kChunkExpired));
 }
 
+TEST(ChunkCollectionTest, FileCannotFreeTheChunkOfAnotherFile) {
+  ChunkCluster cluster;
+  const std::string data = make_data(kLength);
+  const proto::ChunkReference chunk = cluster.append_chunk(data);
+  cluster.switch_to_new_file("other");
+  ASSERT_TRUE(cluster.commit_chunk(chunk));
+  cluster.truncate_file();
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_counter(1, "chunks_released"), 1);
+  EXPECT_TRUE(cluster.read_chunk(chunk) == data);
+}
+
 TEST(ChunkCollectionTest, DeletedChunkIsUnavailableRatherThanCorruptWithoutALeader) {
   ChunkCluster cluster;
   const proto::ChunkReference chunk = cluster.append_chunk(make_data(kLength));

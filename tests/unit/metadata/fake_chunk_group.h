@@ -44,7 +44,7 @@ class FakeChunkGroup final : public rpc::ChunkClient {
   }
 
   proto::Response delete_chunks(const proto::DeleteChunksRequest& request) {
-    for (const proto::ChunkId& chunk : request.chunks()) chunks.erase(chunk.counter());
+    for (const proto::OwnedChunk& item : request.items()) chunks.erase(item.chunk().counter());
     return {};
   }
 
