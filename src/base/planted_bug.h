@@ -19,6 +19,7 @@ enum class PlantedBug : std::uint8_t {
   kVoteAfterDataLoss,
   kNoReadBarrier,
   kNoLogReplay,
+  kLogEndsAtDamage,
   kNoListingSnapshot,
   kOpenReportIgnored,
   kObservedTimeIgnored,

@@ -25,6 +25,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"chunk-acknowledged-before-sync", PlantedBug::kChunkAcknowledgedBeforeSync},
       {"vote-after-data-loss", PlantedBug::kVoteAfterDataLoss},
       {"no-read-barrier", PlantedBug::kNoReadBarrier},
+      {"log-ends-at-damage", PlantedBug::kLogEndsAtDamage},
       {"no-log-replay", PlantedBug::kNoLogReplay},
       {"no-listing-snapshot", PlantedBug::kNoListingSnapshot},
       {"open-report-ignored", PlantedBug::kOpenReportIgnored},

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <iterator>
 
-#include "base/check.h"
 #include "base/limits.h"
 
 namespace tetherfs::storage {
@@ -15,8 +14,6 @@ using Group = LogCatalog::Group;
 constexpr std::uint64_t kMaxRunBytes = 128 * kKibibyte;
 
 void append_entry(Group& group, LogIndex index, SegmentNumber segment, ByteRange frame) {
-  check(group.base.index < index && index <= group.last_index + 1,
-        "an appended entry follows the compacted prefix and leaves no gap");
   if (index == group.base.index + 1) group.runs.clear();
   while (!group.runs.empty() && group.runs.back().first_index >= index) group.runs.pop_back();
   group.last_index = index;
@@ -38,7 +35,6 @@ void reset_log(Group& group, LogPosition base) {
 }
 
 void compact_log(Group& group, LogPosition base) {
-  check(base.index <= group.last_index, "a compaction does not go beyond the last entry");
   if (base.index <= group.base.index) return;
   group.base = base;
   while (!group.runs.empty() && group.get_last_index(group.runs.begin()) <= base.index) {
@@ -53,9 +49,11 @@ LogIndex Group::get_last_index(const std::deque<Run>::const_iterator& run) const
   return next_run == runs.end() ? last_index : next_run->first_index - 1;
 }
 
-void LogCatalog::load_checkpoint(const proto::WalCheckpoint& checkpoint) {
+bool LogCatalog::load_checkpoint(const proto::WalCheckpoint& checkpoint) {
   for (const proto::WalGroupCheckpoint& saved : checkpoint.groups()) {
-    Group& group = groups_[GroupId{saved.group()}];
+    const GroupId id{saved.group()};
+    if (groups_.contains(id) || saved.last_index() < saved.base_index()) return false;
+    Group& group = groups_[id];
     group.hard_state = {saved.term(), saved.vote(), saved.extra()};
     group.base = {saved.base_index(), saved.base_term()};
     group.last_index = saved.last_index();
@@ -63,6 +61,7 @@ void LogCatalog::load_checkpoint(const proto::WalCheckpoint& checkpoint) {
       group.runs.push_back({.first_index = group.base.index + 1, .segment = kUnknownSegment});
     }
   }
+  return true;
 }
 
 void LogCatalog::save_checkpoint(proto::WalCheckpoint& checkpoint) const {
@@ -78,12 +77,16 @@ void LogCatalog::save_checkpoint(proto::WalCheckpoint& checkpoint) const {
   }
 }
 
-void LogCatalog::apply_records(const proto::WalRecords& records, SegmentNumber segment,
-                               ByteRange frame) {
+std::optional<std::string_view> LogCatalog::apply_records(const proto::WalRecords& records,
+                                                          SegmentNumber segment, ByteRange frame) {
   for (const proto::WalRecord& record : records.records()) {
     const GroupId id{record.group()};
     switch (record.type()) {
       case proto::WalRecord::ENTRY:
+        if (record.index() <= groups_[id].base.index ||
+            record.index() - 1 > groups_[id].last_index) {
+          return "an appended entry follows the compacted prefix and leaves no gap";
+        }
         append_entry(groups_[id], record.index(), segment, frame);
         break;
       case proto::WalRecord::HARD_STATE:
@@ -93,15 +96,19 @@ void LogCatalog::apply_records(const proto::WalRecords& records, SegmentNumber s
         reset_log(groups_[id], {record.index(), record.term()});
         break;
       case proto::WalRecord::COMPACT:
+        if (record.index() > groups_[id].last_index) {
+          return "a compaction does not go beyond the last entry";
+        }
         compact_log(groups_[id], {record.index(), record.term()});
         break;
       case proto::WalRecord::REMOVE:
         groups_.erase(id);
         break;
       default:
-        abort_process("a log record has a type of the current format version");
+        return "a log record has a type of the current format version";
     }
   }
+  return std::nullopt;
 }
 
 std::vector<CompactionRequest> LogCatalog::find_entries_up_to(SegmentNumber last_segment) const {

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -40,11 +42,14 @@ class LogCatalog {
     [[nodiscard]] LogIndex get_last_index(const std::deque<Run>::const_iterator& run) const;
   };
 
-  void load_checkpoint(const proto::WalCheckpoint& checkpoint);
+  // Returns false if `checkpoint` repeats a group, or gives one a last index below its base.
+  [[nodiscard]] bool load_checkpoint(const proto::WalCheckpoint& checkpoint);
   void save_checkpoint(proto::WalCheckpoint& checkpoint) const;
 
-  // Stops the process if a record violates a precondition of LogBatch.
-  void apply_records(const proto::WalRecords& records, SegmentNumber segment, ByteRange frame);
+  // Stops at a record that violates a precondition of LogBatch, and returns the violated rule.
+  [[nodiscard]] std::optional<std::string_view> apply_records(const proto::WalRecords& records,
+                                                              SegmentNumber segment,
+                                                              ByteRange frame);
 
   [[nodiscard]] const std::map<GroupId, Group>& get_groups() const { return groups_; }
 

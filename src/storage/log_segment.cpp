@@ -10,6 +10,7 @@
 #include "base/big_endian.h"
 #include "base/damage.h"
 #include "base/limits.h"
+#include "base/planted_bug.h"
 #include "base/probe.h"
 
 namespace tetherfs::storage {
@@ -69,7 +70,9 @@ std::optional<std::uint64_t> decode_header(std::string_view bytes, std::uint64_t
 std::optional<std::string_view> decode_frame(std::string_view bytes, std::uint64_t salt,
                                              std::uint64_t offset) {
   const std::optional<std::uint64_t> body_bytes = decode_header(bytes, salt, offset);
-  if (!body_bytes || get_frame_bytes(*body_bytes) > bytes.size()) return std::nullopt;
+  if (!body_bytes || *body_bytes > bytes.size() || get_frame_bytes(*body_bytes) > bytes.size()) {
+    return std::nullopt;
+  }
   const std::string_view body = bytes.substr(kFrameHeaderBytes, *body_bytes);
   if (read_big_endian(bytes.substr(kBodyChecksumOffset)) != compute_checksum(body, salt, offset)) {
     return std::nullopt;
@@ -138,7 +141,8 @@ void LogSegment::replay_tail(FrameVisitor visitor) {
 
   for (std::uint64_t offset = frames_.end + kSectorBytes; offset < file_bytes_;
        offset += kSectorBytes) {
-    if (decode_header(std::string_view(bytes).substr(offset - frames_.begin), salt_, offset)) {
+    if (decode_header(std::string_view(bytes).substr(offset - frames_.begin), salt_, offset) &&
+        !is_planted(PlantedBug::kLogEndsAtDamage)) {
       throw_damage(frames_.end, fmt::format("a frame fails its checksum, and the frame at offset "
                                             "{} proves that it was synced",
                                             offset));
@@ -185,7 +189,8 @@ void LogSegment::append_frame(std::string_view body, std::uint64_t max_file_byte
 
 // The result is shorter than `range` if the file is.
 std::string LogSegment::read_bytes(ByteRange range) const {
-  std::string bytes(range.end - range.begin, '\0');
+  const std::uint64_t end = std::max(range.begin, std::min(range.end, file_bytes_));
+  std::string bytes(end - range.begin, '\0');
   bytes.resize(file_->read_at(range.begin, bytes));
   return bytes;
 }

@@ -63,11 +63,12 @@ class LogSegment {
   // synced.
   void write_sync_marker();
 
+  [[noreturn]] void throw_damage(std::uint64_t offset, std::string_view cause) const;
+
  private:
   [[nodiscard]] std::string read_bytes(ByteRange range) const;
   std::uint64_t visit_valid_frames(std::string_view bytes, std::uint64_t offset,
                                    FrameVisitor visitor) const;
-  [[noreturn]] void throw_damage(std::uint64_t offset, std::string_view cause) const;
 
   std::unique_ptr<runtime::File> file_;
   std::string path_;

@@ -83,10 +83,15 @@ void SegmentedLog::replay_segments() {
                               disk_.get_path(make_name(kSegmentPrefix, number))));
   };
 
-  catalog_.load_checkpoint(segments_.begin()->second.get_checkpoint());
+  const LogSegment& oldest_segment = segments_.begin()->second;
+  if (!catalog_.load_checkpoint(oldest_segment.get_checkpoint())) {
+    oldest_segment.throw_damage(0, "the checkpoint contradicts itself");
+  }
   for (auto& [number, segment] : segments_) {
     const auto apply_frame = [&](ByteRange frame, const proto::WalRecords& records) {
-      catalog_.apply_records(records, number, frame);
+      if (const auto violated_rule = catalog_.apply_records(records, number, frame)) {
+        segment.throw_damage(frame.begin, fmt::format("expected that {}", *violated_rule));
+      }
     };
     if (number == get_newest_number()) {
       segment.replay_tail(apply_frame);
@@ -161,8 +166,9 @@ void SegmentedLog::append_records(std::string_view encoded_records) {
   check(parsed_records_.ParseFromArray(encoded_records.data(),
                                        static_cast<int>(encoded_records.size())),
         "a LogBatch encodes valid records");
-  catalog_.apply_records(parsed_records_, get_newest_number(),
-                         segment.get_next_frame(encoded_records));
+  const auto violated_rule = catalog_.apply_records(parsed_records_, get_newest_number(),
+                                                    segment.get_next_frame(encoded_records));
+  if (violated_rule) abort_process(*violated_rule);
   segment.append_frame(encoded_records, segment_bytes_);
 }
 

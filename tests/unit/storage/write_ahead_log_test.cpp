@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "storage/log_segment.h"
 #include "tetherfs/result.h"
 #include "unit/storage/log_server.h"
 
@@ -237,6 +238,35 @@ TEST_F(WriteAheadLogTest, MissingMiddleSegmentIsRefused) {
   append_entries(1, 3 * kFramesPerSegment);
   disk.remove_file(get_segment_name(2));
   expect_start_error(2, "missing");
+}
+
+TEST_F(WriteAheadLogTest, FrameThatContradictsTheEarlierOnesIsRefused) {
+  append_entries(1, 1);
+  stop();
+  LogSegment segment(disk, get_segment_name(1));
+  segment.replay_tail([](ByteRange /*frame*/, proto::WalRecords& /*records*/) {});
+  LogBatch batch;
+  batch.append_entry(kGroup, 3, 1, 0, "");
+  segment.append_frame(batch.get_encoded_records(), kOptions.segment_bytes);
+  expect_start_error(1, "leaves no gap");
+}
+
+TEST_F(WriteAheadLogTest, SegmentEndFarBeyondTheFileIsRefused) {
+  stop();
+  proto::WalCheckpoint checkpoint;
+  checkpoint.set_segment_number(2);
+  checkpoint.set_previous_segment_end(std::uint64_t{1} << 60);
+  LogSegment::format_file(disk, get_segment_name(2), 1, checkpoint);
+  expect_start_error(1, "fails its checksum");
+}
+
+TEST_F(WriteAheadLogTest, CheckpointThatEndsBeforeItsBaseIsRefused) {
+  stop();
+  proto::WalCheckpoint checkpoint;
+  checkpoint.set_segment_number(1);
+  checkpoint.add_groups()->set_base_index(1);
+  LogSegment::format_file(disk, get_segment_name(1), 1, checkpoint);
+  expect_start_error(1, "contradicts itself");
 }
 
 TEST_F(WriteAheadLogTest, NewerFormatIsRefused) {
