@@ -1,0 +1,139 @@
+// `tetherfs fsck` on real servers whose replicated state has a planted defect.
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/options.h"
+#include "cluster/cluster_access.h"
+#include "cluster/raw_connection.h"
+#include "metadata/operations/steps.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using metadata::EntryTarget;
+using metadata::Link;
+using testing::UnorderedElementsAreArray;
+
+// The tree /first/file and /second, with the directories in different partitions.
+class FsckDefectTest : public testing::Test {
+ protected:
+  using Defect = std::pair<std::string, ObjectId>;
+
+  FsckDefectTest() {
+    EXPECT_EQ(connection_.send_hello(rpc::Endpoint{ServerId{2}}), "");
+    EXPECT_EQ(run_fsck().exit_status, cli::kExitSuccess);
+  }
+
+  // Commits `step` alone, as a defective coordinator would. The attempt's home partition does not
+  // exist, so no inquiry aborts it.
+  proto::StepResult commit_step(const proto::Step& step) {
+    proto::AttemptId attempt;
+    attempt.set_home(kMaxPartitionCount - 1);
+    attempt.set_counter(++attempt_count_);
+    proto::Request request;
+    request.set_group(to_underlying(get_partition(ObjectId{step.object()})));
+    *request.mutable_prepare()->mutable_attempt() = attempt;
+    *request.mutable_prepare()->mutable_step() = step;
+    const proto::PrepareReply reply = send_until_success(request).prepare();
+    EXPECT_EQ(reply.result().error(), 0);
+
+    *request.mutable_resolve()->mutable_attempt() = attempt;
+    request.mutable_resolve()->mutable_decision()->add_intent_indexes(reply.intent_index());
+    send_until_success(request);
+    return reply.result();
+  }
+
+  void move_link(EntryTarget object, const Link& old_link, const Link& new_link) {
+    proto::EntryState entry;
+    entry.set_target(to_underlying(object.id));
+    commit_step(metadata::make_move_link_step(entry, old_link, new_link));
+  }
+
+  void expect_defects(const std::vector<Defect>& expected_defects) {
+    const CommandResult result = run_fsck();
+    EXPECT_EQ(result.exit_status, cli::kExitFailure) << result;
+    const auto report = nlohmann::json::parse(result.output);
+    EXPECT_EQ(report["state"], "inconsistent");
+    std::vector<Defect> defects;
+    for (const auto& defect : report["defects"]) {
+      defects.emplace_back(defect["kind"],
+                           ObjectId{std::stoull(defect["object"].get<std::string>())});
+    }
+    EXPECT_THAT(defects, UnorderedElementsAreArray(expected_defects)) << result;
+  }
+
+  const TestCluster cluster_;
+  const std::unique_ptr<BlockingClient> client_ = create_client(cluster_);
+  const ObjectId first_ = create_top_directory(*client_, "first", 1);
+  const ObjectId second_ = create_top_directory(*client_, "second", 2);
+  const ObjectId file_ = get_value(client_->create_file(first_, "file")).attributes.id;
+
+ private:
+  [[nodiscard]] CommandResult run_fsck() const {
+    return run_tetherfs({"fsck", "--config", cluster_.get_admin_config(), "--json"});
+  }
+
+  proto::Response send_until_success(const proto::Request& request) {
+    proto::Response response;
+    EXPECT_TRUE(wait_until([&] {
+      response = connection_.send_request(request).value();
+      return response.error() == 0;
+    })) << "error "
+        << response.error();
+    return response;
+  }
+
+  RawConnection connection_{cluster_, load_key(cluster_, get_server_key_path(cluster_, 2))};
+  std::uint64_t attempt_count_ = 0;
+};
+
+// Every entry agrees with its link, so only the walk to the root can find this.
+TEST_F(FsckDefectTest, FindsACycle) {
+  for (const auto& [name, directory, new_parent] :
+       {std::tuple("first", first_, second_), std::tuple("second", second_, first_)}) {
+    const EntryTarget target{directory, ObjectType::kDirectory};
+    commit_step(metadata::make_set_entry_step({kRootId, name}, std::nullopt));
+    commit_step(metadata::make_set_entry_step({new_parent, name}, target));
+    move_link(target, {kRootId, name}, {new_parent, name});
+  }
+  // A cycle is reported once.
+  expect_defects({{"unreachable_directory", first_}});
+}
+
+TEST_F(FsckDefectTest, FindsADanglingEntry) {
+  const ObjectId absent_file = make_object_id(get_partition(first_), 1000);
+  commit_step(metadata::make_set_entry_step({second_, "name"},
+                                            EntryTarget{absent_file, ObjectType::kFile}));
+  expect_defects({{"dangling_entry", absent_file}});
+}
+
+TEST_F(FsckDefectTest, FindsAWrongParentLink) {
+  move_link({file_, ObjectType::kFile}, {first_, "file"}, {second_, "file"});
+  // The entry lacks its link, and the link its entry.
+  expect_defects({{"link_mismatch", file_}, {"link_mismatch", file_}});
+}
+
+TEST_F(FsckDefectTest, FindsAWrongLinkCount) {
+  metadata::Object directory;
+  directory.type = ObjectType::kDirectory;
+  directory.first_link = {first_, "empty"};
+  directory.link_count = 3;
+  const ObjectId id{
+      commit_step(metadata::make_create_directory_step(get_partition(second_), directory))
+          .attributes()
+          .id()};
+  commit_step(metadata::make_set_entry_step(directory.first_link, EntryTarget{id, directory.type}));
+  expect_defects({{"wrong_link_count", id}});
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
