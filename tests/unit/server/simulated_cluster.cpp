@@ -14,10 +14,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::uint32_t kPartitionCount = 3;
 constexpr int kMaxRefusalCount = 100;
 
-proto::ClusterMap make_map() {
-  std::vector<proto::ServerInfo> servers(SimulatedCluster::kInitialServerCount);
+proto::ClusterMap make_map(std::uint32_t server_count) {
+  std::vector<proto::ServerInfo> servers(server_count);
   for (std::uint32_t id = 1; id <= servers.size(); ++id) {
     servers[id - 1].set_id(id);
     servers[id - 1].set_address(SimulatedCluster::get_address(id));
@@ -25,7 +26,7 @@ proto::ClusterMap make_map() {
   proto::FileSystemParameters parameters;
   parameters.set_object_number_bits(kDefaultObjectNumberBits);
   parameters.set_orphan_grace_milliseconds(60'000);
-  return control::make_initial_map(servers, servers.size(), servers.size(), parameters);
+  return control::make_initial_map(servers, server_count, kPartitionCount, parameters);
 }
 
 proto::ClusterMap read_map(runtime::Disk& disk) {
@@ -36,9 +37,10 @@ proto::ClusterMap read_map(runtime::Disk& disk) {
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(std::uint64_t seed, const ServerOptions& options)
+SimulatedCluster::SimulatedCluster(std::uint64_t seed, const ServerOptions& options,
+                                   std::uint32_t server_count)
     : simulation_(seed), options_(options) {
-  for (std::uint32_t id = 1; id <= kInitialServerCount; ++id) create_server(id, make_map());
+  for (std::uint32_t id = 1; id <= server_count; ++id) create_server(id, make_map(server_count));
   simulation_.run_for(5s);
 }
 

@@ -27,13 +27,14 @@ struct Machine {
   std::optional<Server> server;
 };
 
-// Whole simulated servers whose set changes. It starts with servers 1 to 3, and with 3 partitions
-// whose preferred leaders are those servers in order.
+// Whole simulated servers whose set changes. By default it starts with servers 1 to 3, and with 3
+// partitions whose preferred leaders are those servers in order.
 class SimulatedCluster {
  public:
   static constexpr std::uint32_t kInitialServerCount = 3;
 
-  explicit SimulatedCluster(std::uint64_t seed = 1, const ServerOptions& options = {});
+  explicit SimulatedCluster(std::uint64_t seed = 1, const ServerOptions& options = {},
+                            std::uint32_t server_count = kInitialServerCount);
   ~SimulatedCluster();
 
   [[nodiscard]] simulation::Simulation& get_simulation() { return simulation_; }
