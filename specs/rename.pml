@@ -48,6 +48,9 @@ typedef Directory {
   byte committed_parent;  /* The stored link once all decisions are delivered. */
 }
 
+/* What the reads of a rename are for. See leader/cycle_detector.cpp. */
+mtype = { SEARCH, WAIT, WAIT_WITHOUT_LOCKS, COLLECT, CONFIRM }
+
 typedef Rename {
   byte directory;
   byte new_parent;
@@ -56,13 +59,14 @@ typedef Rename {
   /* The requests in flight, with a bit per lock. */
   short prepares;
   byte reads;
+  mtype purpose;
   bool must_restart;     /* A request failed, as with Error::kConflict. */
 
-  /* The LinkMap of link_collector.h. */
+  /* The results of the reads: AncestorSearch::nodes_, or a LinkMap. */
   byte collected_directories;
   byte parents[DIRECTORY_COUNT + 1];
+  byte pending_moves[DIRECTORY_COUNT + 1];  /* 0, or the bit of the rename with an intent. */
   byte link_versions[DIRECTORY_COUNT + 1];
-  bool is_second_collection;
 
   bool is_running;
   bool has_seen_cycle;   /* For no_false_refusal only. */
@@ -75,7 +79,8 @@ byte running_count = RENAME_COUNT;
 byte remaining_faults = MAX_FAULTS;
 
 /* Only within a d_step: backtracking does not restore them. */
-hidden byte loop_index, ancestor, link_count;
+hidden byte loop_index, ancestor, link_count, unvisited_count, visited_directories;
+hidden byte unvisited[DIRECTORY_COUNT + 1], children[DIRECTORY_COUNT + 1];
 
 #define SELF renames[id]
 
@@ -109,8 +114,8 @@ inline observe_tree() {
 #define OTHER_INTENTS ((locks[lock].intents & ~BIT(id)) | locks[lock].ended_intents)
 #define IS_PREPARE ((SELF.prepares & BIT(lock)) != 0)
 #define IS_READ ((SELF.reads & BIT(lock)) != 0)
-/* PrepareRequest.is_only_lock is the opposite. */
-#define HOLDS_LOCKS (IS_READ || !SELF.is_target_local)
+/* LockUse::holds_locks */
+#define HOLDS_LOCKS (IS_READ -> SELF.purpose != WAIT_WITHOUT_LOCKS : !SELF.is_target_local)
 #ifndef REPEATED_PREPARE_WAITS
 #define HOLDS_THIS_LOCK (!HOLDS_LOCKS && (locks[lock].intents & BIT(id)))
 #else
@@ -118,11 +123,8 @@ inline observe_tree() {
 #endif
 #define IS_CLAIMED_BY_OLDER (IS_PREPARE && !HOLDS_THIS_LOCK && (locks[lock].claims & OLDER))
 
-#ifndef VALIDATION_IGNORES_INTENTS
-#define MAY_PROCEED (!IS_CLAIMED_BY_OLDER && OTHER_INTENTS == 0)
-#else
-#define MAY_PROCEED (IS_READ || (!IS_CLAIMED_BY_OLDER && OTHER_INTENTS == 0))
-#endif
+#define MAY_PROCEED \
+  ((IS_READ && SELF.purpose == SEARCH) || (!IS_CLAIMED_BY_OLDER && OTHER_INTENTS == 0))
 #ifndef NO_WAIT_DIE
 #define MUST_DIE (!MAY_PROCEED && HOLDS_LOCKS && (IS_CLAIMED_BY_OLDER || (OTHER_INTENTS & OLDER)))
 #else
@@ -135,18 +137,25 @@ inline end_request() {
   locks[lock].claims = locks[lock].claims & ~BIT(id)
 }
 
-/* LinkCollector::collect continues with each parent that it has not read. The second collection
- * only has to find out whether a link has changed. */
+/* operations/read_links.cpp. LinkCollector::collect continues with each parent that it has not
+ * read. The second collection only has to find out whether a link has changed. */
+#define CHAIN_ENDS (BIT(ROOT) | BIT(SELF.directory))
 inline read_link() {
   if
-  :: SELF.is_second_collection ->
-     SELF.must_restart =
-         SELF.must_restart || SELF.link_versions[lock] != directories[lock].link_version
-  :: else ->
+  :: SELF.purpose == SEARCH ->
+#ifndef VALIDATION_IGNORES_INTENTS
+     SELF.pending_moves[lock] = OTHER_INTENTS;
+#endif
+     SELF.parents[lock] = directories[lock].parent
+  :: SELF.purpose == COLLECT ->
      SELF.collected_directories = SELF.collected_directories | BIT(lock);
      SELF.parents[lock] = directories[lock].parent;
      SELF.link_versions[lock] = directories[lock].link_version;
-     SELF.reads = SELF.reads | (BIT(SELF.parents[lock]) & ~SELF.collected_directories & ~BIT(ROOT))
+     SELF.reads = SELF.reads | (BIT(SELF.parents[lock]) & ~SELF.collected_directories & ~CHAIN_ENDS)
+  :: SELF.purpose == CONFIRM ->
+     SELF.must_restart =
+         SELF.must_restart || SELF.link_versions[lock] != directories[lock].link_version
+  :: else
   fi
 }
 
@@ -187,7 +196,7 @@ end:
   od
 }
 
-/* ---- The home leader: leader/coordinator.cpp and operations/rename.cpp ---- */
+/* ---- The home leader: leader/coordinator.cpp and leader/cycle_detector.cpp ---- */
 
 #define HAS_ALL_REPLIES (SELF.prepares == 0 && SELF.reads == 0)
 
@@ -205,10 +214,87 @@ inline prepare_steps() {
   await_replies()
 }
 
-/* Coordinator::validate_ancestors */
-inline validate_ancestors() {
-  SELF.reads = BIT(SELF.new_parent) & ~BIT(ROOT);
-  await_replies();
+inline read_links(read_purpose, objects) {
+  SELF.purpose = read_purpose;
+  SELF.reads = (objects) & ~CHAIN_ENDS;
+  await_replies()
+}
+
+inline clear_links() {
+  for (loop_index : 0 .. DIRECTORY_COUNT) {
+    SELF.parents[loop_index] = ROOT;
+    SELF.pending_moves[loop_index] = 0;
+    SELF.link_versions[loop_index] = 0
+  }
+  SELF.collected_directories = 0
+}
+
+inline visit_parent(object) {
+  if
+  :: !(visited_directories & BIT(object)) ->
+     visited_directories = visited_directories | BIT(object);
+     children[object] = ancestor;
+     unvisited[unvisited_count] = object;
+     unvisited_count++
+  :: else
+  fi
+}
+
+/* AncestorSearch::traverse_cache */
+inline traverse_possible_parents() {
+  visited_directories = BIT(SELF.new_parent);
+  unvisited[0] = SELF.new_parent;
+  unvisited_count = 1;
+  do
+  :: unvisited_count > 0 ->
+     unvisited_count--;
+     ancestor = unvisited[unvisited_count];
+     if
+     :: !(BIT(ancestor) & CHAIN_ENDS) ->
+        visit_parent(SELF.parents[ancestor]);
+        for (loop_index : 0 .. RENAME_COUNT - 1) {
+          if
+          :: SELF.pending_moves[ancestor] == BIT(loop_index) ->
+             visit_parent(renames[loop_index].new_parent)
+          :: else
+          fi
+        }
+     :: else
+     fi
+  :: else -> break
+  od
+}
+
+/* AncestorSearch::find_route. Its cache lets it read the links in any order. A read that turns out
+ * to be unnecessary has no effect, so this one reads them all. */
+inline find_route() {
+  read_links(SEARCH, BIT(DIRECTORY_COUNT + 1) - 1);
+  d_step {
+    traverse_possible_parents();
+    has_route = (visited_directories & BIT(SELF.directory)) != 0;
+    route = 0;
+    youngest_move = 0;
+    youngest_directory = ROOT;
+    ancestor = SELF.directory;
+    do
+    :: has_route && ancestor != SELF.new_parent ->
+       ancestor = children[ancestor];
+       route = route | BIT(ancestor);
+       if
+       :: SELF.pending_moves[ancestor] > youngest_move ->
+          youngest_move = SELF.pending_moves[ancestor];
+          youngest_directory = ancestor
+       :: else
+       fi
+    :: else -> break
+    od;
+    clear_links()
+  }
+}
+
+/* CycleDetector::check_final_links */
+inline check_final_links() {
+  read_links(COLLECT, route);
   d_step {  /* follow_links */
     ancestor = SELF.new_parent;
     for (link_count : 1 .. DIRECTORY_COUNT) {
@@ -220,14 +306,31 @@ inline validate_ancestors() {
   :: chain_end == ROOT
   :: chain_end == SELF.directory ->
 #ifndef REFUSAL_WITHOUT_CONFIRMATION
-     SELF.is_second_collection = true;
-     SELF.reads = SELF.collected_directories;
-     await_replies();
+     read_links(CONFIRM, SELF.collected_directories);
 #endif
      ASSERT_PROPERTY(no_false_refusal, SELF.has_seen_cycle);
      goto finish
   :: else -> goto restart  /* The links, read at different instants, form a loop. */
   fi
+}
+
+/* CycleDetector::detect_cycle. It may check the final links after any number of waits, which
+ * includes kMaxWaitCount. */
+#ifndef NO_WAIT_DIE
+#define IS_YOUNGEST (youngest_move < BIT(id))
+#else
+#define IS_YOUNGEST false
+#endif
+inline detect_cycle() {
+  do
+  :: find_route();
+     if
+     :: !has_route -> break
+     :: has_route -> check_final_links(); break
+     :: youngest_move != 0 && IS_YOUNGEST -> contended_route = route; goto restart
+     :: youngest_move != 0 && !IS_YOUNGEST -> read_links(WAIT, BIT(youngest_directory))
+     fi
+  od
 }
 
 inline end_attempt() {
@@ -238,38 +341,42 @@ inline end_attempt() {
       locks[loop_index].intents = locks[loop_index].intents & ~BIT(id);
       locks[loop_index].claims = locks[loop_index].claims & ~BIT(id)
     }
-    for (loop_index : 0 .. DIRECTORY_COUNT) {
-      SELF.parents[loop_index] = ROOT;
-      SELF.link_versions[loop_index] = 0
-    }
-    chain_end = ROOT;
-    SELF.prepares = 0;
-    SELF.reads = 0;
-    SELF.collected_directories = 0;
+    clear_links();
+    SELF.purpose = 0;
     SELF.must_restart = false;
-    SELF.is_second_collection = false
+    has_route = false;
+    route = 0;
+    youngest_move = 0;
+    youngest_directory = ROOT;
+    chain_end = ROOT
   }
 }
 
-/* Other renames run for any time wherever this one awaits replies.
- * A restart keeps `id`, the rename's age. */
+/* Coordinator::run. Other renames run for any time wherever this one awaits replies. A restart
+ * keeps `id`, the rename's age. */
 proctype coordinator(byte id) {
-  byte chain_end;
+  bool has_route;
+  byte route, contended_route;  /* A bit per directory. */
+  byte youngest_move, youngest_directory, chain_end;
   atomic {
     d_step { SELF.is_running = true; observe_tree(); skip }
 start_attempt:
 #ifndef VALIDATE_BEFORE_MARK
     prepare_steps();
-    validate_ancestors();
+    detect_cycle();
 #else
-    validate_ancestors();
+    detect_cycle();
     prepare_steps();
 #endif
+    skip;
     d_step { COMMITTED_PARENT(SELF.directory) = SELF.new_parent; observe_tree(); skip }
     goto finish;
 
 restart:
+    skip;
     end_attempt();
+    read_links(WAIT_WITHOUT_LOCKS, contended_route);  /* CycleDetector::wait_for_older_moves */
+    contended_route = 0;
     /* The client may give up. A deadlock of some renames then stops the whole system, instead of
      * being hidden by the endless restarts of another. */
     if
@@ -278,6 +385,7 @@ restart:
     fi;
 
 finish:
+    skip;
     end_attempt();
     SELF.is_running = false;
     SELF.has_seen_cycle = false;
