@@ -114,7 +114,8 @@ void TestRun::run_workload(const std::string& name, const WorkloadContext& conte
         name == "library" ? run_library_workload(context) : run_mount_workload(context);
     for (Violation& violation : report.violations) add_violation(std::move(violation));
     const std::scoped_lock lock(mutex_);
-    for (const auto& [key, count] : report.counts) report_.counts[name + "." + key] = count;
+    for (const auto& [key, count] : report.counts)
+      report_.counts[fmt::format("{}.{}", name, key)] = count;
   });
 }
 

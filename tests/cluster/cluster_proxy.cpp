@@ -1,23 +1,40 @@
 #include "cluster/cluster_proxy.h"
 
+#include <sys/socket.h>
+
 #include <future>
 #include <list>
 #include <map>
 #include <optional>
+#include <stdexcept>
 #include <string>
+#include <system_error>
 #include <utility>
 #include <vector>
 
 #include "cluster/cluster_access.h"
 #include "rpc/envelope.h"
 #include "runtime/asio_event_loop.h"
+#include "runtime/tcp_address.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
+#include "runtime/tcp_stream.h"
 
 namespace tetherfs::cluster_test {
 namespace {
 
 constexpr ShardIndex kMaxShardCount = 8;
+
+// Keeps `tetherfs cluster start` from choosing the port of `address`, but lets a listener bind it.
+runtime::FileDescriptor reserve_port(const std::string& address) {
+  const asio::ip::tcp::endpoint endpoint(asio::ip::address_v4::loopback(),
+                                         runtime::parse_tcp_address(address)->port);
+  runtime::FileDescriptor descriptor = runtime::create_tcp_socket(endpoint);
+  if (bind(descriptor.get(), endpoint.data(), endpoint.size()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot bind " + address);
+  }
+  return descriptor;
+}
 
 }  // namespace
 
@@ -39,6 +56,7 @@ class ClusterProxy::Port {
   ClusterProxy& proxy_;
   int server_;
   std::string address_;
+  runtime::FileDescriptor reservation_ = reserve_port(address_);
   runtime::AsioEventLoop loop_;
   std::list<runtime::TcpNetwork> inbound_networks_;  // One per shard.
   // By the role and server id of the opener.
@@ -137,7 +155,16 @@ void ClusterProxy::Port::open_listener() {
   if (listener_) return;
   std::vector<runtime::TcpNetwork*> shards;
   for (runtime::TcpNetwork& network : inbound_networks_) shards.push_back(&network);
-  listener_.emplace(loop_, address_, std::move(shards));
+  // A child that another thread is spawning may still hold the previous listener.
+  const bool is_open = wait_until([&] {
+    try {
+      listener_.emplace(loop_, address_, shards);
+      return true;
+    } catch (const SetupError&) {
+      return false;
+    }
+  });
+  if (!is_open) throw std::runtime_error("cannot listen on " + address_);
 }
 
 ClusterProxy::ClusterProxy(const TestCluster& cluster) {
