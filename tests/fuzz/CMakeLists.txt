@@ -5,6 +5,10 @@ add_executable(tetherfs_fuzzer EXCLUDE_FROM_ALL ${sources} ../unit/server/simula
 target_link_libraries(tetherfs_fuzzer PRIVATE tetherfs_server tetherfs_simulated_runtime
                       tetherfs_verify)
 target_link_options(tetherfs_fuzzer PRIVATE -fsanitize=fuzzer)
+# FuzzedDataProvider.h comes with the compiler, and clang-tidy has another resource directory.
+execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-resource-dir OUTPUT_VARIABLE resource_directory
+                OUTPUT_STRIP_TRAILING_WHITESPACE)
+target_compile_options(tetherfs_fuzzer PRIVATE -idirafter${resource_directory}/include)
 if(NOT TETHERFS_SANITIZERS MATCHES address)
   return()
 endif()

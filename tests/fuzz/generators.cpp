@@ -34,7 +34,7 @@ void fill_field(Input& input, const FieldValues& likely_values, const FieldDescr
   const Reflection& reflection = *message.GetReflection();
   const auto store = [&]<typename Value>(
                          void (Reflection::*set)(Message*, const FieldDescriptor*, Value) const,
-                         auto add, auto value) {
+                         auto add, const auto& value) {
     (reflection.*(field.is_repeated() ? add : set))(&message, &field, static_cast<Value>(value));
   };
   const auto consume_value = [&] { return consume_field_value(input, likely_values, field); };
