@@ -10,7 +10,7 @@
 namespace tetherfs::black_box::mount {
 namespace {
 
-constexpr std::size_t kMaxListedReadCount = 10;
+constexpr std::size_t kMaxListedReadsPerMount = 4;
 constexpr std::size_t kMaxListedMutationCount = 10;
 
 // Returns whether the paths are equal or one is an ancestor of the other.
@@ -74,14 +74,14 @@ void CallLog::report_violation(std::string_view promise, std::string_view messag
 }
 
 std::string CallLog::format_history(std::string_view path) const {
-  std::size_t read_count = 0;
+  std::map<std::size_t, std::size_t> read_counts;  // By mount.
   std::size_t mutation_count = 0;
   std::string history;
   for (const Call& call : calls_ | std::views::reverse) {
     const CallDescription& description = call.description;
     if (!has_related_path(description, path)) continue;
     if (description.is_mutation ? ++mutation_count > kMaxListedMutationCount
-                                : ++read_count > kMaxListedReadCount) {
+                                : ++read_counts[call.mount] > kMaxListedReadsPerMount) {
       continue;
     }
     const std::chrono::duration<double> start = call.start.time_since_epoch();

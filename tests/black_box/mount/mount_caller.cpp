@@ -46,6 +46,13 @@ CallDescription describe_mutation(std::string name, const Entry& source, const E
           get_partition(source.directory.inode) != get_partition(target.directory.inode)};
 }
 
+std::string describe_bytes(std::string_view bytes) {
+  constexpr std::size_t kMaxShownBytes = 24;
+  if (bytes.size() <= kMaxShownBytes) return verify::quote_bytes(bytes);
+  return fmt::format("{}... of {} bytes", verify::quote_bytes(bytes.substr(0, kMaxShownBytes)),
+                     bytes.size());
+}
+
 void append_entries(std::string_view buffer, std::vector<DirectoryEntry>& entries) {
   while (!buffer.empty()) {
     const auto* entry = reinterpret_cast<const dirent64*>(buffer.data());
@@ -267,7 +274,7 @@ CallResult<std::string> MountCaller::read(const OpenObject& file, AllowedErrors 
     }
   });
   if (error != 0) return tl::unexpected(error);
-  describe_result(verify::quote_bytes(content));
+  describe_result(describe_bytes(content));
   return content;
 }
 
@@ -283,7 +290,7 @@ std::optional<std::string> MountCaller::read_possible_orphan(const OpenObject& f
 
 int MountCaller::write(const OpenObject& file, std::string_view data, off_t offset,
                        AllowedErrors allowed) {
-  return make_call({"write " + verify::quote_bytes(data), {file.path}, true}, allowed, [&] {
+  return make_call({"write " + describe_bytes(data), {file.path}, true}, allowed, [&] {
     errno = ERANGE;  // Stands for a short write.
     return pwrite(file.descriptor.get(), data.data(), data.size(), offset) == std::ssize(data) ? 0
                                                                                                : -1;
