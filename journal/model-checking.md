@@ -24,7 +24,9 @@ some point, drops everything in flight, and requires completion from there.
 fault was ever tried, and the search passed. It showed only because `REPEATED_PREPARE_WAITS` passed too, with exactly the same
 number of states.
 
-Neither model found a bug in the protocol.
+Neither model found a bug in the protocol. The rename model first had the validation that waits at every intent, and a ring of
+4 took 671,213 states. With the search along pending parents, whose reads have any order, that ring was stopped unfinished
+after 13 million states, so the largest ring checked has 3 moves.
 
 ## The fuzzer
 
@@ -36,3 +38,8 @@ Neither model found a bug in the protocol.
 
 Without traced comparisons libFuzzer cannot guess constants, so an input is a list of choices and not a serialized message.
 Messages are filled by reflection, which covers new fields without a change, with ids that earlier replies contained.
+
+Four targets have no planted bug in the tree. Each detected a temporary defect within its number of runs in CI: a large frame
+delivered one byte early, a repeated call id, a handle whose version is not checked, and a short chunk read without a defect.
+`no-generation-check` is not a test of the fuzzer: two seeds detected it, but a third ended in an endless run, apparently
+`resolve_paths` repeating reads that take no virtual time on a single server.

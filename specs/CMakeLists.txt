@@ -23,7 +23,6 @@ add_model_test(rename two_directories correct ${two_directories})
 
 add_model_test(transaction large_two_participants correct LARGE MAX_FAULTS=3)
 add_model_test(transaction large_four_faults correct LARGE PARTICIPANT_COUNT=1 MAX_FAULTS=4)
-add_model_test(rename large_ring correct LARGE RENAME_COUNT=4 DIRECTORY_COUNT=4 MAX_FAULTS=0)
 add_model_test(rename large_ring_faults correct LARGE)
 add_model_test(rename large_moving_chain correct LARGE SCENARIO=MOVING_CHAIN)
 add_model_test(rename large_any_two_moves correct LARGE SCENARIO=ANY_MOVES RENAME_COUNT=2)
