@@ -22,3 +22,14 @@ it would have accepted a client that did not look a replaced name up again. It n
 - **Cause.** The manual said to unlock, lock again and repeat the work. But a `File` that has lost a write repeats that error, as it should.
 - **Fix.** The manual now says to open a new `File`. The checker does so, and reports any failure other than an expiry.
 - **Why tests missed it.** The simulator opens a new `File` for each increment, and the mount's test reopens its descriptor.
+
+## A clock correction outlived the wrong clock
+
+- **Symptom.** After 9 minutes under AddressSanitizer with 3 servers, the `timestamps` checker saw an output 15 s older than its input. The last
+  clock fault had ended 18 s earlier: server 2 was 40 hours ahead for 2.5 s, and had logged a correction of -144,000 s.
+- **Cause.** The correction was an offset that is added to the wall clock. When that clock jumped back, the offset made the server 40 hours slow,
+  so it ignored every timestamp from clients. Only a measurement in which two peers answer within 500 ms replaces the offset. Three network faults
+  followed, on an overloaded machine. That none of the measurements succeeded is inferred, because servers do not log them.
+- **Fix.** A corrected clock advances with the monotonic clock until the next measurement, so a second jump has no effect.
+- **Why tests missed it.** The mount's test keeps its skew constant, and the simulator's model ignores timestamps. With prompt peers the error
+  lasts under 2 s, which the documentation permits after any jump.

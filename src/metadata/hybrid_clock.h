@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/planted_bug.h"
 #include "runtime/event_loop.h"
@@ -25,18 +26,29 @@ class HybridClock {
     if (time > latest_ && time <= get_wall_time() + max_skew_) latest_ = time;
   }
 
-  [[nodiscard]] Timestamp get_wall_time() const { return loop_.get_wall_time() + correction_; }
+  [[nodiscard]] Timestamp get_wall_time() const {
+    return corrected_epoch_ ? *corrected_epoch_ + get_uptime() : loop_.get_wall_time();
+  }
 
-  // Only this makes the clock go back: it forgets times that are now too far ahead.
+  // Only this makes the clock go back: it forgets times that are now too far ahead. After a
+  // nonzero `correction` it follows the monotonic clock, because the wall clock is likely to jump
+  // again, and the next correction needs reachable peers.
   void set_correction(runtime::Duration correction) {
-    correction_ = correction;
+    corrected_epoch_.reset();
+    if (correction != runtime::Duration::zero()) {
+      corrected_epoch_ = loop_.get_wall_time() + correction - get_uptime();
+    }
     if (latest_ > get_wall_time() + max_skew_) latest_ = get_wall_time();
   }
 
  private:
+  [[nodiscard]] runtime::Duration get_uptime() const {
+    return loop_.get_monotonic_time().time_since_epoch();
+  }
+
   runtime::EventLoop& loop_;
   runtime::Duration max_skew_;
-  runtime::Duration correction_{};
+  std::optional<Timestamp> corrected_epoch_;  // The corrected time at monotonic time zero.
   Timestamp latest_;
 };
 

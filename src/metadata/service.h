@@ -57,7 +57,7 @@ class Service {
 
   // Returns the shard's hybrid logical clock, for Response.time.
   [[nodiscard]] virtual Timestamp get_time() = 0;
-  // Sets the amount that the clock adds to the wall time.
+  // Sets the clock to the present wall time plus `correction`.
   virtual void set_clock_correction(runtime::Duration correction) = 0;
   [[nodiscard]] virtual std::map<std::string, std::uint64_t> get_counters() const = 0;
 };

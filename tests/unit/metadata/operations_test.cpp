@@ -187,6 +187,18 @@ TEST_F(OperationsTest, SuccessiveTopLevelDirectoriesAreSpreadOverBothHalvesOfThe
   }
 }
 
+TEST_F(OperationsTest, CorrectedClockStaysRightWhenTheWallClockJumpsBack) {
+  HybridClock clock(process_.get_loop(), std::chrono::minutes(1));
+  const Timestamp true_time = clock.get_wall_time();
+  process_.get_clock().set_wall_offset(std::chrono::hours(40));
+  clock.set_correction(-std::chrono::hours(40));
+  process_.get_clock().set_wall_offset({});
+  const Timestamp input_time = true_time + std::chrono::seconds(1);
+  clock.observe(input_time);
+  EXPECT_EQ(clock.get_wall_time(), true_time);
+  EXPECT_GT(clock.get_time(), input_time);
+}
+
 TEST_F(OperationsTest, ClockFollowsOnlyPlausibleTimestamps) {
   HybridClock clock(process_.get_loop(), std::chrono::minutes(1));
   const Timestamp start_time = clock.get_time();
