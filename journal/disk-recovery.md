@@ -116,6 +116,8 @@ seeds. Half of the disk losses now set that state up, and 21 of the first 100 se
 
 - The quarantined files are not read again, although one flipped byte leaves most of them intact. Chunk files that the surviving
   log does not list are deleted.
-- Nothing fences lost servers that return with their data: together they serve the discarded history until they learn the new map.
+- Lost servers that return with their data cannot affect a recovered group's log ([bugs-review.md](bugs-review.md)). But together they
+  serve the discarded history until they hear of the recovery, by a Raft message or by the new map. Nothing on their disks tells them
+  of it, so only a rule that no majority serves without its absent members would close that gap.
 - `fsck` repairs nothing. Only a dangling entry can be removed.
 - A copy that is restored after a forced recovery has discarded some of its entries belongs to another history. That is not detected.

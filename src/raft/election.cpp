@@ -31,6 +31,11 @@ bool Node::is_current_voter() const {
   return is_voter(membership, id_) && protocol::get_replica_id(membership, id_) == replica_id_;
 }
 
+bool Node::can_campaign() const {
+  return is_current_voter() && !is_recovering() &&
+         log_.get_membership().recovery_term() == get_recovery_term();
+}
+
 void Node::set_yields_elections(bool yields_elections) {
   if (std::exchange(yields_elections_, yields_elections) != yields_elections) {
     election_ticks_ += get_yield_ticks();

@@ -56,6 +56,19 @@ bool Node::is_reachable(ServerId peer) const {
   return peer == id_ || absl::c_linear_search(reachable_peers_, peer);
 }
 
+// Terms do not order the histories on both sides of a forced recovery: the replicas that it dropped
+// may still form a majority of their own membership, and elect a leader in any term.
+bool Node::admit_message(ServerId sender, const proto::RaftMessage& message) {
+  if (message.recovery_term() > get_recovery_term()) {
+    reported_recovery_term_ = message.recovery_term();
+    become_follower(std::nullopt);
+  } else if (message.recovery_term() < get_recovery_term() && !is_recovery_message(message)) {
+    if (is_request(message)) send_refusal(sender);
+    return false;
+  }
+  return is_from_current_peer(sender, message);
+}
+
 // A request may come from a member that this node's log does not list yet.
 bool Node::is_from_current_peer(ServerId sender, const proto::RaftMessage& message) const {
   if (is_recovery_message(message)) return true;
@@ -75,6 +88,7 @@ bool Node::is_from_current_peer(ServerId sender, const proto::RaftMessage& messa
 
 void Node::stamp_message(ServerId receiver, proto::RaftMessage& message) const {
   message.set_term(get_term());
+  message.set_recovery_term(get_recovery_term());
   message.set_sender_replica_id(replica_id_);
   if (is_request(message)) {
     message.set_receiver_replica_id(protocol::get_replica_id(log_.get_membership(), receiver));
@@ -82,9 +96,10 @@ void Node::stamp_message(ServerId receiver, proto::RaftMessage& message) const {
 }
 
 void Node::receive(ServerId sender, proto::RaftMessage message) {
+  if (!admit_message(sender, message)) return;
   if (is_recovery_message(message)) {
     handle_recovery_message(sender, std::move(message));
-  } else if (is_from_current_peer(sender, message) && accept_term(sender, message)) {
+  } else if (accept_term(sender, message)) {
     dispatch(sender, message);
   }
 }
@@ -106,11 +121,16 @@ bool Node::accept_term(ServerId sender, const proto::RaftMessage& message) {
   if (message.term() == get_term()) return true;
   if (is_request(message)) {
     hit_probe<"raft.request_of_old_term_refused">();
-    proto::RaftMessage refusal;
-    refusal.mutable_vote_response();
-    send(sender, std::move(refusal));
+    send_refusal(sender);
   }
   return false;
+}
+
+// The refusal only carries this node's term and recovery term.
+void Node::send_refusal(ServerId receiver) {
+  proto::RaftMessage refusal;
+  refusal.mutable_vote_response();
+  send(receiver, std::move(refusal));
 }
 
 void Node::dispatch(ServerId sender, proto::RaftMessage& message) {

@@ -93,10 +93,11 @@ class Node {
   [[nodiscard]] bool is_reachable(ServerId peer) const;
 
   // False for a request to another replica of this server, for a response from a replica that is
-  // no member, for the candidacy of such a replica while there is a leader, and for all but
-  // recovery messages while is_comparing_logs holds.
-  [[nodiscard]] bool is_from_current_peer(ServerId sender, const proto::RaftMessage& message) const;
-  // Sets the term and the replica ids of `message`.
+  // no member, and for the candidacy of such a replica while there is a leader. False for all but
+  // recovery messages while is_comparing_logs holds, or if `sender` has missed a forced recovery.
+  // A node that learns of one steps down, and does not campaign until its log has that recovery.
+  [[nodiscard]] bool admit_message(ServerId sender, const proto::RaftMessage& message);
+  // Sets the term, the recovery term and the replica ids of `message`.
   void stamp_message(ServerId receiver, proto::RaftMessage& message) const;
 
   // `message` satisfies is_well_formed. Snapshot messages are the driver's and are ignored.
@@ -218,7 +219,9 @@ class Node {
 
   // node.cpp
   [[nodiscard]] LogEnd get_log_end() const { return {log_.get_last_term(), log_.get_last_index()}; }
+  [[nodiscard]] bool is_from_current_peer(ServerId sender, const proto::RaftMessage& message) const;
   bool accept_term(ServerId sender, const proto::RaftMessage& message);
+  void send_refusal(ServerId receiver);
   void dispatch(ServerId sender, proto::RaftMessage& message);
   void set_hard_state(HardState hard_state);
   void append_entry(proto::RaftEntry entry);
@@ -229,7 +232,7 @@ class Node {
 
   // election.cpp
   [[nodiscard]] bool is_current_voter() const;
-  [[nodiscard]] bool can_campaign() const { return is_current_voter() && !is_recovering(); }
+  [[nodiscard]] bool can_campaign() const;
   [[nodiscard]] std::uint32_t get_yield_ticks() const;
   void tick_election();
   void wait_for_other_election();
@@ -240,6 +243,7 @@ class Node {
   void handle_vote_response(ServerId sender, const proto::VoteResponse& response);
 
   // recovery.cpp
+  [[nodiscard]] Term get_recovery_term() const;
   [[nodiscard]] proto::RecoveryResponse describe_log() const;
   [[nodiscard]] proto::RecoveryResponse find_newest_log() const;
   [[nodiscard]] bool is_intact(const proto::Membership& membership, ServerId member) const;
@@ -298,6 +302,7 @@ class Node {
   std::optional<LogComparison> comparison_;
   std::optional<LogEnd> required_log_end_;
   MembershipEpoch committed_epoch_;
+  Term reported_recovery_term_ = 0;  // The highest in a message, if the log lacked that recovery.
 
   // Counts down while there is no leader.
   std::uint32_t election_ticks_ = 0;

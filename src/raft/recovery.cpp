@@ -39,11 +39,15 @@ void Node::start_recovery(std::uint64_t nonce) {
   comparison_ = LogComparison{.nonce = nonce};
 }
 
+Term Node::get_recovery_term() const {
+  return std::max(log_.get_membership().recovery_term(), reported_recovery_term_);
+}
+
 Result<void> Node::force_recovery(proto::Membership membership, std::string command) {
   const Term term = membership.recovery_term();
   if (!is_valid(membership) || membership.voters_size() != 1 || !is_voter(membership, id_) ||
-      protocol::get_replica_id(membership, id_) != replica_id_ || term <= get_term() ||
-      term >= kMaxCounter / 2) {
+      protocol::get_replica_id(membership, id_) != replica_id_ ||
+      term <= std::max(get_term(), get_recovery_term()) || term >= kMaxCounter / 2) {
     return Error::kInvalidArgument;
   }
   const auto is_member_in_sync = [&](ServerId member) { return is_in_sync(member); };

@@ -200,7 +200,7 @@ void GroupReplica::add_member_progress(ServerId member, proto::ReplicaStatus& st
 }
 
 void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
-  if (snapshot_receiver_.is_installing() || !node_.is_from_current_peer(sender, message)) return;
+  if (snapshot_receiver_.is_installing() || !node_.admit_message(sender, message)) return;
   if (message.has_heartbeat_request()) {
     node_.set_chunk_status(state_machine_->get_chunk_status().value_or(raft::ChunkStatus{}));
   }

@@ -64,6 +64,7 @@ class NodeDriver {
             {"commit_index", indexes},
             {"match_index", indexes},
             {"hint_index", indexes},
+            {"recovery_term", {0}},
             {"sender_replica_id", {0}},
             {"receiver_replica_id", {0}},
             {"replica_id", {0}},
@@ -76,7 +77,7 @@ class NodeDriver {
   void deliver_message(ServerId sender) {
     proto::RaftMessage message;
     fill_message(input_, get_likely_values(), message);
-    if (!raft::is_well_formed(message) || !node_.is_from_current_peer(sender, message)) return;
+    if (!raft::is_well_formed(message) || !node_.admit_message(sender, message)) return;
     if (message.has_recovery_response()) awaits_recovery_response_ = false;
     if (!message.has_snapshot_chunk()) return node_.receive(sender, std::move(message));
 

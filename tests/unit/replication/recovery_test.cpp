@@ -11,6 +11,17 @@ using testing::IsEmpty;
 
 constexpr ServerId kServer4{4};
 constexpr ServerId kServer5{5};
+constexpr Term kRecoveryTerm = 1000;
+
+proto::ForceRecoveryRequest make_recovery_request(ServerId survivor,
+                                                  const std::vector<ServerId>& learners,
+                                                  Term term = kRecoveryTerm) {
+  proto::ForceRecoveryRequest request;
+  request.set_epoch(1);
+  *request.mutable_membership() = raft::make_membership({&survivor, 1}, learners);
+  request.mutable_membership()->set_recovery_term(term);
+  return request;
+}
 
 class RecoveryTest : public ClusterTest {
  protected:
@@ -53,11 +64,8 @@ class RecoveryTest : public ClusterTest {
   }
 
   Result<void> force_recovery(ServerId survivor, const std::vector<ServerId>& learners,
-                              Term term = 1000) {
-    proto::ForceRecoveryRequest request;
-    request.set_epoch(1);
-    *request.mutable_membership() = raft::make_membership({&survivor, 1}, learners);
-    request.mutable_membership()->set_recovery_term(term);
+                              Term term = kRecoveryTerm) {
+    const proto::ForceRecoveryRequest request = make_recovery_request(survivor, learners, term);
     const Result<void> status = cluster->get_replica(survivor).force_recovery(request);
     if (status) {
       cluster->follow_forced_recovery(kGroup, request.membership());
@@ -202,6 +210,27 @@ TEST_F(RecoveryTest, ForcedRecoveryDropsDeadVoters) {
   run_for(1s);
   ASSERT_TRUE(force_recovery(kServer3, {}));
   expect_recovery();
+}
+
+// Servers 1 and 2 return with their data before the map reflects the recovery.
+TEST_F(RecoveryTest, DroppedVotersNeitherDeposeTheSurvivorNorKeepServing) {
+  start_cluster();
+  ASSERT_TRUE(cluster->commit_commands(5));
+  run_for(1s);
+  for (const ServerId server : {kServer1, kServer2}) cluster->crash_server(server);
+  run_for(1s);
+  ASSERT_TRUE(cluster->get_replica(kServer3).force_recovery(make_recovery_request(kServer3, {})));
+  ASSERT_TRUE(cluster->commit_commands(5));
+  const std::optional<Term> term = cluster->get_replica(kServer3).get_leader_term();
+
+  for (const ServerId server : {kServer1, kServer2}) cluster->start_server(server);
+  run_for(10s);
+  EXPECT_EQ(cluster->get_replica(kServer3).get_leader_term(), term);
+  for (const ServerId server : {kServer1, kServer2}) {
+    EXPECT_EQ(cluster->get_replica(server).get_leader_term(), std::nullopt);
+  }
+  EXPECT_TRUE(cluster->commit_commands(1));
+  EXPECT_THAT(cluster->get_violations(), IsEmpty());
 }
 
 TEST_F(RecoveryTest, ForcedRecoveryIsRefusedWhileTheGroupServes) {
