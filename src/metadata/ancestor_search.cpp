@@ -12,6 +12,11 @@ namespace {
 
 constexpr std::size_t kMaxNodeCount = 1 << 18;
 
+void complete_all(const std::vector<runtime::Promise<Result<void>>>& completions,
+                  Result<void> status) {
+  for (const auto& completion : completions) completion.set_value(status);
+}
+
 }  // namespace
 
 Task<Result<std::optional<AncestorSearch::Route>>> AncestorSearch::find_route(
@@ -30,9 +35,7 @@ Task<Result<std::optional<AncestorSearch::Route>>> AncestorSearch::find_route(
       enqueue_reads(partition, objects, completions);
     }
     runtime::Timer timeout(loop_);
-    timeout.start_at(deadline, [&completions] {
-      for (const Completion& completion : completions) completion.set_value(Error::kUnavailable);
-    });
+    timeout.start_at(deadline, [&completions] { complete_all(completions, Error::kUnavailable); });
     for (const Completion& completion : completions) {
       const auto status = co_await completion.get_future();
       if (!status) co_return status.error();
@@ -97,7 +100,11 @@ Task<void> AncestorSearch::read_queued_batches(GroupId partition) {
     const Batch batch = std::move(batches.front());
     batches.pop_front();
     const auto status = co_await read_objects(partition, batch.objects);
-    for (const Completion& completion : batch.completions) completion.set_value(status);
+    complete_all(batch.completions, status);
+    // Retries would otherwise add batches faster than they time out.
+    for (; !status && batches.size() > 1; batches.pop_front()) {
+      complete_all(batches.front().completions, status);
+    }
   }
   queued_batches_.erase(partition);
 }
