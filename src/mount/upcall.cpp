@@ -17,21 +17,16 @@ namespace {
 // Sending fails only if the file system is no longer mounted.
 struct ReplySender {
   fuse_req_t request;
-  NodeTable& nodes;
 
   void operator()(EmptyReply /*reply*/) const { fuse_reply_err(request, 0); }
   void operator()(Error error) const { fuse_reply_err(request, to_errno(error)); }
-  void operator()(const fuse_entry_param& entry) const {
-    nodes.add_reference(entry.ino);
-    fuse_reply_entry(request, &entry);
-  }
+  void operator()(const fuse_entry_param& entry) const { fuse_reply_entry(request, &entry); }
   void operator()(const Attributes& attributes) const {
     const struct stat values = to_stat(attributes);
     fuse_reply_attr(request, &values, /*attr_timeout=*/0);
   }
   void operator()(const fuse_file_info& file) const { fuse_reply_open(request, &file); }
   void operator()(const CreateReply& reply) const {
-    nodes.add_reference(reply.entry.ino);
     fuse_reply_create(request, &reply.entry, &reply.file);
   }
   void operator()(const DataReply& reply) const {
@@ -66,8 +61,14 @@ struct ReplySender {
 // Holds nothing if a signal cancelled the upcall.
 using ReplyPromise = runtime::Promise<std::optional<Reply>>;
 
-Task<void> run_handler(Task<Reply> handler, ReplyPromise promise) {
-  promise.set_value(co_await handler);
+Task<void> run_handler(Task<Reply> handler, NodeTable& nodes, ReplyPromise promise) {
+  Reply reply = co_await handler;
+  // The reply is sent in a deferred callback. A FORGET before that must not erase the node.
+  if (const auto* entry = std::get_if<fuse_entry_param>(&reply)) nodes.add_reference(entry->ino);
+  if (const auto* created = std::get_if<CreateReply>(&reply)) {
+    nodes.add_reference(created->entry.ino);
+  }
+  promise.set_value(std::move(reply));
 }
 
 Task<std::optional<Reply>> run_until_cancelled(Upcall upcall, Task<Reply> handler,
@@ -79,7 +80,7 @@ Task<std::optional<Reply>> run_until_cancelled(Upcall upcall, Task<Reply> handle
     scope.cancel_all();
     promise.set_value(std::nullopt);
   });
-  scope.spawn(run_handler(std::move(handler), promise));
+  scope.spawn(run_handler(std::move(handler), upcall.get_state().nodes, promise));
   co_return co_await promise.get_future();
 }
 
@@ -91,7 +92,7 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
       co_await run_until_cancelled(upcall, std::move(handler), cancel_on);
   std::move(answer_at_shutdown).Cancel();
   if (reply) {
-    std::visit(ReplySender{request, upcall.get_state().nodes}, *reply);
+    std::visit(ReplySender{request}, *reply);
   } else {
     fuse_reply_err(request, EINTR);
   }
