@@ -57,7 +57,11 @@ the two. A passing run without that delay shows that syncs are made, but not tha
 
 These machines cannot tear a block, and any sync saves all earlier creates and renames. Those cases remain the simulator's.
 
-## A wrong check
+## Two false violations
 
 The first runs reported that a handle opened a deleted file. The file was still open on that mount, where the daemon allows it on purpose, as a
 local file system does. The check now exempts that mount while the deleting thread holds the file.
+
+The same report returned about once in 20 minutes, a second after the last close. The mount workload shared its descriptor table with the threads
+that start servers and commands, so each new child held the open files until its `exec`, where closing one on a paused mount blocks. The workload's
+threads now have their own table.

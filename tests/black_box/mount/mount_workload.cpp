@@ -129,6 +129,9 @@ void run_until_aborted(const std::function<void()>& function) {
 }
 
 void run_scenarios(WorkloadState& state) {
+  // Otherwise each child of the test would inherit descriptors on the mounts until its exec, which
+  // keeps files and locks open, and then waits for a daemon that is paused or has no servers.
+  check(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0, "close_range failed");
   // The other threads of the process keep their umask.
   check(unshare(CLONE_FS) == 0, "unshare failed");
   umask(022);
