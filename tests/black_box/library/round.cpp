@@ -18,7 +18,9 @@ namespace {
 
 constexpr std::uint32_t kMaxFinalReadBytes = 256 * kKibibyte;
 // Such rounds show how near the test comes to an undecided one.
-constexpr std::uint64_t kLongSearchStepCount = verify::CheckOptions().max_step_count / 100;
+constexpr std::uint64_t kLongSearchStepCount = 200'000;
+constexpr verify::CheckOptions kCheckOptions{
+    .allow_no_space = true, .allow_lock_expiry = true, .max_step_count = 100'000'000};
 
 struct CheckedHistory {
   verify::CheckResult result;
@@ -113,9 +115,8 @@ Task<void> Round::open_all_handles() {
 Task<void> Round::check_history() {
   auto check = [history = recorder_.get_history(), event_times = event_times_,
                 &faults = checker_.get_context().faults] {
-    return CheckedHistory{
-        verify::check_history(history, {.allow_no_space = true, .allow_lock_expiry = true}),
-        count_operations(history, event_times, faults)};
+    return CheckedHistory{verify::check_history(history, kCheckOptions),
+                          count_operations(history, event_times, faults)};
   };
   const auto [result, counts] = co_await storage::run_in_background(
       checker_.get_history_executor(), checker_.get_loop(), std::move(check));
