@@ -31,6 +31,15 @@
   back. The first eviction is gone.
 - **Why tests missed it.** Their stores ended before the `write`, and fsx has one thread.
 
+## A store through a mapping undid an append
+
+- **Symptom.** Found by reading, then reproduced. With one thread storing to byte 0 of a mapping and another calling
+  `fstat`, appended bytes became zeros.
+- **Cause.** The previous fix skipped appends, because the kernel writes a page back only up to its own copy of the size. But
+  a `stat` between the commit and the eviction raises that size.
+- **Fix.** An append is registered too. Its offset is known only from the commit, so write-backs wait for that.
+- **Why tests missed it.** None combined an append, a mapping and a `stat`.
+
 ## A directory rename overtook a slow flush
 
 - **Symptom.** Found by reading. A rename could publish a file with buffered writes, if another client

@@ -75,12 +75,17 @@ Task<Result<std::string>> OpenFile::read(Context context, std::uint64_t offset,
 Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t offset,
                                    std::string data, fuse_file_info request) {
   writers_.add(request.writepage ? 0 : thread);
+  co_await page_cache_.wait_for_appends(id_);
   if (request.writepage) {
     page_cache_.apply_direct_writes(id_, data, offset);
   } else if (uses_direct_io_) {
-    return write_directly(std::move(context), offset, std::move(data), request);
+    co_return co_await write_directly(std::move(context), offset, std::move(data), request);
+  } else if (is_append(request)) {
+    // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
+    // it at `offset`.
+    co_return Error::kUnsupported;
   }
-  return store(std::move(context), offset, std::move(data), request);
+  co_return co_await store(std::move(context), offset, std::move(data), request);
 }
 
 Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
@@ -100,10 +105,14 @@ Task<Result<void>> OpenFile::write_directly(Context context, std::uint64_t offse
                                             fuse_file_info request) {
   const std::size_t length = data.size();
   std::optional<PageCache::DirectWrite> registration;
-  if (!is_append(request) && page_cache_.has_writers(id_)) {
-    registration.emplace(page_cache_, id_, offset, data);
+  if (page_cache_.has_writers(id_)) {
+    // For an append, `offset` is the kernel's copy of the size, which may be out of date.
+    registration.emplace(page_cache_, id_,
+                         is_append(request) ? std::nullopt : std::optional(offset), data);
   }
-  const auto status = co_await store(std::move(context), offset, std::move(data), request);
+  const auto status =
+      co_await (is_append(request) ? append(std::move(context), std::move(data), registration)
+                                   : store(std::move(context), offset, std::move(data), request));
   // Other descriptors must not keep reading the old bytes from the page cache.
   if (page_cache_.has_readers(id_)) {
     co_await page_cache_.evict(id_, offset, is_append(request) ? 0 : length);
@@ -111,14 +120,26 @@ Task<Result<void>> OpenFile::write_directly(Context context, std::uint64_t offse
   co_return status;
 }
 
+Task<Result<void>> OpenFile::append(Context context, std::string data,
+                                    std::optional<PageCache::DirectWrite>& registration) {
+  const std::size_t length = data.size();
+  Result<Attributes> file;
+  if (const auto flushed = co_await file_->flush(context); !flushed) {
+    file = flushed.error();
+  } else {
+    file = co_await client_.write(context, id_, std::nullopt, std::move(data), Via::kDescriptor);
+  }
+  if (!file) {
+    registration.reset();  // The eviction would wait for a write-back, and that for the offset.
+    co_return file.error();
+  }
+  if (registration) registration->set_offset(file->size - length);
+  co_return {};
+}
+
 Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::string data,
                                    fuse_file_info request) {
-  // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
-  // it at `offset`.
-  if (is_append(request) && !uses_direct_io_) co_return Error::kUnsupported;
-  // For an append, `offset` is the kernel's copy of the size, which may be out of date.
-  auto status = co_await (is_append(request) ? file_->append(context, std::move(data))
-                                             : file_->write(context, offset, std::move(data)));
+  auto status = co_await file_->write(context, offset, std::move(data));
   if (status && must_flush(request)) status = co_await file_->flush(context);
   co_return status;
 }

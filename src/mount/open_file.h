@@ -39,6 +39,9 @@ class OpenFile {
  private:
   Task<Result<void>> write_directly(Context context, std::uint64_t offset, std::string data,
                                     fuse_file_info request);
+  // Sets the offset of `registration`, or ends it if the append fails.
+  Task<Result<void>> append(Context context, std::string data,
+                            std::optional<PageCache::DirectWrite>& registration);
   Task<Result<void>> store(Context context, std::uint64_t offset, std::string data,
                            fuse_file_info request);
   [[nodiscard]] bool must_flush(const fuse_file_info& write_request) const;

@@ -19,22 +19,41 @@ void decrement_count(absl::flat_hash_map<ObjectId, std::uint64_t>& counts, Objec
 
 }  // namespace
 
-PageCache::DirectWrite::DirectWrite(PageCache& cache, ObjectId file, std::uint64_t offset,
-                                    std::string data)
+PageCache::DirectWrite::DirectWrite(PageCache& cache, ObjectId file,
+                                    std::optional<std::uint64_t> offset, std::string data)
     : cache_(cache),
       offset_(offset),
       data_(std::move(data)),
       registration_(cache.direct_writes_.emplace(file, this)) {}
 
+PageCache::DirectWrite::~DirectWrite() {
+  cache_.direct_writes_.erase(registration_);
+  if (!offset_) cache_.append_finished_.notify_all();
+}
+
+void PageCache::DirectWrite::set_offset(std::uint64_t offset) {
+  offset_ = offset;
+  cache_.append_finished_.notify_all();
+}
+
 void PageCache::DirectWrite::copy_to(std::string& pages, std::uint64_t offset) const {
-  const std::uint64_t start = std::max(offset, offset_);
-  const std::uint64_t end = std::min(offset + pages.size(), offset_ + data_.size());
-  if (start < end) data_.copy(&pages[start - offset], end - start, start - offset_);
+  if (!offset_) return;
+  const std::uint64_t start = std::max(offset, *offset_);
+  const std::uint64_t end = std::min(offset + pages.size(), *offset_ + data_.size());
+  if (start < end) data_.copy(&pages[start - offset], end - start, start - *offset_);
 }
 
 void PageCache::remove_reader(ObjectId file) { decrement_count(reader_counts_, file); }
 
 void PageCache::remove_writer(ObjectId file) { decrement_count(writer_counts_, file); }
+
+Task<void> PageCache::wait_for_appends(ObjectId file) {
+  const auto has_offsets = [&] {
+    const auto [begin, end] = direct_writes_.equal_range(file);
+    return std::all_of(begin, end, [](const auto& write) { return write.second->has_offset(); });
+  };
+  while (!has_offsets()) co_await append_finished_.wait();
+}
 
 void PageCache::apply_direct_writes(ObjectId file, std::string& pages, std::uint64_t offset) const {
   for (auto [write, end] = direct_writes_.equal_range(file); write != end; ++write) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include <absl/container/flat_hash_map.h>
@@ -23,17 +24,22 @@ class PageCache {
   // from before the write may be modified until then, and the kernel then writes those bytes back.
   class DirectWrite {
    public:
-    DirectWrite(PageCache& cache, ObjectId file, std::uint64_t offset, std::string data);
+    // `offset` is empty for an append, until set_offset.
+    DirectWrite(PageCache& cache, ObjectId file, std::optional<std::uint64_t> offset,
+                std::string data);
     DirectWrite(const DirectWrite&) = delete;
     DirectWrite& operator=(const DirectWrite&) = delete;
-    ~DirectWrite() { cache_.direct_writes_.erase(registration_); }
+    ~DirectWrite();
+
+    [[nodiscard]] bool has_offset() const { return offset_.has_value(); }
+    void set_offset(std::uint64_t offset);
 
     // Copies the bytes that overlap `pages`, which start at `offset`.
     void copy_to(std::string& pages, std::uint64_t offset) const;
 
    private:
     PageCache& cache_;
-    const std::uint64_t offset_;
+    std::optional<std::uint64_t> offset_;
     const std::string data_;
     const std::multimap<ObjectId, const DirectWrite*>::iterator registration_;
   };
@@ -54,7 +60,10 @@ class PageCache {
   void remove_writer(ObjectId file);
   [[nodiscard]] bool has_writers(ObjectId file) const { return writer_counts_.contains(file); }
 
-  // Call for `pages` that the kernel writes back. Adds the bytes of each DirectWrite.
+  // Waits until each DirectWrite of `file` has an offset.
+  Task<void> wait_for_appends(ObjectId file);
+  // Call after wait_for_appends for `pages` that the kernel writes back. Adds the bytes of each
+  // DirectWrite.
   void apply_direct_writes(ObjectId file, std::string& pages, std::uint64_t offset) const;
 
   // Records that no page of the primary node of `file` is older than `change_time`. The record may
@@ -84,6 +93,7 @@ class PageCache {
   absl::flat_hash_map<ObjectId, std::uint64_t> eviction_counts_;
   absl::flat_hash_map<ObjectId, Timestamp> versions_;
   std::multimap<ObjectId, const DirectWrite*> direct_writes_;
+  client::Notifier append_finished_{loop_};
   client::Notifier eviction_finished_{loop_};
   asio::thread_pool threads_{kThreadCount};  // An eviction blocks its thread.
 };

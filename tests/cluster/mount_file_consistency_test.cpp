@@ -255,6 +255,27 @@ TEST_F(MountTest, ConcurrentStoresToAPageDoNotOverwriteAWrite) {
   }
 }
 
+TEST_F(MountTest, ConcurrentStoresAndStatsDoNotOverwriteAnAppend) {
+  std::string expected = "x";
+  write_text_file(a / "f", expected);
+  const FileDescriptor file = open_file(a / "f", O_RDWR);
+  const SharedMapping mapping(file, 1);
+  const std::jthread storer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) mapping.store("x");
+  });
+  // A stat that finds a new size makes the kernel write the modified page back, up to that size.
+  const std::jthread poller([&](const std::stop_token& stop) {
+    for (struct stat attributes{}; !stop.stop_requested();) fstat(file.get(), &attributes);
+  });
+  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+  for (int round = 0; round < 400; ++round) {
+    const std::string line = fmt::format("{:9}\n", round);
+    ASSERT_EQ(try_write(appender, line), 0);
+    expected += line;
+    ASSERT_TRUE(compare_bytes(read_content(file), expected)) << "round " << round;
+  }
+}
+
 TEST_P(MountFileTest, SynchronousWritesAreVisibleBeforeClose) {
   for (const int flag : {O_SYNC, O_DSYNC, O_DIRECT}) {
     const FileDescriptor file = create_open_file(a / "f", O_RDWR | flag);
