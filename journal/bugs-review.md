@@ -24,5 +24,5 @@
 - **Cause.** A lookup chose and pinned its node, but the reference was counted when the reply was sent, one deferred callback later. A busy
   event loop reads upcalls between two such callbacks.
 - **Fix.** The reference is counted when the handler returns.
-- **Why tests missed it.** It needs the node's last `FORGET` at the end of a full drain of the loop. No test can schedule that, so the fix
-  has no test of its own.
+- **Why tests missed it.** It needs the node's last `FORGET` at the end of a full drain of the loop. No test on a real mount can schedule that.
+  `UpcallTest` now passes both upcalls to libfuse without running the loop in between.

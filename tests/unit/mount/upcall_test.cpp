@@ -1,0 +1,86 @@
+#include "mount/upcall.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <memory>
+
+#include <gtest/gtest.h>
+
+#include "mount/operations.h"
+#include "unit/client/client_fixture.h"
+
+namespace tetherfs::mount {
+namespace {
+
+constexpr ObjectId kFile{2};
+
+// Answers with the node that is pinned to `entry`, as a lookup of kFile does.
+Task<Reply> lookup_pinned_node(Upcall upcall, NodeEntry entry) {
+  co_return upcall.make_entry({.id = kFile}, upcall.get_state().nodes.find_node(entry, kFile));
+}
+
+// Passes upcalls to libfuse without a mount, so a test decides when the event loop runs. Replies
+// are discarded.
+class UpcallTest : public client::ClientTest {
+ protected:
+  UpcallTest() {
+    fuse_lowlevel_ops operations{};
+    add_name_operations(operations);
+    operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+      Upcall::serve(request, lookup_pinned_node, NodeEntry{parent, name});
+    };
+    std::string program = "test";
+    std::array argument_vector{program.data()};
+    fuse_args arguments{.argc = argument_vector.size(), .argv = argument_vector.data()};
+    session_.reset(fuse_session_new(&arguments, &operations, sizeof operations,
+                                    static_cast<void*>(&state_address_)));
+    fuse_opt_free_args(&arguments);
+    const fuse_custom_io io{.writev = [](int device, iovec* parts, int count,
+                                         void*) { return writev(device, parts, count); },
+                            .read = [](int, void*, std::size_t, void*) { return ssize_t{0}; }};
+    fuse_session_custom_io(session_.get(), &io, open("/dev/null", O_WRONLY | O_CLOEXEC));
+    state.reset(new MountState{client_process.get_loop(), *client, *session_});
+    state_address_ = state.get();
+    process_upcall(FUSE_INIT, 0, fuse_init_in{.major = 7, .minor = 31});
+  }
+  ~UpcallTest() override { state.reset(); }
+
+  template <typename Arguments>
+  void process_upcall(fuse_opcode opcode, fuse_ino_t node, Arguments arguments) {
+    struct {
+      fuse_in_header header;
+      Arguments arguments;
+    } upcall{{.len = sizeof upcall, .opcode = opcode, .nodeid = node}, arguments};
+    const fuse_buf buffer{.size = sizeof upcall, .mem = &upcall};
+    fuse_session_process_buf(session_.get(), &buffer);
+  }
+
+  std::unique_ptr<MountState> state;
+
+ private:
+  MountState* state_address_ = nullptr;
+  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
+};
+
+TEST_F(UpcallTest, ForgetBeforeAReplyKeepsTheAliasAndThePinOfThatReply) {
+  const NodeEntry entry{FUSE_ROOT_ID, "f"};
+  const fuse_ino_t alias = state->nodes.add_alias(kFile);
+  state->nodes.pin_node(alias, entry);
+  state->nodes.add_reference(alias);
+
+  process_upcall(FUSE_LOOKUP, entry.parent, std::to_array("f"));
+  process_upcall(FUSE_FORGET, alias, fuse_forget_in{.nlookup = 1});
+  simulation.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(state->nodes.get_object(alias), kFile);
+  EXPECT_EQ(state->nodes.find_node(entry, kFile), alias);
+
+  process_upcall(FUSE_FORGET, alias, fuse_forget_in{.nlookup = 1});
+  EXPECT_EQ(state->nodes.get_node_count(), 0);
+}
+
+}  // namespace
+}  // namespace tetherfs::mount
