@@ -19,9 +19,15 @@ namespace {
 constexpr ObjectId kFile{2};
 
 // Answers with the node that is pinned to `entry`, as a lookup of kFile does.
-Task<Reply> lookup_pinned_node(Upcall upcall, NodeEntry entry) {
+Task<Reply> lookup_pinned_node(Upcall upcall, NodeEntry entry, client::Notifier* server_replied) {
+  co_await server_replied->wait();
   co_return upcall.make_entry({.id = kFile}, upcall.get_state().nodes.find_node(entry, kFile));
 }
+
+struct SessionData {
+  MountState* state = nullptr;  // First, because Upcall reads it.
+  fuse_req_t last_lookup = nullptr;
+};
 
 // Passes upcalls to libfuse without a mount, so a test decides when the event loop runs. Replies
 // are discarded.
@@ -30,21 +36,20 @@ class UpcallTest : public client::ClientTest {
   UpcallTest() {
     fuse_lowlevel_ops operations{};
     add_name_operations(operations);
-    operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-      Upcall::serve(request, lookup_pinned_node, NodeEntry{parent, name});
+    operations.lookup = [](fuse_req_t request, fuse_ino_t, const char*) {
+      static_cast<SessionData*>(fuse_req_userdata(request))->last_lookup = request;
     };
     std::string program = "test";
     std::array argument_vector{program.data()};
     fuse_args arguments{.argc = argument_vector.size(), .argv = argument_vector.data()};
-    session_.reset(fuse_session_new(&arguments, &operations, sizeof operations,
-                                    static_cast<void*>(&state_address_)));
+    session_.reset(fuse_session_new(&arguments, &operations, sizeof operations, &session_data));
     fuse_opt_free_args(&arguments);
     const fuse_custom_io io{.writev = [](int device, iovec* parts, int count,
                                          void*) { return writev(device, parts, count); },
                             .read = [](int, void*, std::size_t, void*) { return ssize_t{0}; }};
     fuse_session_custom_io(session_.get(), &io, open("/dev/null", O_WRONLY | O_CLOEXEC));
     state.reset(new MountState{client_process.get_loop(), *client, *session_});
-    state_address_ = state.get();
+    session_data.state = state.get();
     process_upcall(FUSE_INIT, 0, fuse_init_in{.major = 7, .minor = 31});
   }
   ~UpcallTest() override { state.reset(); }
@@ -59,10 +64,10 @@ class UpcallTest : public client::ClientTest {
     fuse_session_process_buf(session_.get(), &buffer);
   }
 
+  SessionData session_data;
   std::unique_ptr<MountState> state;
 
  private:
-  MountState* state_address_ = nullptr;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
 };
 
@@ -73,7 +78,11 @@ TEST_F(UpcallTest, ForgetBeforeAReplyKeepsTheAliasAndThePinOfThatReply) {
   state->nodes.add_reference(alias);
 
   process_upcall(FUSE_LOOKUP, entry.parent, std::to_array("f"));
-  process_upcall(FUSE_FORGET, alias, fuse_forget_in{.nlookup = 1});
+  client::Notifier server_replied(state->loop);
+  Upcall::serve(session_data.last_lookup, lookup_pinned_node, entry, &server_replied);
+  // The handler returns in the first deferred callback, and its reply is sent in the third.
+  server_replied.notify_all();
+  state->loop.defer([&] { process_upcall(FUSE_FORGET, alias, fuse_forget_in{.nlookup = 1}); });
   simulation.run_for(std::chrono::seconds(1));
   EXPECT_EQ(state->nodes.get_object(alias), kFile);
   EXPECT_EQ(state->nodes.find_node(entry, kFile), alias);
