@@ -29,3 +29,11 @@
   failure, so the next rename of that directory fails too, until a `stat` succeeds. The workload counts these as `retries_after_ESTALE`.
 - **Why tests missed it.** In the claim tests only the loser's target had moved, and the kernel's one repetition then failed at the source with the
   expected `ENOENT`. No test passed a directory on from mount to mount. `RenamesADirectoryThatAnotherMountHasMoved` does.
+
+## Faults of the tests themselves
+
+- **A deleted file's handle opened twice in about 15 minutes.** The test's child processes inherited the workload's descriptors until their `exec`, so the
+  file was still open on that mount. The workload now has its own descriptor table.
+- **The kernel hid `no-generation-check`.** It rejects a reply to a handle's lookup that has another node id, so the bug shows only while the inode is
+  cached. The `handle` scenario now keeps half of its inodes with `O_PATH` descriptors. The bug then showed within 15 s in 4 of 4 runs.
+- **`snapshot` finished no round in 20 minutes.** On a loaded machine a daemon was killed before it had made the 4,608 links. That phase now resumes.

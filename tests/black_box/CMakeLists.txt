@@ -38,8 +38,8 @@ if(TETHERFS_PLANTED_BUGS)
 
   add_planted_bug_test(no-ancestor-validation mount atomic-rename none)
   add_planted_bug_test(no-stored-reply mount exactly-once discard-replies)
-  add_planted_bug_test(no-generation-check mount handle-identity none --object-number-bits 8
-                       --orphan-grace-seconds 1)
+  add_planted_bug_test(no-generation-check mount handle-identity none --object-number-bits 7
+                       --orphan-grace-seconds 1 --partitions 1)
   add_planted_bug_test(only-first-extent-stored mount publication none)
   add_planted_bug_test(open-report-ignored mount open-orphans none --orphan-grace-seconds 2)
   add_planted_bug_test(no-lock-fence mount locks pause-mount --lock-lease-seconds 1 --mounts 2)

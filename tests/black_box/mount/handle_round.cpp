@@ -29,6 +29,8 @@ struct TrackedFile {
   std::string content;
   ObjectId inode{};
   KernelHandle handle;
+  // Keeps the inode in one kernel, which then trusts the servers alone to notice a recycled number.
+  OpenObject path_descriptor;
   VersionBounds bounds;
   // The mount on which the deleting thread has it open. Its handle still opens there.
   std::atomic<std::size_t> holding_mount = kNoMount;
@@ -39,6 +41,7 @@ class HandleRound final : public Round {
   using Round::Round;
 
   void set_up(MountCaller& caller) override {
+    set_up_mount_ = caller.get_mount_index();
     first_directory_ = create_top_directory(caller);
     second_directory_ = create_top_directory(caller);
     const OpenObject directory = caller.open_directory(first_directory_);
@@ -49,6 +52,7 @@ class HandleRound final : public Round {
       file.content = entry.get_path();
       file.inode = caller.create_file(entry, file.content);
       file.handle = caller.get_handle(entry);
+      if (index % 2 == 0) file.path_descriptor = *caller.open(entry, O_PATH);
     }
   }
 
@@ -64,9 +68,10 @@ class HandleRound final : public Round {
   }
 
   void audit(MountCaller& caller) override {
-    for (TrackedFile& file : files_) {
-      if (const auto opened = open_file(caller, file)) check_content(caller, file, *opened);
-    }
+    check_handles(caller);
+    if (caller.get_mount_index() == set_up_mount_) return;
+    MountCaller set_up_caller(get_log(), set_up_mount_);
+    check_handles(set_up_caller);
   }
 
   [[nodiscard]] std::string_view get_lasting_promise() const override {
@@ -74,6 +79,12 @@ class HandleRound final : public Round {
   }
 
  private:
+  void check_handles(MountCaller& caller) {
+    for (TrackedFile& file : files_) {
+      if (const auto opened = open_file(caller, file)) check_content(caller, file, *opened);
+    }
+  }
+
   void change_files(const Worker& worker) {
     MountCaller& caller = worker.caller;
     const OpenObject first = caller.open_directory(first_directory_);
@@ -126,6 +137,7 @@ class HandleRound final : public Round {
     }
   }
 
+  std::size_t set_up_mount_ = 0;
   std::string first_directory_;
   std::string second_directory_;
   std::array<TrackedFile, kFileCount> files_;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
@@ -48,17 +49,11 @@ class ListingRound final : public Round {
       inodes_[entry] = caller.create_file(is_moved_in ? Entry{origin, target.name} : target);
       if (is_moved_in) caller.rename({origin, target.name}, target);
     }
-    for (std::size_t link = 0; link < shape_.link_count; ++link) {
-      if (get_context().stop.stop_requested()) {
-        shape_.link_count = link;
-        return;
-      }
-      caller.link({directory, make_name(link % kEntryCount, 0)},
-                  {directory, fmt::format("link-{}", link)});
-    }
   }
 
   void run() override {
+    create_links();
+    if (!has_all_links()) return;
     run_writers_and_readers(
         kWriterCount, [this](const Worker& worker) { rename_entries(worker); }, get_mount_count(),
         [this](const Worker& worker) {
@@ -68,6 +63,7 @@ class ListingRound final : public Round {
   }
 
   void audit(MountCaller& caller) override {
+    if (!has_all_links()) return;
     const OpenObject directory = caller.open_directory(directory_);
     std::array<int, kEntryCount> minimums{};
     std::ranges::transform(bounds_, minimums.begin(), &VersionBounds::get_minimum);
@@ -98,6 +94,25 @@ class ListingRound final : public Round {
   }
 
  private:
+  [[nodiscard]] bool has_all_links() const {
+    return std::ranges::min(next_links_) >= shape_.link_count;
+  }
+
+  // This may take longer than a daemon lives, so it resumes after a kill.
+  void create_links() {
+    const std::stop_token& stop = get_context().stop;
+    while (!has_all_links() && !stop.stop_requested()) {
+      run_workers(next_links_.size(), [&](const Worker& worker) {
+        const OpenObject directory = worker.caller.open_directory(directory_);
+        std::size_t& link = next_links_[worker.index];
+        for (; link < shape_.link_count && !stop.stop_requested(); link += next_links_.size()) {
+          worker.caller.link({directory, make_name(link % kEntryCount, 0)},
+                             {directory, fmt::format("link-{}", link)}, {EEXIST});
+        }
+      });
+    }
+  }
+
   void remove_links(std::vector<DirectoryEntry>& listing) {
     absl::flat_hash_set<std::string> names;
     const std::size_t count = std::erase_if(listing, [&names](const DirectoryEntry& entry) {
@@ -126,7 +141,8 @@ class ListingRound final : public Round {
     }
   }
 
-  ListingShape shape_;
+  const ListingShape shape_;
+  std::array<std::size_t, 3> next_links_{0, 1, 2};  // By worker.
   std::string directory_;
   std::array<ObjectId, kEntryCount> inodes_{};
   std::array<VersionBounds, kEntryCount> bounds_;

@@ -57,6 +57,8 @@ class ScenarioRunner {
     for (std::uint64_t number = 0; !state_.get_context().stop.stop_requested(); ++number) {
       run_round(scenario_.make_round({state_, fmt::format("{}-{}", scenario_.name, number),
                                       scenario_.promise, random_.draw_seed()}));
+      // The first kept round is usually old, so its object numbers are the first to be recycled.
+      if (kept_rounds_.size() > 1) audit_again(kept_rounds_.front());
       if (kept_rounds_.size() > scenario_.max_kept_round_count) {
         std::swap(kept_rounds_[random_.draw_below(kept_rounds_.size())], kept_rounds_.back());
         retire_last_round();
@@ -67,6 +69,11 @@ class ScenarioRunner {
 
  private:
   using Phase = void (Round::*)(MountCaller&);
+
+  struct KeptRound {
+    std::unique_ptr<Round> round;
+    WallTime audited_at;
+  };
 
   // Returns false if the daemon was killed.
   bool try_phase(Round& round, Phase phase) {
@@ -94,26 +101,25 @@ class ScenarioRunner {
     kept_rounds_.push_back({std::move(round), WallTime::clock::now()});
   }
 
-  void retire_last_round() {
-    const KeptRound kept = std::move(kept_rounds_.back());
-    kept_rounds_.pop_back();
+  void audit_again(KeptRound& kept) {
     const bool follows_fault =
         state_.get_context().faults.overlaps_fault(kept.audited_at, WallTime::clock::now());
+    kept.audited_at = WallTime::clock::now();
     complete_phase(*kept.round, &Round::audit);
     state_.add_count("durability_audits");
     state_.add_count("durability_audits_after_fault", follows_fault ? 1 : 0);
-    remove_round(*kept.round);
+  }
+
+  void retire_last_round() {
+    audit_again(kept_rounds_.back());
+    remove_round(*kept_rounds_.back().round);
+    kept_rounds_.pop_back();
   }
 
   void remove_round(Round& round) {
     complete_phase(round, &Round::remove_files);
     round.get_log().count_calls(std::string(scenario_.name));
   }
-
-  struct KeptRound {
-    std::unique_ptr<Round> round;
-    WallTime audited_at;
-  };
 
   WorkloadState& state_;
   const Scenario& scenario_;
