@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <set>
+#include <stdexcept>
 
 #include <fmt/format.h>
 
@@ -84,6 +85,9 @@ LibraryWorkload::LibraryWorkload(const WorkloadContext& context)
     if (context.promises.empty() || std::ranges::count(context.promises, entry.promise) > 0) {
       unfinished_promises_.insert(entry.promise);
     }
+  }
+  if (unfinished_promises_.empty()) {
+    throw std::invalid_argument("--promises names no checker of the library workload");
   }
   environment_.max_think_time = kThinkTimePerChecker * std::ssize(unfinished_promises_);
 }
