@@ -1,0 +1,34 @@
+# What the scale workloads found
+
+The full-size runs of `handle-storm`, `identity-reuse` and `hot-directory` found no wrong answer, false stale error or unbounded memory use, so
+this file has no product bug. [performance.md](../docs/performance.md) has their figures. The machine was overloaded several times over, so
+the delays below are not separated from its load.
+
+## Open observations
+
+- **The storm took 60 s** for 11 million handles on 2 surviving servers, and one batch waited 9.1 s. With 300,000 files, which fit in the
+  cache, it took 1.1 s including the failover. The likely cost is one RocksDB read per handle; it was not profiled.
+- **Memory.** With the default 1,024 MiB cache, a server used about 1,450 MiB after the preload and up to 1,978 MiB once clients reported 10
+  million open files and a server had failed. It then stayed level. The orphan collector keeps the reported ids of two periods, outside the cache's budget.
+- **Timeouts without a fault.** In `identity-reuse`, 357 of 3.1 million calls to one chosen server had no answer in 2 s. A second run of 170 s had 866 of
+  315,000, at a third of the throughput and a p99 of 1.1 s. The servers logged nothing, and `fsck` passed. The cause was not found.
+- **`rename-race` had a p99 of 4.4 to 5.5 s** when it first ran with 2,000 moves in flight, with 4 to 6 transaction restarts per answer.
+
+## Mistakes in the workloads
+
+- **Too few cycle refusals.** At first any hot parent with fewer than two moves in flight could join a ring. The rings overlapped, and 575
+  moves of hot parents gave 17 `EINVAL` and 258 `ENOENT`. Rings now take only idle members, and each member also tries to move below one of its
+  descendants. With 32 in flight, 1,458 such moves gave 277 `EINVAL` and 310 `ENOENT`.
+- **2,000 clients do not fit in one process** under a limit of 20,000 descriptors once the cluster has 10 shards. `--in-flight` separates
+  concurrency from connections.
+- **`identity-reuse` blamed the number space** when a run was shorter than the grace period. The preload now waits until its numbers are free.
+
+## Decisions
+
+- **Only 28 directories can take part in a cycle.** If every source and target is one of 32 hot parents, only a hot parent can be an ancestor of
+  a target. Letting all 2,000 moves compete for those would make nearly all of them return `ENOENT`. The others therefore move private
+  leaves, whose ancestor validations meet the intents of the hot parents.
+- **The final tree is not enough to find a cycle**, because a later move can remove one. Sets of 7 keep the moves in flight few enough for an exact
+  linearizability search, and bound the depth at 30.
+- **A dead server's counters are lost**, so zero path lookups could mean that nobody counted them. The clients are idle from the last sample to the fault, and
+  the storm's handle lookups must add up to the handles that it used.
