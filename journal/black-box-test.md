@@ -65,3 +65,9 @@ local file system does. The check now exempts that mount while the deleting thre
 The same report returned about once in 20 minutes, a second after the last close. The mount workload shared its descriptor table with the threads
 that start servers and commands, so each new child held the open files until its `exec`, where closing one on a paused mount blocks. The workload's
 threads now have their own table.
+
+## Overload
+
+At a load average of 220 on 32 cores, recoveries took up to 30 s, and one `undrain` got no answer from the control group for 10 s, with no fault in
+effect and one server recovering from an empty disk. Whether that would have ended is unknown. The test had meant to wait 80 s, but the command limits that wait to 10 s
+whatever its `--timeout-seconds`, which an overlapping fault can also exceed. The test now repeats the command for the 80 s.

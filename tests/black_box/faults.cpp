@@ -87,9 +87,15 @@ void drain_server(Fault& fault) {
     start_server(fault, fault.get_target());
   }
   sleep_for(fault.duration);
-  const auto result = admin.run_command({"undrain", server, "--timeout-seconds=80"});
-  if (result.exit_status != 0)
-    throw ViolationError("availability", "undrain: " + result.error_output);
+  // One attempt waits at most 10 s for the control group, and another fault may last longer.
+  cluster_test::CommandResult result;
+  const bool is_undrained = cluster_test::wait_until(
+      [&] {
+        result = admin.run_command({"undrain", server, "--timeout-seconds=10"});
+        return result.exit_status == 0;
+      },
+      70s);
+  if (!is_undrained) throw ViolationError("availability", "undrain: " + result.error_output);
 }
 
 void skew_clock(Fault& fault, std::chrono::seconds magnitude) {
