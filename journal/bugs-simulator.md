@@ -43,3 +43,12 @@ Thousands of steps for five of the hardest histories:
 The first version decided lateness once per attempt, at its deepest state, and so excluded an operation from the positions where it
 belonged. The second scanned the whole order for each candidate, which saved steps and took minutes. Of the generated histories with
 548 unknown outcomes in [history-checker.md](history-checker.md), 16 of 20 are now decided instead of 10.
+
+## Chunk files of a deleted replica survived a damaged log
+
+- **Symptom.** In seed 2010810 one server kept a chunk file of a group that it no longer hosted.
+- **Cause.** The server had stored the map that removed its replica, and lost its log before the files were gone. Only the hard state in
+  that log made a restart repeat the deletion.
+- **Fix.** Once the control group has confirmed its map, a recovering server removes the files of every chunk group that it does not host.
+- **Why tests missed it.** Damaged logs were new in the fault mix, and the window is a few milliseconds. A wiped or restored disk keeps its
+  log and its files consistent.

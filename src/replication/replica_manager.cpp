@@ -45,6 +45,13 @@ void ReplicaManager::follow_cluster_map() {
 
 Task<void> ReplicaManager::finish_recovery() {
   ShardContext& shard = host_.get_context();
+  // The hard state of a replica whose deletion was unfinished may have been lost with the log.
+  for (const proto::GroupPlacement& placement : cluster_map_.chunk_groups()) {
+    const GroupId group{placement.group()};
+    if (host_.is_on_shard(group) && groups_.try_emplace(group).second) {
+      changes_.spawn(replace_replica(group, std::nullopt));
+    }
+  }
   while (changes_.get_task_count() > 0) {
     co_await runtime::sleep_for(shard.loop, shard.options.tick_interval);
   }

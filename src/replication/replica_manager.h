@@ -47,8 +47,8 @@ class ReplicaManager {
   void follow_cluster_map();
 
   // For a disk that is old. Call once the map is as new as any that the server has ever followed,
-  // so that a replica that is added later is new. Completes when every replica has durably
-  // recovered.
+  // so that a replica that is added later is new. Removes the files of groups that have no replica
+  // here, and completes when every replica has durably recovered.
   Task<void> finish_recovery();
 
  private:

@@ -176,6 +176,24 @@ TEST_F(MembershipTest, NewGroupsServeAClientWithAnOlderMap) {
   expect_files_intact(*old_client);
 }
 
+TEST_F(MembershipTest, RecoveryFinishesADeletionWhoseLogWasLost) {
+  start_cluster();
+  cluster_->add_server();
+  run_for(30s);
+  std::uint32_t server = 1;
+  while (protocol::has_replica_on(cluster_->get_map().chunk_groups(0), ServerId{server})) ++server;
+  {
+    const auto chunks = cluster_->get_disk(server).open_subdirectory(kChunkDirectoryName);
+    const auto group = chunks->open_subdirectory(std::to_string(to_underlying(kFirstChunkGroup)));
+    group->open_file("1-8")->sync();
+    group->sync_directory();
+  }
+  cluster_->restart_server(server, "the log is damaged");
+  ASSERT_EQ(cluster_->list_chunk_files(server, kFirstChunkGroup).size(), 1);
+  run_for(5s);
+  EXPECT_THAT(cluster_->list_chunk_files(server, kFirstChunkGroup), IsEmpty());
+}
+
 TEST_F(MembershipTest, DrainAndStopDoNotStallTransactions) {
   start_cluster();
   for (int count = 0; count < 16; ++count) load_.spawn(rename_until_stopped(0ms));

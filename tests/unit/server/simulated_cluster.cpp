@@ -76,7 +76,7 @@ void SimulatedCluster::stop_server(std::uint32_t server) {
   machine.disk.crash();
 }
 
-void SimulatedCluster::restart_server(std::uint32_t server) {
+void SimulatedCluster::restart_server(std::uint32_t server, std::string old_disk_evidence) {
   stop_server(server);
   Machine& machine = machines_.at(server);
   const std::uint32_t shard_count = simulation_.get_random().generate_between(1U, 2U);
@@ -91,6 +91,7 @@ void SimulatedCluster::restart_server(std::uint32_t server) {
       .store_sync_executor = store_executor,
       .chunk_executors = {.writers = {&process.create_executor(), &process.create_executor()},
                           .readers = {&process.create_executor()}}};
+  runtime.old_disk_evidence = std::move(old_disk_evidence);
   for (ShardIndex shard = 0; shard < shard_count; ++shard) {
     runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
   }

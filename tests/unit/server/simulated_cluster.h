@@ -46,7 +46,7 @@ class SimulatedCluster {
   // Stops the server as a power loss does.
   void stop_server(std::uint32_t server);
   // The number of shards is random.
-  void restart_server(std::uint32_t server);
+  void restart_server(std::uint32_t server, std::string old_disk_evidence = {});
   [[nodiscard]] std::vector<std::uint32_t> list_running_servers() const;
 
   // Each repeats its request until the control group has accepted it.
@@ -61,6 +61,7 @@ class SimulatedCluster {
   [[nodiscard]] std::vector<proto::ReplicaStatus> get_replicas(std::uint32_t server) const;
   // Returns the sum over the shards.
   [[nodiscard]] std::uint64_t get_counter(std::uint32_t server, const std::string& name) const;
+  [[nodiscard]] runtime::Disk& get_disk(std::uint32_t server) { return machines_.at(server).disk; }
   [[nodiscard]] Server& get_server(std::uint32_t server) { return *machines_.at(server).server; }
   [[nodiscard]] storage::KeyValueStore& get_store(std::uint32_t server) {
     return machines_.at(server).store;
