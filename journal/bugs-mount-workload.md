@@ -37,3 +37,24 @@
 - **The kernel hid `no-generation-check`.** It rejects a reply to a handle's lookup that has another node id, so the bug shows only while the inode is
   cached. The `handle` scenario now keeps half of its inodes with `O_PATH` descriptors. The bug then showed within 15 s in 4 of 4 runs.
 - **`snapshot` finished no round in 20 minutes.** On a loaded machine a daemon was killed before it had made the 4,608 links. That phase now resumes.
+
+## Open: an exclusive create that seems to have been applied twice
+
+Not fixed and not reproduced. It occurred once, in the `namespace` scenario of
+`--workload mount --servers 3 --faults kill-mount,pause-mount,discard-replies,kill --lock-lease-seconds 1 --orphan-grace-seconds 2 --object-number-bits 10`,
+with a load average near 200 on 32 cores:
+
+```
+[221, 224] mount 0: unlink(d, "file") -> ok
+[231, 240] mount 2: unlink(d, "file") -> ok
+[233, 338] mount 0: create(d, "file", O_EXCL) -> 5:768
+[339, 342] mount 0: list(d) -> "file" = 5:768
+```
+
+The second unlink can only have removed the file of the slow create, yet that file is listed afterwards.
+
+The suspected cause is the kernel's retry, not the servers. The create commits and its reply is delayed. The other mount unlinks the file, and the
+servers collect it after the grace period, since nobody has it open yet. The kernel follows the `CREATE` reply with a `GETATTR` for its permission
+check, gets `ESTALE`, and repeats the whole `open`, which creates a second file. That needs a delay longer than the orphan grace period. If so, the
+daemon should answer a `GETATTR` of a collected object that it has open with the last known attributes and link count 0. To confirm it, discard the reply to a
+create, unlink the file elsewhere, and wait for two grace periods.
