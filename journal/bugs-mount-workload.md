@@ -52,9 +52,10 @@ with a load average near 200 on 32 cores:
 ```
 
 The second unlink can only have removed the file of the slow create, yet that file is listed afterwards.
+The daemon of mount 0 had just been paused for 7.5 s.
 
 The suspected cause is the kernel's retry, not the servers. The create commits and its reply is delayed. The other mount unlinks the file, and the
 servers collect it after the grace period, since nobody has it open yet. The kernel follows the `CREATE` reply with a `GETATTR` for its permission
 check, gets `ESTALE`, and repeats the whole `open`, which creates a second file. That needs a delay longer than the orphan grace period. If so, the
-daemon should answer a `GETATTR` of a collected object that it has open with the last known attributes and link count 0. To confirm it, discard the reply to a
+daemon should answer a `GETATTR` of a collected object that it has open with the last known attributes and link count 0. To confirm it, pause the daemon during a
 create, unlink the file elsewhere, and wait for two grace periods.
