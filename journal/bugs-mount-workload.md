@@ -38,9 +38,9 @@
   cached. The `handle` scenario now keeps half of its inodes with `O_PATH` descriptors. The bug then showed within 15 s in 4 of 4 runs.
 - **`snapshot` finished no round in 20 minutes.** On a loaded machine a daemon was killed before it had made the 4,608 links. That phase now resumes.
 
-## Open: an exclusive create that seems to have been applied twice
+## An exclusive create was applied twice
 
-Not fixed and not reproduced. It occurred once, in the `namespace` scenario of
+It occurred once, in the `namespace` scenario of
 `--workload mount --servers 3 --faults kill-mount,pause-mount,discard-replies,kill --lock-lease-seconds 1 --orphan-grace-seconds 2 --object-number-bits 10`,
 with a load average near 200 on 32 cores:
 
@@ -54,8 +54,9 @@ with a load average near 200 on 32 cores:
 The second unlink can only have removed the file of the slow create, yet that file is listed afterwards.
 The daemon of mount 0 had just been paused for 7.5 s.
 
-The suspected cause is the kernel's retry, not the servers. The create commits and its reply is delayed. The other mount unlinks the file, and the
-servers collect it after the grace period, since nobody has it open yet. The kernel follows the `CREATE` reply with a `GETATTR` for its permission
-check, gets `ESTALE`, and repeats the whole `open`, which creates a second file. That needs a delay longer than the orphan grace period. If so, the
-daemon should answer a `GETATTR` of a collected object that it has open with the last known attributes and link count 0. To confirm it, pause the daemon during a
-create, unlink the file elsewhere, and wait for two grace periods.
+- **Cause.** The kernel's retry, not the servers. The create commits and its reply is delayed. The other mount unlinks the file, and the servers
+  collect it after the grace period, since nobody has it open yet. The kernel follows the `CREATE` reply with a `GETATTR` for its permission check, gets
+  `ESTALE`, and repeats the whole `open`. `CreateIsNotRepeatedIfItsFileWasCollectedMeanwhile` reproduces it by withholding the reply.
+- **Fix.** If that one `GETATTR` is stale, the daemon answers with the attributes of the creation and link count 0. Later calls on the descriptor
+  fail with `ESTALE`.
+- **Why tests missed it.** It needs a delay longer than the orphan grace period, which is 5 minutes by default.

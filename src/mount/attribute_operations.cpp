@@ -12,6 +12,7 @@ namespace {
 // GETATTR may be a stat, whose times must not change again when buffered writes commit.
 Task<Reply> get_attributes(Upcall upcall, ObjectId object, bool has_descriptor) {
   upcall.get_state().threads.record_get_attributes(upcall.get_thread());
+  auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
   Client& client = upcall.get_client();
   const Context context = upcall.get_context_without_groups();
   if (!has_descriptor) {
@@ -19,6 +20,10 @@ Task<Reply> get_attributes(Upcall upcall, ObjectId object, bool has_descriptor) 
     if (!drained) co_return drained.error();
   }
   const auto attributes = co_await client.get_attributes(context, object, Via::kDescriptor);
+  if (created && attributes.has_error(Error::kStale)) {
+    created->link_count = 0;
+    co_return *created;
+  }
   if (!attributes) co_return attributes.error();
   co_return *attributes;
 }

@@ -16,7 +16,14 @@ void DescriptorTable::remove(std::uint64_t descriptor) {
   descriptors_.erase(descriptor);
   if (--open_counts_[object] > 0) return;
   open_counts_.erase(object);
+  creations_.erase(object);
   client_.release(object);
+}
+
+std::optional<Attributes> DescriptorTable::take_creation(pid_t thread, ObjectId file) {
+  const auto creation = creations_.find(file);
+  if (creation == creations_.end() || creation->second.thread != thread) return std::nullopt;
+  return creations_.extract(creation).mapped().attributes;
 }
 
 }  // namespace tetherfs::mount

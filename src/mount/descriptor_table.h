@@ -1,7 +1,10 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
@@ -21,6 +24,14 @@ class DescriptorTable {
   [[nodiscard]] std::uint64_t add(ObjectId object, std::unique_ptr<OpenFile> file);
   void remove(std::uint64_t descriptor);
 
+  // The kernel follows a CREATE with a GETATTR from the same thread. If that failed with ESTALE,
+  // because the file has been unlinked and collected meanwhile, it would create the file again.
+  // take_creation returns the attributes of `file` once, to that thread, while the file is open.
+  void record_creation(pid_t thread, const Attributes& file) {
+    creations_[file.id] = {thread, file};
+  }
+  [[nodiscard]] std::optional<Attributes> take_creation(pid_t thread, ObjectId file);
+
   [[nodiscard]] bool is_open(ObjectId object) const { return open_counts_.contains(object); }
   // These references are valid until `descriptor` is removed.
   [[nodiscard]] OpenFile& get_open_file(std::uint64_t descriptor) {
@@ -37,10 +48,16 @@ class DescriptorTable {
     DirectoryStream stream;
   };
 
+  struct Creation {
+    pid_t thread = 0;
+    Attributes attributes;
+  };
+
   Client& client_;
   std::uint64_t last_descriptor_ = 0;
   absl::node_hash_map<std::uint64_t, Descriptor> descriptors_;
   absl::flat_hash_map<ObjectId, std::uint64_t> open_counts_;
+  absl::flat_hash_map<ObjectId, Creation> creations_;
 };
 
 }  // namespace tetherfs::mount

@@ -63,6 +63,7 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, *file, flags);
   if (!file) co_return file.error();
+  if (result->created) upcall.get_state().descriptors.record_creation(upcall.get_thread(), *file);
   const fuse_entry_param entry = upcall.make_entry(*file);
   co_return CreateReply{entry, add_descriptor(upcall, entry.ino, *file, flags)};
 }

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <functional>
+#include <future>
 #include <optional>
 #include <utility>
 
@@ -89,6 +90,35 @@ TEST_F(MountLostReplyTest, ReplacingRenameSucceeds) {
   EXPECT_THAT(list_names(b / "x"), IsEmpty());
   EXPECT_EQ(read_content(b / "y/old"), "new");
   EXPECT_EQ(get_stat(b / "y/old").st_nlink, 1);
+}
+
+class MountDelayedReplyTest : public MountTest {
+ protected:
+  MountDelayedReplyTest() : MountTest({"--orphan-grace-seconds", "1"}) {}
+};
+
+TEST_F(MountDelayedReplyTest, CreateIsNotRepeatedIfItsFileWasCollectedMeanwhile) {
+  ClusterProxy proxy(*cluster);
+  cluster->start();
+  const auto client = create_client(*cluster);
+  // Of the replies to mutations, only that of the create has attributes.
+  proxy.discard_frames([](const ClusterProxy::Frame& frame) {
+    return frame.envelope.response().mutation().has_attributes();
+  });
+  auto create = std::async(std::launch::async, try_open, a / "f", O_WRONLY | O_CREAT | O_EXCL);
+
+  Result<Attributes> file = Error::kNotFound;
+  EXPECT_TRUE(wait_until([&] {
+    file = client->lookup(kRootId, "f");
+    return file.has_value();
+  }));
+  EXPECT_TRUE(client->unlink(kRootId, "f"));
+  EXPECT_TRUE(file && wait_until([&] {
+                return client->get_attributes(file->id, Via::kDescriptor).has_error(Error::kStale);
+              }));
+  proxy.heal();
+  EXPECT_EQ(create.get(), 0);
+  EXPECT_THAT(list_names(b), IsEmpty());
 }
 
 // The parameter is the delay of each duplicate in milliseconds: it arrives during its transaction,
