@@ -52,3 +52,11 @@ belonged. The second scanned the whole order for each candidate, which saved ste
 - **Fix.** Once the control group has confirmed its map, a recovering server removes the files of every chunk group that it does not host.
 - **Why tests missed it.** Damaged logs were new in the fault mix, and the window is a few milliseconds. A wiped or restored disk keeps its
   log and its files consistent.
+
+## A write failed with `kLockLost` although no lock was lost
+
+- **Symptom.** In seed 3003966, after all faults had ended, a write failed while another task of the same client released the file's lock.
+- **Cause.** The write carried the lease that the client had when it began. After the last unlock the client stopped renewing that lease,
+  and it expired before the write committed.
+- **Fix.** A write in progress keeps the renewals going. Delaying the unlock instead would have left the writes that begin during it.
+- **Why tests missed it.** It needs a write that takes a whole lease period without a fault, here 500 ms, and overlaps an unlock.

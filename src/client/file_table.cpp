@@ -48,6 +48,18 @@ std::uint64_t FileTable::get_lease(ObjectId file) const {
   return entry != leases_.end() ? entry->second : 0;
 }
 
+bool FileTable::is_lease_pinned(GroupId partition) const {
+  const auto pin = lease_pins_.find(partition);
+  return pin != lease_pins_.end() && pin->second.use_count() > 1;
+}
+
+LeasePin FileTable::pin_lease(ObjectId file) {
+  if (get_lease(file) == 0) return nullptr;
+  LeasePin& pin = lease_pins_[get_partition(file)];
+  if (!pin) pin = std::make_shared<const GroupId>(get_partition(file));
+  return pin;
+}
+
 void FileTable::merge_attributes(Attributes& attributes) {
   if (attributes.type != ObjectType::kFile) return;
   for (const auto* commits : {&new_commits_, &old_commits_}) {
@@ -96,9 +108,11 @@ Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState>
                                     std::uint64_t offset, std::string_view data) {
   const std::uint64_t lease = get_lease(state->attributes.id);
   if (lease == kExpiredLease) co_return Error::kLockLost;
+  const LeasePin lease_pin = pin_lease(state->attributes.id);
   while (!data.empty()) {
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     const std::size_t byte_count = state->buffer.write(call.credentials, lease, offset, data);
+    if (lease_pin) state->lease_pin = lease_pin;
     offset += byte_count;
     data.remove_prefix(byte_count);
     if (!state->is_writing_back) scope_.spawn(write_back(state));
@@ -132,7 +146,8 @@ Task<Result<void>> FileTable::flush_for_publication(const Call& call, ObjectId f
 }
 
 Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
-                                           Task<Result<Attributes>> mutation) const {
+                                           Task<Result<Attributes>> mutation) {
+  const LeasePin lease_pin = pin_lease(file);
   if (const auto drained = co_await drain(call, file); !drained) co_return drained.error();
   auto attributes = co_await mutation;
   if (const auto state = find(file)) {
@@ -203,6 +218,7 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
     }
   }
   state->is_writing_back = false;
+  state->lease_pin.reset();
   update_unflushed(*state);
 }
 

@@ -19,6 +19,9 @@ namespace tetherfs::client {
 // Takes the place of a lock lease that is known to have expired. No partition issues this number.
 inline constexpr std::uint64_t kExpiredLease = std::numeric_limits<std::uint64_t>::max();
 
+// While one exists, the client renews its lock lease in a partition, even if it has no lock there.
+using LeasePin = std::shared_ptr<const GroupId>;
+
 // What the Files of one client share for one object. It exists while the object is open, has
 // buffered writes, or has lost some and still has a name.
 struct FileState {
@@ -31,6 +34,7 @@ struct FileState {
   Attributes attributes;  // The newest committed ones that the client has seen.
   WriteBuffer buffer;
   bool is_writing_back = false;
+  LeasePin lease_pin;                   // For the buffered writes.
   std::optional<WriteFailure> failure;  // Cleared when this client truncates the file to zero.
   bool is_watching_failure = false;
   std::uint64_t cache_epoch = 0;  // Increases whenever cached extents may be out of date.
@@ -55,6 +59,8 @@ class FileTable {
   // client's lock lease. Buffered writes keep the lease that they had. 0 removes the condition.
   void set_lease(ObjectId file, std::uint64_t lease);
   [[nodiscard]] std::uint64_t get_lease(ObjectId file) const;
+  // True while a write that carries a lease of `partition` is in progress. It may outlast its lock.
+  [[nodiscard]] bool is_lease_pinned(GroupId partition) const;
 
   // Attributes
 
@@ -82,13 +88,15 @@ class FileTable {
   Task<Result<void>> flush_for_publication(const Call& call, ObjectId file);
   // Runs `mutation`, which changes `file` without buffering, after the writes that are buffered.
   Task<Result<Attributes>> mutate(const Call& call, ObjectId file,
-                                  Task<Result<Attributes>> mutation) const;
+                                  Task<Result<Attributes>> mutation);
   // Forgets that writes to `file` were lost.
   void clear_failure(ObjectId file);
 
  private:
   enum class EvictedCaches : std::uint8_t { kAll, kWritable };
 
+  // Returns null if `file` has no lease.
+  [[nodiscard]] LeasePin pin_lease(ObjectId file);
   Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches);
   void record_commit(FileState& state, const Attributes& attributes);
   void record_failure(const std::shared_ptr<FileState>& state, Error error);
@@ -102,6 +110,7 @@ class FileTable {
   absl::flat_hash_map<ObjectId, std::weak_ptr<FileState>> states_;
   absl::btree_set<ObjectId> unflushed_;
   absl::flat_hash_map<ObjectId, std::uint64_t> leases_;
+  absl::flat_hash_map<GroupId, LeasePin> lease_pins_;
   // The replies to the latest commits, in two generations. They outlive their FileStates.
   absl::flat_hash_map<ObjectId, Attributes> new_commits_;
   absl::flat_hash_map<ObjectId, Attributes> old_commits_;

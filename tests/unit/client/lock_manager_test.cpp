@@ -75,6 +75,29 @@ TEST_F(LockManagerTest, RenewsOnlyWhileALockIsHeld) {
   EXPECT_THAT(requests, IsEmpty());
 }
 
+TEST_F(LockManagerTest, RenewsForAWriteThatOutlastsItsLock) {
+  bool is_write_delayed = true;
+  answer = [&, answer_others = answer](const proto::Request& request) {
+    return is_write_delayed && request.mutation().has_write() ? make_error(Error::kInterrupted)
+                                                              : answer_others(request);
+  };
+  EXPECT_TRUE(set_lock({LockMode::kExclusive}));
+  const std::unique_ptr<File> file = client->open_file({.id = kFile}, std::nullopt);
+  std::optional<Result<void>> written;
+  scope.spawn(store_result(file->append({.timeout = std::nullopt}, "data"), written));
+  EXPECT_TRUE(set_lock({}));
+  requests.clear();
+  simulation.run_for(protocol::kDefaultLockLeasePeriod);
+  EXPECT_GE(std::ranges::count_if(requests, &proto::Request::has_renew_lease), 3);
+
+  is_write_delayed = false;
+  simulation.run_for(1s);
+  EXPECT_TRUE(written && written->has_value());
+  requests.clear();
+  simulation.run_for(1min);
+  EXPECT_EQ(std::ranges::count_if(requests, &proto::Request::has_renew_lease), 0);
+}
+
 TEST_F(LockManagerTest, RevertsAGrantThatArrivesAfterTheTimeout) {
   EXPECT_TRUE(set_lock({LockMode::kShared, 10, 19}));
   requests.clear();

@@ -48,11 +48,11 @@ class UpcallTest : public client::ClientTest {
                                          void*) { return writev(device, parts, count); },
                             .read = [](int, void*, std::size_t, void*) { return ssize_t{0}; }};
     fuse_session_custom_io(session_.get(), &io, open("/dev/null", O_WRONLY | O_CLOEXEC));
-    state.reset(new MountState{client_process.get_loop(), *client, *session_});
+    state = std::make_unique<MountState>(client_process.get_loop(), *client, *session_);
     session_data.state = state.get();
     process_upcall(FUSE_INIT, 0, fuse_init_in{.major = 7, .minor = 31});
   }
-  ~UpcallTest() override { state.reset(); }
+  void TearDown() override { state.reset(); }
 
   template <typename Arguments>
   void process_upcall(fuse_opcode opcode, fuse_ino_t node, Arguments arguments) {
