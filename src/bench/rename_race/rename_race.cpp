@@ -1,26 +1,18 @@
 #include "bench/rename_race/rename_race.h"
 
-#include <atomic>
 #include <cerrno>
-#include <chrono>
 #include <random>
 #include <utility>
 #include <vector>
-
-#include <fmt/format.h>
 
 #include "bench/checks.h"
 #include "bench/measurement.h"
 #include "bench/rename_race/race_tree.h"
 #include "bench/rename_race/ring_scheduler.h"
+#include "bench/rename_race/starvation_detector.h"
 
 namespace tetherfs::bench {
 namespace {
-
-// A rename is starved if it takes this long while the other clients get this many answers each, on
-// average. A failover or a slow machine delays all clients, and so starves none.
-constexpr std::chrono::seconds kStarvationTime{5};
-constexpr std::uint64_t kStarvationAnswersPerClient = 10;
 
 constexpr std::string_view kLeafMove = "move_leaf";
 constexpr std::string_view kHotParentMove = "move_hot_parent";
@@ -33,15 +25,15 @@ struct Race {
       : options(workload_options),
         tree(options.client_count, options.file_count),
         scheduler(options.derive_seed({})),
-        leaf_positions(options.client_count) {}
+        leaf_positions(options.client_count),
+        starvation(options.client_count) {}
 
   WorkloadOptions options;
   RaceTree tree;
   RingScheduler scheduler;
   // Each client writes its own element, which is empty while the outcome of its move is unknown.
   std::vector<std::optional<Position>> leaf_positions;
-  std::atomic<std::uint64_t> answer_count = 0;
-  std::atomic<std::uint64_t> starved_count = 0;
+  StarvationDetector starvation;
 };
 
 MoveOutcome get_outcome(const Answer<void>& answer) {
@@ -114,14 +106,9 @@ class RaceClient final : public WorkloadClient {
   Task<Answer<void>> rename_directory(std::size_t movable, Position source, Position target) {
     const Location source_location = race_.tree.get_location(movable, source);
     const Location target_location = race_.tree.get_location(movable, target);
-    const runtime::MonotonicTime start_time = context_.loop.get_monotonic_time();
-    const std::uint64_t initial_answer_count = race_.answer_count;
+    const auto start = race_.starvation.start_rename(context_.loop.get_monotonic_time());
     Answer<void> answer = co_await context_.backend->rename(source_location, target_location);
-    const std::uint64_t other_answer_count = race_.answer_count++ - initial_answer_count;
-    if (context_.loop.get_monotonic_time() - start_time > kStarvationTime &&
-        other_answer_count > kStarvationAnswersPerClient * race_.options.client_count) {
-      ++race_.starved_count;
-    }
+    race_.starvation.finish_rename(start, context_.loop.get_monotonic_time());
     co_return answer;
   }
 
@@ -158,10 +145,8 @@ class RenameRaceWorkload final : public Workload {
     for (std::string& description : race_.scheduler.check_histories()) {
       measurement.add_violation(std::move(description));
     }
-    if (race_.starved_count > 0) {
-      measurement.add_violation(fmt::format(
-          "{} renames starved: each took over {} s while other clients got over {} answers each",
-          race_.starved_count.load(), kStarvationTime.count(), kStarvationAnswersPerClient));
+    if (auto description = race_.starvation.describe_violation()) {
+      measurement.add_violation(std::move(*description));
     }
     std::vector<std::optional<Position>> positions;
     positions.reserve(RaceTree::get_leaf(race_.leaf_positions.size()));
@@ -179,7 +164,7 @@ class RenameRaceWorkload final : public Workload {
                                measurement.get_operation_count(kHotParentMove));
     measurement.add_figure("renames_einval", measurement.get_operation_count(kCycleRefusal));
     measurement.add_figure("renames_enoent", measurement.get_operation_count(kMissingSource));
-    measurement.add_figure("renames_starved", race_.starved_count.load());
+    measurement.add_figure("renames_starved", race_.starvation.get_starved_count());
     measurement.add_figure("hot_parent_moves", measurement.get_operation_count(kHotParentMove));
     measurement.add_figure("opposing_pairs", race_.scheduler.get_pair_count());
     measurement.add_figure("longer_rings", race_.scheduler.get_longer_ring_count());
