@@ -32,6 +32,19 @@ TEST_F(IdentityTest, RecycledNumberNeverMatchesAnOldId) {
   }
 }
 
+// The handle-storm benchmark relies on these counters to show that it caused no path lookup.
+TEST_F(IdentityTest, OnlyNamesAndPathsCountAsPathLookups) {
+  const ObjectId file = create(make_create(kRootId, "file"));
+  ASSERT_TRUE(get_attributes(file));
+  EXPECT_EQ(get_counter("name_lookups"), 0);
+  EXPECT_EQ(get_counter("parent_link_reads"), 0);
+
+  ASSERT_TRUE(lookup(kRootId, "file"));
+  EXPECT_EQ(get_counter("name_lookups"), 1);
+  ASSERT_TRUE(resolve_path(file));
+  EXPECT_GT(get_counter("parent_link_reads"), 0);
+}
+
 TEST_F(IdentityTest, FullPartitionRefusesToAllocate) {
   for (int index = 1; index < kNumberCount; ++index) {
     create(make_create(kRootId, std::to_string(index)));
