@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 
 #include <fmt/format.h>
@@ -73,7 +74,6 @@ class Comparison {
 
   void apply_call(const Call& call) {
     if (interface_ == Interface::kLibrary && !has_library_equivalent(call, tree_)) return;
-    if (interface_ == Interface::kMount && is_unprivileged_rename_between_links(call)) return;
     const auto [expected, actual] = compare_call(call);
     history_ += fmt::format("  {} -> {}\n", format_call(call), format_outcome(expected));
     ++outcome_counts[expected ? "ok" : format_outcome(expected)];
@@ -110,12 +110,19 @@ class Comparison {
            std::get<Attributes>(*source).id == std::get<Attributes>(*target).id;
   }
 
+  bool is_permitted_error(const Call& call, const Outcome& expected, int error) {
+    if (interface_ == Interface::kLibrary) {
+      return !expected && is_alternative_error(call, tree_, error);
+    }
+    return expected && (error == EACCES || error == EPERM) &&
+           is_unprivileged_rename_between_links(call);
+  }
+
   std::pair<Outcome, Outcome> compare_call(const Call& call) {
     Outcome expected = local_.execute(call);
     Outcome actual = tested_.execute(call);
-    const bool is_alternative = interface_ == Interface::kLibrary && !expected && !actual &&
-                                is_alternative_error(call, tree_, actual.error());
-    if (!is_alternative && format_outcome(expected) != format_outcome(actual)) {
+    const bool is_permitted = !actual && is_permitted_error(call, expected, actual.error());
+    if (!is_permitted && format_outcome(expected) != format_outcome(actual)) {
       RC_FAIL(fmt::format("After\n{}the results of {} differ:\n  local: {}\n  TetherFS: {}",
                           history_, format_call(call), format_outcome(expected),
                           format_outcome(actual)));
