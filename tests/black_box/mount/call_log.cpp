@@ -117,7 +117,7 @@ void CallLog::count_calls(const std::string& scenario_name) {
     const bool overlaps_fault = state_.get_context().faults.overlaps_fault(call.start, call.end);
     const auto count_if = [&](bool condition, const std::string& name) {
       counts[name] += condition ? 1 : 0;
-      counts[name + "_during_fault"] += condition && overlaps_fault ? 1 : 0;
+      counts[name + "_during_faults"] += condition && overlaps_fault ? 1 : 0;
     };
     count_if(true, "operations");
     count_if(is_conflict[index], "conflicts");

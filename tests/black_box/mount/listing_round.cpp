@@ -71,8 +71,12 @@ class ListingRound final : public Round {
     const WallTime start = WallTime::clock::now();
     std::vector<DirectoryEntry> listing = caller.list(directory, shape_.buffer_bytes);
     remove_links(listing);
-    if (shape_.link_count > 0 && get_context().faults.overlaps_fault(start, WallTime::clock::now()))
-      return;
+    if (shape_.link_count > 0) {
+      const bool is_exempt = get_context().faults.overlaps_fault(start, WallTime::clock::now());
+      get_log().get_state().add_count(is_exempt ? "snapshot_listings_exempt"
+                                                : "snapshot_listings_checked");
+      if (is_exempt) return;
+    }
     for (const DirectoryEntry& listed : listing) {
       const auto entry = static_cast<std::size_t>(parse_leading_number(listed.name));
       const int version = parse_leading_number(listed.name.substr(listed.name.rfind('-') + 1));

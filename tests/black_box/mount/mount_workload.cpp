@@ -107,7 +107,7 @@ class ScenarioRunner {
     kept.audited_at = WallTime::clock::now();
     complete_phase(*kept.round, &Round::audit);
     state_.add_count("durability_audits");
-    state_.add_count("durability_audits_after_fault", follows_fault ? 1 : 0);
+    state_.add_count("durability_audits_after_faults", follows_fault ? 1 : 0);
   }
 
   void retire_last_round() {
