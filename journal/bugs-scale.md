@@ -12,6 +12,10 @@ the delays below are not separated from its load.
   million open files and a server had failed. It then stayed level. The orphan collector keeps the reported ids of two periods, outside the cache's budget.
 - **Timeouts without a fault.** In `identity-reuse`, 357 of 3.1 million calls to one chosen server had no answer in 2 s. A second run of 170 s had 866 of
   315,000, at a third of the throughput and a p99 of 1.1 s. The servers logged nothing, and `fsck` passed. The cause was not found.
+- **`rename-race` reports starvation on an overloaded machine.** With 2,000 in flight on 3 servers of 2 shards, at a load average of 120 on 32
+  cores, a run of 70 s (`--files 2000`, seed 202030606) had 5 starved renames among 86,421. The median was 1.6 s and the longest 33.5 s. In two runs
+  of 20 s, the longest rename lasted for the whole run. They passed only because they had fewer than the 20,000 answers that the check needs, which
+  now gives a warning. The cause was not traced.
 - **`rename-race` had a p99 of 4.4 to 5.5 s** when it first ran with 2,000 moves in flight, with 4 to 6 transaction restarts per answer.
 
 ## Mistakes in the workloads

@@ -148,6 +148,9 @@ class RenameRaceWorkload final : public Workload {
     if (auto description = race_.starvation.describe_violation()) {
       measurement.add_violation(std::move(*description));
     }
+    if (!race_.starvation.has_enough_answers()) {
+      measurement.add_warning("too few renames finished to detect starvation: raise --seconds");
+    }
     std::vector<std::optional<Position>> positions;
     positions.reserve(RaceTree::get_leaf(race_.leaf_positions.size()));
     for (std::size_t member = 0; member < kFirstAnchor; ++member) {

@@ -21,6 +21,10 @@ void StarvationDetector::finish_rename(const RenameStart& start, runtime::Monoto
   }
 }
 
+bool StarvationDetector::has_enough_answers() const {
+  return answer_count_ > kStarvationAnswersPerClient * client_count_ + 1;
+}
+
 std::optional<std::string> StarvationDetector::describe_violation() const {
   if (starved_count_ == 0) return std::nullopt;
   return fmt::format(

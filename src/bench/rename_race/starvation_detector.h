@@ -26,6 +26,8 @@ class StarvationDetector {
   }
   void finish_rename(const RenameStart& start, runtime::MonotonicTime now);
 
+  // Returns false while even a rename that had waited from the start would not count as starved.
+  [[nodiscard]] bool has_enough_answers() const;
   [[nodiscard]] std::uint64_t get_starved_count() const { return starved_count_; }
   // Returns nothing unless a rename has starved.
   [[nodiscard]] std::optional<std::string> describe_violation() const;

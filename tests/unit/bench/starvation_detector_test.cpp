@@ -52,5 +52,13 @@ TEST_F(StarvationDetectorTest, AcceptsAStallOfAllClientsAfterEarlierProgress) {
   EXPECT_EQ(detector_.describe_violation(), std::nullopt);
 }
 
+TEST_F(StarvationDetectorTest, NeedsMoreAnswersThanTheLimitToDetectStarvation) {
+  record_rename(60s, 40);
+  EXPECT_FALSE(detector_.has_enough_answers());
+
+  record_rename(1ms, 0);
+  EXPECT_TRUE(detector_.has_enough_answers());
+}
+
 }  // namespace
 }  // namespace tetherfs::bench
