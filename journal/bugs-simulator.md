@@ -60,3 +60,9 @@ belonged. The second scanned the whole order for each candidate, which saved ste
   and it expired before the write committed.
 - **Fix.** A write in progress keeps the renewals going. Delaying the unlock instead would have left the writes that begin during it.
 - **Why tests missed it.** It needs a write that takes a whole lease period without a fault, here 500 ms, and overlaps an unlock.
+
+## The check required a report about a replica that no longer existed
+
+This was a defect of the check, not of the product. In seed 3033597 a server was rolled back 6 ms before the last move of its removal. Its peers
+dropped their links before they heard from it, and it deleted the replica while it still ignored Raft messages. A rollback may now go unreported
+only if every replica that lost something is deleted without a change of its term, its log or its leader.

@@ -1,10 +1,12 @@
 #include "simulation/membership_faults.h"
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
@@ -45,22 +47,43 @@ std::map<GroupId, SeenState> list_seen_states(Cluster& cluster, ServerId server)
   return states;
 }
 
-// Returns "" if `node` still has everything in `seen_states`.
-std::string describe_lost_state(const ServerNode& node,
-                                const std::map<GroupId, SeenState>& seen_states) {
-  std::map<GroupId, proto::ReplicaStatus> statuses;
+// A group in which a server has less than its peers have seen.
+struct LostState {
+  SeenState seen;
+  proto::ReplicaStatus status;  // Just after the rollback. Empty if there was no replica.
+};
+
+std::map<GroupId, LostState> list_lost_states(const ServerNode& node,
+                                              const std::map<GroupId, SeenState>& seen_states) {
+  std::map<GroupId, LostState> states;
+  for (const auto& [group, seen] : seen_states) states[group].seen = seen;
   for (const proto::ReplicaStatus& status : node.get_server().get_replica_statuses()) {
-    statuses[GroupId{status.group()}] = status;
+    states[GroupId{status.group()}].status = status;
   }
-  for (const auto& [group, seen] : seen_states) {
-    const proto::ReplicaStatus& status = statuses[group];
-    if (status.last_index() >= seen.acknowledged_index && status.term() >= seen.leader_term)
-      continue;
-    return fmt::format("group {} has index {} and term {} instead of at least {} and {}",
-                       to_underlying(group), status.last_index(), status.term(),
-                       seen.acknowledged_index, seen.leader_term);
+  std::erase_if(states, [](const auto& state) {
+    const auto& [seen, status] = state.second;
+    return status.last_index() >= seen.acknowledged_index && status.term() >= seen.leader_term;
+  });
+  return states;
+}
+
+// Returns a group of `lost_states` whose replica on `node` satisfies `predicate`.
+std::optional<GroupId> find_lost_replica(
+    const ServerNode& node, const std::map<GroupId, LostState>& lost_states,
+    absl::FunctionRef<bool(const proto::ReplicaStatus& initial,
+                           const proto::ReplicaStatus& current)>
+        predicate) {
+  for (const proto::ReplicaStatus& status : node.get_server().get_replica_statuses()) {
+    const auto lost = lost_states.find(GroupId{status.group()});
+    if (lost != lost_states.end() && predicate(lost->second.status, status)) return lost->first;
   }
-  return {};
+  return std::nullopt;
+}
+
+bool has_processed_messages(const proto::ReplicaStatus& initial,
+                            const proto::ReplicaStatus& current) {
+  return current.term() != initial.term() || current.last_index() != initial.last_index() ||
+         current.leader() != 0;
 }
 
 bool is_log_damaged(SimulatedDisk& disk, const storage::LogOptions& options) {
@@ -150,13 +173,25 @@ void MembershipFaults::roll_back_disk(ServerNode& target, const ServerNode::Imag
   const std::map<GroupId, SeenState> seen_states = list_seen_states(cluster_, target.get_id());
   replace_disk(target, image, "", "disk.restores_without_evidence");
   if (target.get_server().get_shard_status(0).is_recovering()) return;
-  const std::string loss = describe_lost_state(target, seen_states);
+  const std::map<GroupId, LostState> lost_states = list_lost_states(target, seen_states);
+  std::optional<GroupId> group;
   // The server restarts itself when a peer reports the rollback.
-  const auto is_detected = [&] { return !target.is_running(); };
-  if (loss.empty() || simulation_.run_until(is_detected, kRollbackDetectionTimeout)) return;
-  throw SeedFailure(Outcome::kViolation,
-                    fmt::format("no peer reported the rollback of {}, although {}\n{}",
-                                target.get_address(), loss, cluster_.format_replicas()));
+  const auto is_detected = [&] {
+    if (!target.is_running()) return true;
+    if (!group) group = find_lost_replica(target, lost_states, has_processed_messages);
+    return false;
+  };
+  if (lost_states.empty() || simulation_.run_until(is_detected, kRollbackDetectionTimeout)) return;
+  // A replica that is removed before it processes a message may never have a link to a peer.
+  if (!group) group = find_lost_replica(target, lost_states, [](auto&, auto&) { return true; });
+  if (!group) return;
+  const auto& [seen, status] = lost_states.at(*group);
+  throw SeedFailure(
+      Outcome::kViolation,
+      fmt::format("no peer reported the rollback of {}, although group {} has index {} and term {} "
+                  "instead of at least {} and {}\n{}",
+                  target.get_address(), to_underlying(*group), status.last_index(), status.term(),
+                  seen.acknowledged_index, seen.leader_term, cluster_.format_replicas()));
 }
 
 void MembershipFaults::damage_chunks(ServerNode& target) {
