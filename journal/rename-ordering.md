@@ -66,5 +66,30 @@ threads on 32 cores, so one consensus round took 40 to 70 ms, and only large dif
   rounds short for the moves that conflict. It did, but in a closed loop all clients end up in the
   queue of the shard with the most hot parents.
 
-The longest rename is still 10 to 17 times the median, because up to 14 moves of one ring really
-depend on each other and each pays the queueing delay of every round.
+## The longest rename is still too long
+
+`rename-race` trips its starvation check on an overloaded machine. In the runs on that machine, the
+longest rename was about 15 times the median at any load. Up to 14 moves of one ring depend on each
+other, cycle refusals run one at a time, oldest first, and each pays the queueing delay of every round.
+
+Three runs of 30 s per row on an otherwise idle machine gave a higher ratio, and tripped the check too.
+[performance.md](../docs/performance.md) has the commands and ranges.
+
+| Validation, with 2,000 in flight | Median renames/s | Restarts per answer | Successful moves of hot parents | Longest / median | Runs with starvation |
+| --- | --- | --- | --- | --- | --- |
+| A pending link is a conflict (`d00783ffca24`) | 4,490 | 4.2 to 4.8 | 1,287 to 1,515 | 10 to 20 | 0 of 3 |
+| Chosen (`511464ac55f5`) | 14,040 | 0.28 | 583 to 1,648 | 20 to 34 | 1 of 3 |
+| Chosen, on 4 CPUs | 4,510 | 0.16 to 0.17 | 148 to 541 | 22 to 30 | 3 of 3 |
+
+- Following pending links tripled the throughput and cut the p99 from 2.4 s to 0.36 s. The gain is in the
+  moves of leaves: the hot parents move no more often, and the longest rename is no shorter (4.0 s
+  before, 4.2 s after). The earlier commit was not run on 4 CPUs.
+- The run that failed on 32 cores had a third of the throughput of the other two. The 4-CPU and
+  32-in-flight runs right after it were also the slowest of their rows, which suggests load on the
+  virtual machine's host. That was not confirmed.
+- With 32 in flight the ratio is 23 to 27, but the longest rename takes 0.18 to 0.31 s.
+
+| Remedy | Result |
+| --- | --- |
+| A timeout that grows with the request's age, from 2 s to 16 s | Dropped. In one run of 30 s on the overloaded machine, the median was 2.1 s and the longest 32.8 s |
+| Refuse a cycle from two agreeing reads, without marking the directory | Not tried |
