@@ -47,7 +47,7 @@ the device. `cluster format` with host names worked without a change.
 | Release, 3 replicas | 9 power losses of all servers, 14 of one | Passed: 212,152 modelled library operations and 67,901 system calls |
 | Release, 3 replicas, each sync delayed by 20 ms | 25 power losses of all servers | Passed: 67,499 modelled library operations |
 | Release, 5 replicas, the same delay | 3 power losses of all servers and 3 of two, a split, two one-way partitions, a pause, two clock jumps of 3 hours | Passed: 79,967 modelled library operations, 1,655 requests at isolated servers, 42,029 system calls |
-| The same, at commit `20c888eb54ce` | 14 power losses of all servers, 11 of one, 20 one-way partitions | Passed: 259,739 modelled library operations, 141,985 system calls |
+| The same, at commit `20c888eb54ce` | 14 power losses of all servers, 10 of one, 19 one-way partitions | Passed: 259,739 modelled library operations, 141,985 system calls |
 | `chunk-acknowledged-before-sync` | 1 power loss of all servers | Caught: every replica of an acknowledged file was damaged |
 | `acknowledge-before-sync`, disks limited to 200 operations a second | 6 power losses of all servers | **Missed** |
 | `acknowledge-before-sync`, each sync delayed by 20 ms | 1 power loss of all servers | Caught: an acknowledged file was absent |
