@@ -65,4 +65,5 @@ belonged. The second scanned the whole order for each candidate, which saved ste
 
 This was a defect of the check, not of the product. In seed 3033597 a server was rolled back 6 ms before the last move of its removal. Its peers
 dropped their links before they heard from it, and it deleted the replica while it still ignored Raft messages. A rollback may now go unreported
-only if every replica that lost something is deleted without a change of its term, its log or its leader.
+only if every replica that lost something has left the cluster map and is deleted without a change of its term, its log or its leader. A review
+found one case that the old check caught and this one cannot see: such a replica grants a vote in its stored term just before its deletion.

@@ -184,6 +184,10 @@ void MembershipFaults::roll_back_disk(ServerNode& target, const ServerNode::Imag
   if (lost_states.empty() || simulation_.run_until(is_detected, kRollbackDetectionTimeout)) return;
   // A replica that is removed before it processes a message may never have a link to a peer.
   if (!group) group = find_lost_replica(target, lost_states, [](auto&, auto&) { return true; });
+  for (const auto& [lost_group, state] : lost_states) {
+    const auto* placement = protocol::find_group(cluster_.get_newest_map(), lost_group);
+    if (protocol::has_replica_on(*placement, target.get_id())) group = lost_group;
+  }
   if (!group) return;
   const auto& [seen, status] = lost_states.at(*group);
   throw SeedFailure(
