@@ -188,6 +188,9 @@ std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& d
 
 #if __has_feature(thread_sanitizer)
 // The packaged library is not instrumented, so ThreadSanitizer cannot see its atomic operations.
+// Its pooled decompression contexts are written by libzstd, whose stacks omit the caller.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:librocksdb.so\nrace:libzstd.so\n";
+}
 #endif
