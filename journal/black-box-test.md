@@ -72,3 +72,21 @@ threads now have their own table.
 At a load average of 220 on 32 cores, recoveries took up to 30 s, and one `undrain` got no answer from the control group for 10 s, with no fault in
 effect and one server recovering from an empty disk. Whether that would have ended is unknown. The test had meant to wait 80 s, but the command limits that wait to 10 s
 whatever its `--timeout-seconds`, which an overlapping fault can also exceed. The test now repeats the command for the 80 s.
+
+## One hour
+
+`tetherfs_black_box --duration-seconds 3600 --seed 3010001` passed at commit `20c888eb54ce`, on 5 servers with 3 replicas and 3 mounts. Other work kept the
+machine's load average between 50 and 150. It injected 1,397 faults, 69 or 70 of each kind.
+
+| | Total | During a fault |
+| --- | --- | --- |
+| Library operations in modelled histories | 6,999,795 | 4,414,798 |
+| Those that conflicted with a concurrent one | 3,443,352 | 2,207,976 |
+| Cross-partition mutations | 904,663 | 579,009 |
+| Unknown outcomes | 27,521 | 17,695 |
+| System calls on mounts | 1,717,935 | 1,112,341 |
+| Those that conflicted | 565,975 | 374,207 |
+| Those that crossed partitions | 108,549 | 69,602 |
+
+A large clock skew excuses unknown outcomes for a minute and recurs about that often, so this run says little about them. The last power-loss run above had no
+clock fault.
