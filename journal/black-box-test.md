@@ -76,7 +76,7 @@ whatever its `--timeout-seconds`, which an overlapping fault can also exceed. Th
 ## One hour
 
 `tetherfs_black_box --duration-seconds 3600 --seed 3010001` passed at commit `20c888eb54ce`, on 5 servers with 3 replicas and 3 mounts. Other work kept the
-machine's load average between 50 and 150. It injected 1,397 faults, 69 or 70 of each kind.
+machine's load average between 50 and 150. It injected 1,396 faults, 69 or 70 of each kind.
 
 | | Total | During a fault |
 | --- | --- | --- |
