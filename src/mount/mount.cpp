@@ -40,6 +40,7 @@ fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
     connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
     connection->max_background = kMaxBackgroundUpcalls;
   };
+  add_lookup_operations(operations);
   add_name_operations(operations);
   add_attribute_operations(operations);
   add_open_operations(operations);

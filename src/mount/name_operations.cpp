@@ -13,62 +13,6 @@ Reply make_entry_reply(const Upcall& upcall, const Result<Attributes>& attribute
   return upcall.make_entry(*attributes);
 }
 
-ObjectId get_directory(const Upcall& upcall, const NodeEntry& entry) {
-  return upcall.get_state().nodes.get_object(entry.parent);
-}
-
-void record_directory(const Upcall& upcall, fuse_ino_t node, const NodeEntry& entry) {
-  upcall.get_state().nodes.get_directories().set_entry(node, {entry.parent, entry.name});
-}
-
-// The kernel looks up "." to resolve a file handle, and ".." to reconnect a directory to the root.
-Task<Reply> lookup_by_handle(Upcall upcall, fuse_ino_t node, bool is_parent) {
-  Client& client = upcall.get_client();
-  const Context context = upcall.get_context_without_groups();
-  // The kernel asks only for a node that it does not hold, and an alias ends with its inode.
-  if (!is_parent && NodeTable::is_alias(node)) co_return Error::kStale;
-  ObjectId object = upcall.get_state().nodes.get_object(node);
-  if (is_parent) {
-    const auto parent = co_await client.get_parent(context, object);
-    if (!parent) co_return parent.error();
-    object = *parent;
-  }
-  const auto attributes = co_await client.get_attributes(context, object, Via::kHandle);
-  if (!attributes) co_return attributes.error();
-  co_return upcall.make_entry(*attributes);
-}
-
-// Never returns the node of a rename's source for its target, nor one that the kernel cannot move
-// to `entry` during a rename. See NodeTable and DirectoryLocations.
-fuse_ino_t choose_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object) {
-  MountState& state = upcall.get_state();
-  const pid_t thread = upcall.get_thread();
-  const std::optional<fuse_ino_t> existing_node = state.nodes.find_node(entry, object);
-  fuse_ino_t node = existing_node ? *existing_node : state.nodes.add_alias(object);
-  // A pin makes other entries aliases for all callers. It is needless for a thread with an id,
-  // because only its next lookup can be the target.
-  if (thread == kUnknownThread || !existing_node) state.nodes.pin_node(node, entry);
-  if (thread == kUnknownThread) return node;
-  if (node == state.threads.start_lookup(thread, get_directory(upcall, entry), entry.name) ||
-      (state.nodes.get_directories().has_other_parent(node, entry.parent) && is_renaming(thread))) {
-    node = state.nodes.add_alias(object);
-  }
-  state.threads.record_lookup(thread, object, node);
-  return node;
-}
-
-Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
-  if (entry.name == "." || entry.name == "..") {
-    co_return co_await lookup_by_handle(upcall, entry.parent, entry.name == "..");
-  }
-  const auto attributes = co_await upcall.get_client().lookup(
-      upcall.get_context(), get_directory(upcall, entry), entry.name);
-  if (!attributes) co_return to_entry_error(attributes.error());
-  const fuse_ino_t node = choose_node(upcall, entry, attributes->id);
-  if (attributes->type == ObjectType::kDirectory) record_directory(upcall, node, entry);
-  co_return upcall.make_entry(*attributes, node);
-}
-
 Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
                         dev_t device) {
   if (!S_ISREG(mode)) {
@@ -87,7 +31,10 @@ Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mod
 Task<Reply> create_directory(Upcall upcall, NodeEntry entry, mode_t mode) {
   const auto directory = co_await upcall.get_client().create_directory(
       upcall.get_context(), get_directory(upcall, entry), entry.name, {.mode = mode & ALLPERMS});
-  if (directory) record_directory(upcall, to_underlying(directory->id), entry);
+  if (directory) {
+    upcall.get_state().nodes.get_directories().set_entry(to_underlying(directory->id),
+                                                         {entry.parent, entry.name});
+  }
   co_return make_entry_reply(upcall, directory);
 }
 
@@ -135,13 +82,6 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
 }  // namespace
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
-  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Upcall::serve(request, lookup, NodeEntry{parent, name});
-  };
-  operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {
-    Upcall(request).get_state().nodes.remove_references(node, count);
-    fuse_reply_none(request);
-  };
   operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                         dev_t device) {
     Upcall::serve(request, create_node, get_object(request, parent), name, mode, device);

@@ -6,6 +6,7 @@
 // session of a Mount.
 namespace tetherfs::mount {
 
+void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_name_operations(fuse_lowlevel_ops& operations);
 void add_attribute_operations(fuse_lowlevel_ops& operations);
 void add_open_operations(fuse_lowlevel_ops& operations);

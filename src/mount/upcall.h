@@ -110,6 +110,10 @@ class Upcall {
   return Upcall(request).get_state().nodes.get_object(node);
 }
 
+[[nodiscard]] inline ObjectId get_directory(const Upcall& upcall, const NodeEntry& entry) {
+  return upcall.get_state().nodes.get_object(entry.parent);
+}
+
 // Returns the error for an operation on an entry. In a removed directory, the library reports
 // Error::kStale and a local file system reports ENOENT.
 [[nodiscard]] constexpr Error to_entry_error(Error error) {

@@ -35,7 +35,7 @@ class UpcallTest : public client::ClientTest {
  protected:
   UpcallTest() {
     fuse_lowlevel_ops operations{};
-    add_name_operations(operations);
+    add_lookup_operations(operations);
     operations.lookup = [](fuse_req_t request, fuse_ino_t, const char*) {
       static_cast<SessionData*>(fuse_req_userdata(request))->last_lookup = request;
     };
