@@ -81,6 +81,7 @@ Task<void> shut_down(MountState& state, runtime::AsioEventLoop& loop) {
         "file locks remain until they expire: the cluster did not release them within {} s",
         kUnlockTimeout.count());
   }
+  co_await state.syscall_threads.stop();
   co_await state.page_cache.wait_for_evictions();
   loop.stop();
 }
@@ -101,7 +102,7 @@ fs::path validate_mountpoint(const fs::path& mountpoint) {
 }
 
 Mount::Mount(const fs::path& path, const MountOptions& options)
-    : session_(create_session(&state_, options), fuse_session_destroy) {
+    : path_(path), session_(create_session(&state_, options), fuse_session_destroy) {
   // libfuse prints the cause.
   if (fuse_session_mount(session_.get(), path.c_str()) != 0) {
     throw SetupError(fmt::format("cannot mount on {}", path.string()));
@@ -114,7 +115,7 @@ void Mount::serve(const client::ClientConfig& config) {
   runtime::AsioEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
   const std::unique_ptr<Client> client = client::create_client(loop, network, config);
-  MountState state{loop, *client, *session_};
+  MountState state{loop, *client, *session_, path_};
   state_ = &state;
   runtime::TaskScope shutdown;
   const auto start_shutdown = [&] {

@@ -40,6 +40,7 @@ class Mount {
   void serve(const client::ClientConfig& config);
 
  private:
+  std::filesystem::path path_;
   MountState* state_ = nullptr;  // Set during serve. Its address is the session's user data.
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;
 };

@@ -14,6 +14,7 @@
 #include "mount/kernel_locks.h"
 #include "mount/node_table.h"
 #include "mount/signal_watcher.h"
+#include "mount/syscall_thread.h"
 #include "mount/thread_tracker.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
@@ -26,6 +27,8 @@ struct MountState {
   runtime::EventLoop& loop;
   Client& client;
   fuse_session& session;
+  std::filesystem::path mountpoint{};
+  SyscallThreadPool syscall_threads{loop, mountpoint};
   NodeTable nodes{loop.generate_random()};
   PageCache page_cache{loop, session, nodes};
   DescriptorTable descriptors{client};
