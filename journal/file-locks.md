@@ -40,6 +40,21 @@ back, and refuses locks on that file until every holder has unlocked.
 - `close` does not wait for `RELEASE`, and `FLUSH` does not say whether it is the last. Another mount can
   therefore see a `flock` lock for one round trip after `close` returned. No fix was found.
 
+## A lock that outlived its `close` on the same mount
+
+xfstests generic/478 closes a descriptor with an OFD lock and tests the lock at once. It was still held, for three reasons.
+
+| Cause | Fix |
+| --- | --- |
+| A test was a query that overtook the file's running unlock. The same held for the unlock of a killed process, and for the reversal of a grant | A test queues behind the file's changes |
+| `RELEASE` is a background request, and `fuse_file_put` sends it only after the descriptor's read-ahead has been answered. `GETLK` overtakes it | A request that meets a conflict waits for the `RELEASE` of each locking descriptor that was just flushed: until 50 ms after that descriptor's final `READ`s |
+| `RELEASE` was answered after its unlock, so 128 slow unlocks held back all further ones | It is answered at once |
+
+Releasing at `FLUSH` is wrong, because the close of a duplicate sends one too. Waiting 50 ms before every
+conflicting `F_GETLK` would also cover other mounts in most cases, but would slow each program that polls a lock.
+The chosen wait costs 50 ms only if a duplicate was closed just before. A `RELEASE` that waits longer than that
+in the kernel's background queue, behind 128 requests for other files, is still invisible to the daemon.
+
 ## Failures
 
 - Servers refused `renew_lease` as a server-to-server request, so every lock expired after one period. The

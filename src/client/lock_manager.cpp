@@ -90,6 +90,11 @@ Task<Result<void>> LockManager::set_lock(Call call, ObjectId file, LockOwner own
 Task<Result<std::optional<LockRange>>> LockManager::test_lock(Call call, ObjectId file,
                                                               LockOwner owner, LockRange range) {
   if (!is_valid(range)) co_return Error::kInvalidArgument;
+  // An unlock or the reversal of a grant may still be running after its caller has left.
+  if (find_file(file) != nullptr) {
+    const Result<void> status = co_await enqueue_change(call, file, owner, std::nullopt);
+    if (!status) co_return status.error();
+  }
   co_return co_await find_conflict(call, file, owner, range, /*waits=*/false);
 }
 
@@ -116,21 +121,30 @@ std::set<LockOwner> LockManager::LockedFile::get_owners() const {
   return owners;
 }
 
-bool LockManager::may_hold_lock(ObjectId file, LockOwner owner) const {
+const LockManager::LockedFile* LockManager::find_file(ObjectId file) const {
   const auto files = partitions_.find(get_partition(file));
-  if (files == partitions_.end()) return false;
+  if (files == partitions_.end()) return nullptr;
   const auto locked = files->second.find(file);
-  return locked != files->second.end() && locked->second.get_owners().contains(owner);
+  return locked != files->second.end() ? &locked->second : nullptr;
 }
 
 Task<Result<void>> LockManager::submit_change(const Call& call, ObjectId file, LockOwner owner,
                                               LockRange range) {
-  if (range.mode == LockMode::kUnlocked && !may_hold_lock(file, owner)) co_return {};
+  if (range.mode == LockMode::kUnlocked) {
+    const LockedFile* locked = find_file(file);
+    if (locked == nullptr || !locked->get_owners().contains(owner)) co_return {};
+  }
+  co_return co_await enqueue_change(call, file, owner, range);
+}
+
+Task<Result<void>> LockManager::enqueue_change(const Call& call, ObjectId file, LockOwner owner,
+                                               std::optional<LockRange> range) {
   const GroupId partition = get_partition(file);
   const bool has_partition = partitions_.contains(partition);
   runtime::EventLoop& loop = session_.get_loop();
-  const auto change = std::make_shared<Change>(owner, range, runtime::Promise<Result<void>>(loop),
-                                               runtime::Promise<bool>(loop));
+  const auto change =
+      std::make_shared<Change>(owner, range.value_or(LockRange()), !range,
+                               runtime::Promise<Result<void>>(loop), runtime::Promise<bool>(loop));
   const absl::Cleanup detach_caller = [&change] {
     change->has_caller = false;
     change->is_grant_received.set_value(false);
@@ -163,6 +177,7 @@ Task<void> LockManager::run_changes(LockedFile& file) {
 }
 
 Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
+  if (change.is_barrier) co_return change.result.set_value({});
   const auto held = file.held_ranges.find(change.owner);
   const std::vector<LockRange> previous_parts = split_by_held_mode(
       held != file.held_ranges.end() ? held->second : protocol::LockRanges(), change.range);

@@ -35,13 +35,14 @@ class LockManager {
   struct Change {
     LockOwner owner;
     LockRange range;
+    bool is_barrier;  // Changes nothing.
     runtime::Promise<Result<void>> result;
     runtime::Promise<bool> is_grant_received;
     bool has_caller = true;
 
     // An unlock does not depend on its caller.
     [[nodiscard]] bool is_cancelled() const {
-      return !has_caller && range.mode != LockMode::kUnlocked;
+      return !has_caller && (is_barrier || range.mode != LockMode::kUnlocked);
     }
   };
 
@@ -59,9 +60,12 @@ class LockManager {
   };
   using LockedFiles = std::map<ObjectId, LockedFile>;
 
-  [[nodiscard]] bool may_hold_lock(ObjectId file, LockOwner owner) const;
+  [[nodiscard]] const LockedFile* find_file(ObjectId file) const;
   Task<Result<void>> submit_change(const Call& call, ObjectId file, LockOwner owner,
                                    LockRange range);
+  // Without `range`, only waits for the earlier changes of `file`.
+  Task<Result<void>> enqueue_change(const Call& call, ObjectId file, LockOwner owner,
+                                    std::optional<LockRange> range);
   Task<void> run_changes(LockedFile& file);
   Task<void> run_change(LockedFile& file, const Change& change);
   Task<Result<void>> store_range(LockedFile& file, LockOwner owner, LockRange range);

@@ -3,6 +3,8 @@
 
 #include <string>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
 #include "mount/upcall.h"
@@ -23,6 +25,7 @@ Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
 
 Task<Reply> read_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
                       std::uint32_t length) {
+  const KernelLocks::ReadGuard read_guard(upcall.get_state().locks, file.fh);
   auto data = co_await get_open_file(upcall, file.fh)
                   .read(upcall.get_context_without_groups(), offset, length, file);
   if (!data) co_return data.error();
@@ -40,6 +43,9 @@ Task<Reply> write_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
 
 // The unlock stores the buffered writes too, and completes even if this upcall is cancelled.
 Task<Reply> close_file(Upcall upcall, ObjectId id, fuse_file_info file) {
+  const absl::Cleanup record_flush = [&locks = upcall.get_state().locks, id, &file] {
+    locks.record_flush(id, file.fh);
+  };
   const auto unlocked =
       co_await upcall.get_state().locks.release_process_locks(id, file.lock_owner);
   const auto closed = co_await get_open_file(upcall, file.fh)

@@ -1,8 +1,8 @@
 #include "mount/kernel_locks.h"
 
-#include <vector>
+#include <tuple>
 
-#include "runtime/when_all.h"
+#include "client/notifier.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -15,19 +15,81 @@ constexpr std::chrono::milliseconds kReleaseDelay{50};
 // Servers check no permission for a lock: the kernel has checked the descriptor's access mode.
 Context make_context() { return {.timeout = std::nullopt}; }
 
+Task<void> discard_status(Task<Result<void>> task) { std::ignore = co_await task; }
+
 }  // namespace
+
+// FLUSH does not say whether it is the last one. If it is, RELEASE arrives within kReleaseDelay of
+// the end of the descriptor's final READs: those that had arrived by kReleaseDelay after the FLUSH.
+struct KernelLocks::LockingDescriptor {
+  explicit LockingDescriptor(runtime::EventLoop& event_loop) : loop(event_loop) {}
+
+  [[nodiscard]] bool has_final_reads() const {
+    return !read_start_times.empty() && *read_start_times.begin() < flush_time + kReleaseDelay;
+  }
+
+  [[nodiscard]] bool is_closing() const {
+    return has_final_reads() || loop.get_monotonic_time() < release_deadline;
+  }
+
+  void set_release_deadline(runtime::MonotonicTime deadline) {
+    release_deadline = deadline;
+    deadline_changed.notify_all();
+  }
+
+  // Also ends at a later FLUSH, which proves that the descriptor was still open.
+  Task<void> wait_for_release() {
+    const runtime::MonotonicTime initial_flush_time = flush_time;
+    while (is_closing() && flush_time == initial_flush_time) {
+      co_await deadline_changed.wait(has_final_reads() ? runtime::kNoDeadline : release_deadline);
+    }
+  }
+
+  runtime::EventLoop& loop;
+  client::Notifier deadline_changed{loop};
+  absl::btree_multiset<runtime::MonotonicTime> read_start_times;  // Of the READs in progress.
+  runtime::MonotonicTime flush_time = runtime::MonotonicTime::min();
+  runtime::MonotonicTime release_deadline = runtime::MonotonicTime::min();
+};
+
+KernelLocks::ReadGuard::ReadGuard(KernelLocks& locks, std::uint64_t descriptor) {
+  const auto entry = locks.locking_descriptors_.find(descriptor);
+  if (entry == locks.locking_descriptors_.end()) return;
+  descriptor_ = entry->second;
+  start_time_ = locks.loop_.get_monotonic_time();
+  descriptor_->read_start_times.insert(start_time_);
+}
+
+KernelLocks::ReadGuard::~ReadGuard() {
+  if (!descriptor_) return;
+  descriptor_->read_start_times.erase(descriptor_->read_start_times.find(start_time_));
+  if (start_time_ < descriptor_->flush_time + kReleaseDelay) {
+    descriptor_->set_release_deadline(descriptor_->loop.get_monotonic_time() + kReleaseDelay);
+  }
+}
 
 Task<Result<void>> KernelLocks::set_fcntl_lock(ObjectId file, std::uint64_t descriptor,
                                                std::uint64_t owner, LockRange range,
                                                OnLockConflict on_conflict) {
-  if (range.mode != LockMode::kUnlocked) latest_descriptors_[{file, owner}] = descriptor;
-  if (on_conflict == OnLockConflict::kFail) return try_lock(file, {owner, LockKind::kFcntl}, range);
-  return client_.set_lock(make_context(), file, {owner, LockKind::kFcntl}, range, on_conflict);
+  // A reused owner must not inherit the ranges of the closed descriptor.
+  const auto latest = latest_descriptors_.find({file, owner});
+  if (latest != latest_descriptors_.end() && latest->second != descriptor) {
+    const std::shared_ptr<LockingDescriptor> previous = locking_descriptors_.at(latest->second);
+    co_await previous->wait_for_release();
+  }
+  if (range.mode != LockMode::kUnlocked) {
+    latest_descriptors_[{file, owner}] = descriptor;
+    add_locking_descriptor(descriptor);
+  }
+  const LockOwner lock_owner{owner, LockKind::kFcntl};
+  if (on_conflict == OnLockConflict::kFail) co_return co_await try_lock(file, lock_owner, range);
+  co_return co_await client_.set_lock(make_context(), file, lock_owner, range, on_conflict);
 }
 
 Task<Result<void>> KernelLocks::set_flock_lock(ObjectId file, std::uint64_t descriptor,
                                                LockMode mode, OnLockConflict on_conflict) {
   const LockOwner owner{descriptor, LockKind::kFlock};
+  add_locking_descriptor(descriptor);
   if (on_conflict == OnLockConflict::kFail) co_return co_await try_lock(file, owner, {mode});
   auto status =
       co_await client_.set_lock(make_context(), file, owner, {mode}, OnLockConflict::kFail);
@@ -41,7 +103,12 @@ Task<Result<void>> KernelLocks::set_flock_lock(ObjectId file, std::uint64_t desc
 Task<Result<std::optional<LockRange>>> KernelLocks::test_fcntl_lock(ObjectId file,
                                                                     std::uint64_t owner,
                                                                     LockRange range) {
-  return client_.test_lock(make_context(), file, {owner, LockKind::kFcntl}, range);
+  const LockOwner lock_owner{owner, LockKind::kFcntl};
+  const Descriptors closing_descriptors = list_closing_descriptors(file);
+  const auto conflict = co_await client_.test_lock(make_context(), file, lock_owner, range);
+  if (!conflict || !conflict->has_value() || closing_descriptors.empty()) co_return conflict;
+  for (const auto& closing : closing_descriptors) co_await closing->wait_for_release();
+  co_return co_await client_.test_lock(make_context(), file, lock_owner, range);
 }
 
 Task<Result<void>> KernelLocks::release_process_locks(ObjectId file, std::uint64_t owner) {
@@ -49,26 +116,52 @@ Task<Result<void>> KernelLocks::release_process_locks(ObjectId file, std::uint64
   return unlock(file, {owner, LockKind::kFcntl});
 }
 
+void KernelLocks::record_flush(ObjectId file, std::uint64_t descriptor) {
+  const auto entry = locking_descriptors_.find(descriptor);
+  if (entry == locking_descriptors_.end()) return;
+  flushed_descriptors_.emplace(file, descriptor);
+  entry->second->flush_time = loop_.get_monotonic_time();
+  entry->second->set_release_deadline(entry->second->flush_time + kReleaseDelay);
+}
+
 // The unlocks start together, so they precede every request that the kernel sends afterwards.
-Task<void> KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t descriptor) {
-  std::vector<Task<Result<void>>> unlocks;
-  unlocks.push_back(unlock(file, {descriptor, LockKind::kFlock}));
+void KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t descriptor) {
+  const auto released = locking_descriptors_.extract(descriptor);
+  if (!released) return;
+  flushed_descriptors_.erase({file, descriptor});
+  unlocks_.spawn(discard_status(unlock(file, {descriptor, LockKind::kFlock})));
   auto entry = latest_descriptors_.lower_bound({file, 0});
   while (entry != latest_descriptors_.end() && entry->first.first == file) {
     if (entry->second == descriptor) {
-      unlocks.push_back(unlock(file, {entry->first.second, LockKind::kFcntl}));
+      unlocks_.spawn(discard_status(unlock(file, {entry->first.second, LockKind::kFcntl})));
       entry = latest_descriptors_.erase(entry);
     } else {
       ++entry;
     }
   }
-  co_await runtime::when_all(loop_, std::move(unlocks));
+  released.mapped()->set_release_deadline(runtime::MonotonicTime::min());
+}
+
+void KernelLocks::add_locking_descriptor(std::uint64_t descriptor) {
+  std::shared_ptr<LockingDescriptor>& entry = locking_descriptors_[descriptor];
+  if (!entry) entry = std::make_shared<LockingDescriptor>(loop_);
+}
+
+KernelLocks::Descriptors KernelLocks::list_closing_descriptors(ObjectId file) const {
+  Descriptors closing_descriptors;
+  for (auto entry = flushed_descriptors_.lower_bound({file, 0});
+       entry != flushed_descriptors_.end() && entry->first == file; ++entry) {
+    const std::shared_ptr<LockingDescriptor>& flushed = locking_descriptors_.at(entry->second);
+    if (flushed->is_closing()) closing_descriptors.push_back(flushed);
+  }
+  return closing_descriptors;
 }
 
 Task<Result<void>> KernelLocks::try_lock(ObjectId file, LockOwner owner, LockRange range) {
   const auto status =
       co_await client_.set_lock(make_context(), file, owner, range, OnLockConflict::kFail);
   if (!status.has_error(Error::kWouldBlock)) co_return status;
+  for (const auto& closing : list_closing_descriptors(file)) co_await closing->wait_for_release();
   if (co_await client_.set_lock({.timeout = kReleaseDelay}, file, owner, range,
                                 OnLockConflict::kWait)) {
     co_return {};

@@ -70,7 +70,7 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
 
 Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t descriptor) {
   upcall.get_state().descriptors.remove(descriptor);
-  co_await upcall.get_state().locks.release_descriptor_locks(object, descriptor);
+  upcall.get_state().locks.release_descriptor_locks(object, descriptor);
   co_return EmptyReply{};
 }
 

@@ -41,6 +41,13 @@ int try_lock(LockCall call, const FileDescriptor& file, short type, bool waits) 
   return get_errno(flock(file.get(), waits ? operation : operation | LOCK_NB));
 }
 
+// Returns the type of the lock that would exclude an exclusive one, or F_UNLCK.
+short find_conflict_type(const FileDescriptor& file) {
+  struct flock range = make_range(F_WRLCK);
+  EXPECT_EQ(get_errno(fcntl(file.get(), F_OFD_GETLK, &range)), 0);
+  return range.l_type;
+}
+
 // Each mount is another lock owner, even for the fcntl locks of one process.
 class MountLockTest : public MountTest {
  protected:
@@ -213,6 +220,35 @@ TEST_F(MountLockTest, RangesSplitAndGetlkReportsTheConflict) {
   EXPECT_THAT(find_conflict(file_a, F_OFD_GETLK, make_range(F_RDLCK, 99, 1)),
               FieldsAre(F_WRLCK, 30, 0, testing::AnyOf(getpid(), -1)));
   EXPECT_EQ(std::get<0>(find_conflict(file_b, F_GETLK, make_range(F_WRLCK, 0, 10))), F_UNLCK);
+}
+
+TEST_F(MountLockTest, GetlkOnTheSameMountSeesAnOfdLockOnlyUntilTheLastClose) {
+  for (int round = 0; round < 10; ++round) {
+    FileDescriptor holder = open_file(a / "f", O_RDWR);
+    ASSERT_EQ(try_lock(LockCall::kOfd, holder, F_WRLCK, /*waits=*/false), 0);
+    close(dup(holder.get()));
+    ASSERT_EQ(find_conflict_type(file_a), F_WRLCK);
+    holder = {};
+    ASSERT_EQ(find_conflict_type(file_a), F_UNLCK);
+  }
+}
+
+// The kernel sends RELEASE only after the read-ahead.
+TEST_P(MountLockCallTest, CloseDuringReadAheadReleasesTheLockForTheSameMount) {
+  constexpr std::size_t kFileBytes = 1 << 20;
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_EQ(try_write(file_b, std::string(kFileBytes, 'x')), 0);
+    ASSERT_EQ(get_errno(fsync(file_b.get())), 0);
+    FileDescriptor holder = open_file(a / "f", O_RDONLY);
+    ASSERT_EQ(set_lock(holder, F_RDLCK), 0);
+    ASSERT_EQ(posix_fadvise(holder.get(), round * kFileBytes, kFileBytes, POSIX_FADV_WILLNEED), 0);
+    holder = {};
+    if (round % 2 == 0) {
+      ASSERT_EQ(find_conflict_type(file_a), F_UNLCK);
+    }
+    ASSERT_EQ(set_lock(file_a, F_WRLCK), 0);
+    ASSERT_EQ(set_lock(file_a, F_UNLCK), 0);
+  }
 }
 
 TEST_F(MountLockTest, TwoFlockUpgradesDoNotDeadlock) {
