@@ -14,7 +14,7 @@ case "${1:-}" in
   test)
     packages+=(
       binutils clang-format-19 clang-tidy-22 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
-      bwa gcc git librapidcheck-dev rsync samtools snakemake shellcheck spin sqlite3
+      attr bwa gcc git librapidcheck-dev rsync samtools snakemake shellcheck spin sqlite3 xz-utils
     )
     ;;
   *)

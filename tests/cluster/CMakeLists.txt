@@ -6,6 +6,7 @@ target_link_libraries(tetherfs_cluster_support PUBLIC tetherfs_client GTest::gte
 set_property(SOURCE build_paths.cpp PROPERTY COMPILE_DEFINITIONS
              TETHERFS_BINARY="$<TARGET_FILE:tetherfs>"
              EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples"
+             FIXTURES_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/fixtures"
              PRELOAD_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
 
 # Tests on real processes. Each test has its own directory and ports, so they can run in parallel.

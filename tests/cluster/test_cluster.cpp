@@ -89,7 +89,10 @@ TemporaryDirectory::~TemporaryDirectory() {
   EXPECT_TRUE(wait_until([&] { return !fs::exists(path_, ignored); })) << "cannot remove " << path_;
 }
 
-TestCluster::TestCluster(int server_count, const Arguments& options) : server_count_(server_count) {
+TestCluster::TestCluster(int server_count, const Arguments& options,
+                         const std::function<void(const fs::path&)>& prepare_directory)
+    : server_count_(server_count) {
+  if (prepare_directory) prepare_directory(get_directory());
   Arguments all_options = {"--servers", std::to_string(server_count)};
   if (std::ranges::count(options, "--cores") == 0) {
     all_options.insert(all_options.end(), {"--cores", "2"});

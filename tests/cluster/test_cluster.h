@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -39,8 +40,11 @@ class TemporaryDirectory {
 // has failed.
 class TestCluster {
  public:
-  // Passes `options` to `tetherfs cluster start`. --cores defaults to 2.
-  explicit TestCluster(int server_count = 3, const Arguments& options = {});
+  // Passes `options` to `tetherfs cluster start`. --cores defaults to 2. Before that,
+  // `prepare_directory` may create the directory.
+  explicit TestCluster(
+      int server_count = 3, const Arguments& options = {},
+      const std::function<void(const std::filesystem::path&)>& prepare_directory = {});
   ~TestCluster();
 
   [[nodiscard]] int get_server_count() const { return server_count_; }
