@@ -1,11 +1,13 @@
 #include "storage/group_store.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <utility>
 
 #include <fmt/format.h>
 
+#include "base/big_endian.h"
 #include "base/check.h"
 #include "base/limits.h"
 #include "protocol/storage.pb.h"
@@ -14,7 +16,8 @@ namespace tetherfs::storage {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
-constexpr std::uint32_t kFirstGeneration = 1;
+// Release 0.1.0 counts generations in steps of 1, also after a downgrade, and never reaches ours.
+constexpr std::uint32_t kGenerationStep = 1024;
 
 // A row up to this size is loaded whole: by a lookup, which must stay about as cheap as reading one
 // cell, or by a scan.
@@ -22,6 +25,15 @@ constexpr std::uint32_t kLookupLoadBytes = 4 * kKibibyte;
 constexpr std::uint32_t kScanLoadBytes = 64 * kKibibyte;
 
 std::string get_manifest_key(GroupId group) { return KeySpace{group, 0}.get_first_key(); }
+
+std::string get_group_end_key(GroupId group) {
+  return get_manifest_key(GroupId{to_underlying(group) + 1});
+}
+
+// Lies outside the group's range, so that it survives erase_group.
+std::string get_last_generation_key(GroupId group) {
+  return KeySpace{GroupId{UINT32_MAX}, 0}.encode_key({.row = {0, to_underlying(group)}});
+}
 
 Mutation erase_generation(KeySpace keys) {
   return {Mutation::Type::kEraseRange, keys.get_first_key(), keys.get_end_key()};
@@ -45,11 +57,15 @@ std::uint64_t count_cell_bytes(std::string_view column, std::optional<std::strin
 }  // namespace
 
 GroupStore::GroupStore(ShardStore& shard, GroupId group)
-    : shard_(shard),
-      keys_{group, kFirstGeneration},
-      cache_namespace_(shard.cache_.create_namespace()) {
+    : shard_(shard), keys_{group, 0}, cache_namespace_(shard.cache_.create_namespace()) {
+  if (const auto encoded = shard_.writer_.get_store().get(get_last_generation_key(group))) {
+    last_generation_ = read_big_endian(*encoded);
+  }
   load_manifest();
-  abandon_snapshot();
+  if (keys_.generation == 0) keys_ = reserve_generation();
+  // Any other generation is an unfinished snapshot.
+  erase_in_background(KeySpace{group, 1}.get_first_key(), keys_.get_first_key());
+  erase_in_background(keys_.get_end_key(), get_group_end_key(group));
   check(shard_.groups_.emplace(group, this).second, "a group is opened only once");
 }
 
@@ -62,13 +78,12 @@ GroupStore::~GroupStore() {
 Task<void> GroupStore::erase_group(ShardStore& shard, GroupId group) {
   check(!shard.groups_.contains(group), "an erased group is not open");
   const auto was_present = std::make_shared<bool>(false);
-  co_await shard.writer_.write(
-      shard.loop_, [was_present, group, &store = shard.writer_.get_store()] {
-        WriteBatch batch = erase_if_present(store, get_manifest_key(group),
-                                            get_manifest_key(GroupId{to_underlying(group) + 1}));
-        *was_present = !batch.empty();
-        return batch;
-      });
+  co_await shard.writer_.write(shard.loop_, [was_present, group,
+                                             &store = shard.writer_.get_store()] {
+    WriteBatch batch = erase_if_present(store, get_manifest_key(group), get_group_end_key(group));
+    *was_present = !batch.empty();
+    return batch;
+  });
   if (*was_present) co_await shard.writer_.sync(shard.loop_);
 }
 
@@ -88,6 +103,21 @@ void GroupStore::load_manifest() {
   flushed_position_ = durable_position_ = applied_position_;
   replica_metadata_ = manifest.replica_metadata();
   cell_bytes_ = manifest.cell_bytes();
+  if (!manifest.has_no_erased_ranges()) {
+    shard_.writer_.get_store().purge_erased_ranges(keys_.get_first_key(), keys_.get_end_key());
+  }
+}
+
+// A crash that loses the reservation also loses every later write to the generation.
+KeySpace GroupStore::reserve_generation() {
+  const std::uint32_t step_count = std::max(last_generation_, keys_.generation) / kGenerationStep;
+  last_generation_ = (step_count + 1) * kGenerationStep;
+  check(last_generation_ != 0, "a group uses fewer than 2^22 generations on one server");
+  Mutation reservation{Mutation::Type::kPut, get_last_generation_key(keys_.group), {}};
+  append_big_endian(reservation.operand, last_generation_);
+  std::ignore =
+      shard_.writer_.write(shard_.loop_, [reservation] { return WriteBatch{reservation}; });
+  return {keys_.group, last_generation_};
 }
 
 Mutation GroupStore::encode_manifest() const {
@@ -98,6 +128,7 @@ Mutation GroupStore::encode_manifest() const {
   manifest.set_applied_term(applied_position_.term);
   manifest.set_replica_metadata(replica_metadata_);
   manifest.set_cell_bytes(cell_bytes_);
+  manifest.set_has_no_erased_ranges(true);
   return {Mutation::Type::kPut, get_manifest_key(keys_.group), manifest.SerializeAsString()};
 }
 
@@ -292,26 +323,30 @@ std::unique_ptr<SnapshotReader> GroupStore::create_snapshot_reader() {
                                           replica_metadata_);
 }
 
+// A snapshot is received into a new generation, which no manifest names before the commit.
 void GroupStore::begin_snapshot() {
   abandon_snapshot();
-  is_receiving_snapshot_ = true;
+  received_keys_ = reserve_generation();
 }
 
-// A snapshot is received into the next generation, which no manifest names before the commit.
 void GroupStore::abandon_snapshot() {
-  is_receiving_snapshot_ = false;
+  if (!received_keys_) return;
+  erase_in_background(received_keys_->get_first_key(), received_keys_->get_end_key());
+  received_keys_.reset();
   received_cell_bytes_ = 0;
-  const KeyValueStore& store = shard_.writer_.get_store();
-  std::ignore = shard_.writer_.write(shard_.loop_, [&store, keys = keys_.get_next_generation()] {
-    return erase_if_present(store, keys.get_first_key(), keys.get_end_key());
-  });
+}
+
+void GroupStore::erase_in_background(std::string first_key, std::string end_key) {
+  std::ignore = shard_.writer_.write(
+      shard_.loop_, std::bind_front(erase_if_present, std::cref(shard_.writer_.get_store()),
+                                    std::move(first_key), std::move(end_key)));
 }
 
 Task<Result<void>> GroupStore::write_snapshot_chunk(std::string data) {
-  check(is_receiving_snapshot_, "begin_snapshot precedes write_snapshot_chunk");
+  check(received_keys_.has_value(), "begin_snapshot precedes write_snapshot_chunk");
   const auto byte_count = std::make_shared<std::optional<std::uint64_t>>();
   co_await shard_.writer_.write(
-      shard_.loop_, [byte_count, data = std::move(data), keys = keys_.get_next_generation()] {
+      shard_.loop_, [byte_count, data = std::move(data), keys = *received_keys_] {
         std::optional<WriteBatch> batch = decode_snapshot_chunk(data, keys);
         if (!batch) return WriteBatch{};
         *byte_count = 0;
@@ -324,15 +359,15 @@ Task<Result<void>> GroupStore::write_snapshot_chunk(std::string data) {
 }
 
 void GroupStore::commit_snapshot(LogPosition position, std::string replica_metadata) {
-  check(std::exchange(is_receiving_snapshot_, false), "begin_snapshot precedes commit_snapshot");
+  check(received_keys_.has_value(), "begin_snapshot precedes commit_snapshot");
   check(position.index >= applied_position_.index, "a snapshot is not older than the state");
   shard_.unflushed_bytes_ -= std::exchange(changes_, {}).get_byte_count();
   flushing_changes_.clear();
   cache_namespace_ = shard_.cache_.create_namespace();
 
-  const KeySpace old_keys = std::exchange(keys_, keys_.get_next_generation());
+  const KeySpace old_keys = std::exchange(keys_, *std::exchange(received_keys_, std::nullopt));
   applied_position_ = position;
-  cell_bytes_ = received_cell_bytes_;
+  cell_bytes_ = std::exchange(received_cell_bytes_, 0);
   replica_metadata_ = std::move(replica_metadata);
   flush_tasks_.spawn(
       write_with_manifest([old_keys] { return WriteBatch{erase_generation(old_keys)}; }));

@@ -99,6 +99,9 @@ class GroupStore final : public RowStore {
 
   void load_manifest();
   [[nodiscard]] Mutation encode_manifest() const;
+  // Returns a generation that the group has never used on this server.
+  KeySpace reserve_generation();
+  void erase_in_background(std::string first_key, std::string end_key);
 
   RowCache::Row& acquire_row(RowKey key);
   void load_row(RowKey key, RowCache::Row& row, std::uint32_t limit_bytes);
@@ -115,12 +118,13 @@ class GroupStore final : public RowStore {
 
   ShardStore& shard_;
   KeySpace keys_;
+  std::optional<KeySpace> received_keys_;  // Of the snapshot that is being received.
+  std::uint32_t last_generation_ = 0;
   RowCache::Namespace cache_namespace_;
   std::string replica_metadata_;
   std::uint64_t cell_bytes_ = 0;
   std::uint64_t received_cell_bytes_ = 0;
   bool is_applying_ = false;
-  bool is_receiving_snapshot_ = false;
 
   // The state is `changes_` over `flushing_changes_`, newest first, over the KeyValueStore.
   ChangeSet changes_;

@@ -15,6 +15,8 @@ namespace tetherfs::storage {
 // Every key has at least this length. A scan of the keys that share such a prefix can use a filter.
 inline constexpr std::size_t kKeyPrefixBytes = 17;
 
+// A range that kEraseRange has covered must not be written again: scans may return its old keys
+// until KeyValueStore::purge_erased_ranges.
 struct Mutation {
   enum class Type : std::uint8_t { kPut, kErase, kEraseRange };
 
@@ -50,6 +52,10 @@ class KeyValueStore : public KeyValueReader {
 
   // Makes every batch durable whose write has returned. Slow: StoreWriter coalesces the calls.
   virtual void sync() = 0;
+
+  // Removes from scans of [first_key, end_key) the keys that synced kEraseRange mutations cover.
+  // May rewrite the whole range.
+  virtual void purge_erased_ranges(std::string_view first_key, std::string_view end_key) = 0;
 
   // Returns the current state, unaffected by later writes. It may outlive the store.
   [[nodiscard]] virtual std::shared_ptr<const KeyValueReader> create_snapshot() = 0;

@@ -1,5 +1,6 @@
 #include "storage/rocksdb_store.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <fmt/format.h>
@@ -92,11 +93,24 @@ void scan_range(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   options.snapshot = snapshot;
   options.iterate_upper_bound = &end_key;
   options.auto_prefix_mode = true;  // Uses the prefix filter if the range is within one prefix.
+  // Otherwise RocksDB before 8.5.2 drops some read errors and reports a short scan as complete.
+  // See journal/store-damage.md.
+  options.ignore_range_deletions = true;
   const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
   for (iterator->Seek(first_key); iterator->Valid(); iterator->Next()) {
     if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
   }
   check_status(database, iterator->status(), "scan");
+}
+
+bool has_range_deletions(rocksdb::DB& database, const rocksdb::Range& range) {
+  rocksdb::TablePropertiesCollection tables;
+  check_status(
+      database,
+      database.GetPropertiesOfTablesInRange(database.DefaultColumnFamily(), &range, 1, &tables),
+      "reading table properties");
+  return std::ranges::any_of(
+      tables, [](const auto& table) { return table.second->num_range_deletions > 0; });
 }
 
 rocksdb::Status add_mutation(rocksdb::WriteBatch& batch, const Mutation& mutation) {
@@ -157,6 +171,15 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   void sync() override { check_status(*database_, database_->Flush({}), "flush"); }
+
+  void purge_erased_ranges(std::string_view first_key, std::string_view end_key) override {
+    const rocksdb::Range range(first_key, end_key);
+    if (!has_range_deletions(*database_, range)) return;
+    rocksdb::CompactRangeOptions options;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    check_status(*database_, database_->CompactRange(options, &range.start, &range.limit),
+                 "compaction");
+  }
 
   std::shared_ptr<const KeyValueReader> create_snapshot() override {
     return std::make_shared<RocksDbSnapshot>(database_);

@@ -24,7 +24,7 @@ std::string KeySpace::encode_key(CellKey cell) const {
 }
 
 std::string KeySpace::get_row_end_key(RowKey row) const {
-  if (row == kLastRow) return get_next_generation().get_first_key();
+  if (row == kLastRow) return KeySpace{group, generation + 1}.get_first_key();
   if (++row.id == 0) ++row.table;
   return encode_key({.row = row});
 }

@@ -32,8 +32,6 @@ struct KeySpace {
   // Each of these is the exclusive upper bound of a range.
   [[nodiscard]] std::string get_end_key() const { return get_row_end_key(kLastRow); }
   [[nodiscard]] std::string get_row_end_key(RowKey row) const;
-
-  [[nodiscard]] KeySpace get_next_generation() const { return {group, generation + 1}; }
 };
 
 // The result refers to `key`.

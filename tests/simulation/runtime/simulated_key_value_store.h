@@ -23,6 +23,8 @@ class SimulatedKeyValueStore final : public storage::KeyValueStore {
   void scan(std::string_view first_key, std::string_view end_key, Visitor visitor) const override;
   void write(const storage::WriteBatch& batch) override;
   void sync() override;
+  // Here kEraseRange removes its keys at once.
+  void purge_erased_ranges(std::string_view /*first_key*/, std::string_view /*end_key*/) override {}
   [[nodiscard]] std::shared_ptr<const KeyValueReader> create_snapshot() override;
 
   // Keeps the synced state and a prefix of the later batches, whose length `random_value` selects.

@@ -15,6 +15,8 @@ namespace tetherfs::storage {
 namespace {
 
 constexpr RowKey kRow{1, 7};
+// The manifest and the last generation of each group.
+constexpr std::size_t kBookkeepingKeyCount = std::size_t{2} * StoreServer::kGroupCount;
 constexpr StoreOptions kOptions{
     .cache_bytes = 256 * kKibibyte, .dirty_bytes = 64 * kKibibyte, .flush_bytes = 16 * kKibibyte};
 
@@ -62,6 +64,8 @@ class GroupStoreTest : public testing::Test {
 };
 
 TEST_F(GroupStoreTest, CellErasedBeforeAFlushIsNeverWritten) {
+  run_background_work();
+  const std::uint64_t mutation_count = store.get_mutation_count();
   for (int number = 0; number < 1000; ++number) {
     get_group().put(kRow, make_column(number), "value");
     finish_command(get_group());
@@ -69,7 +73,7 @@ TEST_F(GroupStoreTest, CellErasedBeforeAFlushIsNeverWritten) {
     finish_command(get_group());
   }
   sync_group();
-  EXPECT_EQ(store.get_mutation_count(), 1);  // The manifest.
+  EXPECT_EQ(store.get_mutation_count(), mutation_count + 1);  // The manifest.
 }
 
 TEST_F(GroupStoreTest, RowDeclaredEmptyIsNeverRead) {
@@ -135,12 +139,15 @@ TEST_F(GroupStoreTest, BacklogEndsWithoutFurtherCalls) {
 
 TEST_F(GroupStoreTest, ChangesDuringAFlushAreCombined) {
   constexpr int kCommandCount = 3;
+  run_background_work();
+  const std::uint64_t mutation_count = store.get_mutation_count();
   for (int number = 0; number < kCommandCount; ++number) {
     get_group().put(kRow, "column", std::string(kOptions.flush_bytes, 'x'));
     finish_command(get_group());
   }
   sync_group();
-  EXPECT_EQ(store.get_mutation_count(), 4);  // Two batches of the cell and the manifest.
+  // Two batches of the cell and the manifest.
+  EXPECT_EQ(store.get_mutation_count(), mutation_count + 4);
 }
 
 TEST_F(GroupStoreTest, RequestsOfAllGroupsShareOneSync) {
@@ -184,7 +191,7 @@ TEST_F(GroupStoreTest, CommittedSnapshotReplacesTheOldCells) {
   EXPECT_EQ(get_group().get_applied_position(), reader->get_position());
   EXPECT_EQ(get_group().get_replica_metadata(), "metadata");
   EXPECT_EQ(read_all_cells(get_group(0)), read_all_cells(get_group(1)));
-  EXPECT_EQ(store.get_contents().size(), 100 + 100 + StoreServer::kGroupCount);
+  EXPECT_EQ(store.get_contents().size(), 100 + 100 + kBookkeepingKeyCount);
 }
 
 TEST_F(GroupStoreTest, CrashBeforeTheSyncRestoresTheOldCellsAndDeletesTheReceivedOnes) {
@@ -197,7 +204,7 @@ TEST_F(GroupStoreTest, CrashBeforeTheSyncRestoresTheOldCellsAndDeletesTheReceive
 
   EXPECT_EQ(get_group().get_applied_position().index, 3);
   EXPECT_EQ(read_all_cells(get_group()).size(), 3);
-  EXPECT_EQ(store.get_contents().size(), 3 + 100 + StoreServer::kGroupCount);
+  EXPECT_EQ(store.get_contents().size(), 3 + 100 + kBookkeepingKeyCount);
 }
 
 TEST_F(GroupStoreTest, MalformedSnapshotChunkIsRejected) {
