@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <deque>
 #include <future>
 #include <list>
 #include <map>
@@ -12,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "client/config.h"
 #include "cluster/cluster_access.h"
 #include "rpc/envelope.h"
 #include "runtime/asio_event_loop.h"
@@ -19,16 +21,29 @@
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
 #include "runtime/tcp_stream.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::cluster_test {
 namespace {
 
 constexpr ShardIndex kMaxShardCount = 8;
 
+std::string replace_ip_address(const std::string& address, const std::string& ip_address) {
+  return ip_address + address.substr(address.rfind(':'));
+}
+
+// Returns the address at which the client host `host_index` reaches the server at `address`.
+std::string get_address_for_host(const std::string& address,
+                                 std::optional<std::size_t> host_index) {
+  return host_index ? replace_ip_address(address, fmt::format("127.0.1.{}", *host_index + 1))
+                    : address;
+}
+
 // Keeps `tetherfs cluster start` from choosing the port of `address`, but lets a listener bind it.
 runtime::FileDescriptor reserve_port(const std::string& address) {
-  const asio::ip::tcp::endpoint endpoint(asio::ip::address_v4::loopback(),
-                                         runtime::parse_tcp_address(address)->port);
+  const asio::ip::tcp::endpoint endpoint(
+      asio::ip::make_address(address.substr(0, address.rfind(':'))),
+      runtime::parse_tcp_address(address)->port);
   runtime::FileDescriptor descriptor = runtime::create_tcp_socket(endpoint);
   if (bind(descriptor.get(), endpoint.data(), endpoint.size()) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot bind " + address);
@@ -42,9 +57,11 @@ runtime::FileDescriptor reserve_port(const std::string& address) {
 // would take one thread longer than their openers wait.
 class ClusterProxy::Port {
  public:
-  Port(ClusterProxy& proxy, const TestCluster& cluster, int server);
+  Port(ClusterProxy& proxy, const TestCluster& cluster, int server,
+       std::optional<std::size_t> host_index = std::nullopt);
   ~Port();
 
+  [[nodiscard]] int get_server() const { return server_; }
   void set_listening(bool is_listening);
 
  private:
@@ -55,6 +72,7 @@ class ClusterProxy::Port {
 
   ClusterProxy& proxy_;
   int server_;
+  std::optional<std::size_t> host_index_;
   std::string address_;
   runtime::FileDescriptor reservation_ = reserve_port(address_);
   runtime::AsioEventLoop loop_;
@@ -77,31 +95,57 @@ class ClusterProxy::Port::Relay {
  private:
   struct Side final : runtime::ConnectionHandler {
     Side(Relay& owner, std::unique_ptr<runtime::Connection> own_connection, Side& other_side)
-        : relay(owner), connection(std::move(own_connection)), other(other_side) {
+        : relay(owner),
+          connection(std::move(own_connection)),
+          other(other_side),
+          timer(owner.port_.loop_) {
       connection->start(*this);
     }
 
-    void on_frame(std::string_view frame) override {
-      if (!relay.is_discarded(*this, frame)) other.connection->send(frame);
-    }
+    void on_frame(std::string_view frame) override { relay.relay_frame(*this, frame); }
     void on_close() override {
       relay.port_.relays_.remove_if(
           [closed = &relay](const Relay& each) { return &each == closed; });
     }
 
+    void forward_frame(std::string_view frame, runtime::Duration delay) {
+      if (delay == runtime::Duration() && delayed_frames.empty())
+        return other.connection->send(frame);
+      delayed_frames.emplace_back(relay.port_.loop_.get_monotonic_time() + delay, frame);
+      if (!timer.is_pending()) start_timer();
+    }
+    void start_timer() {
+      timer.start_at(delayed_frames.front().first, [this] {
+        other.connection->send(delayed_frames.front().second);
+        delayed_frames.pop_front();
+        if (!delayed_frames.empty()) start_timer();
+      });
+    }
+
     Relay& relay;
     std::unique_ptr<runtime::Connection> connection;
     Side& other;
+    std::deque<std::pair<runtime::MonotonicTime, std::string>> delayed_frames;
+    runtime::Timer timer;
   };
 
-  bool is_discarded(const Side& source, std::string_view frame) {
+  void relay_frame(Side& source, std::string_view frame) {
     proto::Envelope envelope;
-    if (!rpc::parse_envelope(frame, envelope)) return false;
+    if (!rpc::parse_envelope(frame, envelope)) return source.forward_frame(frame, {});
     if (envelope.has_hello()) opener_ = static_cast<int>(envelope.hello().sender_server());
-    return port_.proxy_.is_discarded({.opener = opener_,
-                                      .server = port_.server_,
-                                      .is_from_opener = &source == &inbound_,
-                                      .envelope = envelope});
+    const auto delay = port_.proxy_.get_delay({.opener = opener_,
+                                               .server = port_.server_,
+                                               .is_from_opener = &source == &inbound_,
+                                               .envelope = envelope,
+                                               .host_index = port_.host_index_});
+    if (!delay) return;
+    if (!port_.host_index_ || !envelope.response().has_cluster_map()) {
+      return source.forward_frame(frame, *delay);
+    }
+    for (auto& server : *envelope.mutable_response()->mutable_cluster_map()->mutable_servers()) {
+      server.set_address(get_address_for_host(server.address(), port_.host_index_));
+    }
+    source.forward_frame(envelope.SerializeAsString(), *delay);
   }
 
   Port& port_;
@@ -110,9 +154,13 @@ class ClusterProxy::Port::Relay {
   Side outbound_;
 };
 
-ClusterProxy::Port::Port(ClusterProxy& proxy, const TestCluster& cluster, int server)
-    : proxy_(proxy), server_(server), address_(get_address(cluster, server)) {
-  const std::string real_address = "127.0.0.2" + address_.substr(address_.rfind(':'));
+ClusterProxy::Port::Port(ClusterProxy& proxy, const TestCluster& cluster, int server,
+                         std::optional<std::size_t> host_index)
+    : proxy_(proxy),
+      server_(server),
+      host_index_(host_index),
+      address_(get_address_for_host(get_address(cluster, server), host_index)) {
+  const std::string real_address = replace_ip_address(address_, "127.0.0.2");
   set_config_value(cluster, server, "listen_address", fmt::format("'{}'", real_address));
 
   add_outbound_network(load_client_key(cluster));
@@ -167,7 +215,7 @@ void ClusterProxy::Port::open_listener() {
   if (!is_open) throw std::runtime_error("cannot listen on " + address_);
 }
 
-ClusterProxy::ClusterProxy(const TestCluster& cluster) {
+ClusterProxy::ClusterProxy(const TestCluster& cluster) : cluster_(cluster) {
   cluster.stop();
   for (int server = 1; server <= cluster.get_server_count(); ++server) {
     ports_.push_back(std::make_unique<Port>(*this, cluster, server));
@@ -177,7 +225,29 @@ ClusterProxy::ClusterProxy(const TestCluster& cluster) {
 ClusterProxy::~ClusterProxy() = default;
 
 void ClusterProxy::set_listening(int server, bool is_listening) {
-  ports_.at(server - 1)->set_listening(is_listening);
+  for (const std::unique_ptr<Port>& port : ports_) {
+    if (port->get_server() == server) port->set_listening(is_listening);
+  }
+}
+
+std::filesystem::path ClusterProxy::add_client_host() {
+  const std::size_t host_index = host_count_++;
+  for (int server = 1; server <= cluster_.get_server_count(); ++server) {
+    ports_.push_back(std::make_unique<Port>(*this, cluster_, server, host_index));
+  }
+  client::ClientConfig config = client::load_client_config(cluster_.get_client_config());
+  for (client::SeedServer& server : config.servers) {
+    server.address = get_address_for_host(server.address, host_index);
+  }
+  std::filesystem::path path =
+      cluster_.get_scratch_directory() / fmt::format("host-{}.toml", host_index);
+  client::write_client_config(path, config);
+  return path;
+}
+
+void ClusterProxy::delay_frames(DelayFunction get_delay) {
+  const std::scoped_lock lock(mutex_);
+  get_delay_ = std::move(get_delay);
 }
 
 void ClusterProxy::discard_frames(Filter filter) {
@@ -193,9 +263,10 @@ void ClusterProxy::isolate_server(int server) {
 
 void ClusterProxy::heal() { discard_frames(nullptr); }
 
-bool ClusterProxy::is_discarded(const Frame& frame) {
+std::optional<std::chrono::nanoseconds> ClusterProxy::get_delay(const Frame& frame) {
   const std::scoped_lock lock(mutex_);
-  return filter_ && filter_(frame);
+  if (filter_ && filter_(frame)) return std::nullopt;
+  return get_delay_ ? get_delay_(frame) : std::chrono::nanoseconds();
 }
 
 }  // namespace tetherfs::cluster_test
