@@ -9,6 +9,7 @@
 #include "chunk/distribution.h"
 #include "chunk/fencing.h"
 #include "protocol/cluster_map.h"
+#include "protocol/recovery_epoch.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::chunk {
@@ -22,7 +23,7 @@ constexpr runtime::Duration kMinCollectionInterval = std::chrono::milliseconds(1
 }  // namespace
 
 void Leader::begin_term(Term term) {
-  next_key_ = {.term = term};
+  next_key_ = {term, protocol::make_initial_counter(shard_.loop.generate_random())};
   pending_keys_.clear();
   schedule_watermark();
   collection_task_.spawn(collect_periodically());

@@ -44,10 +44,15 @@ Task<proto::Response> ControlGroup::change_membership(const proto::MembershipReq
 
 Task<Result<void>> ControlGroup::wait_for_current_map() {
   const Result<void> barrier = co_await replica_.wait_for_read_barrier();
-  if (!barrier || map_) co_return barrier;
+  if (!barrier || (map_ && map_->version() >= seed_map_.version())) co_return barrier;
 
   proto::ControlCommand command;
-  *command.mutable_seed_map() = seed_map_;
+  if (map_) {
+    // A peer has supplied a map that a rolled-back disk made this group lose.
+    *command.mutable_recovered_map() = seed_map_;
+  } else {
+    *command.mutable_seed_map() = seed_map_;
+  }
   co_return co_await propose_command(std::move(command));
 }
 

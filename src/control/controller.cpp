@@ -10,11 +10,31 @@
 #include "control/membership_change.h"
 #include "control/planner.h"
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
+#include "protocol/recovery_epoch.h"
 
 namespace tetherfs::control {
 namespace {
 
 constexpr std::size_t kMaxQueuedRequests = 64;
+
+// An unreachable host of the control group may have stored versions that the group has lost to a
+// rolled-back disk. The next version then follows from the time. It counts seconds, so that servers
+// that a forced recovery dropped cannot overtake the recovered map, which counts milliseconds.
+std::uint64_t count_versions_to_skip(const proto::ClusterMap& map,
+                                     const ClusterObservation& observation, Timestamp now) {
+  const auto is_reachable = [&](std::uint32_t id) {
+    return observation.get_server(id).is_reachable;
+  };
+  if (!protocol::is_feature_active(map, protocol::Feature::kIdentifierSkip) ||
+      std::ranges::all_of(map.control_group().servers(), is_reachable)) {
+    return 0;
+  }
+  const std::uint64_t age_seconds =
+      protocol::get_age_milliseconds(protocol::decode_time(map.parameters().format_time()), now) /
+      1000;
+  return age_seconds - std::min(age_seconds, map.version());
+}
 
 }  // namespace
 
@@ -68,7 +88,10 @@ Task<Result<bool>> Controller::run_round() {
   const ClusterObservation& observation =
       monitor_.record_poll(health, shard_.loop.get_monotonic_time());
 
-  proto::ClusterMap next = plan_next_map(*map, observation, shard_.options);
+  proto::ClusterMap base = *map;
+  base.set_version(map->version() +
+                   count_versions_to_skip(*map, observation, shard_.loop.get_wall_time()));
+  proto::ClusterMap next = plan_next_map(base, observation, shard_.options);
   for (PendingRequest& pending : round_requests_) {
     if (std::optional<Refusal> refusal =
             apply_membership_change(next, observation, pending.request)) {
@@ -76,10 +99,11 @@ Task<Result<bool>> Controller::run_round() {
       pending.reply.set_is_refusal_transient(refusal->is_transient);
     }
   }
-  std::optional<proto::MapUpdate> update = make_map_update(*map, std::move(next));
+  std::optional<proto::MapUpdate> update = make_map_update(base, std::move(next));
   if (!update)
     co_return std::ranges::any_of(protocol::list_groups(*map), &proto::GroupPlacement::has_move);
 
+  update->set_skipped_version_count(base.version() - map->version());
   proto::ControlCommand command;
   *command.mutable_update_map() = *update;
   if (const Result<void> status = co_await group_.propose_command(std::move(command)); !status)

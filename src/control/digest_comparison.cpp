@@ -5,10 +5,34 @@
 #include "protocol/group_placement.h"
 
 namespace tetherfs::control {
+namespace {
+
+// A replica whose log contradicts the leader's never applies a scrub entry, and reports that
+// itself.
+DigestComparison compare_logs(
+    const proto::GroupPlacement& placement,
+    const std::map<std::uint32_t, const proto::ReplicaStatus*>& replicas) {
+  DigestComparison comparison;
+  for (const auto& [server, replica] : replicas) {
+    if (protocol::find_replica_id(placement, ServerId{server}) != replica->replica_id()) continue;
+    if (replica->has_diverged()) {
+      comparison.diverged_servers.push_back(server);
+      comparison.index = replica->commit_index();
+    } else {
+      comparison.agreeing_servers.push_back(server);
+    }
+  }
+  return comparison;
+}
+
+}  // namespace
 
 DigestComparison compare_digests(
     const proto::GroupPlacement& placement,
     const std::map<std::uint32_t, const proto::ReplicaStatus*>& replicas) {
+  if (DigestComparison logs = compare_logs(placement, replicas); !logs.diverged_servers.empty()) {
+    return logs;
+  }
   DigestComparison comparison;
   for (const auto& [server, replica] : replicas) {
     comparison.index = std::max(comparison.index, replica->scrub().index());

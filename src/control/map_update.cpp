@@ -38,7 +38,8 @@ std::optional<proto::MapUpdate> make_map_update(const proto::ClusterMap& map,
 }
 
 Result<void> apply_map_update(const proto::MapUpdate& update, proto::ClusterMap& map) {
-  if (update.header().version() != map.version() + 1) return Error::kInterrupted;
+  if (update.header().version() != map.version() + update.skipped_version_count() + 1)
+    return Error::kInterrupted;
   proto::ClusterMap next = update.header();
   swap_groups(map, next);
   for (const proto::GroupPlacement& group : update.groups()) {

@@ -6,16 +6,14 @@
 
 #include "base/error_table.h"
 #include "base/probe.h"
+#include "metadata/identifier_skip.h"
 #include "metadata/operations/mutations.h"
 #include "protocol/conversions.h"
-#include "protocol/recovery_epoch.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr std::uint32_t kRootMode = 0755;
-// An upper bound on the average rate of one partition since the format or the last forced recovery.
-constexpr std::uint64_t kMaxOperationsPerMillisecond = 128;
 
 class Applier {
  public:
@@ -130,12 +128,8 @@ class Applier {
   }
 
   void skip_lost_identifiers(std::uint64_t epoch) {
-    state_.header.update([&](proto::PartitionHeader& header) {
-      header.set_last_serial(std::min(
-          kMaxSerial,
-          protocol::skip_lost_values(header.last_serial(), epoch, kMaxOperationsPerMillisecond)));
-      header.set_lease_offset(header.last_serial());
-    });
+    state_.header.update(
+        [&](proto::PartitionHeader& header) { skip_identifiers_after_recovery(header, epoch); });
   }
 
   // Holds a number for the directory of `step` with a record that has no link.
@@ -187,6 +181,12 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
                              const proto::PartitionCommand& command) {
   AppliedCommand applied;
   Applier applier(state, {index, protocol::decode_time(command.time())}, applied.released_locks);
+  if (command.skips_identifiers()) {
+    state.header.update([&](proto::PartitionHeader& header) {
+      skip_identifiers_by_time(header, protocol::decode_time(state.parameters.format_time()),
+                               protocol::decode_time(command.time()));
+    });
+  }
   switch (command.kind_case()) {
     case proto::PartitionCommand::kMutate:
       applied.outcome = applier.mutate(command.mutate());

@@ -10,11 +10,12 @@ namespace tetherfs::protocol {
 // field of a command. The value is the feature version that introduced it.
 enum class Feature : std::uint32_t {
   kExtentCompaction = 2,  // ReplaceExtentsCommand and ClearWindowMarksCommand.
+  kIdentifierSkip = 3,    // PartitionCommand.skips_identifiers and MapUpdate.skipped_version_count.
 };
 
 // The range of ClusterMap.feature_version that this release supports.
 inline constexpr std::uint32_t kMinFeatureVersion = 1;
-inline constexpr std::uint32_t kMaxFeatureVersion = 2;
+inline constexpr std::uint32_t kMaxFeatureVersion = 3;
 
 // A leader checks this before it proposes a command that needs `feature`. The result never changes
 // from true to false. Applying a command must not depend on it.

@@ -19,12 +19,22 @@ inline constexpr std::uint64_t kRecoveryMargin = std::uint64_t{1} << 20;
 // About 35 years. It leaves half of the serials if the clock is far ahead.
 inline constexpr std::uint64_t kMaxRecoveryEpoch = std::uint64_t{1} << 40;
 
+// Returns the milliseconds since `format_time`, limited so that a recovery epoch exceeds it.
+[[nodiscard]] inline std::uint64_t get_age_milliseconds(Timestamp format_time, Timestamp now) {
+  return std::clamp<std::int64_t>((now - format_time) / std::chrono::milliseconds(1), 0,
+                                  kMaxRecoveryEpoch - 2 * kRecoveryMargin);
+}
+
 // Returns the milliseconds since the format, plus a constant that exceeds kRecoveryMargin.
 [[nodiscard]] inline std::uint64_t get_recovery_epoch(const proto::FileSystemParameters& parameters,
                                                       Timestamp now) {
-  const std::int64_t age =
-      (now - decode_time(parameters.format_time())) / std::chrono::milliseconds(1);
-  return std::min(std::max<std::int64_t>(age, 0) + 2 * kRecoveryMargin, kMaxRecoveryEpoch);
+  return get_age_milliseconds(decode_time(parameters.format_time()), now) + 2 * kRecoveryMargin;
+}
+
+// Returns the first value of a counter that is paired with a term. If a wrong clock lets a lost
+// term be used again, the pairs still differ.
+[[nodiscard]] constexpr std::uint64_t make_initial_counter(std::uint64_t random_value) {
+  return random_value >> 16;
 }
 
 // Returns a value above that of the counter in any lost history in which it increased by at most

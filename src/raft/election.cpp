@@ -97,6 +97,15 @@ void Node::start_election() {
   send_when_durable(id_, std::move(own_vote));
 }
 
+// The pre-vote is repeated in the new term, because a recovery relies on every term with a vote
+// following one that a majority has stored.
+void Node::skip_to_term_floor() {
+  may_have_lost_terms_ = false;
+  set_hard_state({.term = term_floor_, .vote = id_});
+  role_ = Candidate{};
+  campaign();
+}
+
 void Node::request_votes(bool is_pre_vote) {
   proto::RaftMessage message;
   proto::VoteRequest& request = *message.mutable_vote_request();
@@ -148,10 +157,12 @@ void Node::handle_vote_response(ServerId sender, const proto::VoteResponse& resp
   };
   if (!is_supporter(sender)) supporters.push_back(sender);
   if (!has_majority(log_.get_membership(), is_supporter)) return;
-  if (response.is_pre_vote()) {
-    start_election();
-  } else {
+  if (!response.is_pre_vote()) {
     become_leader();
+  } else if (may_have_lost_terms_ && get_term() < term_floor_) {
+    skip_to_term_floor();
+  } else {
+    start_election();
   }
 }
 

@@ -15,15 +15,23 @@ bool Node::follow(ServerId leader) {
   return true;
 }
 
+// The leader's entry at `index` has `term`. Returns has_diverged.
+bool Node::detect_divergence(LogIndex index, Term term) {
+  has_diverged_ |=
+      index <= commit_index_ && index >= log_.get_base_index() && !log_.contains(index, term);
+  return has_diverged_;
+}
+
 void Node::handle_append_request(ServerId leader, proto::AppendRequest& request) {
   // Committed entries equal the leader's, even if they are compacted.
   LogIndex index = request.previous_index();
+  if (detect_divergence(index, request.previous_term())) return;
   if (index > commit_index_ && !log_.contains(index, request.previous_term())) {
     reject_append(leader, request);
     return;
   }
   for (proto::RaftEntry& entry : *request.mutable_entries()) {
-    ++index;
+    if (detect_divergence(++index, entry.term())) return;
     if (index <= commit_index_ || log_.contains(index, entry.term())) continue;
     const bool contradicts_committed_entry = entry.term() < log_.get_term(index - 1);
     if (contradicts_committed_entry) return;
@@ -36,7 +44,7 @@ void Node::handle_append_request(ServerId leader, proto::AppendRequest& request)
   commit_index_ = std::max(commit_index_, std::min(request.commit_index(), index));
 
   proto::RaftMessage message;
-  message.mutable_append_accepted()->set_match_index(std::max(index, commit_index_));
+  message.mutable_append_accepted()->set_match_index(std::max(index, log_.get_base_index()));
   send_when_durable(leader, std::move(message));
 }
 

@@ -187,6 +187,7 @@ void Node::set_reachable(ServerId peer, bool is_reachable) {
   if (is_reachable == this->is_reachable(peer)) return;
   if (is_reachable) {
     reachable_peers_.push_back(peer);
+    may_have_lost_terms_ = true;
     if (std::holds_alternative<Candidate>(role_)) election_ticks_ = 1;
   } else {
     reachable_peers_.erase(std::ranges::find(reachable_peers_, peer));
@@ -195,6 +196,7 @@ void Node::set_reachable(ServerId peer, bool is_reachable) {
 }
 
 void Node::on_peer_restarted(ServerId peer) {
+  may_have_lost_terms_ = true;
   suspect_peer(peer);
   // Recovery may have discarded acknowledged entries, and a rejection never lowers match_index.
   if (Progress* progress = find_mutable_progress(peer)) progress->match_index = 0;

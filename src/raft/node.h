@@ -140,11 +140,17 @@ class Node {
   [[nodiscard]] bool is_comparing_logs() const { return comparison_.has_value(); }
   // Returns the members whose responses the comparison lacks.
   [[nodiscard]] ServerList list_awaited_members() const;
+  // True once a leader has contradicted a committed entry, which the group therefore has lost. The
+  // node accepts no further entry, and its replica must be replaced.
+  [[nodiscard]] bool has_diverged() const { return has_diverged_; }
 
   // Starts a pre-vote, if this node is a voter without a leader.
   void campaign();
   // While this is set, the node campaigns only after the other voters have had time to win.
   void set_yields_elections(bool yields_elections);
+  // `term` increases with the wall clock, faster than elections can occur. A peer that restarts or
+  // reconnects may have lost terms to a rolled-back disk, so the next election starts above `term`.
+  void set_term_floor(Term term) { term_floor_ = term; }
 
   // Returns the index of the new entry. Fails with Error::kNotLeader, or with Error::kOverloaded
   // at Options::max_uncommitted_bytes and during a leadership transfer.
@@ -238,6 +244,7 @@ class Node {
   void wait_for_other_election();
   void schedule_election_retry();
   void start_election();
+  void skip_to_term_floor();
   void request_votes(bool is_pre_vote);
   void handle_vote_request(ServerId sender, const proto::VoteRequest& request);
   void handle_vote_response(ServerId sender, const proto::VoteResponse& response);
@@ -256,6 +263,7 @@ class Node {
 
   // follower.cpp
   bool follow(ServerId leader);
+  bool detect_divergence(LogIndex index, Term term);
   void handle_append_request(ServerId leader, proto::AppendRequest& request);
   void reject_append(ServerId leader, const proto::AppendRequest& request);
   void handle_heartbeat_request(ServerId leader, const proto::HeartbeatRequest& request);
@@ -303,6 +311,9 @@ class Node {
   std::optional<LogEnd> required_log_end_;
   MembershipEpoch committed_epoch_;
   Term reported_recovery_term_ = 0;  // The highest in a message, if the log lacked that recovery.
+  bool has_diverged_ = false;
+  Term term_floor_ = 0;
+  bool may_have_lost_terms_ = true;
 
   // Counts down while there is no leader.
   std::uint32_t election_ticks_ = 0;

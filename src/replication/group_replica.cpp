@@ -65,6 +65,7 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
   state_machine_->load();
   track_peers();
   update_election_priority();
+  update_term_floor();
   if (leadership_policy_.find_preferred_leader() == shard.server) node_.campaign();
 }
 
@@ -97,6 +98,12 @@ void GroupReplica::set_placement(ReplicaPlacement placement) {
 void GroupReplica::update_election_priority() {
   node_.set_yields_elections(!placement_.is_active(shard_.server) ||
                              shard_.disk_monitor.is_stalled());
+}
+
+void GroupReplica::update_term_floor() {
+  if (placement_.format_time == Timestamp()) return;
+  node_.set_term_floor(
+      protocol::get_age_milliseconds(placement_.format_time, shard_.loop.get_wall_time()));
 }
 
 proto::Membership GroupReplica::get_applied_membership() const {
@@ -174,6 +181,7 @@ proto::ReplicaStatus GroupReplica::get_status() const {
   }
   status.set_stored_bytes(store_.get_cell_bytes());
   status.set_is_recovering(node_.is_recovering());
+  status.set_has_diverged(node_.has_diverged());
   status.set_is_comparing_logs(node_.is_comparing_logs());
   for (const ServerId member : node_.list_awaited_members()) {
     status.add_awaited_servers(to_underlying(member));
@@ -201,6 +209,7 @@ void GroupReplica::add_member_progress(ServerId member, proto::ReplicaStatus& st
 
 void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
   if (snapshot_receiver_.is_installing() || !node_.admit_message(sender, message)) return;
+  if (message.has_vote_response()) update_term_floor();
   if (message.has_heartbeat_request()) {
     node_.set_chunk_status(state_machine_->get_chunk_status().value_or(raft::ChunkStatus{}));
   }

@@ -94,6 +94,7 @@ class GroupReplica final : public Replica {
   [[nodiscard]] bool is_leading() const;
   [[nodiscard]] bool is_backlogged() const;
   void track_peers();
+  void update_term_floor();
   void set_tracked_peers(raft::ServerList peers);
   void add_member_progress(ServerId member, proto::ReplicaStatus& status) const;
   runtime::Future<Result<std::any>> await_entry(LogIndex index);

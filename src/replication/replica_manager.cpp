@@ -11,6 +11,7 @@
 #include "base/damage.h"
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "protocol/conversions.h"
 #include "protocol/group_placement.h"
 #include "replication/stored_log.h"
 #include "runtime/future.h"
@@ -100,7 +101,9 @@ std::optional<ReplicaId> ReplicaManager::find_placed_id(GroupId group) const {
 }
 
 ReplicaPlacement ReplicaManager::make_placement(GroupId group) const {
-  ReplicaPlacement placement{.group = *protocol::find_group(cluster_map_, group)};
+  ReplicaPlacement placement{
+      .group = *protocol::find_group(cluster_map_, group),
+      .format_time = protocol::decode_time(cluster_map_.parameters().format_time())};
   for (const proto::ReplicaIdentity& replica : placement.group.replicas()) {
     const ServerId server{replica.server()};
     if (!protocol::is_active(cluster_map_, server)) placement.inactive_servers.push_back(server);

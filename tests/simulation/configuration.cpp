@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "control/placement.h"
+#include "protocol/conversions.h"
 
 namespace tetherfs::simulation {
 
@@ -28,6 +29,7 @@ proto::ClusterMap generate_cluster_map(Random& random) {
     servers[index].set_address(format_server_address(index + 1));
   }
   proto::FileSystemParameters parameters;
+  parameters.set_format_time(protocol::encode_time(SimulatedClock::kWallEpoch));
   parameters.set_file_system_id(random.generate_bits());
   parameters.set_name_hash_seed(random.generate_bits());
   parameters.set_object_number_bits(

@@ -78,15 +78,7 @@ void ServerNode::restart_on_image(const Image& image, std::string evidence) {
   crash(CrashKind::kPowerLoss);
   destroy_server();
   disk_.restore_image(image.files);
-  storage::WriteBatch batch;
-  for (const auto& [key, value] : store_.get_contents()) {
-    batch.push_back({storage::Mutation::Type::kErase, key, {}});
-  }
-  for (const auto& [key, value] : image.store_contents) {
-    batch.push_back({storage::Mutation::Type::kPut, key, value});
-  }
-  store_.write(batch);
-  store_.sync();
+  store_.restore_contents(image.store_contents);
   old_disk_evidence_ = std::move(evidence);
   ensure_running();
 }

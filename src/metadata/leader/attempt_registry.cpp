@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "protocol/recovery_epoch.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -34,6 +35,7 @@ Task<void> deliver_abort(ShardContext& shard, proto::AttemptId attempt, GroupId 
 }  // namespace
 
 void AttemptRegistry::start() {
+  last_counter_ = protocol::make_initial_counter(term_.shard.loop.generate_random());
   for (auto& commit : term_.state.commits.list()) {
     hit_probe<"transaction.commit_delivered_by_new_leader">();
     term_.spawn(deliver_commit(std::move(commit)));

@@ -5,6 +5,7 @@
 
 #include "metadata/leader/wait_queue.h"
 #include "metadata/state/partition_state.h"
+#include "protocol/features.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::metadata {
@@ -19,7 +20,8 @@ class LeaderTerm {
         state(partition_state),
         wait_queue(shard, state.intents),
         replica_(replica),
-        term_(term) {}
+        term_(term),
+        inherited_skip_time_(state.header->skip_time()) {}
 
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] bool is_active() const { return is_active_; }
@@ -29,6 +31,8 @@ class LeaderTerm {
   // are dropped, because replicas of different releases would apply them differently.
   Task<Result<std::any>> propose(proto::PartitionCommand& command) {
     command.set_time(protocol::encode_time(shard.clock.get_time()));
+    command.set_skips_identifiers((command.has_mutate() || command.has_prepare()) &&
+                                  needs_identifier_skip());
     command.DiscardUnknownFields();
     return replica_.propose(term_, command.SerializeAsString());
   }
@@ -61,8 +65,15 @@ class LeaderTerm {
   WaitQueue wait_queue;
 
  private:
+  // Holds until this term has applied a skip. Repeating one is harmless.
+  [[nodiscard]] bool needs_identifier_skip() const {
+    return state.header->skip_time() == inherited_skip_time_ &&
+           protocol::is_feature_active(shard.cluster_map, protocol::Feature::kIdentifierSkip);
+  }
+
   replication::Replica& replica_;
   Term term_;
+  std::int64_t inherited_skip_time_;
   bool is_active_ = true;
   runtime::TaskScope background_tasks_;
 };

@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/limits.h"
 #include "base/planted_bug.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr std::uint64_t kMaxProbesPerCommand = 1024;
+// A skip can land in a run of millions of live numbers. In a number space of the default size, a
+// failed search continues this far ahead.
+constexpr std::uint64_t kOccupiedRunStride = std::uint64_t{1} << 20;
 
 std::string make_link_column(const Link& link) {
   return make_column(kLinkPrefix, {to_underlying(link.directory), link.name});
@@ -63,6 +67,9 @@ Result<ObjectId> ObjectTable::allocate() {
     // Generation 0 issues each number for the first time.
     is_free = serial < number_count || !store_.get(get_row(ObjectId{serial}), kRecordColumn);
   }
+  if (!is_free && header_->skip_time() != 0 && number_bits_ >= kDefaultObjectNumberBits) {
+    serial = std::min(kMaxSerial, serial + kOccupiedRunStride);
+  }
   header_.update([&](proto::PartitionHeader& header) {
     header.set_last_serial(serial);
     if (is_free) header.set_object_count(header.object_count() + 1);
@@ -70,7 +77,7 @@ Result<ObjectId> ObjectTable::allocate() {
   if (!is_free) return Error::kConflict;
 
   // Serials start at 1, so the serial `number_count` is the first to use number 0.
-  if (serial > number_count) ++recycled_count_;
+  if (serial - header_->skipped_serial_count() > number_count) ++recycled_count_;
   const ObjectId id = make_object_id(partition_, serial);
   store_.declare_row_empty(get_row(id));
   return id;

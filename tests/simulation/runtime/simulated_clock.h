@@ -10,6 +10,8 @@ namespace tetherfs::simulation {
 // The clocks of one process.
 class SimulatedClock {
  public:
+  static constexpr Timestamp kWallEpoch{std::chrono::seconds(1'800'000'000)};
+
   // The clocks run at `rate` times the speed of virtual time.
   SimulatedClock(const Scheduler& scheduler, double rate) : scheduler_(scheduler), rate_(rate) {}
 
@@ -31,7 +33,6 @@ class SimulatedClock {
 
  private:
   static constexpr runtime::MonotonicTime kMonotonicEpoch{std::chrono::hours(24)};
-  static constexpr Timestamp kWallEpoch{std::chrono::seconds(1'800'000'000)};
 
   static Duration scale_duration(Duration duration, double factor) {
     if (factor == 1) return duration;

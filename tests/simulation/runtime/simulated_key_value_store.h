@@ -30,6 +30,11 @@ class SimulatedKeyValueStore final : public storage::KeyValueStore {
   // Keeps the synced state and a prefix of the later batches, whose length `random_value` selects.
   // A `random_value` of 0 keeps none of them.
   void crash(std::uint64_t random_value);
+  // Durably replaces all keys. No server may be using the store.
+  void restore_contents(const Contents& contents) {
+    synced_contents_ = contents;
+    crash(0);
+  }
 
   [[nodiscard]] const Contents& get_contents() const { return contents_; }
   [[nodiscard]] std::uint64_t get_read_count() const { return read_count_; }

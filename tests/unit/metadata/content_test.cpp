@@ -76,7 +76,10 @@ class ContentTest : public PartitionTest {
   }
 
   int count_cells(storage::RowKey row) { return replicas_[0].get_store().count_cells(row); }
-  int count_file_cells() { return count_cells({kObjectTable, to_underlying(file_)}); }
+  int count_file_cells() {
+    return count_cells(
+        {kObjectTable, to_underlying(file_) % (std::uint64_t{1} << kDefaultObjectNumberBits)});
+  }
 
   ObjectId file_ = create(make_create(kRootId, "file"));
 };

@@ -205,7 +205,7 @@ TEST_F(ServerTest, ReplicasOfAPartitionHaveEqualDigests) {
 TEST_F(ServerTest, ControlGroupKeepsItsSeedAcrossRestarts) {
   proto::Request request = make_map_request(true);
   ASSERT_EQ(call({kOutsideControlGroup, 1}, request).error(), 0);
-  restart_all_servers(make_map(9));
+  restart_all_servers(make_map(1));
   EXPECT_EQ(call({kOutsideControlGroup, 1}, request).cluster_map().SerializeAsString(),
             make_map(2).SerializeAsString());
 

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "control/placement.h"
+#include "protocol/conversions.h"
 #include "server/message_file.h"
 
 namespace tetherfs::server {
@@ -24,6 +25,7 @@ proto::ClusterMap make_map(std::uint32_t server_count) {
     servers[id - 1].set_address(SimulatedCluster::get_address(id));
   }
   proto::FileSystemParameters parameters;
+  parameters.set_format_time(protocol::encode_time(simulation::SimulatedClock::kWallEpoch));
   parameters.set_object_number_bits(kDefaultObjectNumberBits);
   parameters.set_orphan_grace_milliseconds(60'000);
   return control::make_initial_map(servers, server_count, kPartitionCount, parameters);
@@ -92,6 +94,10 @@ void SimulatedCluster::restart_server(std::uint32_t server, std::string old_disk
       .chunk_executors = {.writers = {&process.create_executor(), &process.create_executor()},
                           .readers = {&process.create_executor()}}};
   runtime.old_disk_evidence = std::move(old_disk_evidence);
+  runtime.restart_server = [this, server, &process] {
+    process.crash();
+    simulation_.schedule_after(10ms, [this, server] { restart_server(server); });
+  };
   for (ShardIndex shard = 0; shard < shard_count; ++shard) {
     runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
   }
@@ -104,6 +110,24 @@ std::vector<std::uint32_t> SimulatedCluster::list_running_servers() const {
     if (machine.server) servers.push_back(id);
   }
   return servers;
+}
+
+MachineImage SimulatedCluster::capture_image(std::uint32_t server) {
+  Machine& machine = machines_.at(server);
+  return {machine.disk.capture_image(), machine.store.get_contents()};
+}
+
+void SimulatedCluster::restore_image(std::uint32_t server, const MachineImage& image) {
+  stop_server(server);
+  machines_.at(server).disk.restore_image(image.files);
+  machines_.at(server).store.restore_contents(image.store_contents);
+}
+
+Result<proto::Response> SimulatedCluster::call_leader(GroupId group, proto::Request request) {
+  rpc::Router router(client_.get_loop(), admin_pool_,
+                     std::make_shared<const proto::ClusterMap>(get_map()));
+  request.set_group(to_underlying(group));
+  return simulation_.run_task(router.call(std::move(request), runtime::kNoDeadline));
 }
 
 std::uint32_t SimulatedCluster::add_server() {
@@ -127,16 +151,11 @@ void SimulatedCluster::drain_server(std::uint32_t server) {
 }
 
 proto::ClusterMap SimulatedCluster::change_membership(const proto::MembershipRequest& change) {
-  rpc::Router router(client_.get_loop(), admin_pool_,
-                     std::make_shared<const proto::ClusterMap>(get_map()));
   proto::Request request;
-  request.set_group(to_underlying(kControlGroup));
   *request.mutable_change_membership() = change;
   for (int refusal_count = 0;; ++refusal_count) {
     const proto::MembershipReply reply =
-        simulation_.run_task(router.call(request, runtime::kNoDeadline))
-            .value()
-            .change_membership();
+        call_leader(kControlGroup, request).value().change_membership();
     if (reply.has_map()) return reply.map();
     check(refusal_count < kMaxRefusalCount, reply.refusal());
     simulation_.run_for(500ms);

@@ -27,6 +27,12 @@ struct Machine {
   std::optional<Server> server;
 };
 
+// A block-level snapshot of a Machine.
+struct MachineImage {
+  simulation::SimulatedDisk::Image files;
+  simulation::SimulatedKeyValueStore::Contents store_contents;
+};
+
 // Whole simulated servers whose set changes. By default it starts with servers 1 to 3, and with 3
 // partitions whose preferred leaders are those servers in order.
 class SimulatedCluster {
@@ -48,7 +54,11 @@ class SimulatedCluster {
   // The number of shards is random.
   void restart_server(std::uint32_t server, std::string old_disk_evidence = {});
   [[nodiscard]] std::vector<std::uint32_t> list_running_servers() const;
+  [[nodiscard]] MachineImage capture_image(std::uint32_t server);
+  // Stops the server and rolls its disk back, leaving no evidence of that.
+  void restore_image(std::uint32_t server, const MachineImage& image);
 
+  Result<proto::Response> call_leader(GroupId group, proto::Request request);
   // Each repeats its request until the control group has accepted it.
   std::uint32_t add_server();  // Also starts the server.
   void remove_server(std::uint32_t server);
