@@ -20,6 +20,7 @@ constexpr runtime::Duration kSnapshotPollInterval = 100ms;
 // After a failure, such as a full disk.
 constexpr runtime::Duration kMinBackoff = 10ms;
 constexpr runtime::Duration kMaxBackoff = 5s;
+constexpr runtime::Duration kLostChunkRetryInterval = 5s;
 
 }  // namespace
 
@@ -31,11 +32,14 @@ bool ChunkFetcher::add_chunk(ChunkKey key, Defect defect) {
   return true;
 }
 
+void ChunkFetcher::remove_chunk(ChunkKey key) {
+  missing_chunks_.erase(key);
+  lost_chunks_.erase(key);
+}
+
 void ChunkFetcher::remove_if_absent(ChunkKey key) {
   const auto chunk = missing_chunks_.find(key);
-  if (chunk != missing_chunks_.end() && chunk->second == Defect::kAbsent) {
-    missing_chunks_.erase(chunk);
-  }
+  if (chunk != missing_chunks_.end() && chunk->second == Defect::kAbsent) remove_chunk(key);
 }
 
 void ChunkFetcher::queue_chunk(ChunkKey key) {
@@ -54,12 +58,51 @@ Task<void> ChunkFetcher::fetch_queued_chunks() {
       continue;
     }
     if (status.error() == Error::kCorrupt) {
-      spdlog::error("cannot repair {}: no replica is intact", directory_.get_path(key));
+      record_lost_chunk(key);
+      continue;
+    }
+    if (status.error() == Error::kUnavailable && !first_unavailable_time_) {
+      first_unavailable_time_ = shard_.loop.get_monotonic_time();
     }
     hit_probe<"chunk.fetch_retried">();
     queue_chunk(key);
     co_await runtime::sleep_for(shard_.loop, backoff.draw_delay(shard_.loop));
   }
+  first_unavailable_time_.reset();
+}
+
+void ChunkFetcher::record_lost_chunk(ChunkKey key) {
+  const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
+  if (!record || !missing_chunks_.contains(key)) return;
+  spdlog::error("{} of object {} is lost: no replica is intact", directory_.get_path(key),
+                record->owner());
+  lost_chunks_.insert(key);
+  if (retry_task_.get_task_count() == 0) retry_task_.spawn(retry_lost_chunks());
+}
+
+// A server may return, or an operator may restore the file.
+Task<void> ChunkFetcher::retry_lost_chunks() {
+  for (ChunkKey key; !lost_chunks_.empty();) {
+    const auto next = lost_chunks_.upper_bound(key);
+    key = next == lost_chunks_.end() ? *lost_chunks_.begin() : *next;
+    co_await runtime::sleep_for(shard_.loop, kLostChunkRetryInterval);
+    std::ignore = co_await restore_chunk(key);
+  }
+}
+
+std::vector<ServerId> ChunkFetcher::list_abandoned_servers() const {
+  std::vector<ServerId> servers;
+  if (!first_unavailable_time_ || shard_.loop.get_monotonic_time() <
+                                      *first_unavailable_time_ + shard_.options.lost_chunk_delay) {
+    return servers;
+  }
+  for (const proto::ServerInfo& server : shard_.cluster_map.servers()) {
+    if (server.state() == proto::ServerInfo::LOST ||
+        server.state() == proto::ServerInfo::REMOVING) {
+      servers.push_back(ServerId{server.id()});
+    }
+  }
+  return servers;
 }
 
 // On success the chunk no longer counts as missing.
@@ -97,7 +140,8 @@ Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
   *reference.mutable_id() = make_chunk_id(group_, key);
   reference.set_length(record.length());
   Result<std::string> data = co_await shard_.chunk_client.read_chunk(
-      reference, 0, record.length(), shard_.loop.get_monotonic_time() + kDownloadTimeout);
+      reference, 0, record.length(), shard_.loop.get_monotonic_time() + kDownloadTimeout,
+      list_abandoned_servers());
   if (!data) co_return data.error();
 
   auto chunk = std::make_shared<proto::StoreChunkRequest>();

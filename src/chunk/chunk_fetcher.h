@@ -2,8 +2,11 @@
 
 #include <cstddef>
 #include <deque>
+#include <optional>
+#include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "chunk/catalog.h"
 #include "chunk/chunk_directory.h"
@@ -14,6 +17,9 @@ namespace tetherfs::chunk {
 
 // Copies the listed chunks that a replica lacks from the group's replicas, one at a time and at a
 // limited rate. It retries a chunk until it succeeds or the chunk is no longer listed.
+//
+// A chunk that no replica can supply is *lost*. It remains missing, but neither delays other chunks
+// nor keeps the group from moving.
 class ChunkFetcher {
  public:
   // The references must outlive the fetcher.
@@ -23,11 +29,12 @@ class ChunkFetcher {
 
   // Returns false if the defect was known. An absent chunk is not fetched if its file has appeared.
   bool add_chunk(ChunkKey key, Defect defect);
-  void remove_chunk(ChunkKey key) { missing_chunks_.erase(key); }
+  void remove_chunk(ChunkKey key);
   // Keeps a chunk that was added as damaged.
   void remove_if_absent(ChunkKey key);
 
   [[nodiscard]] std::size_t get_missing_count() const { return missing_chunks_.size(); }
+  [[nodiscard]] std::size_t get_lost_count() const { return lost_chunks_.size(); }
 
  private:
   struct QueuedChunk {
@@ -37,6 +44,9 @@ class ChunkFetcher {
 
   void queue_chunk(ChunkKey key);
   Task<void> fetch_queued_chunks();
+  void record_lost_chunk(ChunkKey key);
+  Task<void> retry_lost_chunks();
+  [[nodiscard]] std::vector<ServerId> list_abandoned_servers() const;
   Task<Result<void>> restore_chunk(ChunkKey key);
   Task<Result<SharedChunk>> download_chunk(ChunkKey key, const proto::ChunkRecord& record);
 
@@ -45,8 +55,12 @@ class ChunkFetcher {
   const Catalog& catalog_;
   ChunkDirectory& directory_;
   absl::btree_map<ChunkKey, Defect> missing_chunks_;
-  std::deque<QueuedChunk> queue_;  // May also hold chunks that are no longer missing.
+  std::deque<QueuedChunk> queue_;          // May also hold chunks that are no longer missing.
+  absl::btree_set<ChunkKey> lost_chunks_;  // A subset of the missing chunks.
+  // When a source was first unavailable since the queue was last empty.
+  std::optional<runtime::MonotonicTime> first_unavailable_time_;
   runtime::TaskScope task_;
+  runtime::TaskScope retry_task_;
 };
 
 }  // namespace tetherfs::chunk

@@ -77,6 +77,7 @@ void ChunkGroup::fill_status(proto::ReplicaStatus& status) const {
   status.set_chunk_bytes(catalog_.get_byte_count());
   status.set_stored_bytes(status.stored_bytes() + catalog_.get_byte_count());
   status.set_missing_chunk_count(files_.get_missing_count());
+  status.set_lost_chunk_count(files_.get_lost_count());
   status.set_is_reconciling_chunks(files_.is_reconciling());
   scrubber_.fill_status(*status.mutable_scrub());
 }
@@ -84,7 +85,7 @@ void ChunkGroup::fill_status(proto::ReplicaStatus& status) const {
 std::optional<raft::ChunkStatus> ChunkGroup::get_chunk_status() const {
   return raft::ChunkStatus{
       .complete_index = files_.holds_all_chunks() ? replica_.get_applied_index() : 0,
-      .missing_count = files_.get_missing_count()};
+      .missing_count = files_.get_missing_count() - files_.get_lost_count()};
 }
 
 void ChunkGroup::load() {

@@ -37,10 +37,13 @@ class LocalFiles {
 
   // The listed chunks that are known to have no intact file.
   [[nodiscard]] std::size_t get_missing_count() const { return fetcher_.get_missing_count(); }
+  // Those of them that no replica can supply.
+  [[nodiscard]] std::size_t get_lost_count() const { return fetcher_.get_lost_count(); }
   [[nodiscard]] bool is_reconciling() const { return reconciliation_.get_task_count() > 0; }
-  // True if every listed chunk is known to have a durable file.
+  // True if every listed chunk is known to have a durable file, or to be lost.
   [[nodiscard]] bool holds_all_chunks() const {
-    return !is_reconciling() && get_missing_count() == 0 && writes_.get_task_count() == 0;
+    return !is_reconciling() && get_missing_count() == get_lost_count() &&
+           writes_.get_task_count() == 0;
   }
 
  private:

@@ -27,6 +27,9 @@ struct ServiceOptions {
   runtime::Duration remaining_copy_timeout = std::chrono::seconds(2);
   // A replica waits this long before it fetches a chunk, in case the leader's copy is on its way.
   runtime::Duration fetch_delay = std::chrono::milliseconds(500);
+  // A replica waits this long for an unavailable server that is lost or being removed, before it
+  // records a chunk as lost that no other server can supply.
+  runtime::Duration lost_chunk_delay = std::chrono::minutes(1);
   // For the whole server.
   std::size_t fetch_bytes_per_second = 256 * kMebibyte;
   // A replica verifies each of its chunk files once in this period.

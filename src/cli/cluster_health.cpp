@@ -127,9 +127,16 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
       problems.push_back(fmt::format("server {} is recovering from an empty, old or damaged disk",
                                      server.info.id()));
     }
-    if (server.missing_chunk_count > 0) {
+    if (server.lost_chunk_count > 0) {
+      problems.push_back(
+          fmt::format("server {} lacks {} lost chunks, of which no replica is intact; its log "
+                      "names their files",
+                      server.info.id(), server.lost_chunk_count));
+    }
+    if (server.missing_chunk_count > server.lost_chunk_count) {
       problems.push_back(fmt::format("server {} is fetching {} missing or damaged chunks",
-                                     server.info.id(), server.missing_chunk_count));
+                                     server.info.id(),
+                                     server.missing_chunk_count - server.lost_chunk_count));
     }
     if (server.status.is_disk_stalled()) {
       problems.push_back(fmt::format("a disk operation of server {} is stalled", server.info.id()));

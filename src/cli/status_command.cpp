@@ -51,6 +51,7 @@ Json encode_server(const ServerHealth& server) {
           {"replica_count", server.status.replicas_size()},
           {"leader_count", server.leader_count},
           {"missing_chunk_count", server.missing_chunk_count},
+          {"lost_chunk_count", server.lost_chunk_count},
           {"cpu_microseconds", server.status.process_cpu_microseconds()},
           {"counters", std::map<std::string, std::uint64_t>(counters.begin(), counters.end())}};
 }

@@ -51,12 +51,14 @@ Task<ServerHealth> query_server(rpc::ConnectionPool& pool, proto::ServerInfo inf
   for (const proto::ReplicaStatus& replica : server.status.replicas()) {
     server.leader_count += replica.is_serving() ? 1 : 0;
     server.missing_chunk_count += replica.missing_chunk_count();
+    server.lost_chunk_count += replica.lost_chunk_count();
   }
   co_return server;
 }
 
-bool has_every_chunk(const proto::ReplicaStatus& replica) {
-  return replica.missing_chunk_count() == 0 && !replica.is_reconciling_chunks();
+bool has_every_recoverable_chunk(const proto::ReplicaStatus& replica) {
+  return replica.missing_chunk_count() == replica.lost_chunk_count() &&
+         !replica.is_reconciling_chunks();
 }
 
 void add_recovery(const proto::ReplicaStatus& replica, GroupHealth& group) {
@@ -105,7 +107,7 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
           !absl::c_linear_search(group.leader->in_sync_servers(), server))
         continue;
       group.caught_up_servers.push_back(server);
-      if (has_every_chunk(*replica->second) && !recovering_servers.contains(server))
+      if (has_every_recoverable_chunk(*replica->second) && !recovering_servers.contains(server))
         group.in_sync_servers.push_back(server);
     }
   }
@@ -119,7 +121,9 @@ bool ClusterHealth::is_available() const {
 }
 
 bool ClusterHealth::is_fully_replicated() const {
-  return !groups.empty() && std::ranges::all_of(groups, &GroupHealth::is_fully_replicated);
+  return !groups.empty() && std::ranges::all_of(groups, &GroupHealth::is_fully_replicated) &&
+         std::ranges::all_of(servers,
+                             [](const auto& server) { return server.lost_chunk_count == 0; });
 }
 
 const ServerHealth* ClusterHealth::find_server(ServerId id) const {

@@ -22,6 +22,7 @@ struct ServerHealth {
   proto::ShardStatus status;
   std::uint32_t leader_count = 0;
   std::uint64_t missing_chunk_count = 0;
+  std::uint64_t lost_chunk_count = 0;
 };
 
 struct GroupHealth {

@@ -140,6 +140,13 @@ Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::Clust
 Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference chunk,
                                                          std::uint32_t offset, std::uint32_t length,
                                                          MonotonicTime deadline) {
+  return read_chunk(std::move(chunk), offset, length, deadline, {});
+}
+
+Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference chunk,
+                                                         std::uint32_t offset, std::uint32_t length,
+                                                         MonotonicTime deadline,
+                                                         std::vector<ServerId> abandoned_servers) {
   const GroupId group{chunk.id().group()};
   if (!is_chunk_group(group) || std::uint64_t{offset} + length > chunk.length()) {
     co_return Error::kInvalidArgument;
@@ -159,7 +166,8 @@ Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference c
   // One round can also end in kCorrupt if the chunk is deleted just after the leader has answered.
   bool was_corrupt = false;
   while (read.length() > 0) {
-    const Result<void> status = co_await read_from_replicas(request, data, deadline);
+    const Result<void> status =
+        co_await read_from_replicas(request, data, deadline, abandoned_servers);
     const bool is_corrupt = status.has_error(Error::kCorrupt);
     if (std::exchange(was_corrupt, is_corrupt) && is_corrupt) co_return Error::kCorrupt;
     if (status || is_corrupt) continue;
@@ -171,9 +179,9 @@ Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference c
 
 // Asks each replica in turn until one returns some of the requested bytes. Error::kCorrupt means
 // that none has the first of them, and that the leader listed the chunk.
-Task<Result<void>> ClusterChunkClient::read_from_replicas(proto::Request& request,
-                                                          std::string& data,
-                                                          MonotonicTime deadline) {
+Task<Result<void>> ClusterChunkClient::read_from_replicas(
+    proto::Request& request, std::string& data, MonotonicTime deadline,
+    const std::vector<ServerId>& abandoned_servers) {
   const SharedClusterMap map = update_cluster_map();
   const std::vector<ServerId> hosts = order_for_reading(
       *map, GroupId{request.group()}, replica_offset_ + request.read_chunk().chunk().counter());
@@ -190,7 +198,9 @@ Task<Result<void>> ClusterChunkClient::read_from_replicas(proto::Request& reques
     const Error error = response.error();
     if (error == Error::kChunkExpired || error == Error::kInvalidArgument) co_return error;
     is_listed |= error == Error::kCorrupt;
-    if (error == Error::kCorrupt || error == Error::kNotFound) ++defective_count;
+    const bool is_abandoned = (error == Error::kUnavailable || error == Error::kInterrupted) &&
+                              std::ranges::count(abandoned_servers, server) > 0;
+    if (error == Error::kCorrupt || error == Error::kNotFound || is_abandoned) ++defective_count;
   }
   // A newer map may list another replica.
   const bool is_corrupt =

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -37,6 +38,10 @@ class ClusterChunkClient final : public ChunkClient {
   Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
                                        std::uint32_t length,
                                        runtime::MonotonicTime deadline) override;
+  // As above, but an unavailable replica on a server of `abandoned_servers` counts as defective.
+  Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
+                                       std::uint32_t length, runtime::MonotonicTime deadline,
+                                       std::vector<ServerId> abandoned_servers);
 
   // Makes one attempt at the replica of request.group() on `server`, and returns a nonzero
   // Response.error as the Error. Concurrent calls may share `request`, which must outlive the Task.
@@ -51,7 +56,8 @@ class ClusterChunkClient final : public ChunkClient {
                                             proto::Request& request,
                                             runtime::MonotonicTime deadline);
   Task<Result<void>> read_from_replicas(proto::Request& request, std::string& data,
-                                        runtime::MonotonicTime deadline);
+                                        runtime::MonotonicTime deadline,
+                                        const std::vector<ServerId>& abandoned_servers);
 
   runtime::EventLoop& loop_;
   Router& router_;
