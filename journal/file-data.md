@@ -69,3 +69,19 @@ is 30%.
 - `O_DIRECT`, which would save that page cache work. The 4 KiB header keeps the data aligned for it.
 - Credits for writers. A leader over its budget refuses a chunk that has already crossed the link, so the writer backs off for
   up to 2 s. Many writers on few servers waste bandwidth that way.
+
+## A chunk that nobody can supply
+
+A learner was promoted only once it held every chunk, so one chunk without an intact copy stopped the repair of its whole group. It
+also went back to the end of the fetch queue with a growing delay. Such a chunk is now recorded as lost: it does not count for
+promotion, is retried by a separate task, and shows in `status`.
+
+| Option | Finding |
+| --- | --- |
+| A log entry that marks the chunk | Needs a new command and a second one to undo it, since a server may return or an operator may restore the file |
+| Each replica finds out for itself | A restart repeats two reads per lost chunk. No format changes. Chosen |
+
+The existing verdict, "every replica answered that its copy is bad", missed the main case: during a repair one host is dead and never
+answers. After a minute of failures, a host that is lost or being removed now counts as having no copy. That gives up a copy that
+may still exist, but only when a majority of the chunk's holders has failed. Clients keep waiting for such a host until the move ends.
+`LostChunkTest` has both cases.

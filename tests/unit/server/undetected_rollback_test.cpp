@@ -30,6 +30,10 @@ class UndetectedRollbackTest : public testing::Test {
 
   void roll_back() {
     cluster_.stop_server(1);
+    restart_without_server_1();
+  }
+
+  void restart_without_server_1() {
     cluster_.restore_image(2, images_.at(2));
     for (const std::uint32_t server : {2, 3}) cluster_.restart_server(server);
     run_for(5s);
@@ -137,10 +141,12 @@ TEST_F(UndetectedRollbackTest, ControlGroupContinuesFromALostMapThatAServerHasSt
 TEST_F(UndetectedRollbackTest, ReplicaThatAppliedLostEntriesIsRebuilt) {
   const ObjectId lost_file = create_file("lost");
   for (int index = 0; index < 10; ++index) create_file(std::to_string(index));
-  run_for(45s);  // Server 1 makes its applied state durable.
-  roll_back();
+  simulation::SimulatedNetwork& network = cluster_.get_simulation().get_network();
+  network.partition_hosts({SimulatedCluster::get_address(1)},
+                          {SimulatedCluster::get_address(2), SimulatedCluster::get_address(3)});
+  restart_without_server_1();
   const ObjectId file = create_file("new");
-  cluster_.restart_server(1);
+  network.heal_partitions();
   run_for(60s);
   EXPECT_EQ(cluster_.get_map().partitions(0).divergence().last_server(), 1);
   EXPECT_EQ(cluster_.get_server(1).compute_store_digest(kRootPartition),
