@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
@@ -11,16 +12,18 @@ namespace tetherfs {
 
 struct ListingOptions {
   std::uint64_t after_cookie = 0;  // Resumes after the entry with this cookie.
-  // Servers keep earlier versions only of directories with at least 1024 entries, so a listing with
-  // smaller pages may not be a snapshot.
   std::uint32_t max_page_entries = 4096;
-  // Reading ahead pauses while the pages that wait for the caller take this much memory.
+  // The memory for pages that wait for the caller. Further pages go to an unnamed temporary file in
+  // `spill_directory`. Reading ahead pauses if that reaches `max_spill_bytes` or cannot be written.
+  // The value 0 limits reading ahead to one page.
   std::size_t max_read_ahead_bytes = std::size_t{64} << 20;
+  std::uint64_t max_spill_bytes = std::uint64_t{1} << 40;
+  std::string spill_directory = "/var/tmp";
 };
 
 // One listing of a directory, as it was at an instant during the first successful read_page. From
-// then on the reader fetches pages ahead of its caller, because servers keep that version only for
-// a limited time.
+// then on the reader fetches all pages ahead of its caller, because servers keep that version only
+// within a memory budget.
 //
 // A reader must outlive its Tasks, and the Client must outlive the reader.
 class DirectoryReader {
@@ -28,12 +31,16 @@ class DirectoryReader {
   virtual ~DirectoryReader() = default;
 
   // Returns the next page, which is empty only if it is the last. After an error, the next call
-  // continues at the same position.
+  // continues at the same position. Error::kSnapshotLost means that the directory has changed and
+  // its leader no longer has the version of the first page, so the caller needs a new reader.
   virtual Task<Result<DirectoryPage>> read_page() = 0;
 
-  // Returns whether all pages returned so far show one instant. If not, the guarantee is that of
-  // POSIX: an entry that exists throughout the listing appears exactly once.
-  [[nodiscard]] virtual bool is_snapshot() const = 0;
+  // Makes the next page start after the entry with `cookie`, in the same snapshot. No read_page may
+  // be in progress.
+  virtual void seek_after(std::uint64_t cookie) = 0;
+
+  // Always true, because read_page fails instead of returning a page of another instant.
+  [[nodiscard]] virtual bool is_snapshot() const { return true; }
 };
 
 }  // namespace tetherfs

@@ -38,6 +38,7 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kTooManyLocks, ENOLCK, "too many file locks"},
     {Error::kNoAttribute, ENODATA, "no such attribute"},
     {Error::kCorrupt, EIO, "every replica of the data is damaged"},
+    {Error::kSnapshotLost, EIO, "the snapshot of the listing is no longer available"},
     {Error::kNotLeader, EIO, "server is not the leader", RetryClass::kNotApplied},
     {Error::kOverloaded, EIO, "server is overloaded", RetryClass::kNotApplied},
     {Error::kInterrupted, EIO, "request interrupted", RetryClass::kMaybeApplied},

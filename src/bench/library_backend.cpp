@@ -109,7 +109,7 @@ class LibraryBackend final : public Backend, private Library {
       listing.pages.push_back(std::move(page->entries));
       if (page->is_last) break;
     }
-    if (reader->is_snapshot()) listing.mark_as_snapshot();
+    listing.mark_as_snapshot();
     co_return listing;
   }
 

@@ -1,20 +1,17 @@
 #include "client/listings.h"
 
-#include <deque>
 #include <optional>
 #include <utility>
 
 #include "base/probe.h"
 #include "client/handle_batches.h"
 #include "client/notifier.h"
+#include "client/page_queue.h"
 #include "protocol/conversions.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::client {
 namespace {
-
-// All readers of a client together read ahead this many times ListingOptions::max_read_ahead_bytes.
-constexpr std::size_t kClientReadAheadFactor = 4;
 
 proto::ReadDirectoryRequest make_request(ObjectId directory, std::uint64_t after_cookie,
                                          std::uint32_t max_entries) {
@@ -42,99 +39,84 @@ DirectoryPage decode_page(const proto::ReadDirectoryReply& reply) {
   return page;
 }
 
-std::size_t get_byte_count(const DirectoryPage& page) {
-  std::size_t byte_count = page.entries.size() * sizeof(DirectoryEntry);
-  for (const DirectoryEntry& entry : page.entries) byte_count += entry.name.size();
-  return byte_count;
-}
-
+// Fetches all pages as fast as the servers return them, so that the speed of the caller does not
+// decide whether the servers still have the version of the first page.
 class SnapshotReader final : public DirectoryReader {
  public:
   SnapshotReader(Session& session, Context context, ObjectId directory,
                  const ListingOptions& options)
       : session_(session),
         context_(std::move(context)),
-        max_read_ahead_bytes_(options.max_read_ahead_bytes),
-        next_request_(make_request(directory, options.after_cookie, options.max_page_entries)) {}
-  SnapshotReader(const SnapshotReader&) = delete;
-  SnapshotReader& operator=(const SnapshotReader&) = delete;
-  ~SnapshotReader() override { session_.get_listing_byte_count() -= buffered_bytes_; }
+        next_request_(make_request(directory, options.after_cookie, options.max_page_entries)),
+        pages_(options, session.get_listing_byte_count()) {
+    next_request_.set_needs_snapshot(true);
+  }
 
   Task<Result<DirectoryPage>> read_page() override {
-    while (pages_.empty()) {
+    while (pages_.is_empty()) {
       if (error_) co_return *std::exchange(error_, std::nullopt);
       if (has_fetched_all_) co_return DirectoryPage{.is_last = true};
       start_fetching();
       if (is_fetching_) co_await progress_.wait();
     }
-    FetchedPage fetched = std::move(pages_.front());
-    pages_.pop_front();
-    const std::size_t byte_count = get_byte_count(fetched.page);
-    buffered_bytes_ -= byte_count;
-    session_.get_listing_byte_count() -= byte_count;
-    is_snapshot_ = fetched.is_snapshot;
+    std::optional<DirectoryPage> page = pages_.pop_page();
+    if (!page) {
+      seek_after(last_returned_cookie_);
+      co_return co_await read_page();
+    }
+    if (!page->entries.empty()) last_returned_cookie_ = page->entries.back().cookie;
     start_fetching();
-    co_return std::move(fetched.page);
+    co_return std::move(*page);
   }
 
-  [[nodiscard]] bool is_snapshot() const override { return is_snapshot_; }
+  void seek_after(std::uint64_t cookie) override {
+    scope_.cancel_all();
+    pages_.clear();
+    error_.reset();
+    is_fetching_ = has_fetched_all_ = false;
+    last_returned_cookie_ = cookie;
+    next_request_.set_after_cookie(cookie);
+  }
 
  private:
-  struct FetchedPage {
-    DirectoryPage page;
-    bool is_snapshot = true;
-  };
-
   void start_fetching() {
     if (!is_fetching_) scope_.spawn(fetch_pages());
   }
 
-  [[nodiscard]] bool may_read_ahead() const {
-    return buffered_bytes_ < max_read_ahead_bytes_ &&
-           session_.get_listing_byte_count() / kClientReadAheadFactor < max_read_ahead_bytes_;
-  }
-
   Task<void> fetch_pages() {
     is_fetching_ = true;
-    while (!has_fetched_all_ && (pages_.empty() || may_read_ahead())) {
-      const auto reply =
-          co_await fetch_page(session_, session_.start_call(context_), next_request_);
+    while (!has_fetched_all_ && pages_.has_capacity()) {
+      auto reply = co_await fetch_page(session_, session_.start_call(context_), next_request_);
       progress_.notify_all();
+      if (is_snapshot_lost(reply)) {
+        hit_probe<"client.listing_snapshot_lost">();
+        reply = Error::kSnapshotLost;
+      }
       if (!reply) {
         // While pages remain, the read_page that takes the next one starts another attempt.
-        if (pages_.empty()) error_ = reply.error();
+        if (pages_.is_empty()) error_ = reply.error();
         break;
       }
-      add_page(*reply);
+      next_request_.set_version(reply->version());
+      next_request_.set_after_cookie(reply->last_cookie());
+      has_fetched_all_ = reply->is_last();
+      pages_.push_reply(std::move(*reply));
     }
     is_fetching_ = false;
   }
 
-  void add_page(const proto::ReadDirectoryReply& reply) {
-    if (next_request_.has_version() && next_request_.version() != reply.version()) {
-      hit_probe<"client.listing_snapshot_lost">();
-      has_one_version_ = false;
-    }
-    next_request_.set_version(reply.version());
-    next_request_.set_after_cookie(reply.last_cookie());
-    has_fetched_all_ = reply.is_last();
-    if (reply.entries().empty() && !reply.is_last()) return;
-    const std::size_t byte_count =
-        get_byte_count(pages_.emplace_back(decode_page(reply), has_one_version_).page);
-    buffered_bytes_ += byte_count;
-    session_.get_listing_byte_count() += byte_count;
+  [[nodiscard]] bool is_snapshot_lost(const Result<proto::ReadDirectoryReply>& reply) const {
+    if (!next_request_.has_version()) return false;
+    return reply ? reply->version() != next_request_.version() : reply.has_error(Error::kStale);
   }
 
   Session& session_;
   const Context context_;
-  const std::size_t max_read_ahead_bytes_;
   proto::ReadDirectoryRequest next_request_;
+  std::uint64_t last_returned_cookie_ = next_request_.after_cookie();
   bool is_fetching_ = false;
   bool has_fetched_all_ = false;
-  bool has_one_version_ = true;  // Of the pages fetched.
-  bool is_snapshot_ = true;      // Of the pages returned.
-  std::deque<FetchedPage> pages_;
-  std::size_t buffered_bytes_ = 0;
+  PageQueue pages_;
   std::optional<Error> error_;
   Notifier progress_{session_.get_loop()};
   runtime::TaskScope scope_;

@@ -33,7 +33,8 @@ Task<Result<void>> find_lost_write(Session& session, const Call& call, ObjectId 
     const auto reader = open_directory(session, root_context, directory, {});
     while (true) {
       const auto page = co_await reader->read_page();
-      if (page.has_error(Error::kStale)) break;
+      if (page.has_error(Error::kSnapshotLost)) directories.push_back(directory);
+      if (page.has_error(Error::kStale) || page.has_error(Error::kSnapshotLost)) break;
       if (!page) co_return page.error();
       for (const DirectoryEntry& entry : page->entries) {
         if (entry.type == ObjectType::kDirectory) directories.push_back(entry.id);

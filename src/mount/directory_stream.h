@@ -9,12 +9,15 @@
 
 namespace tetherfs::mount {
 
+inline constexpr std::uint64_t kDotCookie = 1;
+inline constexpr std::uint64_t kDotDotCookie = 2;
+
 // The listing of one open directory. The kernel asks for a few entries at a time, and asks again
 // for those that did not fit into the caller's buffer, so the stream keeps its latest page.
 class DirectoryStream {
  public:
-  // Returns whether `after_cookie` continues the listing. 0 never does, because rewinddir(3) must
-  // show the current entries.
+  // Returns whether `after_cookie` continues the snapshot, as it does after seekdir(3). 0 never
+  // does, because rewinddir(3) must show the current entries.
   [[nodiscard]] bool can_continue(std::uint64_t after_cookie) const;
 
   // Replaces the listing with that of `reader`, which starts after `after_cookie`. The entries of
@@ -27,10 +30,13 @@ class DirectoryStream {
   Task<Result<std::span<const DirectoryEntry>>> read_entries(std::uint64_t after_cookie);
 
  private:
+  [[nodiscard]] bool is_in_page(std::uint64_t after_cookie) const;
+
   std::unique_ptr<DirectoryReader> reader_;
   std::vector<DirectoryEntry> prefix_;
   std::uint64_t page_start_ = 0;  // The cookie that precedes `page_`.
   DirectoryPage page_;
+  bool has_snapshot_ = false;  // `reader_` has returned a page.
 };
 
 }  // namespace tetherfs::mount

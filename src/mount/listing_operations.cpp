@@ -10,9 +10,6 @@
 namespace tetherfs::mount {
 namespace {
 
-constexpr std::uint64_t kDotCookie = 1;
-constexpr std::uint64_t kDotDotCookie = 2;
-
 using Entries = std::span<const DirectoryEntry>;
 
 struct ListingRequest {

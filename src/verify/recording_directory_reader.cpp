@@ -19,7 +19,12 @@ class RecordingDirectoryReader final : public DirectoryReader {
     return listing_index_ ? read_later_page(*listing_index_) : read_first_page();
   }
 
-  [[nodiscard]] bool is_snapshot() const override { return reader_->is_snapshot(); }
+  // The history has one contiguous range of cookies per listing.
+  void seek_after(std::uint64_t cookie) override {
+    reader_->seek_after(cookie);
+    call_.after_cookie = cookie;
+    is_contiguous_ = !listing_index_;
+  }
 
  private:
   Task<Result<DirectoryPage>> read_first_page() {
@@ -27,15 +32,14 @@ class RecordingDirectoryReader final : public DirectoryReader {
     const std::size_t index =
         history.record_invocation(recorder_.client_label, credentials_, call_);
     Result<DirectoryPage> page = co_await reader_->read_page();
-    // Error::kUnavailable makes the checker ignore a read.
-    history.record_return(index, !page || is_snapshot() ? to_reply(page) : Error::kUnavailable);
+    history.record_return(index, to_reply(page));
     if (page) listing_index_ = index;
     co_return page;
   }
 
   Task<Result<DirectoryPage>> read_later_page(std::size_t index) {
     Result<DirectoryPage> page = co_await reader_->read_page();
-    if (page && is_snapshot()) recorder_.history.extend_listing(index, *page);
+    if (page && is_contiguous_) recorder_.history.extend_listing(index, *page);
     co_return page;
   }
 
@@ -44,6 +48,7 @@ class RecordingDirectoryReader final : public DirectoryReader {
   calls::ReadDirectory call_;
   std::unique_ptr<DirectoryReader> reader_;
   std::optional<std::size_t> listing_index_;
+  bool is_contiguous_ = true;
 };
 
 }  // namespace

@@ -102,12 +102,14 @@ TEST_F(MountListingTest, ShowsOneNameOfEachRenameThroughALeaderKill) {
 }
 
 TEST_F(MountListingTest, ReaderContinuesOnANewLeaderAndAfterARestart) {
-  const auto read_rest = [](BlockingDirectoryReader& reader, DirectoryPage page) {
+  const auto read_rest = [](BlockingDirectoryReader& reader, DirectoryPage page) -> Result<Names> {
     Names names;
     while (true) {
       for (const DirectoryEntry& entry : page.entries) names.push_back(entry.name);
       if (page.is_last) return names;
-      page = get_value(reader.read_page());
+      Result<DirectoryPage> next_page = reader.read_page();
+      if (!next_page) return next_page.error();
+      page = std::move(*next_page);
     }
   };
   const ListingOptions options{.max_page_entries = 1024, .max_read_ahead_bytes = 0};
@@ -117,19 +119,37 @@ TEST_F(MountListingTest, ReaderContinuesOnANewLeaderAndAfterARestart) {
   const DirectoryPage late_first_page = get_value(late_reader.read_page());
   rename_files(0, 64, 0);
   kill_leader();
-  const Names names = read_rest(reader, first_page);
-  EXPECT_TRUE(reader.is_snapshot());
+  const Names names = get_value(read_rest(reader, first_page));
   expect_one_name_per_file(names);
   EXPECT_THAT(names, testing::Each(testing::EndsWith("-0")));
 
   // A restarted server has only the versions that it replays from its log.
   cluster->stop();
   cluster->start();
-  const Names late_names = read_rest(late_reader, late_first_page);
-  if (late_reader.is_snapshot()) EXPECT_EQ(late_names, names);
-  const auto is_unchanged = [](const std::string& name) { return std::stoi(name) % 64 != 0; };
-  EXPECT_EQ(std::ranges::count_if(late_names, is_unchanged),
-            std::ranges::count_if(names, is_unchanged));
+  const Result<Names> late_names = read_rest(late_reader, late_first_page);
+  if (!late_names.has_error(Error::kSnapshotLost)) EXPECT_EQ(get_value(late_names), names);
+}
+
+TEST_F(MountListingTest, SeekdirShowsTheSameSnapshotOrFails) {
+  const Stream stream = open_stream(b);
+  read_names(stream, 10);
+  const long position = telldir(stream.get());
+  const Names expected_names = read_names(stream);
+  rename_files(0, 64, 0);
+  seekdir(stream.get(), position);
+  EXPECT_EQ(read_names(stream), expected_names);
+
+  cluster->stop();
+  cluster->start();
+  seekdir(stream.get(), position);
+  errno = 0;
+  if (readdir(stream.get()) == nullptr) {
+    EXPECT_EQ(errno, EIO);
+  } else {
+    EXPECT_EQ(read_names(stream), Names(expected_names.begin() + 1, expected_names.end()));
+  }
+  rewinddir(stream.get());
+  EXPECT_THAT(read_names(stream), testing::Contains(get_name(0, 1)));
 }
 
 TEST_F(MountListingTest, SlowReaderKeepsItsSnapshotUntilItRewinds) {

@@ -314,7 +314,7 @@ Task<void> Workload::list_during_renames(Session session) {
   std::optional<int> first_affected_page;
   for (int page_index = 0;; ++page_index) {
     const Result<DirectoryPage> page = co_await reader->read_page();
-    if (!page || !reader->is_snapshot()) co_return;
+    if (!page) co_return;
     if (first_affected_page == page_index) hit_probe<"simulator.listing_snapshot_across_rename">();
     if (page->is_last) co_return;
     const EntryKey source{directory, page->entries.back().name};

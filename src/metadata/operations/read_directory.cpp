@@ -35,9 +35,12 @@ Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& vi
   const std::uint32_t access_mask = kAccessRead | (request.with_attributes() ? kAccessExecute : 0);
   if (!has_access(view.get_caller(), *directory, access_mask)) return Error::kAccessDenied;
 
-  reply = state.entries.list(
-      *directory, request.has_version() ? request.version() : directory->entry_version,
-      request.after_cookie(), std::min(request.max_entries(), kMaxPageEntries));
+  const bool needs_one_page = request.needs_snapshot() && !state.entries.keeps_versions(*directory);
+  const std::uint32_t max_entries =
+      needs_one_page ? kMaxPageEntries : std::min(request.max_entries(), kMaxPageEntries);
+  reply = state.entries.list(*directory,
+                             request.has_version() ? request.version() : directory->entry_version,
+                             request.after_cookie(), max_entries);
   if (request.with_attributes()) add_attributes(state, reply);
   return {};
 }

@@ -16,8 +16,7 @@ constexpr std::size_t kRecordOverheadBytes = 160;
 void EntryHistory::record_change(const Object& directory, std::uint64_t cookie,
                                  std::string_view name, std::optional<EntryTarget> previous_target,
                                  Timestamp time) {
-  // A directory that has shrunk keeps its history for the listings that began earlier.
-  if (directory.size >= options_.min_entry_count || directories_.contains(directory.id)) {
+  if (is_recorded(directory)) {
     DirectoryHistory& history = directories_[directory.id];
     // The history is new, or a Raft snapshot has skipped some changes.
     if (history.next_version != directory.entry_version) {

@@ -27,7 +27,7 @@ struct EntryTarget {
 struct EntryHistoryOptions {
   // A smaller directory has no history, because one page lists it.
   std::uint64_t min_entry_count = 1024;
-  std::chrono::nanoseconds max_age = std::chrono::minutes(1);
+  std::chrono::nanoseconds max_age = std::chrono::hours(1);
   std::size_t max_bytes = std::size_t{64} << 20;  // Per shard.
 };
 
@@ -42,6 +42,11 @@ class EntryHistory {
   void record_change(const Object& directory, std::uint64_t cookie, std::string_view name,
                      std::optional<EntryTarget> previous_target, Timestamp time);
 
+  // Returns whether the next change to `directory` gets an undo record. A directory that has shrunk
+  // keeps its history for the listings that began earlier.
+  [[nodiscard]] bool is_recorded(const Object& directory) const {
+    return directory.size >= options_.min_entry_count || directories_.contains(directory.id);
+  }
   [[nodiscard]] bool can_restore(const Object& directory, std::uint64_t version) const;
 
   // Turns `page`, which shows the current entries after `after_cookie`, into those of `version`.

@@ -27,6 +27,9 @@ class EntryTable {
   [[nodiscard]] proto::ReadDirectoryReply list(const Object& directory, std::uint64_t version,
                                                std::uint64_t after_cookie,
                                                std::uint32_t max_entries) const;
+  [[nodiscard]] bool keeps_versions(const Object& directory) const {
+    return history_.is_recorded(directory);
+  }
   [[nodiscard]] bool can_list(const Object& directory, std::uint64_t version) const {
     return history_.can_restore(directory, version);
   }

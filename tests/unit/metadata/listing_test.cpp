@@ -53,6 +53,16 @@ TEST_F(ListingTest, AllPagesShowTheDirectoryAsItWasAtTheFirst) {
   }
 }
 
+TEST_F(ListingTest, SnapshotOfADirectoryWithoutHistoryIsOnePage) {
+  for (const char* name : {"a", "b", "c"}) create(make_create(kRootId, name));
+  proto::Request request = make_listing(kRootId, 0, 1);
+  EXPECT_EQ(send(request)->query().read_directory().entries_size(), 1);
+  request.mutable_query()->mutable_read_directory()->set_needs_snapshot(true);
+  EXPECT_EQ(send(request)->query().read_directory().entries_size(), 3);
+  create(make_create(kRootId, "d"));
+  EXPECT_EQ(send(request)->query().read_directory().entries_size(), 1);
+}
+
 TEST_F(ListingTest, PageReportsThatItsVersionIsGone) {
   while (entries_.size() < 20) change_random_entry(100);
   const proto::ReadDirectoryReply first_page = read_page({});
