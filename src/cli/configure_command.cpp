@@ -1,5 +1,7 @@
 #include <filesystem>
 #include <memory>
+#include <optional>
+#include <string>
 
 #include <fmt/format.h>
 
@@ -12,16 +14,31 @@ namespace {
 
 struct ConfigureArguments {
   std::filesystem::path config_path;
-  std::uint32_t lost_server_seconds = 0;
+  std::optional<std::uint32_t> lost_server_seconds;
+  std::string leases;
 };
 
-int configure_cluster(const ConfigureArguments& arguments) {
+void set_lost_server_seconds(const client::ClientConfig& config, std::uint32_t seconds) {
   proto::MembershipRequest request;
-  request.set_lost_server_seconds(arguments.lost_server_seconds);
+  request.set_lost_server_seconds(seconds);
   const proto::ClusterMap map =
-      change_membership(client::load_client_config(arguments.config_path), request,
-                        "configure the cluster", kMaxTimeoutSeconds);
+      change_membership(config, request, "configure the cluster", kMaxTimeoutSeconds);
   fmt::print("A server is lost after {} s.\n", map.policy().lost_server_seconds());
+}
+
+void set_leases(const client::ClientConfig& config, const std::string& setting) {
+  proto::MembershipRequest request;
+  request.set_are_leases_disabled(setting == "off");
+  const proto::ClusterMap map =
+      change_membership(config, request, "turn leases " + setting, kMaxTimeoutSeconds);
+  fmt::print("Leases are {}.\n", map.are_leases_disabled() ? "off" : "on");
+}
+
+int configure_cluster(const ConfigureArguments& arguments) {
+  const client::ClientConfig config = client::load_client_config(arguments.config_path);
+  if (arguments.lost_server_seconds)
+    set_lost_server_seconds(config, *arguments.lost_server_seconds);
+  if (!arguments.leases.empty()) set_leases(config, arguments.leases);
   return kExitSuccess;
 }
 
@@ -31,12 +48,18 @@ void add_configure_command(CLI::App& app) {
   const auto arguments = std::make_shared<ConfigureArguments>();
   CLI::App& command = *app.add_subcommand("configure", "Change a setting of a running cluster");
   add_config_option(command, arguments->config_path, "Admin config file");
-  command
+  CLI::App& settings = *command.add_option_group("Settings");
+  settings.require_option();
+  settings
       .add_option("--lost-server-seconds", arguments->lost_server_seconds,
                   "How long a server may be unreachable before its replicas are replaced")
-      ->required()
       ->type_name("N");
-  set_examples(command, {"tetherfs configure --config admin.toml --lost-server-seconds 600"});
+  settings
+      .add_option("--leases", arguments->leases,
+                  "Whether leaders and client caches use leases, which assume bounded clock drift")
+      ->check(CLI::IsMember({"on", "off"}));
+  set_examples(command, {"tetherfs configure --config admin.toml --lost-server-seconds 600",
+                         "tetherfs configure --config admin.toml --leases off"});
   set_action(command, [arguments] { return configure_cluster(*arguments); });
 }
 

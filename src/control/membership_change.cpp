@@ -188,6 +188,9 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       }
       map.mutable_policy()->set_lost_server_seconds(request.lost_server_seconds());
       return std::nullopt;
+    case proto::MembershipRequest::kAreLeasesDisabled:
+      map.set_are_leases_disabled(request.are_leases_disabled());
+      return std::nullopt;
     default:
       return Refusal{"the control group's leader does not support this change"};
   }

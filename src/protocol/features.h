@@ -11,6 +11,7 @@ namespace tetherfs::protocol {
 enum class Feature : std::uint32_t {
   kExtentCompaction = 2,  // ReplaceExtentsCommand and ClearWindowMarksCommand.
   kIdentifierSkip = 3,    // PartitionCommand.skips_identifiers and MapUpdate.skipped_version_count.
+  kLeases = 3,  // A new leader waits for the leases of earlier terms, and Plan.recalled is checked.
 };
 
 // The range of ClusterMap.feature_version that this release supports.
@@ -21,6 +22,11 @@ inline constexpr std::uint32_t kMaxFeatureVersion = 3;
 // from true to false. Applying a command must not depend on it.
 [[nodiscard]] inline bool is_feature_active(const proto::ClusterMap& map, Feature feature) {
   return map.feature_version() >= static_cast<std::uint32_t>(feature);
+}
+
+// Returns whether leaders may rely on leases, their own and those of clients.
+[[nodiscard]] inline bool are_leases_enabled(const proto::ClusterMap& map) {
+  return is_feature_active(map, Feature::kLeases) && !map.are_leases_disabled();
 }
 
 }  // namespace tetherfs::protocol

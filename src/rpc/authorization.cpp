@@ -18,6 +18,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kResolvePaths:
     case Request::kReportOpen:
     case Request::kRenewLease:
+    case Request::kUpdateLease:
     case Request::kGetSpace:
     case Request::kWriteChunk:
     case Request::kReadChunk:

@@ -1,26 +1,17 @@
 #include "metadata/state/entry_table.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
-#include <limits>
+
+#include "protocol/lease.h"
 
 namespace tetherfs::metadata {
-namespace {
-
-// Cookies 0 to 2 are the start of a listing, "." and "..".
-constexpr std::uint64_t kMinCookie = 3;
-constexpr std::uint64_t kMaxCookie = std::numeric_limits<std::int64_t>::max();
-
-}  // namespace
 
 EntryTable::EntryTable(storage::RowStore& store, ObjectTable& objects, EntryHistory& history,
                        std::uint64_t name_hash_seed)
     : store_(store), objects_(objects), history_(history), name_hash_seed_(name_hash_seed) {}
 
 std::uint64_t EntryTable::compute_cookie(std::string_view name) const {
-  const std::uint64_t hash = XXH3_64bits_withSeed(name.data(), name.size(), name_hash_seed_);
-  return std::max(hash & kMaxCookie, kMinCookie);
+  return protocol::compute_cookie(name, name_hash_seed_);
 }
 
 std::optional<EntryTarget> EntryTable::find(ObjectId directory, std::string_view name) const {
@@ -61,7 +52,7 @@ proto::ReadDirectoryReply EntryTable::list(const Object& directory, std::uint64_
                                            std::uint32_t max_entries) const {
   proto::ReadDirectoryReply page;
   page.set_is_last(true);
-  std::uint64_t last_cookie = std::min(after_cookie, kMaxCookie);
+  std::uint64_t last_cookie = std::min(after_cookie, protocol::kMaxCookie);
   std::uint32_t entry_count = 0;
   store_.scan_row(objects_.get_row(directory.id), make_column(kEntryPrefix, {last_cookie + 1, {}}),
                   [&](std::string_view column_bytes, std::string_view value) {
