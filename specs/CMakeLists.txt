@@ -20,6 +20,12 @@ add_model_test(rename moving_chain correct SCENARIO=MOVING_CHAIN MAX_FAULTS=0)
 add_model_test(rename any_two_moves correct SCENARIO=ANY_MOVES RENAME_COUNT=2 MAX_FAULTS=0)
 set(two_directories SCENARIO=ANY_MOVES RENAME_COUNT=2 DIRECTORY_COUNT=2)
 add_model_test(rename two_directories correct ${two_directories})
+set(leader_change CALL_COUNT=1 MAX_REQUESTS=2)
+set(message_order NO_EXPIRY TERM_COUNT=1 MAX_WRITES=2 MAX_REQUESTS=4)
+add_model_test(lease leader_change correct ${leader_change})
+add_model_test(lease message_order correct ${message_order})
+add_model_test(lease expiry correct CALL_COUNT=1 TERM_COUNT=1 MAX_WRITES=2)
+add_model_test(lease transfer correct NO_EXPIRY)
 
 add_model_test(transaction large_two_participants correct LARGE MAX_FAULTS=3)
 add_model_test(transaction large_four_faults correct LARGE PARTICIPANT_COUNT=1 MAX_FAULTS=4)
@@ -51,3 +57,10 @@ add_weakened_test(rename REFUSAL_WITHOUT_CONFIRMATION no_false_refusal SCENARIO=
                   MAX_FAULTS=0)
 add_weakened_test(rename NO_WAIT_DIE no_deadlock MAX_FAULTS=0)
 add_weakened_test(rename REPEATED_PREPARE_WAITS no_deadlock ${two_directories})
+foreach(variant NO_RECALL GRANT_DURING_WRITE GRANT_IGNORES_INTENT RENEWAL_PASSES_RECALL
+                LEASE_COUNTED_FROM_REPLY NO_DRIFT_MARGIN LEASE_WITHOUT_PROOF NO_NEW_LEADER_WAIT
+                GRANTS_SURVIVE_SESSION GRANT_AFTER_TRANSFER TRANSFER_BEFORE_ACKNOWLEDGEMENT)
+  add_weakened_test(lease ${variant} no_stale_hit ${leader_change})
+endforeach()
+add_weakened_test(lease OVERTAKEN_GRANT_INSTALLED no_stale_hit ${message_order})
+add_weakened_test(lease RELEASE_IGNORES_SEQUENCE no_stale_hit ${message_order})
