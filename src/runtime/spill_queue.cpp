@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <cstdlib>
+#include <span>
 #include <system_error>
 
 #include <spdlog/spdlog.h>
@@ -22,15 +23,16 @@ FileDescriptor create_unnamed_file(const std::filesystem::path& directory) {
   return file;
 }
 
-// Calls `transfer`, which is pread or pwrite, until all `size` bytes are done. Advances `offset`.
+// Calls `transfer`, which is pread or pwrite, until all of `bytes` are done. Advances `offset`.
 template <typename Transfer, typename Byte>
-bool transfer_all(Transfer transfer, const FileDescriptor& file, Byte* data, std::size_t size,
+bool transfer_all(Transfer transfer, const FileDescriptor& file, std::span<Byte> bytes,
                   std::uint64_t& offset) {
-  for (const Byte* end = data + size; data < end;) {
-    const ssize_t byte_count = transfer(file.get(), data, end - data, static_cast<off_t>(offset));
+  while (!bytes.empty()) {
+    const ssize_t byte_count =
+        transfer(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (byte_count == 0) errno = EIO;
     if (byte_count <= 0) return false;
-    data += byte_count;
+    bytes = bytes.subspan(byte_count);
     offset += byte_count;
   }
   return true;
@@ -48,9 +50,8 @@ bool SpillQueue::push_record(std::string_view record) {
   const RecordLength length = record.size();
   std::uint64_t offset = write_offset_;
   if (!file_.is_open() ||
-      !transfer_all(::pwrite, file_, reinterpret_cast<const char*>(&length), sizeof(length),
-                    offset) ||
-      !transfer_all(::pwrite, file_, record.data(), length, offset)) {
+      !transfer_all(::pwrite, file_, std::as_bytes(std::span(&length, 1)), offset) ||
+      !transfer_all(::pwrite, file_, std::span(record), offset)) {
     log_failure("write", directory_);
     return false;
   }
@@ -62,9 +63,9 @@ std::optional<std::string> SpillQueue::pop_record() {
   RecordLength length = 0;
   std::uint64_t offset = read_offset_;
   const bool has_length =
-      transfer_all(::pread, file_, reinterpret_cast<char*>(&length), sizeof(length), offset);
+      transfer_all(::pread, file_, std::as_writable_bytes(std::span(&length, 1)), offset);
   std::string record(has_length ? length : 0, '\0');
-  if (!has_length || !transfer_all(::pread, file_, record.data(), length, offset)) {
+  if (!has_length || !transfer_all(::pread, file_, std::span(record), offset)) {
     log_failure("read", directory_);
     return std::nullopt;
   }
