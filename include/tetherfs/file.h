@@ -40,6 +40,11 @@ class File {
   // After a timeout, a prefix of `data` may be buffered.
   virtual Task<Result<void>> write(Context context, std::uint64_t offset, std::string data) = 0;
 
+  // Like write, for only those bytes of `data` that differ from `baseline`, which must be as long.
+  // What other clients write between them is kept.
+  virtual Task<Result<void>> write_changes(Context context, std::uint64_t offset,
+                                           std::string baseline, std::string data);
+
   // Stores `data` at the end of the file, atomically among all clients and without buffering.
   virtual Task<Result<void>> append(Context context, std::string data) = 0;
 

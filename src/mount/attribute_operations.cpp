@@ -15,7 +15,9 @@ Task<Reply> get_attributes(Upcall upcall, ObjectId object, bool has_descriptor) 
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
   Client& client = upcall.get_client();
   const Context context = upcall.get_context_without_groups();
-  if (!has_descriptor) {
+  if (has_descriptor) {
+    upcall.get_state().page_cache.record_reader(object, upcall.get_thread());
+  } else {
     const auto drained = co_await client.drain_writes(context, object);
     if (!drained) co_return drained.error();
   }
@@ -52,7 +54,9 @@ Task<Reply> set_attributes(Upcall upcall, ObjectId object, AttributeChanges chan
     attributes = co_await clear_privilege_bits(upcall, object, *changes.mode);
   }
   if (!attributes) co_return attributes.error();
-  co_return *attributes;
+  if (!changes.size) co_return *attributes;
+  upcall.get_state().page_cache.record_truncation(*attributes);
+  co_return TruncateReply{*attributes};
 }
 
 // The inode counts are 0, which means that there is no fixed number of them.

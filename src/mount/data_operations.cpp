@@ -59,8 +59,8 @@ Task<Reply> sync_file(Upcall upcall, std::uint64_t descriptor) {
 }
 
 // Reserves no space: every write goes to a new chunk, so a reservation could not cover it.
-Task<Reply> allocate_range(Upcall upcall, std::uint64_t descriptor, int mode, std::uint64_t offset,
-                           std::uint64_t length) {
+Task<Reply> allocate_range(Upcall upcall, ObjectId id, std::uint64_t descriptor, int mode,
+                           std::uint64_t offset, std::uint64_t length) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return Error::kUnsupported;
   File& file = get_open_file(upcall, descriptor).get_file();
@@ -69,6 +69,9 @@ Task<Reply> allocate_range(Upcall upcall, std::uint64_t descriptor, int mode, st
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) status = co_await file.extend(context, offset + length);
   if (status && (mode & kZeroingModes) != 0) {
     status = co_await file.punch_hole(context, offset, length);
+  }
+  if (status && (mode & FALLOC_FL_KEEP_SIZE) == 0) {
+    co_await upcall.get_state().page_cache.prepare_growth(id, offset + length);
   }
   co_return make_empty_reply(status);
 }
@@ -106,9 +109,10 @@ void add_data_operations(fuse_lowlevel_ops& operations) {
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t, int /*is_data_only*/,
                         fuse_file_info* file) { Upcall::serve(request, sync_file, file->fh); };
-  operations.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
-                            fuse_file_info* file) {
-    Upcall::serve(request, allocate_range, file->fh, mode, offset, length);
+  operations.fallocate = [](fuse_req_t request, fuse_ino_t node, int mode, off_t offset,
+                            off_t length, fuse_file_info* file) {
+    Upcall::serve(request, allocate_range, get_object(request, node), file->fh, mode, offset,
+                  length);
   };
   operations.lseek = [](fuse_req_t request, fuse_ino_t, off_t offset, int whence,
                         fuse_file_info* file) {

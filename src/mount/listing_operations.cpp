@@ -98,7 +98,8 @@ Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
         [](const EntryWithAttributes& other) { return other.entry.cookie; });
     const auto node = upcall.get_state().nodes.find_node({request.node, entry.name}, entry.id);
     if (current == current_entries.end() || current->entry != entry ||
-        current->attributes.link_count == 0 || !node) {
+        current->attributes.link_count == 0 || !node ||
+        !upcall.get_state().page_cache.try_prepare_attributes(current->attributes)) {
       return fuse_entry_param{.attr = to_minimal_stat(entry)};
     }
     return upcall.make_entry(current->attributes, node);

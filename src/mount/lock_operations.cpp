@@ -36,6 +36,17 @@ Task<Reply> test_lock(Upcall upcall, ObjectId file, std::uint64_t owner, LockRan
   co_return to_flock(conflict->value_or(LockRange()));
 }
 
+Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info file, LockRange range,
+                                  OnLockConflict on_conflict) {
+  MountState& state = upcall.get_state();
+  if (WalIndexGuard::is_user_lock(range)) {
+    const auto admitted =
+        co_await state.wal_indexes.admit_lock(upcall.get_context(), id, file.fh, on_conflict);
+    if (!admitted) co_return admitted;
+  }
+  co_return co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
+}
+
 Task<Reply> await_change(Task<Result<void>> change) { co_return make_empty_reply(co_await change); }
 
 // Any signal ends a wait for a lock. The client reverts a grant that crosses with the signal.
@@ -60,8 +71,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     const LockRange range = to_lock_range(*lock);
     const OnLockConflict on_conflict = waits != 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
     serve_change(upcall,
-                 upcall.get_state().locks.set_fcntl_lock(get_object(request, node), file->fh,
-                                                         file->lock_owner, range, on_conflict),
+                 set_fcntl_lock(upcall, get_object(request, node), *file, range, on_conflict),
                  range.mode, on_conflict);
   };
   operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, int operation) {

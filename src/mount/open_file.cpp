@@ -19,10 +19,6 @@ bool should_use_direct_io(const Attributes& file, int flags, bool has_direct_mma
          (file.mode & (S_ISUID | S_ISGID)) != 0;
 }
 
-bool is_append(const fuse_file_info& write_request) {
-  return (write_request.flags & O_APPEND) != 0 && !write_request.writepage;
-}
-
 }  // namespace
 
 OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const Attributes& file,
@@ -34,15 +30,16 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const
       is_writable_((flags & O_ACCMODE) != O_RDONLY),
       uses_direct_io_(should_use_direct_io(file, flags, page_cache.has_direct_mmap())),
       uses_page_cache_(!uses_direct_io_ || (flags & O_ACCMODE) == O_RDWR) {
+  // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
+  keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.has_version(id_, file.change_time) &&
+                 (uses_direct_io_ || !is_writable_);
   std::optional<ExternalCache> cache;
   if (uses_page_cache_) {
-    page_cache_.add_reader(id_);
-    if (is_writable_) page_cache_.add_writer(id_);
+    page_cache_.add_descriptor(file, is_writable_, keeps_pages_);
     cache = {.evict = [&page_cache, id = id_] { return page_cache.evict(id); },
              .is_writable = is_writable_};
   }
   file_ = client_.open_file(file, std::move(cache));
-  keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.has_version(id_, file.change_time);
   if (is_writable_) {
     // A write that is lost leaves its bytes in the pages and does not move the change time.
     page_cache_.clear_version(id_);
@@ -52,8 +49,7 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const
 }
 
 OpenFile::~OpenFile() {
-  if (uses_page_cache_) page_cache_.remove_reader(id_);
-  if (uses_page_cache_ && is_writable_) page_cache_.remove_writer(id_);
+  if (uses_page_cache_) page_cache_.remove_descriptor(id_, is_writable_);
 }
 
 void OpenFile::set_cache_flags(fuse_file_info& reply) const {
@@ -64,6 +60,8 @@ void OpenFile::set_cache_flags(fuse_file_info& reply) const {
 Task<Result<std::string>> OpenFile::read(Context context, std::uint64_t offset,
                                          std::uint32_t length, fuse_file_info request) {
   confirm_version();
+  // Only a READ into a process's own buffer names a lock owner.
+  if (request.lock_owner == 0) co_return co_await fill_pages(std::move(context), offset, length);
   if ((request.flags & O_DIRECT) == 0) {
     co_return co_await file_->read(std::move(context), offset, length);
   }
@@ -75,17 +73,9 @@ Task<Result<std::string>> OpenFile::read(Context context, std::uint64_t offset,
 Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t offset,
                                    std::string data, fuse_file_info request) {
   writers_.add(request.writepage ? 0 : thread);
-  co_await page_cache_.wait_for_appends(id_);
-  if (request.writepage) {
-    page_cache_.apply_direct_writes(id_, data, offset);
-  } else if (uses_direct_io_) {
-    co_return co_await write_directly(std::move(context), offset, std::move(data), request);
-  } else if (is_append(request)) {
-    // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
-    // it at `offset`.
-    co_return Error::kUnsupported;
-  }
-  co_return co_await store(std::move(context), offset, std::move(data), request);
+  if (request.writepage) return write_back_pages(std::move(context), offset, std::move(data));
+  if (uses_direct_io_) return write_directly(std::move(context), offset, std::move(data), request);
+  return write_through_pages(std::move(context), offset, std::move(data), request);
 }
 
 Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
@@ -101,55 +91,55 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   co_return co_await file_->flush(std::move(context));
 }
 
+Task<Result<std::string>> OpenFile::fill_pages(Context context, std::uint64_t offset,
+                                               std::uint32_t length) {
+  page_cache_.start_read(id_);
+  auto data = co_await file_->read(std::move(context), offset, length);
+  if (data) page_cache_.finish_read(id_, offset, length, *data);
+  co_return data;
+}
+
+Task<Result<void>> OpenFile::write_back_pages(Context context, std::uint64_t offset,
+                                              std::string data) {
+  std::string baseline = page_cache_.exchange_baseline(id_, offset, data);
+  const auto status =
+      co_await file_->write_changes(context, offset, std::move(baseline), std::move(data));
+  // No FLUSH follows the munmap of a closed file. An eviction writes one page at a time, and its
+  // caller flushes afterwards.
+  if (!status || !has_been_closed_ || page_cache_.is_evicting(id_)) co_return status;
+  co_return co_await file_->flush(context);
+}
+
+Task<Result<void>> OpenFile::write_through_pages(Context context, std::uint64_t offset,
+                                                 std::string data, fuse_file_info request) {
+  // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
+  // it at `offset`.
+  if ((request.flags & O_APPEND) != 0) co_return Error::kUnsupported;
+  page_cache_.record_cached_write(id_, offset, data);
+  co_return co_await store(std::move(context), offset, std::move(data), request);
+}
+
 Task<Result<void>> OpenFile::write_directly(Context context, std::uint64_t offset, std::string data,
                                             fuse_file_info request) {
   const std::size_t length = data.size();
-  std::optional<PageCache::DirectWrite> registration;
-  if (page_cache_.has_writers(id_)) {
-    // For an append, `offset` is the kernel's copy of the size, which may be out of date.
-    registration.emplace(page_cache_, id_,
-                         is_append(request) ? std::nullopt : std::optional(offset), data);
-  }
-  const auto status =
-      co_await (is_append(request) ? append(std::move(context), std::move(data), registration)
-                                   : store(std::move(context), offset, std::move(data), request));
+  // Such a kernel does not first write back earlier stores to the same bytes.
+  if (!page_cache_.has_direct_mmap()) co_await page_cache_.evict(id_, offset, length);
+  // For an append, `offset` is the kernel's copy of the size, which may be out of date.
+  const auto status = co_await ((request.flags & O_APPEND) != 0
+                                    ? file_->append(std::move(context), std::move(data))
+                                    : store(std::move(context), offset, std::move(data), request));
   // Other descriptors must not keep reading the old bytes from the page cache.
-  if (page_cache_.has_readers(id_)) {
-    co_await page_cache_.evict(id_, offset, is_append(request) ? 0 : length);
-  }
+  co_await page_cache_.evict(id_, offset, length);
+  if (status) co_await page_cache_.prepare_growth(id_, offset + length);
   co_return status;
-}
-
-Task<Result<void>> OpenFile::append(Context context, std::string data,
-                                    std::optional<PageCache::DirectWrite>& registration) {
-  const std::size_t length = data.size();
-  Result<Attributes> file;
-  if (const auto flushed = co_await file_->flush(context); !flushed) {
-    file = flushed.error();
-  } else {
-    file = co_await client_.write(context, id_, std::nullopt, std::move(data), Via::kDescriptor);
-  }
-  if (!file) {
-    registration.reset();  // The eviction would wait for a write-back, and that for the offset.
-    co_return file.error();
-  }
-  if (registration) registration->set_offset(file->size - length);
-  co_return {};
 }
 
 Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::string data,
                                    fuse_file_info request) {
-  auto status = co_await file_->write(context, offset, std::move(data));
-  if (status && must_flush(request)) status = co_await file_->flush(context);
-  co_return status;
-}
-
-bool OpenFile::must_flush(const fuse_file_info& write_request) const {
+  const auto status = co_await file_->write(context, offset, std::move(data));
   // O_SYNC includes the bit of O_DSYNC.
-  if (!write_request.writepage) return (write_request.flags & (O_DSYNC | O_DIRECT)) != 0;
-  // No FLUSH follows the munmap of a closed file. An eviction writes one page at a time, and its
-  // caller flushes afterwards.
-  return has_been_closed_ && !page_cache_.is_evicting(id_);
+  if (!status || (request.flags & (O_DSYNC | O_DIRECT)) == 0) co_return status;
+  co_return co_await file_->flush(context);
 }
 
 void OpenFile::confirm_version() {

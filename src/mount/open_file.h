@@ -37,14 +37,14 @@ class OpenFile {
   Task<Result<void>> close(Context context, pid_t thread);
 
  private:
+  Task<Result<std::string>> fill_pages(Context context, std::uint64_t offset, std::uint32_t length);
+  Task<Result<void>> write_back_pages(Context context, std::uint64_t offset, std::string data);
+  Task<Result<void>> write_through_pages(Context context, std::uint64_t offset, std::string data,
+                                         fuse_file_info request);
   Task<Result<void>> write_directly(Context context, std::uint64_t offset, std::string data,
                                     fuse_file_info request);
-  // Sets the offset of `registration`, or ends it if the append fails.
-  Task<Result<void>> append(Context context, std::string data,
-                            std::optional<PageCache::DirectWrite>& registration);
   Task<Result<void>> store(Context context, std::uint64_t offset, std::string data,
                            fuse_file_info request);
-  [[nodiscard]] bool must_flush(const fuse_file_info& write_request) const;
   void confirm_version();
 
   Client& client_;

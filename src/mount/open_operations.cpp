@@ -25,8 +25,10 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
 // Returns the attributes of `object` after any truncation.
 Task<Result<Attributes>> apply_truncate_flag(const Upcall& upcall, Attributes object, int flags) {
   if ((flags & O_TRUNC) == 0) co_return object;
-  co_return co_await upcall.get_client().set_attributes(upcall.get_context(), object.id,
-                                                        {.size = 0}, Via::kDescriptor);
+  const auto file = co_await upcall.get_client().set_attributes(upcall.get_context(), object.id,
+                                                                {.size = 0}, Via::kDescriptor);
+  if (file) co_await upcall.get_state().page_cache.prepare_attributes(*file);
+  co_return file;
 }
 
 Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
@@ -51,6 +53,7 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
   const auto file = co_await upcall.get_client().check_access(upcall.get_context(), existing.id,
                                                               to_access_mask(flags));
   if (!file) co_return file;
+  co_await upcall.get_state().page_cache.prepare_attributes(*file);
   co_return co_await apply_truncate_flag(upcall, *file, flags);
 }
 
@@ -71,6 +74,7 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
 Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t descriptor) {
   upcall.get_state().descriptors.remove(descriptor);
   upcall.get_state().locks.release_descriptor_locks(object, descriptor);
+  co_await upcall.get_state().wal_indexes.release_descriptor(object, descriptor);
   co_return EmptyReply{};
 }
 

@@ -1,64 +1,40 @@
 #include "mount/page_cache.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
-#include <variant>
-
-#include <asio/post.hpp>
-
-#include "runtime/future.h"
 
 namespace tetherfs::mount {
 namespace {
 
 constexpr std::size_t kMaxVersionCount = 100'000;
+// Per file. The thread that read least recently is forgotten.
+constexpr std::size_t kMaxReaderThreadCount = 256;
 
-void decrement_count(absl::flat_hash_map<ObjectId, std::uint64_t>& counts, ObjectId file) {
-  if (--counts[file] == 0) counts.erase(file);
+// An eighth of the physical memory.
+std::size_t get_max_baseline_bytes() {
+  static const std::size_t byte_count = sysconf(_SC_PHYS_PAGES) / 8 * getpagesize();
+  return byte_count;
 }
 
 }  // namespace
 
-PageCache::DirectWrite::DirectWrite(PageCache& cache, ObjectId file,
-                                    std::optional<std::uint64_t> offset, std::string data)
-    : cache_(cache),
-      offset_(offset),
-      data_(std::move(data)),
-      registration_(cache.direct_writes_.emplace(file, this)) {}
-
-PageCache::DirectWrite::~DirectWrite() {
-  cache_.direct_writes_.erase(registration_);
-  if (!offset_) cache_.append_finished_.notify_all();
+void PageCache::add_descriptor(const Attributes& file, bool is_writable, bool keeps_pages) {
+  CachedFile& cached =
+      files_.try_emplace(file.id, CachedFile{.padding_offset = file.size}).first->second;
+  ++cached.descriptor_count;
+  if (is_writable) ++cached.writer_count;
+  if (keeps_pages) start_read(file.id);
 }
 
-void PageCache::DirectWrite::set_offset(std::uint64_t offset) {
-  offset_ = offset;
-  cache_.append_finished_.notify_all();
-}
-
-void PageCache::DirectWrite::copy_to(std::string& pages, std::uint64_t offset) const {
-  if (!offset_) return;
-  const std::uint64_t start = std::max(offset, *offset_);
-  const std::uint64_t end = std::min(offset + pages.size(), *offset_ + data_.size());
-  if (start < end) data_.copy(&pages[start - offset], end - start, start - *offset_);
-}
-
-void PageCache::remove_reader(ObjectId file) { decrement_count(reader_counts_, file); }
-
-void PageCache::remove_writer(ObjectId file) { decrement_count(writer_counts_, file); }
-
-Task<void> PageCache::wait_for_appends(ObjectId file) {
-  const auto has_offsets = [&] {
-    const auto [begin, end] = direct_writes_.equal_range(file);
-    return std::all_of(begin, end, [](const auto& write) { return write.second->has_offset(); });
-  };
-  while (!has_offsets()) co_await append_finished_.wait();
-}
-
-void PageCache::apply_direct_writes(ObjectId file, std::string& pages, std::uint64_t offset) const {
-  for (auto [write, end] = direct_writes_.equal_range(file); write != end; ++write) {
-    write->second->copy_to(pages, offset);
+void PageCache::remove_descriptor(ObjectId file, bool is_writable) {
+  CachedFile& cached = files_.at(file);
+  --cached.descriptor_count;
+  if (is_writable && --cached.writer_count == 0) {
+    baseline_bytes_ -= cached.baselines.get_byte_count();
+    cached.baselines.finish_eviction(cached.baselines.start_eviction());
   }
+  erase_if_unused(file);
 }
 
 void PageCache::set_version(ObjectId file, Timestamp change_time) {
@@ -71,26 +47,159 @@ bool PageCache::has_version(ObjectId file, Timestamp change_time) const {
   return version != versions_.end() && version->second == change_time;
 }
 
+void PageCache::start_read(ObjectId file) {
+  CachedFile& cached = files_.at(file);
+  cached.may_have_pages = cached.may_have_padding = true;
+}
+
+void PageCache::finish_read(ObjectId file, std::uint64_t offset, std::size_t length,
+                            std::string_view data) {
+  CachedFile& cached = files_.at(file);
+  if (data.size() < length) {
+    cached.padding_offset = std::min(cached.padding_offset, offset + data.size());
+  }
+  if (cached.writer_count == 0) return;
+  baseline_bytes_ -= cached.baselines.get_byte_count();
+  cached.baselines.record_read(offset, length, data);
+  baseline_bytes_ += cached.baselines.get_byte_count();
+  limit_baseline_memory();
+}
+
+std::string PageCache::exchange_baseline(ObjectId file, std::uint64_t offset,
+                                         std::string_view data) {
+  return files_.at(file).baselines.exchange(offset, data);
+}
+
+void PageCache::record_cached_write(ObjectId file, std::uint64_t offset, std::string_view data) {
+  exchange_baseline(file, offset, data);
+  // A page that is overwritten whole enters the cache without a READ.
+  const std::size_t page_bytes = getpagesize();
+  const std::size_t prefix_bytes = std::min(-offset % page_bytes, data.size());
+  data = data.substr(prefix_bytes, (data.size() - prefix_bytes) / page_bytes * page_bytes);
+  start_read(file);
+  finish_read(file, offset + prefix_bytes, data.size(), data);
+}
+
+void PageCache::record_reader(ObjectId file, pid_t thread) {
+  CachedFile* cached = find_file(file);
+  if (cached == nullptr) return;
+  std::vector<pid_t>& threads = cached->reader_threads;
+  std::erase(threads, thread);
+  if (threads.size() == kMaxReaderThreadCount) threads.erase(threads.begin());
+  threads.push_back(thread);
+}
+
+bool PageCache::try_prepare_attributes(const Attributes& file) {
+  if (file.type != ObjectType::kFile) return true;
+  // An OPEN with older attributes must not keep the pages once this reply has raised the size.
+  if (!has_version(file.id, file.change_time)) clear_version(file.id);
+  return try_set_size(file.id, file.size, SizeSource::kAttributes);
+}
+
+Task<void> PageCache::prepare_attributes(Attributes file) {
+  return evict_padding(file.id, file.size, SizeSource::kAttributes);
+}
+
+Task<void> PageCache::prepare_growth(ObjectId file, std::uint64_t end_offset) {
+  if (const CachedFile* cached = find_file(file)) {
+    co_await evict_padding(file, std::max(cached->padding_offset, end_offset), SizeSource::kWrite);
+  }
+}
+
 Task<void> PageCache::evict(ObjectId file, std::uint64_t offset, std::uint64_t length) {
-  const runtime::Promise<std::monostate> evicted(loop_);
-  ++eviction_counts_[file];
-  asio::post(threads_, [=, this, nodes = nodes_.list_nodes(file)] {
-    for (const fuse_ino_t node : nodes) {
-      // Fails only if the kernel has no such inode, and therefore no pages.
-      fuse_lowlevel_notify_inval_inode(&session_, node, static_cast<off_t>(offset),
-                                       static_cast<off_t>(length));
-    }
-    loop_.post([=, this] {
-      decrement_count(eviction_counts_, file);
-      eviction_finished_.notify_all();
-      evicted.set_value({});
-    });
-  });
-  co_await evicted.get_future();
+  const CachedFile* cached = find_file(file);
+  if (cached != nullptr && cached->may_have_pages) {
+    co_await start_eviction(file, {.offset = offset, .length = length});
+  }
+}
+
+bool PageCache::is_evicting(ObjectId file) const {
+  const auto cached = files_.find(file);
+  return cached != files_.end() && cached->second.eviction_count > 0;
 }
 
 Task<void> PageCache::wait_for_evictions() {
-  while (!eviction_counts_.empty()) co_await eviction_finished_.wait();
+  while (eviction_count_ > 0) co_await eviction_finished_.wait();
+}
+
+PageCache::CachedFile* PageCache::find_file(ObjectId file) {
+  const auto cached = files_.find(file);
+  return cached != files_.end() ? &cached->second : nullptr;
+}
+
+void PageCache::erase_if_unused(ObjectId file) {
+  const CachedFile& cached = files_.at(file);
+  if (cached.descriptor_count == 0 && cached.eviction_count == 0) files_.erase(file);
+}
+
+// Every READ that starts from now on finds at least `size` bytes, or a later truncation.
+bool PageCache::try_set_size(ObjectId file, std::uint64_t size, SizeSource source) {
+  CachedFile* cached = find_file(file);
+  if (cached == nullptr) return true;
+  // An earlier eviction may have voided a reply with attributes, which then cannot raise the size.
+  const bool needs_eviction =
+      source == SizeSource::kAttributes ? cached->may_have_pages : cached->may_have_padding;
+  if (size < cached->padding_offset) {
+    cached->may_have_padding = cached->may_have_pages;  // The kernel pads the new last page.
+  } else if (size > cached->padding_offset && (needs_eviction || cached->is_growing)) {
+    return false;
+  }
+  cached->padding_offset = size;
+  return !cached->is_growing;
+}
+
+Task<void> PageCache::evict_padding(ObjectId file, std::uint64_t size, SizeSource source) {
+  while (!try_set_size(file, size, source)) {
+    CachedFile& cached = files_.at(file);
+    if (cached.is_growing) {
+      co_await eviction_finished_.wait();
+      continue;
+    }
+    Eviction eviction{.reader_threads = cached.reader_threads};
+    if (source == SizeSource::kAttributes) {
+      // The eviction voids the reply, so it does what the kernel would have done with it.
+      eviction.min_size = size;
+    } else {
+      eviction.offset = cached.padding_offset;
+    }
+    cached.padding_offset = size;
+    cached.may_have_padding = false;
+    cached.is_growing = true;
+    co_await start_eviction(file, std::move(eviction), [&cached] { cached.is_growing = false; });
+    co_return;
+  }
+}
+
+void PageCache::limit_baseline_memory() {
+  if (baseline_bytes_ <= get_max_baseline_bytes() || is_evicting_baselines_) return;
+  is_evicting_baselines_ = true;
+  auto& [file, cached] = *std::ranges::max_element(
+      files_, {}, [](const auto& entry) { return entry.second.baselines.get_byte_count(); });
+  PageBaselines& baselines = cached.baselines;
+  std::ignore =
+      start_eviction(file, {}, [this, &baselines, generation = baselines.start_eviction()] {
+        baseline_bytes_ -= baselines.get_byte_count();
+        baselines.finish_eviction(generation);
+        baseline_bytes_ += baselines.get_byte_count();
+        is_evicting_baselines_ = false;
+      });
+}
+
+runtime::Future<bool> PageCache::start_eviction(ObjectId file, Eviction eviction,
+                                                runtime::Callback on_finished) {
+  const runtime::Promise<bool> evicted(loop_);
+  ++eviction_count_;
+  ++files_.at(file).eviction_count;
+  evictor_.start(nodes_.list_nodes(file), std::move(eviction),
+                 [=, this, on_finished = std::move(on_finished)]() mutable {
+                   if (on_finished) on_finished();
+                   --eviction_count_;
+                   --files_.at(file).eviction_count;
+                   erase_if_unused(file);
+                   evicted.set_value(true);
+                   eviction_finished_.notify_all();
+                 });
+  return evicted.get_future();
 }
 
 }  // namespace tetherfs::mount

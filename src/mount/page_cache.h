@@ -1,70 +1,46 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
+#include <string_view>
+#include <tuple>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
-#include <asio/thread_pool.hpp>
+#include <absl/container/node_hash_map.h>
 
 #include "client/notifier.h"
-#include "mount/fuse.h"
 #include "mount/node_table.h"
-#include "runtime/event_loop.h"
+#include "mount/page_baselines.h"
+#include "mount/page_evictor.h"
 #include "tetherfs/task.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::mount {
 
-// Tracks and controls what the kernel caches of files' bytes.
+// Tracks and controls what the kernel caches of files' bytes. See journal/page-cache.md.
+//
+// An eviction waits for the READ and WRITE upcalls on its pages and for a truncating SETATTR, so
+// the handlers of those must not await any Task of this class.
 class PageCache {
  public:
-  // Registers a direct write until the pages of its range are evicted. A page with the bytes
-  // from before the write may be modified until then, and the kernel then writes those bytes back.
-  class DirectWrite {
-   public:
-    // `offset` is empty for an append, until set_offset.
-    DirectWrite(PageCache& cache, ObjectId file, std::optional<std::uint64_t> offset,
-                std::string data);
-    DirectWrite(const DirectWrite&) = delete;
-    DirectWrite& operator=(const DirectWrite&) = delete;
-    ~DirectWrite();
-
-    [[nodiscard]] bool has_offset() const { return offset_.has_value(); }
-    void set_offset(std::uint64_t offset);
-
-    // Copies the bytes that overlap `pages`, which start at `offset`.
-    void copy_to(std::string& pages, std::uint64_t offset) const;
-
-   private:
-    PageCache& cache_;
-    std::optional<std::uint64_t> offset_;
-    const std::string data_;
-    const std::multimap<ObjectId, const DirectWrite*>::iterator registration_;
-  };
-
   PageCache(runtime::EventLoop& loop, fuse_session& session, const NodeTable& nodes)
-      : loop_(loop), session_(session), nodes_(nodes) {}
+      : loop_(loop), nodes_(nodes), evictor_(loop, session) {}
 
   // With direct mmap, the kernel permits MAP_SHARED on a descriptor with direct I/O.
   void enable_direct_mmap() { has_direct_mmap_ = true; }
   [[nodiscard]] bool has_direct_mmap() const { return has_direct_mmap_; }
 
-  // Count the descriptors that read `file` through the cache, or may map it.
-  void add_reader(ObjectId file) { ++reader_counts_[file]; }
-  void remove_reader(ObjectId file);
-  [[nodiscard]] bool has_readers(ObjectId file) const { return reader_counts_.contains(file); }
-  // Count those of them that are writable, and so may have a mapping with modified pages.
-  void add_writer(ObjectId file) { ++writer_counts_[file]; }
-  void remove_writer(ObjectId file);
-  [[nodiscard]] bool has_writers(ObjectId file) const { return writer_counts_.contains(file); }
+  // Descriptors
 
-  // Waits until each DirectWrite of `file` has an offset.
-  Task<void> wait_for_appends(ObjectId file);
-  // Call after wait_for_appends for `pages` that the kernel writes back. Adds the bytes of each
-  // DirectWrite.
-  void apply_direct_writes(ObjectId file, std::string& pages, std::uint64_t offset) const;
+  // Count those that read `file` through the cache, or may map it.
+  void add_descriptor(const Attributes& file, bool is_writable, bool keeps_pages);
+  void remove_descriptor(ObjectId file, bool is_writable);
+
+  // Versions
 
   // Records that no page of the primary node of `file` is older than `change_time`. The record may
   // be forgotten.
@@ -72,30 +48,75 @@ class PageCache {
   void clear_version(ObjectId file) { versions_.erase(file); }
   [[nodiscard]] bool has_version(ObjectId file, Timestamp change_time) const;
 
-  // Makes the kernel write back and drop the pages of a range, and forget the file's attributes, in
-  // each of its nodes. A `length` of 0 extends to the end. The kernel sends upcalls meanwhile, and
-  // waits for any READ or WRITE upcall on those pages, so the handler of such an upcall must not
-  // await this.
+  // Page content. Each requires a descriptor of `file`.
+
+  // Call before and after reading `data` for a READ upcall of `length` bytes that fills pages.
+  void start_read(ObjectId file);
+  void finish_read(ObjectId file, std::uint64_t offset, std::size_t length, std::string_view data);
+  // Call when the kernel writes pages back. Returns the bytes that `data` replaced in them.
+  std::string exchange_baseline(ObjectId file, std::uint64_t offset, std::string_view data);
+  // Call for a write(2) through the page cache.
+  void record_cached_write(ObjectId file, std::uint64_t offset, std::string_view data);
+
+  // Sizes. The kernel pads a file's last page with zeros, and raises the size before it drops that
+  // page, if it drops it at all. Readers would get the padding in place of data.
+
+  // Call for a GETATTR with a descriptor, which precedes every read(2) that reaches the padding.
+  void record_reader(ObjectId file, pid_t thread);
+  // Call for all attributes in a reply. If the result is false, await prepare_attributes first.
+  [[nodiscard]] bool try_prepare_attributes(const Attributes& file);
+  Task<void> prepare_attributes(Attributes file);
+  // Replaces both for a truncating SETATTR. The kernel drops all pages after the reply.
+  void record_truncation(const Attributes& file) { std::ignore = try_prepare_attributes(file); }
+  // Await this after a direct write or an fallocate up to `end_offset`, before the reply.
+  Task<void> prepare_growth(ObjectId file, std::uint64_t end_offset);
+
+  // Eviction
+
+  // Makes the kernel write back and drop the pages of a range, if `file` has a descriptor. A
+  // `length` of 0 extends to the end.
   Task<void> evict(ObjectId file, std::uint64_t offset = 0, std::uint64_t length = 0);
-  [[nodiscard]] bool is_evicting(ObjectId file) const { return eviction_counts_.contains(file); }
+  [[nodiscard]] bool is_evicting(ObjectId file) const;
   // Await this before upcalls stop being answered, or the destructor may never return.
   Task<void> wait_for_evictions();
 
  private:
-  static constexpr std::size_t kThreadCount = 8;
+  enum class SizeSource : std::uint8_t { kAttributes, kWrite };
+
+  // Exists while the file has a descriptor or an eviction.
+  struct CachedFile {
+    std::uint64_t descriptor_count = 0;
+    std::uint64_t writer_count = 0;
+    std::uint64_t eviction_count = 0;
+    bool may_have_pages = false;
+    // Unless `is_growing`, no page has padding below this offset.
+    std::uint64_t padding_offset = 0;
+    bool may_have_padding = false;
+    bool is_growing = false;  // An eviction of the padding is running.
+    std::vector<pid_t> reader_threads;
+    PageBaselines baselines{static_cast<std::size_t>(getpagesize())};  // Only with writers.
+  };
+
+  [[nodiscard]] CachedFile* find_file(ObjectId file);
+  void erase_if_unused(ObjectId file);
+  // Returns whether the kernel may set the size of `file` to `size` without evict_padding.
+  [[nodiscard]] bool try_set_size(ObjectId file, std::uint64_t size, SizeSource source);
+  Task<void> evict_padding(ObjectId file, std::uint64_t size, SizeSource source);
+  void limit_baseline_memory();
+  // `on_finished` runs even if the result is not awaited.
+  runtime::Future<bool> start_eviction(ObjectId file, Eviction eviction,
+                                       runtime::Callback on_finished = nullptr);
 
   runtime::EventLoop& loop_;
-  fuse_session& session_;
   const NodeTable& nodes_;
   bool has_direct_mmap_ = false;
-  absl::flat_hash_map<ObjectId, std::uint64_t> reader_counts_;
-  absl::flat_hash_map<ObjectId, std::uint64_t> writer_counts_;
-  absl::flat_hash_map<ObjectId, std::uint64_t> eviction_counts_;
+  absl::node_hash_map<ObjectId, CachedFile> files_;
   absl::flat_hash_map<ObjectId, Timestamp> versions_;
-  std::multimap<ObjectId, const DirectWrite*> direct_writes_;
-  client::Notifier append_finished_{loop_};
+  std::size_t baseline_bytes_ = 0;
+  bool is_evicting_baselines_ = false;
+  std::uint64_t eviction_count_ = 0;
   client::Notifier eviction_finished_{loop_};
-  asio::thread_pool threads_{kThreadCount};  // An eviction blocks its thread.
+  PageEvictor evictor_;
 };
 
 }  // namespace tetherfs::mount

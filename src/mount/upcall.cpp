@@ -42,6 +42,7 @@ struct ReplySender {
   void operator()(const SymlinkReply& reply) const {
     fuse_reply_readlink(request, reply.target.c_str());
   }
+  void operator()(const TruncateReply& reply) const { (*this)(reply.file); }
   void operator()(WriteReply reply) const { fuse_reply_write(request, reply.byte_count); }
   void operator()(const XattrReply& reply) const {
     if (reply.max_bytes == 0) {
@@ -58,15 +59,37 @@ struct ReplySender {
   }
 };
 
+// For an entry, the result has only the fields that PageCache uses.
+std::optional<Attributes> find_file_attributes(const Reply& reply) {
+  if (const auto* attributes = std::get_if<Attributes>(&reply)) return *attributes;
+  const auto* entry = std::get_if<fuse_entry_param>(&reply);
+  if (entry == nullptr || !S_ISREG(entry->attr.st_mode)) return std::nullopt;
+  const timespec time = entry->attr.st_ctim;
+  return Attributes{.id = ObjectId{entry->attr.st_ino},
+                    .size = static_cast<std::uint64_t>(entry->attr.st_size),
+                    .change_time = Timestamp(std::chrono::seconds(time.tv_sec) +
+                                             std::chrono::nanoseconds(time.tv_nsec))};
+}
+
 // Holds nothing if a signal cancelled the upcall.
 using ReplyPromise = runtime::Promise<std::optional<Reply>>;
 
-Task<void> run_handler(Task<Reply> handler, NodeTable& nodes, ReplyPromise promise) {
+Task<void> run_handler(Task<Reply> handler, MountState& state, ReplyPromise promise) {
+  NodeTable& nodes = state.nodes;
   Reply reply = co_await handler;
   // The reply is sent in a deferred callback. A FORGET before that must not erase the node.
   if (const auto* entry = std::get_if<fuse_entry_param>(&reply)) nodes.add_reference(entry->ino);
   if (const auto* created = std::get_if<CreateReply>(&reply)) {
     nodes.add_reference(created->entry.ino);
+  }
+  if (const auto file = find_file_attributes(reply);
+      file && !state.page_cache.try_prepare_attributes(*file)) {
+    absl::Cleanup undo_reference = [&] {
+      if (const auto* entry = std::get_if<fuse_entry_param>(&reply))
+        nodes.remove_references(entry->ino, 1);
+    };
+    co_await state.page_cache.prepare_attributes(*file);
+    std::move(undo_reference).Cancel();
   }
   promise.set_value(std::move(reply));
 }
@@ -80,7 +103,7 @@ Task<std::optional<Reply>> run_until_cancelled(Upcall upcall, Task<Reply> handle
     scope.cancel_all();
     promise.set_value(std::nullopt);
   });
-  scope.spawn(run_handler(std::move(handler), upcall.get_state().nodes, promise));
+  scope.spawn(run_handler(std::move(handler), upcall.get_state(), promise));
   co_return co_await promise.get_future();
 }
 

@@ -16,6 +16,7 @@
 #include "mount/signal_watcher.h"
 #include "mount/syscall_thread.h"
 #include "mount/thread_tracker.h"
+#include "mount/wal_index_guard.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
 #include "tetherfs/client.h"
@@ -33,6 +34,7 @@ struct MountState {
   PageCache page_cache{loop, session, nodes};
   DescriptorTable descriptors{client};
   KernelLocks locks{loop, client};
+  WalIndexGuard wal_indexes{client, page_cache};
   ThreadTracker threads{};
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
@@ -52,6 +54,10 @@ struct SeekReply {
 struct SymlinkReply {
   std::string target;
 };
+// The kernel suspends the write-back of the file's pages until it has this reply.
+struct TruncateReply {
+  Attributes file;
+};
 struct WriteReply {
   std::size_t byte_count = 0;
 };
@@ -63,8 +69,8 @@ struct XattrReply {
 
 // The answer to an upcall.
 using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
-                           CreateReply, DataReply, SeekReply, SymlinkReply, WriteReply, XattrReply,
-                           struct flock, struct statvfs>;
+                           CreateReply, DataReply, SeekReply, SymlinkReply, TruncateReply,
+                           WriteReply, XattrReply, struct flock, struct statvfs>;
 
 [[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
   if (!status) return status.error();

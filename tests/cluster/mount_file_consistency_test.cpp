@@ -1,10 +1,8 @@
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
 #include <cstring>
-#include <span>
 #include <thread>
 
 #include <absl/strings/str_split.h>
@@ -15,6 +13,7 @@
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
+#include "cluster/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -22,27 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 using testing::Contains;
 using testing::IsEmpty;
-
-// A writable MAP_SHARED mapping of the start of a file.
-class SharedMapping {
- public:
-  SharedMapping(const FileDescriptor& file, std::size_t length)
-      : bytes_(static_cast<char*>(
-                   mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)),
-               length) {
-    if (bytes_.data() == MAP_FAILED)
-      throw std::system_error(errno, std::generic_category(), "mmap");
-  }
-  SharedMapping(const SharedMapping&) = delete;
-  SharedMapping& operator=(const SharedMapping&) = delete;
-  ~SharedMapping() { munmap(bytes_.data(), bytes_.size()); }
-
-  void store(const std::string& data) const { data.copy(bytes_.data(), bytes_.size()); }
-  [[nodiscard]] int sync() const { return get_errno(msync(bytes_.data(), bytes_.size(), MS_SYNC)); }
-
- private:
-  std::span<char> bytes_;
-};
 
 bool has_direct_mmap() {
   return strverscmp(read_text_file("/proc/sys/kernel/osrelease").c_str(), "6.6") >= 0;

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include <absl/container/flat_hash_map.h>
+
+namespace tetherfs::mount {
+
+// The bytes that each cached page of one file had when it was last clean. The kernel writes back
+// whole pages, so only a comparison shows which bytes a process stored through a mapping.
+class PageBaselines {
+ public:
+  explicit PageBaselines(std::size_t page_bytes) : page_bytes_(page_bytes) {}
+
+  [[nodiscard]] std::size_t get_byte_count() const { return pages_.size() * page_bytes_; }
+
+  // The kernel fills the pages of `length` bytes from `offset` with `data`, followed by zeros.
+  void record_read(std::uint64_t offset, std::size_t length, std::string_view data);
+  // Makes `data` the baseline from `offset` on, and returns the previous one. For a page without a
+  // baseline, every byte of the result differs from `data`.
+  std::string exchange(std::uint64_t offset, std::string_view data);
+
+  // Call the first before all pages are evicted, and the second afterwards with its result.
+  [[nodiscard]] std::uint64_t start_eviction() { return ++generation_; }
+  void finish_eviction(std::uint64_t generation);
+
+ private:
+  struct Page {
+    std::string bytes;
+    std::uint64_t generation = 0;  // At its latest read.
+  };
+
+  std::size_t page_bytes_;
+  std::uint64_t generation_ = 0;
+  absl::flat_hash_map<std::uint64_t, Page> pages_;  // By page index.
+};
+
+}  // namespace tetherfs::mount

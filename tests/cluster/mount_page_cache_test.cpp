@@ -1,0 +1,112 @@
+#include <unistd.h>
+
+#include <thread>
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "cluster/mount_calls.h"
+#include "cluster/mount_fixture.h"
+#include "cluster/random_bytes.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Reads `path` in calls of `read_bytes`, as tail -f does, until it has `total_bytes`.
+std::string follow_file(const fs::path& path, std::size_t read_bytes, std::size_t total_bytes) {
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  std::string content;
+  std::string buffer(read_bytes, '\0');
+  while (content.size() < total_bytes) {
+    const ssize_t byte_count = read(file.get(), buffer.data(), buffer.size());
+    if (byte_count < 0) return fmt::format("read failed with errno {}", errno);
+    content.append(buffer, 0, byte_count);
+  }
+  return content;
+}
+
+class MountPageCacheTest : public MountTest {
+ protected:
+  // Writes lines on the mount `a`, while three readers and a caller of stat use `reader_mount`.
+  void check_followers(const fs::path& reader_mount, int write_flags) const {
+    std::vector<std::string> lines;
+    std::string expected;
+    for (int index = 0; index < 500; ++index) {
+      expected += lines.emplace_back(fmt::format("{:x>{}}\n", index, index * 37 % 300));
+    }
+    const FileDescriptor writer = open_file(a / "log", O_CREAT | write_flags);
+    const std::jthread poller([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) EXPECT_EQ(try_stat(reader_mount / "log"), 0);
+    });
+    const std::jthread appender([&] {
+      for (const std::string& line : lines) EXPECT_EQ(try_write(writer, line), 0);
+    });
+    run_concurrently(3, [&](int index) {
+      const std::size_t read_bytes = index == 0 ? 16 : 65536;
+      EXPECT_TRUE(
+          compare_bytes(follow_file(reader_mount / "log", read_bytes, expected.size()), expected));
+    });
+  }
+};
+
+TEST_F(MountPageCacheTest, FollowersOnAnotherMountReadExactlyTheAppendedBytes) {
+  check_followers(b, O_WRONLY | O_APPEND);
+}
+
+TEST_F(MountPageCacheTest, FollowersOnTheSameMountReadExactlyTheAppendedBytes) {
+  check_followers(a, O_WRONLY | O_APPEND);
+}
+
+TEST_F(MountPageCacheTest, FollowersOnTheSameMountReadExactlyTheBufferedBytes) {
+  check_followers(a, O_RDWR);
+}
+
+TEST_F(MountPageCacheTest, LocalGrowthDoesNotHideARemoteAppend) {
+  for (const bool uses_fallocate : {false, true}) {
+    write_text_file(a / "f", "first");
+    const FileDescriptor reader = open_file(a / "f", O_RDONLY);
+    const FileDescriptor writer = open_file(a / "f", O_WRONLY);
+    ASSERT_EQ(read_content(reader), "first");
+    ASSERT_EQ(try_write(open_file(b / "f", O_WRONLY | O_APPEND), "second"), 0);
+    ASSERT_EQ(get_errno(uses_fallocate ? fallocate(writer.get(), 0, 100'000, 1)
+                                       : pwrite(writer.get(), "x", 1, 100'000)),
+              0);
+    std::string content(11, '\0');
+    ASSERT_EQ(pread(reader.get(), content.data(), content.size(), 0), content.size());
+    EXPECT_EQ(content, "firstsecond") << "uses_fallocate: " << uses_fallocate;
+  }
+}
+
+TEST_F(MountPageCacheTest, MsyncKeepsAnAdjacentByteFromAnotherMount) {
+  write_text_file(a / "f", "....");
+  const SharedMapping mapping(open_file(a / "f", O_RDWR), 4);
+  mapping.store("a");
+  ASSERT_EQ(pwrite(open_file(b / "f", O_WRONLY).get(), "b", 1, 1), 1);
+  ASSERT_EQ(mapping.sync(), 0);
+  EXPECT_EQ(read_content(b / "f"), "ab..");
+
+  // The second write-back of the page must not repeat the first store.
+  ASSERT_EQ(pwrite(open_file(b / "f", O_WRONLY).get(), "c", 1, 0), 1);
+  mapping.store("d", 3);
+  ASSERT_EQ(mapping.sync(), 0);
+  EXPECT_EQ(read_content(b / "f"), "cb.d");
+}
+
+TEST_F(MountPageCacheTest, InterleavedStoresFromTwoMountsAllSurvive) {
+  constexpr std::size_t kFileBytes = 40'000;
+  const std::string expected = make_random_bytes(kFileBytes, 1);
+  write_text_file(a / "f", make_random_bytes(kFileBytes, 2));
+  const std::array<SharedMapping, 2> mappings{
+      {{open_file(a / "f", O_RDWR), kFileBytes}, {open_file(b / "f", O_RDWR), kFileBytes}}};
+  for (std::size_t offset = 0; offset < kFileBytes; ++offset) {
+    mappings[offset % 2].store(expected.substr(offset, 1), offset);
+  }
+  run_concurrently(2, [&](int index) { EXPECT_EQ(mappings[index].sync(), 0); });
+  EXPECT_TRUE(compare_bytes(read_content(a / "f"), expected));
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
