@@ -19,6 +19,7 @@
 #include "base/big_endian.h"
 #include "base/planted_bug.h"
 #include "protocol/chunk_checksum.h"
+#include "runtime/descriptor_limit.h"
 
 namespace tetherfs::chunk {
 namespace {
@@ -174,6 +175,9 @@ Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChun
   } catch (const std::system_error& error) {
     if (error.code().value() == ENOENT) return ChunkFileRead{.defect = Defect::kAbsent};
     spdlog::error("{}: {}", disk.get_path(name), error.what());
+    if (runtime::is_descriptor_shortage(error.code()) || error.code().value() == ENOMEM) {
+      return Error::kUnavailable;
+    }
     return ChunkFileRead{.defect = Defect::kDamaged};
   }
 }

@@ -90,7 +90,8 @@ Task<bool> LocalFiles::verify_chunk(const proto::ReadChunkRequest& range) {
   const ChunkKey key = get_key(range.chunk());
   co_await directory_.has_file(key);  // Waits for a write of this chunk that is in progress.
   const Result<ChunkFileRead> read = co_await directory_.read_file(range);
-  // The read fails if the file is shorter than the catalog says.
+  if (read.has_error(Error::kUnavailable)) co_return false;
+  // The read also fails if the file is shorter than the catalog says.
   const Defect defect = read ? read->defect : Defect::kDamaged;
   if (defect == Defect::kNone || !catalog_.is_listed(key)) co_return false;
   repair_defect(key, defect);

@@ -20,7 +20,6 @@
 #include "cli/cluster_health.h"
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "runtime/descriptor_limit.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -93,7 +92,6 @@ int run_bench(const BenchArguments& arguments) {
     print_error("bench requires --config or --mount");
     return kExitUsage;
   }
-  runtime::raise_descriptor_limit();
 
   const bench::BenchmarkOptions options = make_options(arguments);
   if (options.workload_type.needs_library && !arguments.mount_points.empty()) {

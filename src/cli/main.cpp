@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/planted_bug_option.h"
+#include "runtime/descriptor_limit.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -62,6 +63,7 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   try {
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tetherfs"));
+    tetherfs::runtime::raise_descriptor_limit();
     return tetherfs::cli::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {
     tetherfs::cli::print_error(error.what());

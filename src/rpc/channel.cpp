@@ -21,6 +21,8 @@ using runtime::MonotonicTime;
 constexpr int kChecksPerSilenceTimeout = 4;
 // Above this a request is late because the link is busy, and sending it again would add to that.
 constexpr std::size_t kCongestedQueueBytes = 256 * kKibibyte;
+// Each attempt to connect costs a server that is at its capacity a handshake.
+constexpr runtime::Duration kFullServerDelay = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -165,6 +167,7 @@ void Channel::on_frame(std::string_view frame) {
 
 void Channel::complete_handshake(const proto::HelloReply& reply) {
   const std::string refusal = find_refusal(reply, connection_->get_peer(), endpoint_.server);
+  if (reply.is_at_capacity()) return handle_full_server(refusal);
   if (!refusal.empty()) return handle_refusal(refusal);
 
   is_established_ = true;
@@ -184,6 +187,17 @@ void Channel::handle_refusal(const std::string& refusal) {
   while (!calls_.empty()) finish_call(*calls_.begin()->second, Error::kIncompatible);
   refusal_ = refusal;
   close_connection();
+}
+
+// Calls fail as if the server were down, so they go to other replicas and are retried.
+void Channel::handle_full_server(const std::string& refusal) {
+  if (server_.capacity_log.try_acquire(loop_.get_monotonic_time())) {
+    spdlog::error("server {} at {} refused a connection: {}", to_underlying(endpoint_.server),
+                  server_.address, refusal);
+  }
+  refusal_.clear();
+  close_connection();
+  reconnect_time_ += Backoff(kFullServerDelay, kFullServerDelay).draw_delay(loop_);
 }
 
 void Channel::on_close() {

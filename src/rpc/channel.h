@@ -43,6 +43,7 @@ class Channel final : private runtime::ConnectionHandler {
   void on_close() override;
   void complete_handshake(const proto::HelloReply& reply);
   void handle_refusal(const std::string& refusal);
+  void handle_full_server(const std::string& refusal);
   void close_connection();
   void check_connection();
   void send_ping();

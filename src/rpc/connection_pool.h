@@ -16,6 +16,7 @@
 #include "protocol/rpc.pb.h"
 #include "rpc/endpoint.h"
 #include "runtime/event_loop.h"
+#include "runtime/log_throttle.h"
 #include "runtime/network.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
@@ -105,6 +106,7 @@ class ConnectionPool {
     std::optional<std::uint32_t> shard_count;
     // A shard has gone silent, and no shard has sent a frame since.
     bool is_unresponsive = false;
+    runtime::LogThrottle capacity_log;
   };
 
   void remove_server(ServerId server);

@@ -127,7 +127,11 @@ bool Session::is_peer_removed() const {
 }
 
 void Session::answer_hello(const proto::Hello& hello) {
-  const proto::Envelope reply = make_hello_reply(server_.identity_, peer_, hello);
+  proto::Envelope reply = make_hello_reply(server_.identity_, peer_, hello);
+  if (std::string shortage = connection_->get_refusal(); !shortage.empty()) {
+    reply.mutable_hello_reply()->set_refusal(std::move(shortage));
+    reply.mutable_hello_reply()->set_is_at_capacity(true);
+  }
   send_envelope(*connection_, reply);
   if (const std::string& refusal = reply.hello_reply().refusal(); !refusal.empty()) {
     state_ = State::kRefused;

@@ -18,8 +18,6 @@ namespace {
 
 constexpr std::size_t kReadBytes = 2 * kKibibyte;
 constexpr std::size_t kShardsPerThread = 2;
-// Refused peers retry, and strangers must not fill the log.
-constexpr Duration kMinLogInterval = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -132,9 +130,7 @@ void AdmissionQueue::finish_handshake_step(const CandidatePointer& candidate) {
 }
 
 void AdmissionQueue::log_refusal(Candidate& candidate, const std::string& cause) {
-  const MonotonicTime now = loop_.get_monotonic_time();
-  if (now < next_log_time_) return;
-  next_log_time_ = now + kMinLogInterval;
+  if (!refusal_log_.try_acquire(loop_.get_monotonic_time())) return;
   std::error_code error;
   spdlog::warn("refused a connection from {}: {}",
                candidate.socket.remote_endpoint(error).address().to_string(), cause);

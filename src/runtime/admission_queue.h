@@ -10,6 +10,7 @@
 #include <absl/container/btree_set.h>
 #include <asio/thread_pool.hpp>
 
+#include "runtime/log_throttle.h"
 #include "runtime/tcp_listener.h"
 
 namespace tetherfs::runtime {
@@ -52,7 +53,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   absl::btree_set<Id> started_ids_;
   // The candidates that have input and wait for a thread, by (has started, id).
   absl::btree_set<std::pair<bool, Id>> runnable_;
-  MonotonicTime next_log_time_ = MonotonicTime::min();
+  LogThrottle refusal_log_;
 };
 
 }  // namespace tetherfs::runtime

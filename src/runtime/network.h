@@ -56,6 +56,7 @@ class Connection {
   // No frame is sent to or received from a peer that has not authenticated.
   [[nodiscard]] virtual Principal get_peer() const = 0;
   // After on_close: why either side refused the other's key, or "" if that was not the cause.
+  // In the accept handler: why the server has no capacity for this connection, or "" if it has.
   [[nodiscard]] virtual std::string get_refusal() const = 0;
 };
 

@@ -76,11 +76,10 @@ class PosixFile final : public File {
   FileDescriptor descriptor_;
 };
 
+// Holds no descriptor, because a server has a directory for each of its chunk groups.
 class PosixDisk final : public Disk {
  public:
-  explicit PosixDisk(fs::path directory)
-      : directory_(std::move(directory)),
-        descriptor_(open_path(directory_, O_RDONLY | O_DIRECTORY)) {}
+  explicit PosixDisk(fs::path directory) : directory_(std::move(directory)) { open_directory(); }
 
   std::unique_ptr<File> open_file(const std::string& name) override {
     return std::make_unique<PosixFile>(directory_ / name, O_RDWR | O_CREAT);
@@ -115,14 +114,16 @@ class PosixDisk final : public Disk {
   }
 
   void sync_directory() override {
-    call_or_throw("sync", directory_, [&] { return ::fsync(descriptor_.get()); });
+    const FileDescriptor descriptor = open_directory();
+    call_or_throw("sync", directory_, [&] { return ::fsync(descriptor.get()); });
   }
 
   std::string get_path(const std::string& name) const override { return directory_ / name; }
 
  private:
+  FileDescriptor open_directory() const { return open_path(directory_, O_RDONLY | O_DIRECTORY); }
+
   fs::path directory_;
-  FileDescriptor descriptor_;
 };
 
 // `directory` must be absolute.

@@ -33,15 +33,15 @@ tcp::acceptor open_acceptor(asio::io_context& io_context, const std::string& add
   const std::optional<TcpAddress> parsed = parse_tcp_address(address);
   if (!parsed) throw make_error("expected host:port");
 
-  std::error_code error;
-  const auto results = tcp::resolver(io_context)
-                           .resolve(parsed->host, std::to_string(parsed->port),
-                                    tcp::resolver::numeric_service, error);
-  if (error) throw make_error(error.message());
+  const LookupResult result = look_up_address(*parsed);
+  if (!result.error.empty()) throw make_error(result.error);
 
-  const tcp::endpoint endpoint = *results.begin();
+  const SocketAddress& socket_address = result.socket_addresses.front();
+  tcp::endpoint endpoint;
+  std::memcpy(endpoint.data(), socket_address.get_data(), socket_address.get_size());
   tcp::acceptor acceptor(io_context);
-  error = assign_descriptor(acceptor, create_tcp_socket(endpoint));
+  std::error_code error =
+      assign_descriptor(acceptor, create_tcp_socket(endpoint.protocol().family()));
   if (error || acceptor.bind(endpoint, error) || acceptor.listen(SOMAXCONN, error)) {
     throw make_error(error.message());
   }

@@ -1,24 +1,65 @@
 #include "runtime/tcp_network.h"
 
+#include <spdlog/spdlog.h>
+
+#include "runtime/descriptor_limit.h"
 #include "runtime/tcp_stream.h"
 #include "runtime/tls_session.h"
 
 namespace tetherfs::runtime {
+namespace {
+
+using Decision = ConnectionPermit::Decision;
+
+bool is_client(const TlsSession& session) {
+  const std::optional<Certificate>& peer = session.get_peer();
+  return peer && peer->get_subject().principal.role == Role::kClient;
+}
+
+}  // namespace
 
 class TcpNetwork::TcpConnection final : public Connection {
  public:
-  TcpConnection(TcpNetwork& network, std::unique_ptr<TlsSession> session)
-      : network_(network), stream_(std::make_shared<TcpStream>(network.loop_, std::move(session))) {
-    network_.streams_.insert(stream_.get());
+  TcpConnection(TcpNetwork& network, std::unique_ptr<TlsSession> session, ConnectionPermit permit)
+      : network_(network),
+        permit_(std::move(permit)),
+        is_displaceable_(is_client(*session)),
+        stream_(std::make_shared<TcpStream>(network.loop_, std::move(session))) {
+    network_.connections_.insert(this);
   }
   TcpConnection(const TcpConnection&) = delete;
   TcpConnection& operator=(const TcpConnection&) = delete;
   ~TcpConnection() override {
-    network_.streams_.erase(stream_.get());
+    if (const std::optional<SocketAddress>& unanswered = stream_->get_pending_address()) {
+      network_.resolver_.demote_result(address_, *unanswered);
+    }
+    network_.connections_.erase(this);
     stream_->close();
   }
 
   [[nodiscard]] TcpStream& get_stream() const { return *stream_; }
+
+  void connect(const std::string& address, ShardIndex shard) {
+    if (!network_.enforce_budget(permit_)) return stream_->fail("too many connections");
+    address_ = address;
+    on_resolved_ = std::make_shared<HostResolver::Handler>(
+        [this, shard](std::vector<SocketAddress> candidates) {
+          if (is_descriptor_shortage(stream_->connect(std::move(candidates), shard))) {
+            network_.log_shortage(
+                fmt::format("cannot connect to {}: too many open files", address_));
+          }
+        });
+    network_.resolver_.resolve_address(address, on_resolved_);
+  }
+
+  // Closes the connection if it is a client's and has not been displaced yet. Returns whether it
+  // did.
+  bool try_displace() {
+    if (!std::exchange(is_displaceable_, false)) return false;
+    stream_->fail("a server or an admin needs the descriptor");
+    permit_.release();
+    return true;
+  }
 
   void start(ConnectionHandler& handler) override { stream_->start(handler); }
   void send_in_place(std::size_t size, FrameWriter write_frame) override {
@@ -28,17 +69,27 @@ class TcpNetwork::TcpConnection final : public Connection {
   std::size_t get_input_buffer_bytes() const override { return stream_->get_input_buffer_bytes(); }
   void set_receive_paused(bool is_paused) override { stream_->set_receive_paused(is_paused); }
   Principal get_peer() const override { return stream_->get_peer(); }
-  std::string get_refusal() const override { return stream_->get_refusal(); }
+  std::string get_refusal() const override {
+    if (permit_.get_decision() != Decision::kReportRefusal) return stream_->get_refusal();
+    return fmt::format(
+        "the descriptor limit (RLIMIT_NOFILE) of the server admits no client beyond {} connections",
+        network_.budget_->get_client_limit());
+  }
 
  private:
   TcpNetwork& network_;
+  ConnectionPermit permit_;
+  bool is_displaceable_;
   std::shared_ptr<TcpStream> stream_;
+  std::string address_;  // Of an outbound connection.
+  std::shared_ptr<HostResolver::Handler> on_resolved_;
 };
 
 std::unique_ptr<Connection> TcpNetwork::connect(const std::string& address, ShardIndex shard) {
   auto connection = std::make_unique<TcpConnection>(
-      *this, std::make_unique<TlsSession>(tls_context_, TlsSession::Side::kOpener));
-  connection->get_stream().connect(address, shard);
+      *this, std::make_unique<TlsSession>(tls_context_, TlsSession::Side::kOpener),
+      ConnectionPermit(budget_, /*is_client=*/false));
+  connection->connect(address, shard);
   return connection;
 }
 
@@ -48,17 +99,40 @@ void TcpNetwork::add_trust_policy(const TrustPolicy& policy) {
   tls_context_->add_trust_policy(policy);
   const std::size_t revoked_count = tls_context_->get_revoked_count();
   if (std::exchange(revoked_count_, revoked_count) == revoked_count) return;
-  for (TcpStream* stream : streams_) stream->fail_if_revoked();
+  for (const TcpConnection* connection : connections_) connection->get_stream().fail_if_revoked();
 }
 
 void TcpNetwork::adopt_socket(FileDescriptor descriptor, std::unique_ptr<TlsSession> session) {
-  loop_.post([this, descriptor = std::move(descriptor), session = std::move(session)]() mutable {
+  ConnectionPermit permit(budget_, is_client(*session));
+  if (permit.get_decision() == Decision::kClose) {
+    descriptor = {};
+    permit.release();
+  }
+  loop_.post([this, descriptor = std::move(descriptor), session = std::move(session),
+              permit = std::move(permit)]() mutable {
     // The key may have been revoked since the handshake verified it.
-    if (!accept_handler_ || session->is_peer_revoked()) return;
-    auto connection = std::make_unique<TcpConnection>(*this, std::move(session));
+    if (!accept_handler_ || session->is_peer_revoked() || !enforce_budget(permit)) return;
+    auto connection = std::make_unique<TcpConnection>(*this, std::move(session), std::move(permit));
     connection->get_stream().adopt(std::move(descriptor));
     accept_handler_(std::move(connection));
   });
+}
+
+bool TcpNetwork::enforce_budget(const ConnectionPermit& permit) {
+  if (permit.get_decision() == Decision::kAdmit) return true;
+  log_shortage(fmt::format("refusing connections: {} of at most {} are open",
+                           budget_->connection_count.load(), budget_->max_connections));
+  if (permit.get_decision() == Decision::kDisplaceClient) {
+    for (TcpConnection* connection : connections_) {
+      if (connection->try_displace()) break;
+    }
+  }
+  return permit.get_decision() != Decision::kClose;
+}
+
+void TcpNetwork::log_shortage(std::string_view message) {
+  if (!shortage_log_.try_acquire(loop_.get_monotonic_time())) return;
+  spdlog::error("{}; raise the hard descriptor limit (RLIMIT_NOFILE) of this process", message);
 }
 
 }  // namespace tetherfs::runtime

@@ -8,12 +8,14 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "runtime/asio_event_loop.h"
+#include "runtime/connection_budget.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/host_resolver.h"
+#include "runtime/log_throttle.h"
 #include "runtime/network.h"
 
 namespace tetherfs::runtime {
 
-class TcpStream;
 class TlsContext;
 class TlsSession;
 
@@ -22,9 +24,10 @@ class TlsSession;
 // "[IPv6 address]:port".
 class TcpNetwork final : public Network {
  public:
-  // The networks of a process may share `tls_context`.
-  TcpNetwork(AsioEventLoop& loop, std::shared_ptr<TlsContext> tls_context)
-      : loop_(loop), tls_context_(std::move(tls_context)) {}
+  // The networks of a process may share `tls_context` and `budget`.
+  TcpNetwork(AsioEventLoop& loop, std::shared_ptr<TlsContext> tls_context,
+             std::shared_ptr<ConnectionBudget> budget = std::make_shared<ConnectionBudget>())
+      : loop_(loop), tls_context_(std::move(tls_context)), budget_(std::move(budget)) {}
 
   // An address that is malformed or cannot be resolved is reported through on_close.
   [[nodiscard]] std::unique_ptr<Connection> connect(const std::string& address,
@@ -42,11 +45,18 @@ class TcpNetwork final : public Network {
  private:
   class TcpConnection;
 
+  // Returns whether the connection of `permit` may stay open.
+  [[nodiscard]] bool enforce_budget(const ConnectionPermit& permit);
+  void log_shortage(std::string_view message);
+
   AsioEventLoop& loop_;
   std::shared_ptr<TlsContext> tls_context_;
   AcceptHandler accept_handler_;
-  absl::flat_hash_set<TcpStream*> streams_;
-  std::size_t revoked_count_ = 0;  // When streams_ was last checked.
+  std::shared_ptr<ConnectionBudget> budget_;
+  HostResolver resolver_{loop_};
+  LogThrottle shortage_log_;
+  absl::flat_hash_set<TcpConnection*> connections_;
+  std::size_t revoked_count_ = 0;  // When connections_ was last checked.
 };
 
 }  // namespace tetherfs::runtime

@@ -4,6 +4,8 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <cstring>
+#include <tuple>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -36,9 +38,9 @@ std::string_view get_bytes(const T& value) {
 
 }  // namespace
 
-FileDescriptor create_tcp_socket(const tcp::endpoint& endpoint) {
+FileDescriptor create_tcp_socket(int address_family) {
   FileDescriptor descriptor(
-      ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+      ::socket(address_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // Outbound sockets need it too: one may hold the port of a local server that is restarting.
   if (descriptor.is_open()) set_socket_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   return descriptor;
@@ -47,42 +49,34 @@ FileDescriptor create_tcp_socket(const tcp::endpoint& endpoint) {
 TcpStream::TcpStream(AsioEventLoop& loop, std::unique_ptr<TlsSession> session)
     : loop_(loop), socket_(loop.get_io_context().get_executor()), session_(std::move(session)) {}
 
-void TcpStream::connect(const std::string& address, ShardIndex shard) {
+std::error_code TcpStream::connect(std::vector<SocketAddress> candidates, ShardIndex shard) {
   const Preamble preamble{.shard = WireInteger(shard)};
   session_->append_output(get_bytes(preamble));
-  const std::optional<TcpAddress> parsed = parse_tcp_address(address);
-  if (!parsed) return fail("malformed address");
-
-  std::error_code parse_error;
-  const asio::ip::address numeric_host = asio::ip::make_address(parsed->host, parse_error);
-  if (!parse_error) return connect_to_next({{numeric_host, parsed->port}});
-
-  // Asio calls getaddrinfo on a thread of its own.
-  auto resolver = std::make_shared<tcp::resolver>(loop_.get_io_context());
-  resolver->async_resolve(parsed->host, std::to_string(parsed->port),
-                          tcp::resolver::numeric_service,
-                          [self = shared_from_this(), resolver](
-                              std::error_code error, const tcp::resolver::results_type& results) {
-                            if (error) return self->fail(error.message());
-                            self->connect_to_next({results.begin(), results.end()});
-                          });
+  return connect_to_next(std::move(candidates));
 }
 
-void TcpStream::connect_to_next(std::vector<tcp::endpoint> candidates) {
-  if (state_ == State::kClosed) return;
-  if (candidates.empty()) return fail("no address of the host accepts connections");
-  const tcp::endpoint endpoint = candidates.front();
-  candidates.erase(candidates.begin());
+std::error_code TcpStream::connect_to_next(std::vector<SocketAddress> candidates) {
+  std::error_code socket_error;
+  while (state_ != State::kClosed && !candidates.empty()) {
+    const SocketAddress address = std::move(candidates.front());
+    candidates.erase(candidates.begin());
+    socket_ = TcpSocket(socket_.get_executor());
+    socket_error = assign_descriptor(socket_, create_tcp_socket(address.get_data()->sa_family));
+    if (socket_error) continue;
 
-  socket_ = TcpSocket(socket_.get_executor());
-  if (assign_descriptor(socket_, create_tcp_socket(endpoint))) {
-    return connect_to_next(std::move(candidates));
+    tcp::endpoint endpoint;
+    std::memcpy(endpoint.data(), address.get_data(), address.get_size());
+    pending_address_ = address;
+    socket_.async_connect(endpoint, [self = shared_from_this(),
+                                     rest = std::move(candidates)](std::error_code error) mutable {
+      self->pending_address_.reset();
+      if (!error) return self->begin_transfer();
+      std::ignore = self->connect_to_next(std::move(rest));
+    });
+    return {};
   }
-  socket_.async_connect(endpoint, [self = shared_from_this(),
-                                   rest = std::move(candidates)](std::error_code error) mutable {
-    if (error) return self->connect_to_next(std::move(rest));
-    self->begin_transfer();
-  });
+  fail("no address of the host accepts connections");
+  return socket_error;
 }
 
 void TcpStream::adopt(FileDescriptor descriptor) {

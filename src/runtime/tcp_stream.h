@@ -14,14 +14,15 @@
 #include "runtime/network.h"
 #include "runtime/receive_buffer.h"
 #include "runtime/send_buffer.h"
+#include "runtime/tcp_address.h"
 #include "runtime/tls_session.h"
 
 namespace tetherfs::runtime {
 
 using TcpSocket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
 
-// Returns a nonblocking, close-on-exec socket for `endpoint`'s address family, or sets errno.
-[[nodiscard]] FileDescriptor create_tcp_socket(const asio::ip::tcp::endpoint& endpoint);
+// Returns a nonblocking, close-on-exec socket of `address_family`, or sets errno.
+[[nodiscard]] FileDescriptor create_tcp_socket(int address_family);
 
 // Moves `descriptor` into `socket`, which is an Asio socket or acceptor.
 template <typename Socket>
@@ -40,7 +41,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   TcpStream(AsioEventLoop& loop, std::unique_ptr<TlsSession> session);
 
   // Call one of these, once: connect with an opener's new session, adopt with an established one.
-  void connect(const std::string& address, ShardIndex shard);
+  // connect tries `candidates` in order, and returns the error if it could create no socket.
+  std::error_code connect(std::vector<SocketAddress> candidates, ShardIndex shard);
   void adopt(FileDescriptor descriptor);
 
   // As in Connection.
@@ -52,6 +54,13 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   [[nodiscard]] Principal get_peer() const;
   [[nodiscard]] const std::string& get_refusal() const { return session_->get_refusal(); }
 
+  // Returns the candidate that has neither accepted nor refused the connection yet.
+  [[nodiscard]] const std::optional<SocketAddress>& get_pending_address() const {
+    return pending_address_;
+  }
+
+  // Closes the socket, and calls on_close later.
+  void fail(std::string_view cause);
   void fail_if_revoked();
 
   // Closes the socket without a further callback.
@@ -60,7 +69,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
  private:
   enum class State : std::uint8_t { kConnecting, kHandshaking, kOpen, kClosed };
 
-  void connect_to_next(std::vector<asio::ip::tcp::endpoint> candidates);
+  std::error_code connect_to_next(std::vector<SocketAddress> candidates);
   void begin_transfer();
   void schedule_receive();
   void receive();
@@ -69,11 +78,11 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void read_input(std::size_t capacity);
   void encrypt_slice();
   void flush();
-  void fail(std::string_view cause);
 
   AsioEventLoop& loop_;
   TcpSocket socket_;
   std::unique_ptr<TlsSession> session_;
+  std::optional<SocketAddress> pending_address_;
   State state_ = State::kConnecting;
   ConnectionHandler* handler_ = nullptr;
 

@@ -28,6 +28,7 @@
 #include "runtime/thread_executor.h"
 #include "runtime/tls_context.h"
 #include "server/data_directory.h"
+#include "server/descriptor_budget.h"
 #include "server/disk_reserve.h"
 #include "server/quarantine.h"
 #include "server/server.h"
@@ -119,15 +120,16 @@ class ExecutorPool {
 // The event loops and executors of a server, and its listening socket.
 class Threads {
  public:
-  explicit Threads(const ServerConfig& config) {
+  Threads(const ServerConfig& config, const DescriptorBudget& descriptors) {
+    const auto budget = std::make_shared<runtime::ConnectionBudget>(descriptors.max_connections);
     const std::shared_ptr<runtime::TlsContext> key = load_key(config);
     std::vector<runtime::TcpNetwork*> networks;
     networks.reserve(config.shard_count);
     while (shards_.size() < config.shard_count)
-      networks.push_back(&shards_.emplace_back(key).network);
+      networks.push_back(&shards_.emplace_back(key, budget).network);
     try {
-      listener_ = std::make_unique<runtime::TcpListener>(shards_.front().loop,
-                                                         config.listen_address, networks);
+      listener_ = std::make_unique<runtime::TcpListener>(
+          shards_.front().loop, config.listen_address, networks, descriptors.listener);
     } catch (const SetupError& error) {
       throw SetupError(fmt::format("{}: {}", config.path.string(), error.what()));
     }
@@ -169,8 +171,9 @@ class Threads {
 
  private:
   struct ShardThread {
-    explicit ShardThread(std::shared_ptr<runtime::TlsContext> key)
-        : network(loop, std::move(key)) {}
+    ShardThread(std::shared_ptr<runtime::TlsContext> key,
+                std::shared_ptr<runtime::ConnectionBudget> budget)
+        : network(loop, std::move(key), std::move(budget)) {}
 
     runtime::AsioEventLoop loop;
     runtime::TcpNetwork network;
@@ -189,7 +192,8 @@ class Threads {
 
 void run_daemon(const ServerConfig& config) {
   configure_logging(config.log_level);
-  runtime::raise_descriptor_limit();
+  const DescriptorBudget descriptors =
+      divide_descriptors(runtime::raise_descriptor_limit(), config.shard_count);
   std::signal(SIGPIPE, SIG_IGN);
   const sigset_t termination_signals = block_termination_signals();
 
@@ -207,10 +211,11 @@ void run_daemon(const ServerConfig& config) {
   DiskReserve reserve(config.data_directory);
   const std::unique_ptr<runtime::Disk> disk = reserve.wrap_disk(directory.get_disk());
   storage::RocksDbOptions store_options = config.rocksdb;
+  store_options.max_open_files = descriptors.max_store_files;
   store_options.make_room = [&reserve] { return reserve.make_room(); };
   const std::unique_ptr<storage::KeyValueStore> store =
       storage::open_rocksdb_store(directory.get_store_path(), store_options);
-  Threads threads(config);
+  Threads threads(config, descriptors);
   ServerRuntime runtime = threads.make_runtime(*disk, *store, reserve);
   runtime.old_disk_evidence = directory.get_old_disk_evidence();
   runtime.restart_server = [&config] { restart_process(config); };

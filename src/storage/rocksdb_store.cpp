@@ -41,6 +41,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   database.env = &env;
   database.max_log_file_size = 4 * kMebibyte;
   database.keep_log_file_num = 4;
+  database.max_open_files = options.max_open_files;
   database.write_buffer_size = options.memtable_bytes;
   database.max_write_buffer_number = 4;
   database.max_background_jobs = 4;

@@ -44,7 +44,7 @@ runtime::FileDescriptor reserve_port(const std::string& address) {
   const asio::ip::tcp::endpoint endpoint(
       asio::ip::make_address(address.substr(0, address.rfind(':'))),
       runtime::parse_tcp_address(address)->port);
-  runtime::FileDescriptor descriptor = runtime::create_tcp_socket(endpoint);
+  runtime::FileDescriptor descriptor = runtime::create_tcp_socket(endpoint.protocol().family());
   if (bind(descriptor.get(), endpoint.data(), endpoint.size()) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot bind " + address);
   }

@@ -6,6 +6,8 @@
 
 #include "chunk_fixture.h"
 #include "protocol/chunk_checksum.h"
+#include "runtime/descriptor_limit.h"
+#include "runtime/posix_disk.h"
 
 namespace tetherfs::chunk {
 namespace {
@@ -42,6 +44,18 @@ class ChunkFileTest : public testing::Test {
   std::unique_ptr<runtime::Disk> directory_ = disk_.open_subdirectory("group");
   proto::StoreChunkRequest chunk_;
 };
+
+TEST_F(ChunkFileTest, LackOfDescriptorsIsNotDamage) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "the sanitizer's check of virtual calls needs a free descriptor";
+#endif
+  directory_ = runtime::open_posix_disk(testing::TempDir());
+  const rlimit exhausted{.rlim_cur = 0, .rlim_max = runtime::raise_descriptor_limit()};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  const Result<ChunkFileRead> read = read_range(0, 1);
+  runtime::raise_descriptor_limit();
+  EXPECT_TRUE(read.has_error(Error::kUnavailable));
+}
 
 TEST_F(ChunkFileTest, ReturnsEveryRangeAroundBlockBoundaries) {
   ASSERT_TRUE(write_chunk_file(*directory_, chunk_));

@@ -330,6 +330,29 @@ TEST_F(TcpNetworkTest, ListenerRecoversFromDescriptorExhaustion) {
   wait_for_accept();
 }
 
+TEST_F(TcpNetworkTest, ServersDisplaceClientsAtTheConnectionLimit) {
+  const auto budget = std::make_shared<ConnectionBudget>(16);
+  TcpNetwork limited(loop, server_key, budget);
+  std::deque<Peer> inbound;
+  limited.set_accept_handler(
+      [&](std::unique_ptr<Connection> connection) { inbound.emplace_back(std::move(connection)); });
+  const TcpListener limited_listener(loop, "127.0.0.1:0", {&limited});
+  address = fmt::format("127.0.0.1:{}", limited_listener.get_port());
+  std::deque<Peer> outbound;
+  const auto connect_from = [&](TcpNetwork& source) {
+    outbound.emplace_back(source.connect(address, 0));
+    EXPECT_TRUE(run_until(loop, [&] { return inbound.size() == outbound.size(); }));
+    return inbound.back().connection->get_refusal();
+  };
+  for (int index = 0; index < 12; ++index) EXPECT_EQ(connect_from(network), "");
+  for (int index = 0; index < 2; ++index)
+    EXPECT_THAT(connect_from(network), HasSubstr("beyond 12"));
+  EXPECT_TRUE(wait_for_close(Peer(network.connect(address, 0))));
+  for (int index = 0; index < 15; ++index) EXPECT_EQ(connect_from(shards[0]), "");
+  for (int index = 0; index < 14; ++index) EXPECT_TRUE(wait_for_close(outbound[index]));
+  EXPECT_EQ(budget->connection_count, 15);
+}
+
 TEST_F(TcpNetworkTest, NoSocketIsInheritedByChildProcesses) {
   const std::set<int> expected = list_inheritable_descriptors();
   start_listener({});

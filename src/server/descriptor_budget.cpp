@@ -1,0 +1,38 @@
+#include "server/descriptor_budget.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "tetherfs/result.h"
+
+namespace tetherfs::server {
+namespace {
+
+// For the log, the threads, the chunks in transfer and the small files.
+constexpr std::size_t kFixedDescriptorCount = 128;
+// For a shard's event loop and its name lookups.
+constexpr std::size_t kDescriptorsPerShard = 4;
+
+}  // namespace
+
+DescriptorBudget divide_descriptors(std::size_t descriptor_limit, std::size_t shard_count) {
+  const std::size_t fixed_count = kFixedDescriptorCount + kDescriptorsPerShard * shard_count;
+  if (descriptor_limit < 2 * fixed_count) {
+    throw SetupError(
+        fmt::format("the descriptor limit (RLIMIT_NOFILE) is {}; expected at least {} for {} cores",
+                    descriptor_limit, 2 * fixed_count, shard_count));
+  }
+  // RocksDB exceeds its limit by the files that iterators and compactions hold.
+  const std::size_t store_count = descriptor_limit / 4;
+  runtime::ListenerOptions listener;
+  listener.max_pending_connections =
+      std::min(listener.max_pending_connections, descriptor_limit / 10);
+  listener.max_handshakes = std::min(listener.max_handshakes, descriptor_limit / 16);
+  return {.max_store_files = static_cast<int>(store_count / 2),
+          .max_connections = descriptor_limit - fixed_count - store_count -
+                             listener.max_pending_connections - listener.max_handshakes,
+          .listener = listener};
+}
+
+}  // namespace tetherfs::server

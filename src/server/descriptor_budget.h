@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+
+#include "runtime/tcp_listener.h"
+
+namespace tetherfs::server {
+
+// Divides a server's descriptors, so that no number of connections keeps it from opening a file.
+struct DescriptorBudget {
+  int max_store_files = 0;
+  std::size_t max_connections = 0;
+  runtime::ListenerOptions listener;
+};
+
+// Throws SetupError if `descriptor_limit` is too low for `shard_count` shards.
+[[nodiscard]] DescriptorBudget divide_descriptors(std::size_t descriptor_limit,
+                                                  std::size_t shard_count);
+
+}  // namespace tetherfs::server
