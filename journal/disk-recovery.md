@@ -54,6 +54,23 @@ which is one round trip each. `status` counts none of the server's replicas as i
 A wiped server starts both numbers again, and a peer that was down during its recovery would report it as rolled back later. An
 epoch, drawn from the clock whenever a disk is found old, orders the two histories. A false report costs one more recovery.
 
+### A change of owner is no restore
+
+`chown -R` or `chmod -R` on every data directory made the whole cluster wait for a forced recovery. Both set the change time of
+each file and keep its inode, birth time and modification time, exactly as `cp -a old/. data/` does. No time or content in the
+directory tells them apart, so the evidence has to be something that a copy cannot bring back.
+
+| Candidate | Finding |
+| --- | --- |
+| Ignore the change time if the owner or mode differs from a recorded one | The reported case changes neither, and a restore is often followed by `chown` |
+| The log position in a file name, renamed as the log grows | Exact only with a rename per commit. Not built |
+| Blocks allocated beyond the end of a `witness` file | No tool copies them, a truncation frees them, and `chown` leaves them. Chosen |
+
+`rsync` skips a file of equal size and modification time, so a running server touches the witness ten times a second. The test
+restores with `cp -a`, `cp -r`, `tar`, `rsync` and `rsync --inplace`, each followed by `chown -R`. One case is left to the peers:
+`rsync --inplace` of a copy from the server's last second, followed by `chown`. Without a witness, as on the first start after an
+upgrade, a new change time still counts as a restore.
+
 ## Damage
 
 Log and store are shared by all groups, and a damaged frame does not say whose entries it held. Both are therefore moved aside

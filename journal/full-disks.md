@@ -26,3 +26,12 @@ The first version let a RocksDB flush fail, made room and called `DB::Resume`. T
 tmpfs aborted inside the library: Debian builds RocksDB 7.8 with assertions on, and one fires when a
 file is synced after a failed write. The retry now happens below RocksDB, in a `FileSystem` wrapper,
 so it never sees the error.
+
+## Inodes
+
+On ext4 with 800 inodes, files of 40 KB used every inode while nearly all bytes were free. The reserve counted only bytes, so
+`status` said healthy, and no server could create the files that a start needs.
+
+Inodes now follow the same rules as bytes: a reserve that chunks may not use, and a ballast of 24 empty files for the case that
+another program takes the reserve. The stamp, the identity file and RocksDB's own log file were created outside the retrying
+wrappers, and now go through them. `status` reports the state `full` and names the resource.

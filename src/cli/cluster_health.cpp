@@ -141,6 +141,11 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
     if (server.status.is_disk_stalled()) {
       problems.push_back(fmt::format("a disk operation of server {} is stalled", server.info.id()));
     }
+    if (server.is_disk_full()) {
+      problems.push_back(
+          fmt::format("the disk of server {} has no {} for file data", server.info.id(),
+                      server.status.disk_space().lacks_inodes() ? "inodes" : "space"));
+    }
     if (!server.error) continue;
     problems.push_back(fmt::format(
         "server {} at {} {}{}", server.info.id(), server.info.address(),

@@ -38,6 +38,14 @@ const char* get_health_name(const ServerHealth& server) {
   return server.status.is_recovering() ? "recovering" : "up";
 }
 
+bool has_full_disk(const ClusterHealth& health) {
+  return std::ranges::any_of(health.servers, &ServerHealth::is_disk_full);
+}
+
+const char* get_cluster_state_name(const ClusterHealth& health) {
+  return health.is_fully_replicated() && has_full_disk(health) ? "full" : get_health_name(health);
+}
+
 Json encode_server(const ServerHealth& server) {
   const auto& counters = server.status.counters();
   return {{"id", server.info.id()},
@@ -126,7 +134,7 @@ void print_json(const std::string& file_system_id, const ClusterHealth& health) 
                {"feature_version", health.map->feature_version()},
                {"replica_count", health.map->policy().replica_count()},
                {"lost_server_seconds", health.map->policy().lost_server_seconds()},
-               {"state", get_health_name(health)},
+               {"state", get_cluster_state_name(health)},
                {"problems", describe_problems(health)},
                {"servers", Json::array()},
                {"groups", Json::array()},
@@ -146,7 +154,7 @@ void print_text(const std::string& file_system_id, const ClusterHealth& health) 
   fmt::print(
       "File system {} is {}: {} of {} groups are fully replicated. Feature version {} is "
       "active.\n\n",
-      file_system_id, get_health_name(health),
+      file_system_id, get_cluster_state_name(health),
       std::ranges::count_if(health.groups, &GroupHealth::is_fully_replicated), health.groups.size(),
       health.map->feature_version());
   fmt::print(kRowFormat, "SERVER", "ADDRESS", "DOMAIN", "STATE", "MEMBERSHIP", "FEATURES", "CORES",
@@ -188,7 +196,7 @@ int print_status(const StatusArguments& arguments) {
                             : collect_cluster_health(config);
   const std::string file_system_id = format_config_id(to_underlying(config.file_system));
   (arguments.is_json ? print_json : print_text)(file_system_id, health);
-  return health.is_fully_replicated() ? kExitSuccess : kExitFailure;
+  return health.is_fully_replicated() && !has_full_disk(health) ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace

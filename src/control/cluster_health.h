@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "base/limits.h"
 #include "control/digest_comparison.h"
 #include "protocol/cluster.pb.h"
 #include "rpc/connection_pool.h"
@@ -23,6 +24,12 @@ struct ServerHealth {
   std::uint32_t leader_count = 0;
   std::uint64_t missing_chunk_count = 0;
   std::uint64_t lost_chunk_count = 0;
+
+  // True if the server's disk may have no room for another chunk.
+  [[nodiscard]] bool is_disk_full() const {
+    return status.disk_space().total_bytes() > 0 &&
+           status.disk_space().available_bytes() <= kMaxChunkBytes;
+  }
 };
 
 struct GroupHealth {

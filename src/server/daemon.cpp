@@ -31,6 +31,7 @@
 #include "server/descriptor_budget.h"
 #include "server/disk_reserve.h"
 #include "server/quarantine.h"
+#include "server/restore_detection.h"
 #include "server/server.h"
 
 namespace tetherfs::server {
@@ -223,7 +224,7 @@ void run_daemon(const ServerConfig& config) {
   const Server server(std::move(runtime), config.server, directory.get_cluster_map(),
                       config.options);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
-  directory.record_start();
+  directory.record_start(*disk);
   update_backup(config, directory.get_cluster_map());
   restart_on_damage(config);
   threads.start_shards();
@@ -235,6 +236,7 @@ void run_daemon(const ServerConfig& config) {
   int signal_number = 0;
   while ((signal_number = sigtimedwait(&termination_signals, nullptr, &kSpaceCheckInterval)) < 0) {
     reserve.refresh();
+    touch_restore_witness(config.data_directory);
   }
   reserve.set_waiting(false);
   spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));

@@ -132,20 +132,14 @@ bool DataDirectory::has_storage() const {
   return !list_log_files().empty() && fs::exists(get_store_path() / "CURRENT");
 }
 
-// A restore from an earlier boot brings back an identity file whose stamp has since been removed,
-// or overwrites that stamp. The names alternate, so that a crash here leaves the recorded stamp.
-void DataDirectory::record_start() {
-  if (!has_stored_map_) write_message_file(*disk_, kClusterMapFileName, cluster_map_);
+void DataDirectory::record_start(runtime::Disk& disk) {
+  if (!has_stored_map_) write_message_file(disk, kClusterMapFileName, cluster_map_);
   if (!identity_.has_storage()) fs::permissions(path_, fs::perms::owner_all);
   const std::string previous_name = identity_.stamp_name();
-  identity_.set_stamp_name(previous_name == "stamp-1" ? "stamp-2" : "stamp-1");
   identity_.set_has_storage(true);
-  write_message_file(*disk_, identity_.stamp_name(), identity_);
-  // Unlike fdatasync, this makes the change time durable.
-  fsync(runtime::open_path(path_ / identity_.stamp_name(), O_RDONLY).get());
-  *identity_.mutable_stamp() = read_file_identity(path_ / identity_.stamp_name());
+  create_restore_markers(disk, identity_);
   fs::remove(path_ / kOldMarkFileName);
-  write_message_file(*disk_, kIdentityFileName, identity_);
+  write_message_file(disk, kIdentityFileName, identity_);
   if (!previous_name.empty()) fs::remove(path_ / previous_name);
 }
 
@@ -193,10 +187,7 @@ std::string DataDirectory::find_restore_evidence() const {
   if (disk_->has_file(kOldMarkFileName)) return "an operator marked the data directory as old";
   if (!identity_.has_storage()) return {};
   if (!disk_->has_file(kDiskStateFileName)) return "the disk state is missing";
-  // A restore from within the last boot may skip the stamp, but not the newest log segment.
-  if (read_file_identity(path_ / identity_.stamp_name()).SerializeAsString() !=
-          identity_.stamp().SerializeAsString() ||
-      has_restored_modification_time(path_ / list_log_files().back())) {
+  if (is_copied_or_restored(path_, identity_, list_log_files().back())) {
     return "the files of the data directory were copied or restored";
   }
   return {};

@@ -57,8 +57,8 @@ class DataDirectory {
   [[nodiscard]] bool has_storage() const;
 
   // Records the directory as it is now, which ends the evidence. Call after constructing the Server
-  // and before serving.
-  void record_start();
+  // and before serving. `disk` is get_disk() or a view of it.
+  void record_start(runtime::Disk& disk);
 
  private:
   void validate_identity(FileSystemId file_system, ServerId server) const;

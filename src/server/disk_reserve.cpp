@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <chrono>
 #include <fstream>
+#include <optional>
 #include <string>
 #include <system_error>
 #include <thread>
@@ -23,14 +25,84 @@ namespace {
 
 constexpr const char* kBallastFileName = "ballast";
 constexpr std::uint64_t kBallastStepBytes = kMebibyte;
+// Empty files, each of which holds an inode.
+constexpr int kBallastInodeCount = 24;
 constexpr std::chrono::milliseconds kRetryDelay(100);
 
-std::uint64_t get_reserve_bytes(std::uint64_t total_bytes) {
-  return std::clamp(total_bytes / 32, 16 * kMebibyte, 1024 * kMebibyte);
+// The bytes or the inodes of a disk.
+struct Supply {
+  std::uint64_t total = 0;
+  std::uint64_t free = 0;
+  std::uint64_t reserve = 0;
+
+  [[nodiscard]] bool has_room(std::uint64_t count) const { return free >= reserve + count; }
+  [[nodiscard]] bool is_half_of_reserve_used() const { return free < reserve / 2; }
+};
+
+struct DiskUsage {
+  Supply bytes;
+  Supply inodes;
+};
+
+std::optional<DiskUsage> measure_disk(const std::filesystem::path& directory) {
+  struct statvfs status{};
+  if (::statvfs(directory.c_str(), &status) != 0) return std::nullopt;
+  const std::uint64_t total_bytes = status.f_blocks * status.f_frsize;
+  // A file system that has no limit on inodes reports 0 of them.
+  const std::uint64_t free_inodes = status.f_files == 0 ? UINT64_MAX : status.f_favail;
+  return DiskUsage{.bytes = {total_bytes, status.f_bavail * status.f_frsize,
+                             std::clamp(total_bytes / 32, 16 * kMebibyte, 1024 * kMebibyte)},
+                   .inodes = {status.f_files, free_inodes,
+                              std::clamp<std::uint64_t>(status.f_files / 32, 128, 8192)}};
 }
 
-std::uint64_t get_ballast_bytes(std::uint64_t total_bytes) {
-  return std::min(get_reserve_bytes(total_bytes) / 2, 64 * kMebibyte);
+// Returns 0 for a missing file.
+std::uint64_t get_file_size(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::uint64_t size = std::filesystem::file_size(path, error);
+  return error ? 0 : size;
+}
+
+std::filesystem::path get_inode_ballast_path(const std::filesystem::path& directory, int index) {
+  return directory / fmt::format("{}-{}", kBallastFileName, index);
+}
+
+runtime::FileDescriptor try_create_file(const std::filesystem::path& path) {
+  return runtime::FileDescriptor(
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+}
+
+// After a failure, the next call tries again.
+void restore_ballast(const std::filesystem::path& directory, const DiskUsage& usage) {
+  const std::uint64_t ballast_bytes = std::min(usage.bytes.reserve / 2, 64 * kMebibyte);
+  const std::filesystem::path ballast = directory / kBallastFileName;
+  if (get_file_size(ballast) < ballast_bytes && usage.bytes.has_room(ballast_bytes)) {
+    const runtime::FileDescriptor file = try_create_file(ballast);
+    if (file.is_open()) ::posix_fallocate(file.get(), 0, static_cast<off_t>(ballast_bytes));
+  }
+  // File 0 is the last to be created and the first to be removed.
+  if (::access(get_inode_ballast_path(directory, 0).c_str(), F_OK) == 0 ||
+      !usage.inodes.has_room(kBallastInodeCount)) {
+    return;
+  }
+  for (int index = kBallastInodeCount - 1; index >= 0; --index) {
+    if (!try_create_file(get_inode_ballast_path(directory, index)).is_open()) return;
+  }
+}
+
+// These return false if that part of the ballast is used up.
+bool release_ballast_inode(const std::filesystem::path& directory) {
+  for (int index = 0; index < kBallastInodeCount; ++index) {
+    if (std::filesystem::remove(get_inode_ballast_path(directory, index))) return true;
+  }
+  return false;
+}
+
+bool release_ballast_bytes(const std::filesystem::path& directory) {
+  const std::filesystem::path ballast = directory / kBallastFileName;
+  const std::uint64_t size = get_file_size(ballast);
+  if (size > 0) std::filesystem::resize_file(ballast, size - std::min(size, kBallastStepBytes));
+  return size > 0;
 }
 
 // A device number is unique within one boot of one machine.
@@ -42,13 +114,6 @@ std::uint64_t compute_volume_id(const std::filesystem::path& directory) {
   return XXH3_64bits_withSeed(boot_id.data(), boot_id.size(), status.st_dev);
 }
 
-// Returns 0 for a missing file.
-std::uint64_t get_file_size(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::uint64_t size = std::filesystem::file_size(path, error);
-  return error ? 0 : size;
-}
-
 }  // namespace
 
 DiskReserve::DiskReserve(std::filesystem::path directory)
@@ -57,54 +122,48 @@ DiskReserve::DiskReserve(std::filesystem::path directory)
 }
 
 void DiskReserve::refresh() {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(directory_, error);
-  if (error) return;
-  total_bytes_ = space.capacity;
-  free_bytes_ = space.available;
-
+  const std::optional<DiskUsage> usage = measure_disk(directory_);
+  if (!usage) return;
+  const auto& [bytes, inodes] = *usage;
+  total_bytes_ = bytes.total;
+  lacks_inodes_ = !inodes.has_room(1);
+  available_bytes_ = lacks_inodes_ ? 0 : bytes.free - std::min(bytes.free, bytes.reserve);
+  const bool is_full = bytes.is_half_of_reserve_used() || inodes.is_half_of_reserve_used();
+  if (is_full_.exchange(is_full) != is_full) {
+    spdlog::warn("{}: the disk {} full: {} bytes and {} inodes are free", directory_.string(),
+                 is_full ? "is" : "is no longer", bytes.free, std::min(inodes.free, inodes.total));
+  }
   const std::scoped_lock lock(ballast_mutex_);
-  if (const bool is_full = get_space().is_full(); std::exchange(was_full_, is_full) != is_full) {
-    spdlog::warn("{}: the disk {} full: {} bytes are free", directory_.string(),
-                 is_full ? "is" : "is no longer", space.available);
-  }
-  const std::uint64_t ballast_bytes = get_ballast_bytes(space.capacity);
-  const std::filesystem::path ballast = directory_ / kBallastFileName;
-  if (get_file_size(ballast) < ballast_bytes && has_room_for_chunk(ballast_bytes)) {
-    // After a failure, the next refresh tries again.
-    const runtime::FileDescriptor file(
-        ::open(ballast.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-    if (file.is_open()) ::posix_fallocate(file.get(), 0, static_cast<off_t>(ballast_bytes));
-  }
+  restore_ballast(directory_, *usage);
 }
 
 proto::Space DiskReserve::get_space() const {
-  const std::uint64_t free_bytes = free_bytes_;
-  const std::uint64_t reserve_bytes = get_reserve_bytes(total_bytes_);
   proto::Space space;
   space.set_total_bytes(total_bytes_);
-  space.set_available_bytes(free_bytes - std::min(free_bytes, reserve_bytes));
+  space.set_available_bytes(available_bytes_);
   space.set_volume_id(volume_id_);
-  space.set_is_full(free_bytes < reserve_bytes / 2);
+  space.set_is_full(is_full_);
+  space.set_lacks_inodes(lacks_inodes_);
   return space;
 }
 
+// The chunk's file exists already, so its inode is counted.
 bool DiskReserve::has_room_for_chunk(std::uint64_t byte_count) const {
-  const std::filesystem::space_info space = std::filesystem::space(directory_);
-  return space.available >= get_reserve_bytes(space.capacity) + byte_count;
+  const std::optional<DiskUsage> usage = measure_disk(directory_);
+  return !usage || (usage->bytes.has_room(byte_count) && usage->inodes.has_room(0));
 }
 
 bool DiskReserve::make_room() {
   {
     const std::scoped_lock lock(ballast_mutex_);
-    const std::filesystem::path ballast = directory_ / kBallastFileName;
-    if (const std::uint64_t size = get_file_size(ballast); size > 0) {
-      std::filesystem::resize_file(ballast, size - std::min(size, kBallastStepBytes));
-      if (size <= kBallastStepBytes) {
-        spdlog::error("{}: the ballast is used up; changes wait until the disk has space",
-                      ballast.string());
-      }
-      return true;
+    const std::optional<DiskUsage> usage = measure_disk(directory_);
+    const bool is_released = usage && usage->inodes.free == 0 ? release_ballast_inode(directory_)
+                                                              : release_ballast_bytes(directory_);
+    const bool was_used_up = std::exchange(is_ballast_used_up_, !is_released);
+    if (is_released) return true;
+    if (!was_used_up) {
+      spdlog::error("{}: the ballast is used up; changes wait until the disk has space and inodes",
+                    directory_.string());
     }
   }
   std::this_thread::sleep_for(kRetryDelay);

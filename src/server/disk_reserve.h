@@ -14,9 +14,10 @@ namespace tetherfs::server {
 // Keeps room on a server's disk for the log and the store, so that reads and deletions work when
 // the disk is full. Thread-safe.
 //
-// Chunks may not use the last 1/32 of the disk (16 MiB to 1 GiB), and metadata may not grow in the
-// last half of that. Since another program can still take every byte, the server also owns a
-// ballast file, which it shrinks when a write of the log or the store fails.
+// Chunks may not use the last 1/32 of the bytes (16 MiB to 1 GiB) or of the inodes (128 to 8,192),
+// and metadata may not grow in the last half of that. Since another program can still take the
+// rest, the server also owns ballast files, which it shrinks or removes when a write of the log or
+// the store fails.
 class DiskReserve {
  public:
   explicit DiskReserve(std::filesystem::path directory);
@@ -44,11 +45,13 @@ class DiskReserve {
   std::filesystem::path directory_;
   std::uint64_t volume_id_;
   std::atomic<std::uint64_t> total_bytes_ = 0;
-  std::atomic<std::uint64_t> free_bytes_ = 0;
+  std::atomic<std::uint64_t> available_bytes_ = 0;
+  std::atomic<bool> lacks_inodes_ = false;
+  std::atomic<bool> is_full_ = false;
   std::atomic<bool> may_wait_ = false;
 
   std::mutex ballast_mutex_;
-  bool was_full_ = false;
+  bool is_ballast_used_up_ = false;
 };
 
 }  // namespace tetherfs::server

@@ -227,6 +227,7 @@ proto::ShardStatus Shard::get_status() const {
   status.set_feature_version(feature_version_);
   status.set_process_cpu_microseconds(runtime_.get_cpu_time() / std::chrono::microseconds(1));
   status.set_is_recovering(shared_.disk_state.is_old());
+  *status.mutable_disk_space() = runtime_.get_disk_space();
   status.set_map_version(cluster_map_.version());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   for (proto::ReplicaStatus& replica : replicas_.get_replica_statuses()) {

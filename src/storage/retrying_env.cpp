@@ -59,6 +59,12 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
     return status;
   }
 
+  IOStatus NewLogger(const std::string& path, const IOOptions& options,
+                     std::shared_ptr<rocksdb::Logger>* logger, IODebugContext* context) override {
+    return retry_when_full(make_room_,
+                           [&] { return target()->NewLogger(path, options, logger, context); });
+  }
+
  private:
   std::function<bool()> make_room_;
 };

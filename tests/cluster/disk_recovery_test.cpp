@@ -387,6 +387,19 @@ TEST_F(DiskRecoveryTest, RestartsAndRenamesAreNoEvidence) {
   for (const int server : {1, 2, 3}) EXPECT_THAT(read_log(server), Not(HasSubstr("recover")));
 }
 
+TEST_F(DiskRecoveryTest, ClusterServesAfterTheOwnerAndModeOfEveryFileWereSet) {
+  write_files();
+  for (const int server : {1, 2, 3}) cluster_.kill_server(server);
+  EXPECT_THAT(run_command({"chown", "-R", std::to_string(geteuid()), cluster_.get_directory()}),
+              has_exit_status(0));
+  cluster_.start();
+  cluster_.stop();
+  EXPECT_THAT(run_command({"chmod", "-R", "u+rw", cluster_.get_directory()}), has_exit_status(0));
+  cluster_.start();
+  expect_files();
+  for (const int server : {1, 2, 3}) EXPECT_THAT(read_log(server), Not(HasSubstr("recover")));
+}
+
 // Returns a partition's servers, of which only the first also hosts the root, and the partition.
 std::pair<std::vector<int>, std::uint32_t> find_partition_apart_from_root(
     const TestCluster& cluster) {

@@ -9,9 +9,10 @@
 #include <optional>
 #include <string>
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "cluster/cluster_access.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "runtime/posix_disk.h"
@@ -46,7 +47,7 @@ class FullDiskTest : public MountTest {
   void SetUp() override {
     if (::unshare(CLONE_NEWNS) != 0 ||
         ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0 ||
-        ::mount("tmpfs", disk_.c_str(), "tmpfs", 0, "size=256m") != 0) {
+        ::mount("tmpfs", disk_.c_str(), "tmpfs", 0, mount_options_) != 0) {
       GTEST_SKIP() << "this process cannot mount a tmpfs";
     }
     const fs::path temporary_path = fs::temp_directory_path();
@@ -70,6 +71,7 @@ class FullDiskTest : public MountTest {
     }
   }
 
+  const char* mount_options_ = "size=256m";
   TemporaryDirectory mountpoint_;
   fs::path disk_ = mountpoint_.get_path();
 };
@@ -140,6 +142,68 @@ TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {
   EXPECT_EQ(try_rename(a / "unrelated", a / "moved"), 0);
   EXPECT_EQ(get_errno(ftruncate(file.get(), 0)), 0);
   EXPECT_EQ(try_rename(a / "staging", a / "final"), 0);
+}
+
+class FewInodesTest : public FullDiskTest {
+ protected:
+  static constexpr std::size_t kFileBytes = 40'000;  // Stored as a chunk.
+
+  FewInodesTest() { mount_options_ = "size=512m,nr_inodes=800"; }
+
+  // Takes every free inode, as another program would.
+  void take_inodes() {
+    while (try_write_file(disk_ / fmt::format("filler-{}", filler_count_), "") == 0)
+      ++filler_count_;
+  }
+
+  void read_and_remove_files(int file_count) {
+    for (int index = 0; index < file_count; ++index) {
+      EXPECT_TRUE(read_text_file(b / std::to_string(index)) == make_content(index, kFileBytes));
+      fs::remove(b / std::to_string(index));
+    }
+  }
+
+  int filler_count_ = 0;
+};
+
+TEST_F(FewInodesTest, WritesFailAndTheInodesReturnAfterDeletion) {
+  int file_count = 0;
+  int error = 0;
+  while (error == 0 && file_count < 1000) {
+    error = try_write_file(a / std::to_string(file_count), make_content(file_count, kFileBytes));
+    if (error == 0) ++file_count;
+  }
+  EXPECT_EQ(error, ENOSPC);
+  EXPECT_GT(file_count, 50);
+  EXPECT_TRUE(wait_until([&] {
+    return get_status(*cluster)["problems"].dump().find("no inodes") != std::string::npos;
+  }));
+  EXPECT_NE(get_status(*cluster)["state"], "healthy");
+
+  for (int server = 1; server <= 3; ++server) cluster->kill_server(server);
+  cluster->start();
+  read_and_remove_files(file_count);
+  EXPECT_TRUE(
+      wait_until([&] { return try_write_file(a / "new", make_content(0, kFileBytes)) == 0; }));
+  cluster->wait_until_replicated();
+}
+
+TEST_F(FewInodesTest, ServersRestartAndDeleteAfterAnotherProgramTakesEveryInode) {
+  constexpr int kFileCount = 20;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_EQ(try_write_file(a / std::to_string(index), make_content(index, kFileBytes)), 0);
+  }
+  for (int server = 1; server <= 3; ++server) cluster->kill_server(server);
+  take_inodes();
+  const Process first(make_server_command(*cluster, 1));
+  const Process second(make_server_command(*cluster, 2));
+  const Process third(make_server_command(*cluster, 3));
+  ASSERT_TRUE(wait_until([&] {
+    const nlohmann::json servers = get_status(*cluster)["servers"];
+    return std::ranges::count_if(servers,
+                                 [](const auto& server) { return server["state"] == "up"; }) == 3;
+  }));
+  read_and_remove_files(kFileCount);
 }
 
 }  // namespace

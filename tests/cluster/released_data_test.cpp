@@ -42,8 +42,8 @@ void extract_fixture(const fs::path& archive, const fs::path& directory) {
     const fs::path path = directory / fmt::format("server-{}", id);
     authority.issue_key(path / "server.key",
                         {.role = runtime::Role::kServer, .server = ServerId{id}});
-    server::DataDirectory(path / "data", path / "server.backup", file_system, ServerId{id})
-        .record_start();
+    server::DataDirectory data(path / "data", path / "server.backup", file_system, ServerId{id});
+    data.record_start(data.get_disk());
   }
 }
 

@@ -1,9 +1,11 @@
 #include "server/data_directory.h"
 
 #include <chrono>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <thread>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -12,6 +14,7 @@
 #include "server/disk_state_file.h"
 #include "server/message_file.h"
 #include "server/quarantine.h"
+#include "server/restore_detection.h"
 #include "tetherfs/result.h"
 #include "unit/storage/scratch_directory.h"
 
@@ -49,7 +52,7 @@ class DataDirectoryTest : public testing::Test {
     fs::create_directory(directory.get_store_path());
     std::ofstream(directory.get_store_path() / "CURRENT").close();
     std::ofstream(path_ / kLogName) << "frame";
-    directory.record_start();
+    directory.record_start(directory.get_disk());
     return directory.get_old_disk_evidence();
   }
 
@@ -58,6 +61,12 @@ class DataDirectoryTest : public testing::Test {
     fs::copy(path_, copy_path, fs::copy_options::recursive);
     fs::remove_all(path_);
     fs::rename(copy_path, path_);
+  }
+
+  // Runs `command` in the parent of the data directory.
+  void run_shell(const std::string& command) const {
+    // NOLINTNEXTLINE(bugprone-command-processor)
+    ASSERT_EQ(std::system(("cd " + scratch_.get_path().string() + " && " + command).c_str()), 0);
   }
 
   void expect_refusal(const std::string& message) const {
@@ -125,6 +134,29 @@ TEST_F(DataDirectoryTest, LogThatWasRestoredInPlaceIsEvidence) {
   start_server();
   fs::last_write_time(path_ / kLogName, fs::file_time_type::clock::now() - std::chrono::seconds(1));
   EXPECT_THAT(start_server(), HasSubstr("copied or restored"));
+}
+
+TEST_F(DataDirectoryTest, ChangedOwnersModesAndLinkCountsAreNoEvidence) {
+  start_server();
+  for (const char* command :
+       {"chown -R $(id -u) data", "chmod -R u+rw data", "cp -al data links"}) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    run_shell(command);
+    EXPECT_EQ(start_server(), "") << command;
+  }
+}
+
+TEST_F(DataDirectoryTest, RestoreFromTheSameRunIsEvidenceEvenIfTheOwnerIsSetAfterwards) {
+  start_server();
+  for (const std::string command :
+       {"cp -a copy/. data", "cp -r copy/. data", "rsync -a --delete copy/ data",
+        "rsync -a --delete --inplace copy/ data", "tar -c -C copy . | tar -x -C data"}) {
+    run_shell("rm -rf copy && touch -d '1 minute ago' data/witness && cp -a data copy");
+    std::ofstream(path_ / kLogName, std::ios::app) << "later frame";
+    touch_restore_witness(path_);
+    run_shell(command + " && chown -R $(id -u) data");
+    EXPECT_THAT(start_server(), HasSubstr("copied or restored")) << command;
+  }
 }
 
 TEST_F(DataDirectoryTest, DamagedIdentityIsEvidenceAndKeepsTheLog) {
