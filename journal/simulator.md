@@ -153,3 +153,10 @@ it found each bug of [bugs-simulator.md](bugs-simulator.md) within 4,000 seeds.
 Seeds 3010001 to 3060000 ran with `--require-coverage` at commit `20c888eb54ce`, in 36 minutes on 20 cores, and hit all 131 probes. 49,999 passed.
 Seed 3033597 failed a check that was wrong, and passes the corrected one. Two earlier attempts each ended at a product bug, after about 11,000 and
 4,000 seeds. [bugs-simulator.md](bugs-simulator.md) has all three.
+
+## One leader per term
+
+The simulator records the winner of every election, about 70 per seed, and fails on a second winner of a term. The first planted bug
+for it let a replica vote twice, and no seed of 60 caught that: a candidate that votes for another gives up its own candidacy, and
+voters campaign two ticks apart. The planted `pre-vote-counts-as-vote`, with a new fault that releases the pre-votes of all survivors
+at one instant, fails this check in 11 of the first 100 seeds.

@@ -17,6 +17,7 @@ enum class PlantedBug : std::uint8_t {
   kNoLockFence,
   kChunkAcknowledgedBeforeSync,
   kVoteAfterDataLoss,
+  kPreVoteCountsAsVote,
   kNoReadBarrier,
   kNoLogReplay,
   kLogEndsAtDamage,

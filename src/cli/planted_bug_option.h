@@ -24,6 +24,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"no-lock-fence", PlantedBug::kNoLockFence},
       {"chunk-acknowledged-before-sync", PlantedBug::kChunkAcknowledgedBeforeSync},
       {"vote-after-data-loss", PlantedBug::kVoteAfterDataLoss},
+      {"pre-vote-counts-as-vote", PlantedBug::kPreVoteCountsAsVote},
       {"no-read-barrier", PlantedBug::kNoReadBarrier},
       {"log-ends-at-damage", PlantedBug::kLogEndsAtDamage},
       {"no-log-replay", PlantedBug::kNoLogReplay},

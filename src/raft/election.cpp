@@ -4,6 +4,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/planted_bug.h"
 #include "protocol/group_placement.h"
 #include "raft/node.h"
 
@@ -156,7 +157,9 @@ void Node::handle_vote_response(ServerId sender, const proto::VoteResponse& resp
     return absl::c_linear_search(supporters, voter);
   };
   if (!is_supporter(sender)) supporters.push_back(sender);
-  if (!has_majority(log_.get_membership(), is_supporter)) return;
+  const bool relies_on_pre_votes =
+      !response.is_pre_vote() && is_planted(PlantedBug::kPreVoteCountsAsVote);
+  if (!has_majority(log_.get_membership(), is_supporter) && !relies_on_pre_votes) return;
   if (!response.is_pre_vote()) {
     become_leader();
   } else if (may_have_lost_terms_ && get_term() < term_floor_) {

@@ -271,6 +271,7 @@ bool GroupReplica::needs_tick() const {
 
 std::optional<raft::WriteId> GroupReplica::write_output() {
   track_peers();
+  if (node_.is_leader() && won_term_ != node_.get_term()) record_election();
   raft::Output output = node_.take_output();
   for (raft::OutboundMessage& outbound : output.messages) {
     shard_.links.send(outbound.receiver, group_, std::move(outbound.message));
@@ -285,6 +286,11 @@ std::optional<raft::WriteId> GroupReplica::write_output() {
   if (!output.write) return std::nullopt;
   encode_write(group_, replica_id_, *output.write, node_.get_log(), shard_.log_batch);
   return output.write->id;
+}
+
+void GroupReplica::record_election() {
+  won_term_ = node_.get_term();
+  if (shard_.options.on_election_won) shard_.options.on_election_won(group_, won_term_);
 }
 
 bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {

@@ -95,6 +95,7 @@ class GroupReplica final : public Replica {
   [[nodiscard]] bool is_backlogged() const;
   void track_peers();
   void update_term_floor();
+  void record_election();
   void set_tracked_peers(raft::ServerList peers);
   void add_member_progress(ServerId member, proto::ReplicaStatus& status) const;
   runtime::Future<Result<std::any>> await_entry(LogIndex index);
@@ -112,6 +113,7 @@ class GroupReplica final : public Replica {
   raft::Node node_;
   raft::ServerList tracked_peers_;
 
+  Term won_term_ = 0;
   // The proposals and barriers belong to this term and are in order.
   std::optional<Term> leader_term_;
   std::deque<Proposal> proposals_;

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "base/limits.h"
 #include "raft/node.h"
@@ -57,6 +58,9 @@ struct ReplicationOptions {
 
   // A chunk group refuses writes for at most this long at a time, so that its voters can change.
   runtime::Duration max_write_pause = std::chrono::seconds(1);
+
+  // If set, runs on the winner's event loop before it sends anything as the leader.
+  std::function<void(GroupId, Term)> on_election_won;
 };
 
 }  // namespace tetherfs::replication

@@ -18,7 +18,7 @@ Cluster::Cluster(Simulation& simulation, const Configuration& configuration)
 }
 
 void Cluster::add_node(const proto::ClusterMap& map, ServerId id) {
-  nodes_.emplace_back(simulation_, configuration_, id, map).ensure_running();
+  nodes_.emplace_back(simulation_, configuration_, id, map, elections_).ensure_running();
 }
 
 const proto::ClusterMap& Cluster::get_newest_map() const {
@@ -117,6 +117,7 @@ std::string Cluster::format_replicas() {
 void Cluster::add_counters(Counters& counters) const {
   for (const ServerNode& node : nodes_) node.add_counters(counters);
   counters["check.digest_comparisons"] += digest_comparison_count_;
+  counters["check.elections"] += elections_.get_election_count();
 }
 
 std::map<GroupId, std::vector<Cluster::RunningReplica>> Cluster::list_replicas() {

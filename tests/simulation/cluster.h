@@ -54,6 +54,7 @@ class Cluster {
 
   Simulation& simulation_;
   const Configuration& configuration_;
+  ElectionChecker elections_;
   std::deque<ServerNode> nodes_;
   std::map<std::pair<GroupId, LogIndex>, std::uint64_t> digests_;
   std::uint64_t digest_comparison_count_ = 0;

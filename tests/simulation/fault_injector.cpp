@@ -44,6 +44,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"power_loss_after_stalled_syncs",
        bind_own(&FaultInjector::cut_power_after_stalling_all_syncs)},
       {"stalled_sync", bind_own(&FaultInjector::stall_sync)},
+      {"simultaneous_candidates", bind_own(&FaultInjector::synchronize_candidates)},
       {"stalled_disk", bind_own(&FaultInjector::stall_disk)},
       {"pause", bind_own(&FaultInjector::pause_server)},
       {"slow_disk", bind_own(&FaultInjector::slow_down_disk)},
@@ -125,6 +126,16 @@ void FaultInjector::cut_power_after_stalling_all_syncs(ServerNode& target) {
 void FaultInjector::stall_sync(ServerNode& target) {
   target.stall_log_after_next_write();
   schedule_recovery("stalled sync of " + target.get_address(), [&target] { target.resume(); });
+}
+
+// A pre-vote waits for the pending syncs, so all survivors receive theirs when the stall ends.
+void FaultInjector::synchronize_candidates(ServerNode& target) {
+  for (ServerNode& node : cluster_.get_nodes()) node.stall_log_after_next_write();
+  simulation_.run_for(30ms);
+  kill_server(target);
+  schedule_recovery("stall of all syncs", 200ms, [this] {
+    for (ServerNode& node : cluster_.get_nodes()) node.resume();
+  });
 }
 
 // Lasts long enough for the server to give up its leaderships. If a power loss ends a stall of the

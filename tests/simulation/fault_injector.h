@@ -42,6 +42,7 @@ class FaultInjector {
   void cut_power_of_all_servers(ServerNode& target);
   void cut_power_after_stalling_all_syncs(ServerNode& target);
   void stall_sync(ServerNode& target);
+  void synchronize_candidates(ServerNode& target);
   void stall_disk(ServerNode& target);
   void pause_server(ServerNode& target);
   void slow_down_disk(ServerNode& target);

@@ -16,9 +16,10 @@ constexpr std::size_t kExecutorCount = 6;
 }  // namespace
 
 ServerNode::ServerNode(Simulation& simulation, const Configuration& configuration, ServerId id,
-                       proto::ClusterMap cluster_map)
+                       proto::ClusterMap cluster_map, ElectionChecker& elections)
     : simulation_(simulation),
       configuration_(configuration),
+      elections_(elections),
       id_(id),
       address_(format_server_address(to_underlying(id))),
       backup_map_(std::move(cluster_map)),
@@ -60,7 +61,11 @@ void ServerNode::ensure_running() {
   if (disk_.has_file(server::kClusterMapFileName)) {
     server::read_message_file(disk_, server::kClusterMapFileName, cluster_map);
   }
-  server_.emplace(std::move(runtime), get_id(), cluster_map, configuration_.server);
+  server::ServerOptions server_options = configuration_.server;
+  server_options.replication.on_election_won = [this](GroupId group, Term term) {
+    if (is_running()) elections_.record_winner(group, term, id_);
+  };
+  server_.emplace(std::move(runtime), get_id(), cluster_map, server_options);
   if (is_running()) old_disk_evidence_.clear();
 }
 

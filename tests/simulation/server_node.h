@@ -7,6 +7,7 @@
 
 #include "server/server.h"
 #include "simulation/configuration.h"
+#include "simulation/election_checker.h"
 #include "simulation/outcome.h"
 #include "simulation/runtime/process.h"
 #include "simulation/runtime/simulated_disk.h"
@@ -22,10 +23,10 @@ class ServerNode {
     SimulatedKeyValueStore::Contents store_contents;
   };
 
-  // `simulation` and `configuration` must outlive the node. The server is stopped until
+  // The references must outlive the node. The server is stopped until
   // ensure_running.
   ServerNode(Simulation& simulation, const Configuration& configuration, ServerId id,
-             proto::ClusterMap cluster_map);
+             proto::ClusterMap cluster_map, ElectionChecker& elections);
   ~ServerNode();
 
   [[nodiscard]] ServerId get_id() const { return id_; }
@@ -76,6 +77,7 @@ class ServerNode {
 
   Simulation& simulation_;
   const Configuration& configuration_;
+  ElectionChecker& elections_;
   ServerId id_;
   std::string address_;
   proto::ClusterMap backup_map_;
