@@ -36,6 +36,9 @@ deleted. Looking for the whole kind found these:
 | The directory is removed and collected during the listing | `ENOENT`, which glibc's `readdir` takes for the end | `EIO` |
 | Small pages of a directory below 1,024 entries, which has no undo records | Any change lost the snapshot | The server returns all entries, and the reader splits them |
 
+The same 70 s stop now gives all 40,000 entries once each. Release 0.1.0, run beside it, showed both names of 11 and
+neither of 12.
+
 An error remains possible if a restarted server leads, or if an event loop applies 350,000 changes to large directories
 while one listing is being fetched.
 

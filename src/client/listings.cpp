@@ -53,32 +53,49 @@ class SnapshotReader final : public DirectoryReader {
   }
 
   Task<Result<DirectoryPage>> read_page() override {
-    while (pages_.is_empty()) {
+    while (true) {
+      if (!pages_.is_empty()) {
+        std::optional<DirectoryPage> page = take_page();
+        start_fetching();
+        if (page) co_return std::move(*page);
+        continue;
+      }
       if (error_) co_return *std::exchange(error_, std::nullopt);
       if (has_fetched_all_) co_return DirectoryPage{.is_last = true};
       start_fetching();
       if (is_fetching_) co_await progress_.wait();
     }
-    std::optional<DirectoryPage> page = pages_.pop_page();
-    if (!page) {
-      seek_after(last_returned_cookie_);
-      co_return co_await read_page();
-    }
-    if (!page->entries.empty()) last_returned_cookie_ = page->entries.back().cookie;
-    start_fetching();
-    co_return std::move(*page);
   }
 
+  // A forward seek keeps the fetched pages, because the servers may no longer have their version.
   void seek_after(std::uint64_t cookie) override {
+    if (cookie < std::exchange(last_returned_cookie_, cookie)) discard_fetched_pages();
+  }
+
+ private:
+  // Returns nothing if the next page precedes the caller's position or must be fetched again.
+  std::optional<DirectoryPage> take_page() {
+    std::optional<DirectoryPage> page = pages_.pop_page();
+    if (!page) {
+      discard_fetched_pages();
+      return std::nullopt;
+    }
+    std::erase_if(page->entries, [this](const DirectoryEntry& entry) {
+      return entry.cookie <= last_returned_cookie_;
+    });
+    if (page->entries.empty()) return page->is_last ? page : std::nullopt;
+    last_returned_cookie_ = page->entries.back().cookie;
+    return page;
+  }
+
+  void discard_fetched_pages() {
     scope_.cancel_all();
     pages_.clear();
     error_.reset();
     is_fetching_ = has_fetched_all_ = false;
-    last_returned_cookie_ = cookie;
-    next_request_.set_after_cookie(cookie);
+    next_request_.set_after_cookie(last_returned_cookie_);
   }
 
- private:
   void start_fetching() {
     if (!is_fetching_) scope_.spawn(fetch_pages());
   }

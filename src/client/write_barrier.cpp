@@ -30,13 +30,19 @@ Task<Result<void>> find_lost_write(Session& session, const Call& call, ObjectId 
       if (now >= call.deadline) co_return Error::kUnavailable;
       root_context.timeout = std::chrono::ceil<std::chrono::milliseconds>(call.deadline - now);
     }
-    const auto reader = open_directory(session, root_context, directory, {});
+    ListingOptions options;
+    auto reader = open_directory(session, root_context, directory, options);
     while (true) {
       const auto page = co_await reader->read_page();
-      if (page.has_error(Error::kSnapshotLost)) directories.push_back(directory);
-      if (page.has_error(Error::kStale) || page.has_error(Error::kSnapshotLost)) break;
+      if (page.has_error(Error::kStale)) break;
+      // The search needs only the entries that exist throughout.
+      if (page.has_error(Error::kSnapshotLost)) {
+        reader = open_directory(session, root_context, directory, options);
+        continue;
+      }
       if (!page) co_return page.error();
       for (const DirectoryEntry& entry : page->entries) {
+        options.after_cookie = entry.cookie;
         if (entry.type == ObjectType::kDirectory) directories.push_back(entry.id);
         const auto lost_write = lost_writes.find(entry.id);
         if (lost_write != lost_writes.end()) co_return lost_write->second;

@@ -100,9 +100,9 @@ TEST_F(DirectoryReaderTest, CollectedDirectoryDoesNotEndAListingEarly) {
 TEST_F(DirectoryReaderTest, SeekStaysInTheSnapshot) {
   const auto reader = client->open_directory({}, kRootId, {.max_read_ahead_bytes = kTwoPageBytes});
   EXPECT_EQ(read_cookie(*reader), 1);
+  ++version;
   reader->seek_after(6);
   EXPECT_EQ(read_cookie(*reader), 7);
-  ++version;
   reader->seek_after(2);
   EXPECT_TRUE(is_snapshot_lost(*reader));
 }
