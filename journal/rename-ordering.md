@@ -66,14 +66,13 @@ threads on 32 cores, so one consensus round took 40 to 70 ms, and only large dif
   rounds short for the moves that conflict. It did, but in a closed loop all clients end up in the
   queue of the shard with the most hot parents.
 
-## The longest rename is still too long
+## The longest rename was still too long
 
 `rename-race` trips its starvation check on an overloaded machine. In the runs on that machine, the
 longest rename was about 15 times the median at any load. Up to 14 moves of one ring depend on each
 other, cycle refusals run one at a time, oldest first, and each pays the queueing delay of every round.
 
 Three runs of 30 s per row on an otherwise idle machine gave a higher ratio, and tripped the check too.
-[performance.md](../docs/performance.md) has the commands and ranges.
 
 | Validation, with 2,000 in flight | Median renames/s | Restarts per answer | Successful moves of hot parents | Longest / median | Runs with starvation |
 | --- | --- | --- | --- | --- | --- |
@@ -92,4 +91,28 @@ Three runs of 30 s per row on an otherwise idle machine gave a higher ratio, and
 | Remedy | Result |
 | --- | --- |
 | A timeout that grows with the request's age, from 2 s to 16 s | Dropped. In one run of 30 s on the overloaded machine, the median was 2.1 s and the longest 32.8 s |
-| Refuse a cycle from two agreeing reads, without marking the directory | Not tried |
+
+## What ended the starvation
+
+Each row is one run of 30 s on each of three idle 4-core virtual machines: 3 servers of one event loop and
+`bench rename-race --threads 2` on the same machine. The machines differ in speed by a third.
+
+| Change | Answers/s | Longest, s | Starved | Moves of hot parents |
+| --- | --- | --- | --- | --- |
+| None (1e70493) | 3,400; 4,750; 3,470 | 7.6; 5.8; 12.3 | 9; 4; 15 | 354; 580; 366 |
+| Refuse a cycle without a mark, and queue for a contended lock | 3,500; 4,480; 3,300 | 6.6; 3.8; 7.6 | 2; 0; 2 | 529; 631; 483 |
+| That, with at most 32 moves per shard | 2,600; 3,870; 2,320 | 1.4; 1.3; 1.8 | 0 | 663; 902; 606 |
+| 64 | 3,220; 3,790; 2,660 | 1.8; 1.3; 1.4 | 0 | 740; 786; 661 |
+| 128 (chosen) | 3,390; 4,180; 3,290 | 1.8; 1.7; 1.8 | 0 | 741; 843; 732 |
+| 256 | 3,460; 5,030; 3,440 | 3.1; 1.5; 2.7 | 0 | 712; 1,022; 724 |
+
+- We expected the refusal without a mark to be the whole remedy. It removed a third of the longest delay. The rest is that
+  a ring needs several attempts in turn, and each round of each attempt queues behind 2,000 other moves.
+- The proof reads the route twice without holding a lock, including the moved directory's own link, and looks up the target with
+  the caller's credentials in between. Without that lookup a caller could learn what lies below a directory that it may not search.
+  The refusal is still a log entry: otherwise a late duplicate of the request could succeed after the client saw `EINVAL`.
+- Priorities in every queue (sockets, Raft batches, the log) would shorten the rounds of old moves only. A limit shortens all rounds and
+  leaves one queue, which is ordered by age. A move keeps its slot across restarts, and its deadline starts at admission.
+- A limit couples moves that are otherwise independent: 128 that wait for an unavailable partition would stop the rest. So nobody
+  queues for more than a second. That also stops a closed loop from collecting all clients at one shard.
+- Small limits cost throughput, because searches share fewer reads. At 128 the cost is 3 to 7%, and p99 rises from 1.0 to 1.2 s.

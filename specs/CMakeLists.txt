@@ -55,6 +55,7 @@ add_weakened_test(rename VALIDATE_BEFORE_MARK no_cycle MAX_FAULTS=0)
 add_weakened_test(rename VALIDATION_IGNORES_INTENTS no_cycle MAX_FAULTS=0)
 add_weakened_test(rename REFUSAL_WITHOUT_CONFIRMATION no_false_refusal SCENARIO=MOVING_CHAIN
                   MAX_FAULTS=0)
+add_weakened_test(rename PROOF_WITHOUT_CONFIRMATION no_false_refusal SCENARIO=MOVING_CHAIN)
 add_weakened_test(rename NO_WAIT_DIE no_deadlock MAX_FAULTS=0)
 add_weakened_test(rename REPEATED_PREPARE_WAITS no_deadlock ${two_directories})
 foreach(variant NO_RECALL GRANT_DURING_WRITE GRANT_IGNORES_INTENT RENEWAL_PASSES_RECALL

@@ -39,7 +39,7 @@ DECLARE_PROPERTY(no_deadlock);       /* Without any timeout, every rename ends. 
 typedef Lock {
   byte intents;        /* Of attempts in progress. */
   byte ended_intents;  /* Of attempts that have committed or aborted. */
-  byte claims;         /* WaitQueue::claims_ */
+  byte claims;         /* WaitQueue::queues_ */
 }
 
 typedef Directory {
@@ -49,7 +49,7 @@ typedef Directory {
 }
 
 /* What the reads of a rename are for. See leader/cycle_detector.cpp. */
-mtype = { SEARCH, WAIT, WAIT_WITHOUT_LOCKS, COLLECT, CONFIRM }
+mtype = { SEARCH, WAIT, READ_ROUTE, COLLECT, CONFIRM }
 
 typedef Rename {
   byte directory;
@@ -60,6 +60,7 @@ typedef Rename {
   short prepares;
   byte reads;
   mtype purpose;
+  bool holds_locks;      /* LockUse::holds_locks */
   bool must_restart;     /* A request failed, as with Error::kConflict. */
 
   /* The results of the reads: AncestorSearch::nodes_, or a LinkMap. */
@@ -108,14 +109,13 @@ inline observe_tree() {
   }
 }
 
-/* ---- The leader of a lock's partition: WaitQueue::Waiter::get_verdict ---- */
+/* ---- The leader of a lock's partition: WaitQueue::Waiter::get_decision ---- */
 
 #define OLDER (BIT(id) - 1)
 #define OTHER_INTENTS ((locks[lock].intents & ~BIT(id)) | locks[lock].ended_intents)
 #define IS_PREPARE ((SELF.prepares & BIT(lock)) != 0)
 #define IS_READ ((SELF.reads & BIT(lock)) != 0)
-/* LockUse::holds_locks */
-#define HOLDS_LOCKS (IS_READ -> SELF.purpose != WAIT_WITHOUT_LOCKS : !SELF.is_target_local)
+#define HOLDS_LOCKS SELF.holds_locks
 #ifndef REPEATED_PREPARE_WAITS
 #define HOLDS_THIS_LOCK (!HOLDS_LOCKS && (locks[lock].intents & BIT(id)))
 #else
@@ -147,11 +147,12 @@ inline read_link() {
      SELF.pending_moves[lock] = OTHER_INTENTS;
 #endif
      SELF.parents[lock] = directories[lock].parent
-  :: SELF.purpose == COLLECT ->
+  :: SELF.purpose == COLLECT || SELF.purpose == READ_ROUTE ->
      SELF.collected_directories = SELF.collected_directories | BIT(lock);
      SELF.parents[lock] = directories[lock].parent;
      SELF.link_versions[lock] = directories[lock].link_version;
-     SELF.reads = SELF.reads | (BIT(SELF.parents[lock]) & ~SELF.collected_directories & ~CHAIN_ENDS)
+     SELF.reads = SELF.reads | (SELF.purpose == READ_ROUTE -> 0 :
+                                BIT(SELF.parents[lock]) & ~SELF.collected_directories & ~CHAIN_ENDS)
   :: SELF.purpose == CONFIRM ->
      SELF.must_restart =
          SELF.must_restart || SELF.link_versions[lock] != directories[lock].link_version
@@ -207,10 +208,21 @@ inline await_replies() {
   fi
 }
 
-/* Coordinator::prepare_steps. The intent on the directory's link is its mark. */
+/* Coordinator::prepare_steps. The intent on the directory's link is its mark. After a restart, either
+ * lock may be the contended one, which is requested alone and first. */
+#define ALL_STEPS \
+  (BIT(SELF.directory) | (SELF.is_target_local -> 0 : BIT(ENTRY_LOCK(SELF.new_parent))))
 inline prepare_steps() {
-  SELF.prepares =
-      BIT(SELF.directory) | (SELF.is_target_local -> 0 : BIT(ENTRY_LOCK(SELF.new_parent)));
+  if
+  :: !SELF.is_target_local -> first_step = 0
+  :: SELF.is_target_local || has_restarted -> first_step = BIT(SELF.directory)
+  :: !SELF.is_target_local && has_restarted -> first_step = BIT(ENTRY_LOCK(SELF.new_parent))
+  fi;
+  SELF.prepares = first_step;
+  await_replies();
+  SELF.holds_locks = true;
+  SELF.prepares = ALL_STEPS & ~first_step;
+  first_step = 0;
   await_replies()
 }
 
@@ -292,16 +304,42 @@ inline find_route() {
   }
 }
 
-/* CycleDetector::check_final_links */
-inline check_final_links() {
-  read_links(COLLECT, route);
-  d_step {  /* follow_links */
+inline follow_links() {
+  d_step {
     ancestor = SELF.new_parent;
     for (link_count : 1 .. DIRECTORY_COUNT) {
       ancestor = (ancestor == SELF.directory -> ancestor : SELF.parents[ancestor])
     }
     chain_end = ancestor
   }
+}
+
+/* CycleDetector::prove_cycle. A predicted route is like one that an earlier attempt found. */
+inline prove_cycle() {
+  read_links(READ_ROUTE, contended_route);
+  contended_route = 0;
+  follow_links();
+  if
+  :: chain_end == SELF.directory ->
+#ifndef PROOF_WITHOUT_CONFIRMATION
+     SELF.purpose = CONFIRM;
+     SELF.reads = SELF.collected_directories;
+     HAS_ALL_REPLIES;
+#endif
+     if
+     :: !SELF.must_restart -> ASSERT_PROPERTY(no_false_refusal, SELF.has_seen_cycle); goto finish
+     :: SELF.must_restart = false  /* A link has changed, or the target exists. */
+     fi
+  :: else
+  fi;
+  skip;
+  d_step { clear_links(); chain_end = ROOT; SELF.purpose = 0 }
+}
+
+/* CycleDetector::check_final_links */
+inline check_final_links() {
+  read_links(COLLECT, route);
+  follow_links();
   if
   :: chain_end == ROOT
   :: chain_end == SELF.directory ->
@@ -324,10 +362,11 @@ inline check_final_links() {
 inline detect_cycle() {
   do
   :: find_route();
+     contended_route = route;
      if
      :: !has_route -> break
      :: has_route -> check_final_links(); break
-     :: youngest_move != 0 && IS_YOUNGEST -> contended_route = route; goto restart
+     :: youngest_move != 0 && IS_YOUNGEST -> goto restart
      :: youngest_move != 0 && !IS_YOUNGEST -> read_links(WAIT, BIT(youngest_directory))
      fi
   od
@@ -344,6 +383,8 @@ inline end_attempt() {
     clear_links();
     SELF.purpose = 0;
     SELF.must_restart = false;
+    SELF.holds_locks = false;
+    first_step = 0;
     has_route = false;
     route = 0;
     youngest_move = 0;
@@ -355,7 +396,8 @@ inline end_attempt() {
 /* Coordinator::run. Other renames run for any time wherever this one awaits replies. A restart
  * keeps `id`, the rename's age. */
 proctype coordinator(byte id) {
-  bool has_route;
+  bool has_route, has_restarted;
+  short first_step;
   byte route, contended_route;  /* A bit per directory. */
   byte youngest_move, youngest_directory, chain_end;
   atomic {
@@ -375,8 +417,8 @@ start_attempt:
 restart:
     skip;
     end_attempt();
-    read_links(WAIT_WITHOUT_LOCKS, contended_route);  /* CycleDetector::wait_for_older_moves */
-    contended_route = 0;
+    has_restarted = true;
+    prove_cycle();
     /* The client may give up. A deadlock of some renames then stops the whole system, instead of
      * being hidden by the endless restarts of another. */
     if
@@ -387,6 +429,8 @@ restart:
 finish:
     skip;
     end_attempt();
+    has_restarted = false;
+    contended_route = 0;
     SELF.is_running = false;
     SELF.has_seen_cycle = false;
     running_count--

@@ -10,9 +10,11 @@
 #include "bench/handle_storm/handle_storm.h"
 #include "bench/hot_directory/hot_directory.h"
 #include "bench/identity_reuse/identity_reuse.h"
+#include "bench/lock_handoff/lock_handoff.h"
 #include "bench/measurement.h"
 #include "bench/mix/mix.h"
 #include "bench/publish/publish.h"
+#include "bench/rename_over/rename_over.h"
 #include "bench/rename_race/rename_race.h"
 #include "bench/stream/stream.h"
 
@@ -37,6 +39,8 @@ constexpr auto kWorkloadTypes = std::to_array<WorkloadType>({
      .injects_fault = true},
     {.name = "identity-reuse", .create = create_identity_reuse_workload, .needs_library = true},
     {.name = "hot-directory", .create = create_hot_directory_workload, .needs_library = true},
+    {.name = "rename-over", .create = create_rename_over_workload, .needs_library = true},
+    {.name = "lock-handoff", .create = create_lock_handoff_workload, .needs_library = true},
 });
 
 }  // namespace

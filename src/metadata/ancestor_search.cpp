@@ -43,6 +43,14 @@ Task<Result<std::optional<AncestorSearch::Route>>> AncestorSearch::find_route(
   }
 }
 
+std::optional<std::vector<ObjectId>> AncestorSearch::predict_route(ObjectId start,
+                                                                   ObjectId end) const {
+  if (start != end && !nodes_.contains(start)) return std::nullopt;
+  const Traversal traversal = traverse_cache(start, end, /*search_sequence=*/0);
+  if (!traversal.children.contains(end)) return std::nullopt;
+  return make_route(traversal, start, end).objects;
+}
+
 AncestorSearch::Traversal AncestorSearch::traverse_cache(ObjectId start, ObjectId end,
                                                          Sequence search_sequence) const {
   Traversal traversal;

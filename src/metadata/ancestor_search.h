@@ -39,6 +39,9 @@ class AncestorSearch {
   // linearizably, at its own instant after the Task started.
   Task<Result<std::optional<Route>>> find_route(ObjectId start, ObjectId end,
                                                 runtime::MonotonicTime deadline);
+  // Returns the objects of the route that earlier reads suggest, if there is one.
+  [[nodiscard]] std::optional<std::vector<ObjectId>> predict_route(ObjectId start,
+                                                                   ObjectId end) const;
 
  private:
   // Orders the starts of searches and of requests.

@@ -27,9 +27,11 @@ Chain follow_links(const LinkMap& links, ObjectId start, ObjectId end) {
   return chain;
 }
 
-Task<Result<void>> LinkCollector::wait_for_links(std::vector<ObjectId> objects) {
+Task<Result<LinkMap>> LinkCollector::read_links(std::vector<ObjectId> objects) {
   LinkMap links;
-  co_return co_await read_in_parallel(std::move(objects), links);
+  const auto status = co_await read_in_parallel(std::move(objects), links);
+  if (!status) co_return status.error();
+  co_return links;
 }
 
 Task<Result<LinkMap>> LinkCollector::collect(std::vector<ObjectId> objects, ObjectId end) {
@@ -75,7 +77,7 @@ std::vector<proto::Request> LinkCollector::make_requests(std::vector<ObjectId> o
 Task<Result<void>> LinkCollector::read_in_parallel(std::vector<ObjectId> objects, LinkMap& links) {
   std::vector<Task<Result<void>>> reads;
   for (proto::Request& request : make_requests(std::move(objects))) {
-    reads.push_back(read_links(std::move(request), links));
+    reads.push_back(send_request(std::move(request), links));
   }
   for (const auto& status : co_await runtime::when_all(shard_.loop, std::move(reads))) {
     if (!status) co_return status;
@@ -83,7 +85,7 @@ Task<Result<void>> LinkCollector::read_in_parallel(std::vector<ObjectId> objects
   co_return {};
 }
 
-Task<Result<void>> LinkCollector::read_links(proto::Request request, LinkMap& links) {
+Task<Result<void>> LinkCollector::send_request(proto::Request request, LinkMap& links) {
   // An object stays stale if its partition does not exist.
   for (const std::uint64_t object : request.read_links().objects()) links[ObjectId{object}];
   if (!is_partition(GroupId{request.group()})) co_return {};

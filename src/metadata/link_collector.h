@@ -42,8 +42,8 @@ class LinkCollector {
                 runtime::MonotonicTime deadline)
       : shard_(shard), priority_(priority), attempt_(attempt), deadline_(deadline) {}
 
-  // Returns once the link of each object has had no intent at some instant.
-  Task<Result<void>> wait_for_links(std::vector<ObjectId> objects);
+  // Reads the links of `objects` in one round, each at an instant when it has no intent.
+  Task<Result<LinkMap>> read_links(std::vector<ObjectId> objects);
   // Reads the links of `objects` and of their ancestors below `end`, each once.
   Task<Result<LinkMap>> collect(std::vector<ObjectId> objects, ObjectId end = kRootId);
   // Reads all objects of `previous` again, in parallel.
@@ -52,7 +52,7 @@ class LinkCollector {
  private:
   [[nodiscard]] std::vector<proto::Request> make_requests(std::vector<ObjectId> objects) const;
   Task<Result<void>> read_in_parallel(std::vector<ObjectId> objects, LinkMap& links);
-  Task<Result<void>> read_links(proto::Request request, LinkMap& links);
+  Task<Result<void>> send_request(proto::Request request, LinkMap& links);
 
   ShardContext& shard_;
   Priority priority_;

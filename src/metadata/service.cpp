@@ -121,6 +121,7 @@ class ShardService final : public Service {
             {"transaction_restarts", counters.transaction_restarts},
             {"cycles_refused", counters.cycles_refused},
             {"lock_waits", counters.lock_waits},
+            {"lock_waiters_examined", counters.lock_waiters_examined},
             {"intent_inquiries", counters.intent_inquiries},
             {"orphans_collected", counters.orphans_collected},
             {"numbers_recycled", counters.numbers_recycled},

@@ -38,6 +38,10 @@ struct ServiceOptions {
   runtime::Duration compaction_delay = std::chrono::seconds(5);
   // Bounds the time for which one page of a scan occupies the event loop.
   std::size_t max_scan_page_cells = 2048;
+  // The same for one command that erases the locks of an expired lease.
+  std::uint32_t max_locks_per_expiry = 256;
+  // The directory moves that a shard coordinates at a time. Others queue by age.
+  std::size_t max_directory_moves = 128;
   EntryHistoryOptions entry_history;
   // While this returns true, the partition refuses mutations that would make it grow.
   std::function<bool(GroupId)> is_out_of_space = [](GroupId) { return false; };

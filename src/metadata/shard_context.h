@@ -6,6 +6,7 @@
 
 #include "metadata/ancestor_search.h"
 #include "metadata/hybrid_clock.h"
+#include "metadata/move_admission.h"
 #include "metadata/read_scheduler.h"
 #include "metadata/service.h"
 #include "metadata/state/lock.h"
@@ -28,6 +29,7 @@ struct Counters {
   std::uint64_t transaction_restarts = 0;
   std::uint64_t cycles_refused = 0;
   std::uint64_t lock_waits = 0;
+  std::uint64_t lock_waiters_examined = 0;
   std::uint64_t intent_inquiries = 0;
   std::uint64_t orphans_collected = 0;
   std::uint64_t numbers_recycled = 0;
@@ -71,6 +73,7 @@ struct ShardContext {
   runtime::TaskScope abort_deliveries;
   ReadScheduler read_scheduler{loop};
   AncestorSearch ancestor_search{loop, caller};
+  MoveAdmission move_admission{loop, options.max_directory_moves};
 };
 
 [[nodiscard]] inline proto::Request make_request(GroupId partition) {

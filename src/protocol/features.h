@@ -12,6 +12,8 @@ enum class Feature : std::uint32_t {
   kExtentCompaction = 2,  // ReplaceExtentsCommand and ClearWindowMarksCommand.
   kIdentifierSkip = 3,    // PartitionCommand.skips_identifiers and MapUpdate.skipped_version_count.
   kLeases = 3,  // A new leader waits for the leases of earlier terms, and Plan.recalled is checked.
+  kCycleProof = 3,         // Plan.cyclic_directory.
+  kBoundedLockExpiry = 3,  // ExpireLeaseCommand.max_lock_count.
 };
 
 // The range of ClusterMap.feature_version that this release supports.

@@ -109,6 +109,21 @@ TEST(IdentityReuseTest, WarnsOfAWideNumberSpace) {
   EXPECT_THAT(report.at("warnings").dump(), HasSubstr("32 bits is too wide"));
 }
 
+TEST(RenameOverTest, EveryRenameSucceedsThroughAKill) {
+  const auto report = run_workload(
+      TestCluster(), {"rename-over", "--in-flight=100", "--operations=300", "--seconds=60"}, 1);
+
+  EXPECT_EQ(report.at("operations"), 300);
+  EXPECT_EQ(report.at("cross_partition_rename_share"), 1);
+}
+
+TEST(LockHandoffTest, LockStaysExclusiveThroughAKill) {
+  const auto report = run_workload(
+      TestCluster(), {"lock-handoff", "--in-flight=20", "--operations=200", "--seconds=60"}, 1);
+
+  EXPECT_EQ(report.at("operations"), 200);
+}
+
 TEST(HotDirectoryTest, IsCorrectThroughAKill) {
   const auto report =
       run_workload(TestCluster(), {"hot-directory", "--operations=3000", "--seconds=60"}, 2);

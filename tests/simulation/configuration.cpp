@@ -100,6 +100,10 @@ server::ServerOptions generate_server_options(Random& random) {
   options.metadata.compaction_delay = random.choose_value<Duration>({20ms, 200ms, 1s});
   options.metadata.max_scan_page_cells =
       vary_option(random, options.metadata.max_scan_page_cells, {2, 7});
+  options.metadata.max_locks_per_expiry =
+      vary_option(random, options.metadata.max_locks_per_expiry, {1, 2});
+  options.metadata.max_directory_moves =
+      vary_option(random, options.metadata.max_directory_moves, {1, 2});
   metadata::EntryHistoryOptions& history = options.metadata.entry_history;
   history.min_entry_count = random.choose_value<std::uint64_t>({0, 0, 2, history.min_entry_count});
   history.max_bytes = vary_option(random, history.max_bytes, {kKibibyte});

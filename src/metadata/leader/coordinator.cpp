@@ -31,7 +31,8 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry,
       deadline_(term.shard.make_deadline()),
       priority_(priority),
       waiter_(term.wait_queue, priority_, deadline_),
-      cycle_detector_(term.shard, priority_) {
+      cycle_detector_(term.shard, priority_),
+      move_slot_(term.shard.move_admission) {
   *command_.mutable_mutate()->mutable_mutation() = mutation;
   plan_.set_is_out_of_space(term.shard.options.is_out_of_space(term.state.partition));
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
@@ -47,7 +48,6 @@ Task<Result<proto::ReplyRecord>> Coordinator::run() {
     ++term_.shard.counters.transaction_restarts;
     const auto jitter = loop.generate_random() % static_cast<std::uint64_t>(backoff.count());
     co_await runtime::sleep_for(loop, runtime::Duration(jitter));
-    co_await cycle_detector_.wait_for_older_moves();
   }
 }
 
@@ -97,6 +97,14 @@ Prerequisites Coordinator::find_prerequisites() const {
   return execution.take_prerequisites();
 }
 
+bool Coordinator::is_directory_move() const {
+  const proto::RenameRequest& rename = mutation_.rename();
+  if (rename.source_directory() == rename.target_directory()) return false;
+  const auto moved =
+      term_.state.entries.find(ObjectId{rename.source_directory()}, rename.source_name());
+  return moved && moved->is_directory();
+}
+
 Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) {
   if (prerequisites.blocking_lock) {
     return waiter_.wait_until_free(
@@ -110,13 +118,27 @@ Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) 
 }
 
 Task<Result<void>> Coordinator::prepare_steps(std::vector<proto::Step> steps) {
+  if (!plan_.has_attempt() && !move_slot_.is_acquired() && is_directory_move()) {
+    co_await move_slot_.acquire(priority_);
+    deadline_ = term_.shard.make_deadline();
+  }
   if (++prepare_round_count_ > kMaxUndisturbedPrepareRounds && !plan_.locks_home_entries()) {
     hit_probe<"transaction.home_entries_locked">();
     plan_.set_locks_home_entries(true);
     co_return {};
   }
-  const bool is_only_lock = !plan_.has_attempt() && steps.size() == 1;
-  if (!plan_.has_attempt()) encode(registry_.begin_attempt(), *plan_.mutable_attempt());
+  const bool is_first_round = !plan_.has_attempt();
+  if (is_first_round) {
+    if (co_await cycle_detector_.prove_cycle(mutation_, steps.back())) {
+      plan_.set_cyclic_directory(steps.back().object());
+      co_return {};
+    }
+    const auto contended_step = std::ranges::find_if(
+        steps, [this](const proto::Step& step) { return get_lock(step) == contended_lock_; });
+    if (contended_step != steps.end()) steps = {*contended_step};
+    encode(registry_.begin_attempt(), *plan_.mutable_attempt());
+  }
+  const bool is_only_lock = is_first_round && steps.size() == 1;
 
   std::vector<Task<Result<void>>> prepares;
   prepares.reserve(steps.size());
@@ -137,6 +159,7 @@ Task<Result<void>> Coordinator::prepare_step(proto::Step step, bool is_only_lock
   prepare.set_is_only_lock(is_only_lock);
 
   auto response = co_await term_.shard.caller.call(std::move(request), deadline_);
+  if (response.has_error(Error::kConflict)) contended_lock_ = get_lock(step);
   const bool partition_exists = !response.has_error(Error::kStale);
   if (!response && partition_exists) co_return response.error();
 

@@ -14,7 +14,8 @@ namespace tetherfs::metadata {
 //   1. Run the operation against the applied state, without effect, to learn what it needs.
 //   2. Prepare each step of another partition: an intent that checks the step and holds its lock.
 //   3. For a directory that changes parent, and only after its intent is durable, read the links
-//      from the new parent to the root (CycleDetector).
+//      from the new parent to the root (CycleDetector). A move that is proved to be a cycle
+//      beforehand skips 2 and 3.
 //   4. Propose the mutation with the results of 2 and 3. Applying that entry runs the operation
 //      again and is the commit point. If the state has changed so that more is needed, go to 1.
 //   5. Tell the participants, after the reply.
@@ -37,6 +38,7 @@ class Coordinator {
   void end_attempt();
 
   [[nodiscard]] Prerequisites find_prerequisites() const;
+  [[nodiscard]] bool is_directory_move() const;
   Task<Result<void>> meet_prerequisites(Prerequisites prerequisites);
   Task<Result<void>> prepare_steps(std::vector<proto::Step> steps);
   Task<Result<void>> prepare_step(proto::Step step, bool is_only_lock);
@@ -51,7 +53,11 @@ class Coordinator {
   Priority priority_;
   WaitQueue::Waiter waiter_;
   CycleDetector cycle_detector_;
+  MoveAdmission::Slot move_slot_;
   std::optional<proto::CommitRecord> commit_;
+  // The lock of an older request that ended an attempt. The next attempt requests it alone, and so
+  // may wait for it in order of age instead of restarting again.
+  std::optional<Lock> contended_lock_;
   int prepare_round_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "protocol/features.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -11,6 +12,49 @@ namespace {
 constexpr int kMaxWaitCount = 3;
 
 }  // namespace
+
+// A failed read proves nothing. The attempt then meets the same failure or its deadline.
+Task<bool> CycleDetector::prove_cycle(const proto::Mutation& mutation, const proto::Step& step) {
+  const ObjectId directory{step.object()};
+  const ObjectId new_parent{step.move_link().new_link().directory()};
+  auto route = std::exchange(contended_route_, std::nullopt);
+  if (!route && step.has_move_link()) {
+    route = shard_.ancestor_search.predict_route(new_parent, directory);
+  }
+  if (!route) co_return false;
+  if (step.has_move_link()) route->push_back(directory);
+  const auto links = co_await make_collector(std::nullopt).read_links(*route);
+  if (!links || !step.has_move_link() ||
+      mutation.rename().mode() == to_underlying(RenameMode::kExchange) ||
+      !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kCycleProof)) {
+    co_return false;
+  }
+
+  const Link source = decode(step.move_link().old_link());
+  const Chain chain = follow_links(*links, new_parent, source.directory);
+  if (chain.links.empty() || chain.links.back()->first != directory ||
+      chain.links.back()->second->link != source) {
+    co_return false;
+  }
+  // This read lies between the two collections, so its instant is the one of the proof.
+  if (!co_await is_name_absent(mutation.credentials(), step.move_link().new_link()))
+    co_return false;
+  const auto later_links = co_await make_collector(std::nullopt).read_links(*route);
+  if (!later_links || !chain.is_confirmed_by(*later_links)) co_return false;
+  hit_probe<"transaction.cycle_refused_without_mark">();
+  ++shard_.counters.cycles_refused;
+  co_return true;
+}
+
+Task<bool> CycleDetector::is_name_absent(const proto::Credentials& caller,
+                                         const proto::ParentLink& entry) {
+  proto::Request request = make_request(get_partition(ObjectId{entry.directory()}));
+  *request.mutable_query()->mutable_credentials() = caller;
+  request.mutable_query()->mutable_lookup()->set_directory(entry.directory());
+  request.mutable_query()->mutable_lookup()->set_name(entry.name());
+  const auto response = co_await shard_.caller.call(std::move(request), shard_.make_deadline());
+  co_return response.has_error(Error::kNotFound);
+}
 
 // Only the youngest move of a possible cycle restarts. The others wait for it, and then all proceed
 // at once.
@@ -21,6 +65,7 @@ Task<Result<bool>> CycleDetector::detect_cycle(DirectoryMove move, AttemptId att
     if (!found) co_return found.error();
     if (!found->has_value()) co_return false;
     AncestorSearch::Route& route = **found;
+    contended_route_ = route.objects;
     // An exchange finds its own second move.
     if (!route.youngest_move || route.youngest_move->first == priority_ ||
         wait_count == kMaxWaitCount) {
@@ -29,18 +74,11 @@ Task<Result<bool>> CycleDetector::detect_cycle(DirectoryMove move, AttemptId att
     const auto [priority, directory] = *route.youngest_move;
     if (priority < priority_) {
       hit_probe<"transaction.youngest_move_of_cycle_restarted">();
-      contended_route_ = std::move(route.objects);
       co_return Error::kConflict;
     }
-    const auto status = co_await make_collector(attempt).wait_for_links({directory});
+    const auto status = co_await make_collector(attempt).read_links({directory});
     if (!status) co_return status.error();
   }
-}
-
-Task<void> CycleDetector::wait_for_older_moves() {
-  // After a failure, the next attempt meets the same failure or its deadline.
-  std::ignore =
-      co_await make_collector(std::nullopt).wait_for_links(std::exchange(contended_route_, {}));
 }
 
 // Reads each link at an instant when it has no intent of another attempt.

@@ -18,23 +18,28 @@ class CycleDetector {
  public:
   CycleDetector(ShardContext& shard, Priority priority) : shard_(shard), priority_(priority) {}
 
+  // Call before each attempt, with the last of its first steps. If that moves a directory and a
+  // cycle is likely, waits for the pending moves on the route, which a mark would delay in turn.
+  //
+  // Returns true if the rename must be refused: at one instant the source named the directory, the
+  // target was an absent name below it, and the caller could search the target's directory.
+  Task<bool> prove_cycle(const proto::Mutation& mutation, const proto::Step& step);
+
   // `attempt` must have a durable intent on the link of move.directory. Error::kConflict tells it
   // to release its intents and restart. Each read has its own timeout, so that a slow
   // validation which makes progress is not started over.
   Task<Result<bool>> detect_cycle(DirectoryMove move, AttemptId attempt);
 
-  // Call after the attempt has ended. Marking the directory again at once would delay the older
-  // moves, if any, that detect_cycle yielded to.
-  Task<void> wait_for_older_moves();
-
  private:
+  Task<bool> is_name_absent(const proto::Credentials& caller, const proto::ParentLink& entry);
   Task<Result<bool>> check_final_links(DirectoryMove move, AttemptId attempt,
                                        std::vector<ObjectId> possible_ancestors);
   [[nodiscard]] LinkCollector make_collector(std::optional<AttemptId> attempt) const;
 
   ShardContext& shard_;
   Priority priority_;
-  std::vector<ObjectId> contended_route_;
+  // The route of the last search that reached the moved directory.
+  std::optional<std::vector<ObjectId>> contended_route_;
 };
 
 }  // namespace tetherfs::metadata

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {
@@ -67,7 +68,7 @@ Task<void> FileLockMonitor::expire_leases_periodically() {
   while (true) {
     co_await runtime::sleep_for(term_.shard.loop, lease_period / kChecksPerLease);
     for (const auto& [client, lease] : term_.state.file_locks.get_leases()) {
-      if (++missed_check_counts_[client] > kChecksPerLease &&
+      if ((lease == 0 || ++missed_check_counts_[client] > kChecksPerLease) &&
           expiring_clients_.insert(client).second) {
         term_.spawn(expire_lease(client, lease));
       }
@@ -79,10 +80,18 @@ Task<void> FileLockMonitor::expire_lease(std::uint64_t client, LogIndex lease) {
   proto::PartitionCommand command;
   command.mutable_expire_lease()->set_client(client);
   command.mutable_expire_lease()->set_lease(lease);
-  if (co_await term_.propose(command)) {
+  if (protocol::is_feature_active(term_.shard.cluster_map, protocol::Feature::kBoundedLockExpiry)) {
+    command.mutable_expire_lease()->set_max_lock_count(term_.shard.options.max_locks_per_expiry);
+  }
+  if (lease != 0 && co_await term_.propose(command)) {
     hit_probe<"metadata.lease_expired">();
     ++term_.shard.counters.leases_expired;
     missed_check_counts_.erase(client);
+  }
+  command.mutable_expire_lease()->clear_lease();
+  while (term_.state.file_locks.has_expired_locks(client)) {
+    // After a failure, the next periodic check continues.
+    if (!co_await term_.propose(command)) break;
   }
   expiring_clients_.erase(client);
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "runtime/timer.h"
 
@@ -10,11 +12,7 @@ namespace tetherfs::metadata {
 
 WaitQueue::Waiter::~Waiter() {
   wakeup_.reset();
-  for (const auto claim : claims_) {
-    const Lock lock = claim->first;
-    queue_.claims_.erase(claim);
-    queue_.notify_released(lock);
-  }
+  for (const Claim claim : claims_) queue_.release_claim(claim);
 }
 
 Task<Result<void>> WaitQueue::Waiter::wait_until_free(Lock lock, LockUse use) {
@@ -23,10 +21,10 @@ Task<Result<void>> WaitQueue::Waiter::wait_until_free(Lock lock, LockUse use) {
   runtime::EventLoop& loop = queue_.shard_.loop;
   runtime::Timer timeout(loop);
   while (!queue_.is_closed_) {
-    const Verdict verdict = get_verdict();
-    if (verdict == Verdict::kProceed) co_return {};
-    claim_lock();
-    if (verdict == Verdict::kDie) {
+    const Decision decision = get_decision();
+    if (decision == Decision::kProceed) co_return {};
+    std::list<Waiter*>& intent_waiters = claim_lock().intent_waiters;
+    if (decision == Decision::kDie) {
       hit_probe<"transaction.younger_request_died">();
       co_return Error::kConflict;
     }
@@ -37,48 +35,86 @@ Task<Result<void>> WaitQueue::Waiter::wait_until_free(Lock lock, LockUse use) {
 
     ++queue_.shard_.counters.lock_waits;
     if (!timeout.is_pending()) timeout.start_at(deadline_, [this] { wake(); });
+    std::optional<std::list<Waiter*>::iterator> position;
+    if (!use_.waits_for_claims()) position = intent_waiters.insert(intent_waiters.end(), this);
+    const absl::Cleanup stop_waiting = [&] {
+      if (position) intent_waiters.erase(*position);
+    };
     co_await wakeup_.emplace(loop).get_future();
   }
   co_return Error::kNotLeader;
 }
 
-WaitQueue::Waiter::Verdict WaitQueue::Waiter::get_verdict() const {
+WaitQueue::Waiter::Decision WaitQueue::Waiter::get_decision() const {
   // A repeated prepare already holds its only lock, which the older request may be waiting for.
   const bool holds_this_lock =
       !use_.holds_locks && use_.attempt && queue_.intents_.contains(*use_.attempt);
-  const bool is_claimed_by_older = use_.takes_lock && !holds_this_lock &&
-                                   queue_.claims_.has_conflict(lock_, [this](const Waiter* other) {
-                                     return other->priority_ < priority_;
-                                   });
+  const bool is_claimed_by_older =
+      use_.takes_lock && !holds_this_lock &&
+      queue_.queues_.has_conflict(lock_, [this](const LockQueue& queue) {
+        return queue.get_oldest_priority() < priority_;
+      });
   if (!is_claimed_by_older && !queue_.intents_.is_locked(lock_, use_.attempt)) {
-    return Verdict::kProceed;
+    return Decision::kProceed;
   }
   const bool must_die =
       use_.holds_locks &&
       (is_claimed_by_older || queue_.intents_.is_locked_by_older(lock_, use_.attempt, priority_));
-  return must_die ? Verdict::kDie : Verdict::kWait;
+  return must_die ? Decision::kDie : Decision::kWait;
 }
 
-void WaitQueue::Waiter::claim_lock() {
-  if (std::ranges::any_of(claims_, [this](auto claim) { return claim->first == lock_; })) return;
-  claims_.push_back(queue_.claims_.insert(lock_, this));
+WaitQueue::LockQueue& WaitQueue::Waiter::claim_lock() {
+  const auto queue = queue_.queues_.find_or_insert(lock_);
+  if (std::ranges::find(claims_, queue, &Claim::queue) == claims_.end()) {
+    claims_.push_back({queue, queue->second.claimants.emplace(priority_, this)});
+  }
+  return queue->second;
 }
 
 void WaitQueue::Waiter::wake() {
   if (wakeup_) std::exchange(wakeup_, std::nullopt)->set_value(true);
 }
 
+void WaitQueue::Waiter::wake_if_decided() {
+  ++queue_.shard_.counters.lock_waiters_examined;
+  if (wakeup_ && get_decision() != Decision::kWait) wake();
+}
+
+void WaitQueue::wake_claimants(const LockQueue& queue, Priority priority) {
+  const auto [begin, end] = queue.claimants.equal_range(priority);
+  for (auto claimant = begin; claimant != end; ++claimant) claimant->second->wake_if_decided();
+}
+
+void WaitQueue::release_claim(Claim claim) {
+  const Lock lock = claim.queue->first;
+  const Priority priority = claim.claimant->first;
+  LockQueue& own_queue = claim.queue->second;
+  const bool was_oldest = priority == own_queue.get_oldest_priority();
+  own_queue.claimants.erase(claim.claimant);
+  // A duplicate of a prepare has the same priority, and passes all claims once it holds the lock.
+  if (!is_closed_) wake_claimants(own_queue, priority);
+  if (own_queue.claimants.empty()) queues_.erase(claim.queue);
+  if (is_closed_ || !was_oldest) return;
+  queues_.has_conflict(lock, [](const LockQueue& queue) {
+    wake_claimants(queue, queue.get_oldest_priority());
+    return false;
+  });
+}
+
 void WaitQueue::notify_released(const Lock& lock) {
   if (is_closed_) return;
-  claims_.has_conflict(lock, [](Waiter* waiter) {
-    if (waiter->wakeup_ && waiter->get_verdict() != Waiter::Verdict::kWait) waiter->wake();
+  queues_.has_conflict(lock, [](const LockQueue& queue) {
+    for (Waiter* waiter : queue.intent_waiters) waiter->wake_if_decided();
+    wake_claimants(queue, queue.get_oldest_priority());
     return false;
   });
 }
 
 void WaitQueue::close() {
   is_closed_ = true;
-  for (const auto& [lock, waiter] : claims_) waiter->wake();
+  for (const auto& [lock, queue] : queues_) {
+    for (const auto& [priority, waiter] : queue.claimants) waiter->wake();
+  }
 }
 
 }  // namespace tetherfs::metadata

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -14,6 +16,9 @@ struct LockUse {
   std::optional<AttemptId> attempt;  // Its intents are no obstacle.
   bool holds_locks = false;          // The attempt holds or is requesting another lock.
   bool takes_lock = false;           // The request is a prepare.
+
+  // Such a request proceeds only as the oldest claimant. Any other stops waiting with the intent.
+  [[nodiscard]] bool waits_for_claims() const { return takes_lock && !holds_locks; }
 };
 
 // The requests on a leader that wait for intents. None of this is replicated: it decides only who
@@ -22,7 +27,30 @@ struct LockUse {
 // No deadlock (wait-die): a request that holds locks waits only for younger requests, and otherwise
 // gets Error::kConflict. No starvation: a request that had to wait keeps a claim on the lock until
 // it finishes, and no younger prepare passes a claim.
+//
+// A release examines only the oldest of the prepares that are queued for a lock, so the cost of a
+// handoff is logarithmic in their number.
 class WaitQueue {
+ public:
+  class Waiter;
+
+ private:
+  // Exists while its lock has a claim.
+  struct LockQueue {
+    using Claimants = std::multimap<Priority, Waiter*>;
+
+    [[nodiscard]] Priority get_oldest_priority() const { return claimants.begin()->first; }
+
+    Claimants claimants;
+    // The claimants that wait for this lock without LockUse::waits_for_claims.
+    std::list<Waiter*> intent_waiters;
+  };
+
+  struct Claim {
+    LockIndex<LockQueue>::Position queue;
+    LockQueue::Claimants::iterator claimant;
+  };
+
  public:
   // One request's claims.
   class Waiter {
@@ -39,11 +67,12 @@ class WaitQueue {
 
    private:
     friend class WaitQueue;
-    enum class Verdict : std::uint8_t { kProceed, kWait, kDie };
+    enum class Decision : std::uint8_t { kProceed, kWait, kDie };
 
-    [[nodiscard]] Verdict get_verdict() const;
-    void claim_lock();
+    [[nodiscard]] Decision get_decision() const;
+    LockQueue& claim_lock();
     void wake();
+    void wake_if_decided();
 
     WaitQueue& queue_;
     Priority priority_;
@@ -51,20 +80,23 @@ class WaitQueue {
     Lock lock_;
     LockUse use_;
     std::optional<runtime::Promise<bool>> wakeup_;
-    std::vector<LockIndex<Waiter*>::Position> claims_;
+    std::vector<Claim> claims_;
   };
 
   WaitQueue(ShardContext& shard, const IntentTable& intents) : shard_(shard), intents_(intents) {}
 
-  // Wakes the waiters whose verdict changed because an intent or a claim on `lock` ended.
+  // Wakes the waiters whose decision changed because an intent on `lock` ended.
   void notify_released(const Lock& lock);
   // Fails all present and future waits. The IntentTable is not used afterwards.
   void close();
 
  private:
+  void release_claim(Claim claim);
+  static void wake_claimants(const LockQueue& queue, Priority priority);
+
   ShardContext& shard_;
   const IntentTable& intents_;
-  LockIndex<Waiter*> claims_;
+  LockIndex<LockQueue> queues_;
   bool is_closed_ = false;
 };
 

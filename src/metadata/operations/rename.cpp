@@ -61,6 +61,9 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   if (request.has_expected_source() && moved->id != ObjectId{request.expected_source()}) {
     return Error::kWouldBlock;
   }
+  if (moved->id == ObjectId{execution.get_plan().cyclic_directory()}) {
+    return Error::kInvalidArgument;
+  }
 
   // Both steps run before either result is used, so that they are prepared in one round.
   const auto target_step = execution.run_step(make_set_entry_step(target, moved));

@@ -42,6 +42,7 @@ proto::TestFileLockReply FileLockTable::find_conflict(ObjectId file,
                     if (column == own_column) return true;
                     const auto record = parse_record<proto::FileLockRecord>(value);
                     if (record.owner().is_flock() != owner.is_flock()) return true;
+                    if (get_lease(record.owner().client()) == 0) return true;
                     for (const auto& held : record.ranges()) {
                       if (!protocol::is_lock_conflict(held, range)) continue;
                       *reply.mutable_conflict() = held;
@@ -55,6 +56,9 @@ proto::TestFileLockReply FileLockTable::find_conflict(ObjectId file,
 
 Result<void> FileLockTable::set(ObjectId file, const proto::FileLockOwner& owner,
                                 const proto::FileLockRange& range, LogIndex new_lease) {
+  if (has_expired_locks(owner.client())) {
+    return range.mode() == proto::FileLockRange::UNLOCKED ? Result<void>() : Error::kConflict;
+  }
   const storage::RowKey file_row = objects_.get_row(file);
   const storage::RowKey lease_row = get_lease_row(owner.client());
   const std::string owner_column = make_owner_column(owner);
@@ -80,16 +84,30 @@ Result<void> FileLockTable::set(ObjectId file, const proto::FileLockOwner& owner
 }
 
 std::vector<ObjectId> FileLockTable::expire(const proto::ExpireLeaseCommand& command) {
-  if (get_lease(command.client()) != command.lease()) return {};
-  leases_.erase(command.client());
+  const auto lease = leases_.find(command.client());
+  if (lease == leases_.end() || lease->second != command.lease()) return {};
   const storage::RowKey lease_row = get_lease_row(command.client());
-  store_.erase(lease_row, kRecordColumn);
 
+  // The record holds the last erased column, so that a scan does not pass their tombstones again.
+  const std::string last_erased_column(
+      store_.get(lease_row, kRecordColumn)->substr(sizeof(LogIndex)));
   std::vector<std::string> columns;
-  store_.scan_row(lease_row, {}, [&](std::string_view column, std::string_view /*value*/) {
-    columns.emplace_back(column);
-    return true;
-  });
+  bool is_complete = true;
+  store_.scan_row(lease_row, last_erased_column,
+                  [&](std::string_view column, std::string_view /*value*/) {
+                    if (column == kRecordColumn) return true;
+                    columns.emplace_back(column);
+                    is_complete = columns.size() != command.max_lock_count();
+                    return is_complete;
+                  });
+  if (is_complete) {
+    leases_.erase(lease);
+    store_.erase(lease_row, kRecordColumn);
+  } else {
+    lease->second = 0;
+    store_.put(lease_row, kRecordColumn, make_column({0}) + columns.back());
+  }
+
   std::vector<ObjectId> files;
   for (const std::string& column : columns) {
     // If the file's number was recycled, this client has no other lease there, so the cell is

@@ -10,6 +10,9 @@ namespace tetherfs::metadata {
 
 // Advisory locks and the leases that they belong to. The ranges of an owner are a cell of the
 // file's row. A client's lease row lists those cells, so that its expiry finds them.
+//
+// An expiry erases the cells in batches. Until the last one the client's lease number is 0, and the
+// remaining cells count as unlocked.
 class FileLockTable {
  public:
   // Lease numbers by client. A lease's number is PartitionHeader.lease_offset plus the log index at
@@ -24,16 +27,20 @@ class FileLockTable {
   [[nodiscard]] const Leases& get_leases() const { return leases_; }
   // Returns 0 if `client` has no lease.
   [[nodiscard]] LogIndex get_lease(std::uint64_t client) const;
+  [[nodiscard]] bool has_expired_locks(std::uint64_t client) const {
+    return leases_.contains(client) && get_lease(client) == 0;
+  }
 
   [[nodiscard]] proto::TestFileLockReply find_conflict(ObjectId file,
                                                        const proto::FileLockOwner& owner,
                                                        const proto::FileLockRange& range) const;
 
   // Begins the lease `new_lease` if the owner's client needs one. Does not check for conflicts.
+  // Returns Error::kConflict while cells of the client's previous lease remain.
   Result<void> set(ObjectId file, const proto::FileLockOwner& owner,
                    const proto::FileLockRange& range, LogIndex new_lease);
 
-  // Releases the locks of the lease, and returns their files.
+  // Returns the files whose cells it erased.
   std::vector<ObjectId> expire(const proto::ExpireLeaseCommand& command);
   void expire_all();
 

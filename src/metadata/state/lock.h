@@ -49,18 +49,23 @@ inline void encode(Priority priority, proto::Priority& message) {
 template <typename Value>
 class LockIndex {
  public:
-  using Position = std::multimap<Lock, Value>::const_iterator;
+  using Position = std::multimap<Lock, Value>::iterator;
 
   Position insert(Lock lock, Value value) { return values_.emplace(std::move(lock), value); }
+  // Returns a value of `lock`. Inserts an empty one if it has none.
+  Position find_or_insert(const Lock& lock) {
+    const auto position = values_.find(lock);
+    return position != values_.end() ? position : insert(lock, {});
+  }
   void erase(Position position) { values_.erase(position); }
   void clear() { values_.clear(); }
-  [[nodiscard]] Position begin() const { return values_.begin(); }
-  [[nodiscard]] Position end() const { return values_.end(); }
+  [[nodiscard]] auto begin() const { return values_.begin(); }
+  [[nodiscard]] auto end() const { return values_.end(); }
 
   // Calls `predicate` on the values whose lock conflicts with `lock`, until it returns true.
   template <typename Predicate>
   bool has_conflict(const Lock& lock, const Predicate& predicate) const {
-    const auto is_conflict = [&](Position position) {
+    const auto is_conflict = [&](auto position) {
       if (position == values_.end() || position->first.object != lock.object) return false;
       return lock.scope == Lock::Scope::kObject || position->first.scope == Lock::Scope::kObject ||
              position->first == lock;

@@ -1,6 +1,7 @@
 #include <array>
 #include <random>
 
+#include "metadata/state/tables.h"
 #include "protocol/lock_ranges.h"
 #include "unit/metadata/partition_fixture.h"
 
@@ -93,6 +94,29 @@ TEST_F(FileLockTest, ExpiredLockIsReleasedAndFencesItsWriter) {
   EXPECT_TRUE(set_lock(2, make_range(Range::SHARED)));
   EXPECT_NE(set_lock(1, make_range(Range::SHARED)).value().mutation().lease(), lease);
   EXPECT_TRUE(write_under_lease(lease).has_error(Error::kLockLost));
+}
+
+TEST_F(FileLockTest, ExpiryReleasesAllLocksAtOnceAndErasesThemInBatches) {
+  constexpr int kLockCount = 3000;
+  const auto count_lease_cells = [this] {
+    return replicas_[0].get_store().count_cells({kLeaseTable, 1});
+  };
+  std::uint64_t lease = 0;
+  for (int index = 0; index < kLockCount; ++index) {
+    file_ = create(make_create(kRootId, std::to_string(index)));
+    lease = set_lock(1, make_range(Range::EXCLUSIVE)).value().mutation().lease();
+  }
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return count_lease_cells() < kLockCount; }, 2 * kLockLease));
+  EXPECT_GT(count_lease_cells(), kLockCount - ServiceOptions().max_locks_per_expiry);
+
+  replicas_[0].fail_over();
+  EXPECT_TRUE(set_lock(2, make_range(Range::SHARED)));
+  EXPECT_TRUE(write_under_lease(lease).has_error(Error::kLockLost));
+  // The next lease does not inherit the remaining cells.
+  EXPECT_GT(set_lock(1, make_range(Range::SHARED, 0, 0)).value().mutation().lease(), lease);
+  EXPECT_EQ(count_lease_cells(), 2);
+  EXPECT_TRUE(set_lock(2, make_range(Range::EXCLUSIVE, 1, 1)));
 }
 
 TEST_F(FileLockTest, WaitingTestReturnsAtTheRelease) {

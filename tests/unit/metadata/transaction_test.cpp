@@ -162,6 +162,53 @@ TEST_F(TransactionTest, DirectoryCannotMoveBelowItself) {
   EXPECT_EQ(count_transaction_records(), 0);
 }
 
+TEST_F(TransactionTest, KnownCycleIsRefusedWithoutAnIntent) {
+  const ObjectId child = create(make_mkdir(a_, "child", 2));
+  ASSERT_TRUE(send(make_rename(kRootId, "a", child, "x")).has_error(Error::kInvalidArgument));
+  delivered_requests_.clear();
+
+  const proto::Request move = make_rename(kRootId, "a", child, "x");
+  EXPECT_TRUE(send(move).has_error(Error::kInvalidArgument));
+  EXPECT_FALSE(std::ranges::any_of(delivered_requests_, &proto::Request::has_prepare));
+
+  // The cached route is now outdated, and the refusal is a stored reply.
+  ASSERT_TRUE(send(make_rename(a_, "child", b_, "child")));
+  EXPECT_TRUE(send(move).has_error(Error::kInvalidArgument));
+  EXPECT_TRUE(send(make_rename(kRootId, "a", child, "x")));
+}
+
+TEST_F(TransactionTest, KnownCycleIsNotRevealedWithoutSearchPermission) {
+  const ObjectId child = create(make_mkdir(a_, "child", 2));
+  ASSERT_TRUE(send(make_chmod(child, 0700)));
+  ASSERT_TRUE(send(make_rename(kRootId, "a", child, "x")).has_error(Error::kInvalidArgument));
+  caller_.set_uid(1000);
+  EXPECT_TRUE(send(make_rename(kRootId, "a", child, "x")).has_error(Error::kAccessDenied));
+}
+
+// The parameter tells whether each rename needs a second intent, on the link of its file.
+class RenamesOntoOneNameTest : public TransactionTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RenamesOntoOneNameTest, WorkGrowsLinearly) {
+  constexpr int kWriterCount = 300;
+  for (int index = 0; index < kWriterCount; ++index) {
+    const std::string name = std::to_string(index);
+    create(make_create(GetParam() ? c_ : a_, name));
+    if (GetParam()) ASSERT_TRUE(send(make_rename(c_, name, a_, name)));
+  }
+  delivered_requests_.clear();
+  std::vector<const Call*> renames;
+  renames.reserve(kWriterCount);
+  for (int index = 0; index < kWriterCount; ++index) {
+    renames.push_back(&start(make_rename(a_, std::to_string(index), b_, "target")));
+  }
+  for (const Call* rename : renames) ASSERT_TRUE(wait_for(*rename));
+  EXPECT_LT(get_counter("lock_waiters_examined"), 10 * kWriterCount);
+  EXPECT_LT(std::ranges::count_if(delivered_requests_, &proto::Request::has_prepare),
+            10 * kWriterCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RenamesOntoOneNameTest, testing::Bool());
+
 TEST_F(TransactionTest, RingOfConcurrentMovesLeavesExactlyOneRefused) {
   constexpr int kRingSize = 12;
   std::vector<ObjectId> inner_directories;
@@ -227,6 +274,26 @@ TEST_F(TransactionTest, ConcurrentMovesShareTheReadsOfTheirAncestors) {
   }
   for (const Call* move : moves) EXPECT_TRUE(wait_for(*move));
   EXPECT_LT(get_counter("parent_link_reads"), kDepth * kMoveCount / 10);
+}
+
+TEST_F(TransactionTest, MovesAboveTheLimitQueueForAtMostASecond) {
+  const std::size_t move_limit = ServiceOptions().max_directory_moves;
+  for (std::size_t index = 0; index < move_limit; ++index) {
+    create(make_mkdir(a_, std::to_string(index), 1));
+  }
+  create(make_mkdir(a_, "last", 1));
+  is_held_ = [](const proto::Request& request) { return request.group() == 2; };
+  for (std::size_t index = 0; index < move_limit; ++index) {
+    start(make_rename(a_, std::to_string(index), b_, std::to_string(index)));
+  }
+  const Call& directory_move = start(make_rename(a_, "last", c_, "last"));
+  const Call& file_move = start(make_rename(a_, "source", c_, "file"));
+
+  run_for(milliseconds(100));
+  EXPECT_TRUE(file_move && *file_move);
+  EXPECT_FALSE(directory_move);
+  run_for(milliseconds(1000));
+  EXPECT_TRUE(directory_move && *directory_move);
 }
 
 TEST_F(TransactionTest, ListingIsNotStarvedByAStreamOfRenames) {
