@@ -40,3 +40,7 @@ One command erased every lock of an expired lease, which stopped the event loop 
 A lock cell does not record its lease. The client therefore cannot start a new lease until the old cells are gone; its request is
 repeated until then. The lease's record keeps the last erased column, so a new leader continues, and no batch scans the tombstones
 of the earlier ones.
+
+With 200,000 locks in one partition of an idle 4-core machine, the longest stall of other clients fell from 2,091 ms to 28 ms, and
+leader changes from 53 to 1 (one run each). An orderly exit had the same kind of fault: `release_all_locks` started all unlocks at
+once and did not finish in 30 s. It now sends 256 at a time to each partition.

@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "client/run_concurrently.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -16,6 +17,7 @@ namespace tetherfs::client {
 namespace {
 
 constexpr int kRenewalsPerLease = 5;
+constexpr int kUnlockBatchSize = 256;
 constexpr std::chrono::milliseconds kResendDelay{100};
 
 bool is_valid(const LockRange& range) {
@@ -99,15 +101,18 @@ Task<Result<std::optional<LockRange>>> LockManager::test_lock(Call call, ObjectI
 }
 
 Task<Result<void>> LockManager::release_all_locks(Call call) {
-  std::vector<Task<Result<void>>> unlocks;
+  std::vector<Task<Result<void>>> partition_releases;
   for (const auto& [partition, files] : partitions_) {
+    std::vector<Task<Result<void>>> unlocks;
     for (const auto& [id, file] : files) {
       for (const LockOwner owner : file.get_owners())
         unlocks.push_back(submit_change(call, id, owner, {}));
     }
+    partition_releases.push_back(
+        run_concurrently(session_.get_loop(), std::move(unlocks), kUnlockBatchSize));
   }
   for (const Result<void>& status :
-       co_await runtime::when_all(session_.get_loop(), std::move(unlocks))) {
+       co_await runtime::when_all(session_.get_loop(), std::move(partition_releases))) {
     if (!status) co_return status;
   }
   co_return {};

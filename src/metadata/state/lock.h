@@ -51,7 +51,9 @@ class LockIndex {
  public:
   using Position = std::multimap<Lock, Value>::iterator;
 
-  Position insert(Lock lock, Value value) { return values_.emplace(std::move(lock), value); }
+  Position insert(Lock lock, Value value) {
+    return values_.emplace(std::move(lock), std::move(value));
+  }
   // Returns a value of `lock`. Inserts an empty one if it has none.
   Position find_or_insert(const Lock& lock) {
     const auto position = values_.find(lock);
