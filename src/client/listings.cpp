@@ -69,6 +69,7 @@ class SnapshotReader final : public DirectoryReader {
 
   // A forward seek keeps the fetched pages, because the servers may no longer have their version.
   void seek_after(std::uint64_t cookie) override {
+    min_cookie_ = cookie + 1;
     if (cookie < std::exchange(last_returned_cookie_, cookie)) discard_fetched_pages();
   }
 
@@ -80,9 +81,8 @@ class SnapshotReader final : public DirectoryReader {
       discard_fetched_pages();
       return std::nullopt;
     }
-    std::erase_if(page->entries, [this](const DirectoryEntry& entry) {
-      return entry.cookie <= last_returned_cookie_;
-    });
+    std::erase_if(page->entries,
+                  [this](const DirectoryEntry& entry) { return entry.cookie < min_cookie_; });
     if (page->entries.empty()) return page->is_last ? page : std::nullopt;
     last_returned_cookie_ = page->entries.back().cookie;
     return page;
@@ -131,6 +131,7 @@ class SnapshotReader final : public DirectoryReader {
   const Context context_;
   proto::ReadDirectoryRequest next_request_;
   std::uint64_t last_returned_cookie_ = next_request_.after_cookie();
+  std::uint64_t min_cookie_ = 0;  // A seek has skipped the entries below it.
   bool is_fetching_ = false;
   bool has_fetched_all_ = false;
   PageQueue pages_;
