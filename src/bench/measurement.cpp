@@ -26,7 +26,7 @@ Measurement::Measurement(ClientPool& pool, ClusterMeter* meter, const Schedule& 
                          BenchmarkResult& result)
     : pool_(pool), meter_(meter), schedule_(schedule), result_(result) {
   if (meter_ != nullptr) initial_usage_ = sample_usage();
-  start_time_ = std::chrono::steady_clock::now();
+  start_time_ = runtime::BootClock::now();
 }
 
 void Measurement::run_on_schedule(const WorkloadClients& clients) {
@@ -90,7 +90,7 @@ std::uint64_t Measurement::get_operation_count(std::string_view name) const {
 }
 
 runtime::Duration Measurement::get_elapsed() const {
-  return std::chrono::steady_clock::now() - start_time_;
+  return runtime::BootClock::now() - start_time_;
 }
 
 }  // namespace tetherfs::bench

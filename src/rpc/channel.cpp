@@ -56,7 +56,9 @@ bool Channel::connect() {
   if (now < reconnect_time_) return false;
   connection_ = pool_.network_.connect(server_.address, endpoint_.shard);
   connection_->start(*this);
-  send_envelope(*connection_, make_hello(pool_.identity_, endpoint_.server));
+  proto::Envelope hello = make_hello(pool_.identity_, endpoint_.server);
+  hello.mutable_hello()->set_accepts_notifications(pool_.notification_handler_ != nullptr);
+  send_envelope(*connection_, hello);
   monitor_.start(now);
   return true;
 }
@@ -99,6 +101,10 @@ bool Channel::send_peer_batch(std::string_view payload) {
   // Without pings, a connection that was cut off would wait for TCP's growing retransmit timeout.
   monitor_.start(loop_.get_monotonic_time());
   return true;
+}
+
+void Channel::watch_connection() {
+  if (connection_) monitor_.start(loop_.get_monotonic_time());
 }
 
 std::size_t Channel::get_queued_bytes() const {
@@ -151,8 +157,9 @@ void Channel::on_frame(std::string_view frame) {
     return complete_handshake(envelope.hello_reply());
   }
   // A second hello_reply is a duplicated frame.
-  const bool is_expected =
-      envelope.has_response() || envelope.has_pong() || envelope.has_hello_reply();
+  const bool is_expected = envelope.has_response() || envelope.has_pong() ||
+                           envelope.has_hello_reply() ||
+                           (envelope.has_notification() && pool_.notification_handler_);
   if (!is_parsed || !is_established_ || !is_expected) {
     spdlog::warn("closing the connection to server {}: malformed message",
                  to_underlying(endpoint_.server));
@@ -163,6 +170,8 @@ void Channel::on_frame(std::string_view frame) {
     if (entry != calls_.end()) finish_call(*entry->second, std::move(*envelope.mutable_response()));
   }
   if (calls_.empty()) monitor_.stop();
+  if (envelope.has_notification())
+    pool_.notification_handler_(endpoint_.server, envelope.notification());
 }
 
 void Channel::complete_handshake(const proto::HelloReply& reply) {

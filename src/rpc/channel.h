@@ -26,6 +26,7 @@ class Channel final : private runtime::ConnectionHandler {
   Task<Result<proto::Response>> call(proto::Request& request, runtime::MonotonicTime deadline);
   bool send_peer_batch(std::string_view payload);
   [[nodiscard]] std::size_t get_queued_bytes() const;
+  void watch_connection();
   void fail_all_calls();
 
  private:

@@ -69,6 +69,11 @@ bool ConnectionPool::send_peer_batch(Endpoint endpoint, std::string_view payload
   return channel != nullptr && channel->send_peer_batch(payload);
 }
 
+void ConnectionPool::watch_connection(Endpoint endpoint) {
+  const auto entry = channels_.find(endpoint);
+  if (entry != channels_.end()) entry->second->watch_connection();
+}
+
 std::size_t ConnectionPool::get_queued_bytes(Endpoint endpoint) const {
   const auto entry = channels_.find(endpoint);
   return entry != channels_.end() ? entry->second->get_queued_bytes() : 0;

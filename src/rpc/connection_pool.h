@@ -49,6 +49,7 @@ class Channel;
 class ConnectionPool {
  public:
   using EndpointHandler = absl::AnyInvocable<void(Endpoint)>;
+  using NotificationHandler = absl::AnyInvocable<void(ServerId, std::string_view payload)>;
 
   // `loop` and `network` must outlive the pool.
   ConnectionPool(runtime::EventLoop& loop, runtime::Network& network, Identity identity,
@@ -89,6 +90,10 @@ class ConnectionPool {
   // not passed or the queue is full. Otherwise it may still be lost, duplicated or reordered.
   bool send_peer_batch(Endpoint endpoint, std::string_view payload);
 
+  // Pings `endpoint` until a frame arrives from it, and closes the connection if none does. Does
+  // nothing without a connection.
+  void watch_connection(Endpoint endpoint);
+
   // Returns the bytes for `endpoint` that the kernel has not accepted yet.
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint endpoint) const;
 
@@ -97,6 +102,11 @@ class ConnectionPool {
   void set_connect_handler(EndpointHandler handler);
   // `handler` runs after a connection, or an attempt to connect, has ended. Frames may be lost.
   void set_close_handler(EndpointHandler handler);
+  // Connections that open after this call accept notifications. `payload` is valid until `handler`
+  // returns. It may start calls, but must neither destroy the pool nor change its servers.
+  void set_notification_handler(NotificationHandler handler) {
+    notification_handler_ = std::move(handler);
+  }
 
  private:
   friend class Channel;
@@ -119,6 +129,7 @@ class ConnectionPool {
   PoolOptions options_;
   EndpointHandler connect_handler_;
   EndpointHandler close_handler_;
+  NotificationHandler notification_handler_;
   std::map<ServerId, Server> servers_;  // Channels refer to the elements.
   absl::btree_map<Endpoint, std::unique_ptr<Channel>> channels_;
 };

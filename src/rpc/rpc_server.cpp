@@ -21,8 +21,14 @@ RpcServer::RpcServer(runtime::EventLoop& loop, runtime::Network& network, Server
 RpcServer::~RpcServer() { network_.set_accept_handler(nullptr); }
 
 void RpcServer::accept_connection(std::unique_ptr<runtime::Connection> connection) {
-  const std::uint64_t id = ++last_session_id_;
+  const std::uint64_t id =
+      to_underlying(make_connection_id(identity_.endpoint.shard, ++last_session_id_));
   sessions_.emplace(id, std::make_shared<Session>(*this, id, std::move(connection)));
+}
+
+void RpcServer::send_notification(ConnectionId connection, std::string payload) {
+  const auto session = sessions_.find(to_underlying(connection));
+  if (session != sessions_.end()) session->second->send_notification(std::move(payload));
 }
 
 bool RpcServer::charge_time_slice(std::uint64_t session_id, runtime::Duration duration) {

@@ -13,6 +13,7 @@
 #include "base/limits.h"
 #include "protocol/rpc.pb.h"
 #include "rpc/endpoint.h"
+#include "rpc/notification.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 #include "runtime/task_scope.h"
@@ -81,6 +82,9 @@ class RpcServer {
   RpcServer(const RpcServer&) = delete;
   RpcServer& operator=(const RpcServer&) = delete;
   ~RpcServer();
+
+  // As in NotificationSender, but only on this shard and for its connections.
+  void send_notification(ConnectionId connection, std::string payload);
 
   [[nodiscard]] std::size_t get_connection_count() const { return sessions_.size(); }
   [[nodiscard]] std::size_t get_active_request_count() const { return requests_.get_task_count(); }

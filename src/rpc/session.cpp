@@ -89,6 +89,14 @@ void Session::end_turn_wait() {
   update_backpressure();
 }
 
+void Session::send_notification(std::string payload) {
+  if (connection_->get_queued_bytes() > server_.options_.max_queued_bytes_while_paused) return;
+  proto::Envelope envelope;
+  envelope.set_notification(std::move(payload));
+  send_envelope(*connection_, envelope);
+  update_backpressure();
+}
+
 void Session::close() {
   server_.buffer_bytes_ -= std::exchange(buffer_bytes_, 0);
   connection_.reset();
@@ -145,6 +153,7 @@ void Session::answer_hello(const proto::Hello& hello) {
   if (hello.sender_server() != 0) {
     sender_ = Endpoint{ServerId{hello.sender_server()}, hello.sender_shard()};
   }
+  accepts_notifications_ = !sender_ && hello.accepts_notifications();
 }
 
 // A call id is executed at most once. Otherwise an error such as kNotLeader, from one copy of a
@@ -161,6 +170,7 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   if (is_peer_removed() && !request.has_get_cluster_map()) {
     return send_error(call_id, Error::kNotLeader);
   }
+  request.set_connection_id(accepts_notifications_ ? id_ : 0);
   if (peer_.squashes_root) squash_root(request);
   const bool is_bulk = request.has_scan() || protocol::is_bulk_query(request.query());
   const std::size_t charged_bytes = std::max(frame_bytes, is_bulk ? kBulkQueryBytes : 0);

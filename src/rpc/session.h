@@ -23,6 +23,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   // Updates the server's sum, and returns the bytes that a client's connection holds.
   std::size_t measure_buffers();
   void end_turn_wait();
+  void send_notification(std::string payload);
   // May destroy this object.
   void close();
 
@@ -57,6 +58,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   runtime::Principal peer_;
   State state_ = State::kAwaitingHello;
   std::optional<Endpoint> sender_;  // Empty for a client.
+  bool accepts_notifications_ = false;
   runtime::Timer handshake_timer_;
   runtime::Timer pause_timer_;  // Pending while receipt is paused.
 

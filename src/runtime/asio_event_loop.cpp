@@ -87,7 +87,7 @@ void AsioEventLoop::post(Callback callback) {
   asio::post(reactor_->io_context, std::move(callback));
 }
 
-MonotonicTime AsioEventLoop::get_monotonic_time() const { return std::chrono::steady_clock::now(); }
+MonotonicTime AsioEventLoop::get_monotonic_time() const { return BootClock::now(); }
 
 Timestamp AsioEventLoop::get_wall_time() const { return std::chrono::system_clock::now(); }
 
@@ -136,7 +136,8 @@ void AsioEventLoop::cancel_timer(TimerId id) { timers_.cancel(id); }
 void AsioEventLoop::arm_alarm(MonotonicTime expiry) {
   if (expiry >= alarm_expiry_ || is_stopped_) return;
   alarm_expiry_ = expiry;
-  reactor_->alarm.expires_at(expiry);
+  const MonotonicTime now = get_monotonic_time();
+  reactor_->alarm.expires_after(std::max(expiry, now) - now);
   reactor_->alarm.async_wait([this](std::error_code error) {
     if (!error) run_expired_timers();
   });

@@ -5,13 +5,14 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include "runtime/boot_clock.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::runtime {
 
 using Callback = absl::AnyInvocable<void()>;
 using Duration = std::chrono::nanoseconds;
-using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+using MonotonicTime = BootClock::time_point;
 
 inline constexpr MonotonicTime kNoDeadline = MonotonicTime::max();
 
@@ -33,6 +34,7 @@ class Executor {
 // these, so the simulator can replay it exactly. Only post is thread-safe.
 class EventLoop : public Executor {
  public:
+  // Also advances while the process is stopped or the machine is suspended.
   [[nodiscard]] virtual MonotonicTime get_monotonic_time() const = 0;
   // May be wrong and may jump in either direction.
   [[nodiscard]] virtual Timestamp get_wall_time() const = 0;

@@ -33,13 +33,9 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       feature_version_(options.feature_version) {
   validate_feature_version(cluster_map, feature_version_);
   disk_state_.begin_boot(log_);
-  const SharedServices shared{log_,
-                              store_writer_,
-                              *chunk_disk_,
-                              snapshot_limiters_,
-                              disk_state_,
-                              executors_,
-                              std::bind_front(&Server::adopt_cluster_map, this)};
+  const SharedServices shared{
+      log_,        store_writer_, *chunk_disk_, snapshot_limiters_,
+      disk_state_, executors_,    *this,        std::bind_front(&Server::adopt_cluster_map, this)};
   const auto shared_map = std::make_shared<const proto::ClusterMap>(cluster_map);
   const auto shard_count = static_cast<std::uint32_t>(runtime_.shards.size());
   for (ShardIndex shard = 0; shard < shard_count; ++shard) {
@@ -71,6 +67,13 @@ storage::RowStore& Server::get_store(GroupId group) const {
 
 proto::ShardStatus Server::get_shard_status(ShardIndex shard) const {
   return shards_.at(shard)->get_status();
+}
+
+void Server::send_notification(rpc::ConnectionId connection, std::string payload) {
+  const ShardIndex shard = rpc::get_connection_shard(connection);
+  runtime_.shards.at(shard).loop.post([=, this, payload = std::move(payload)]() mutable {
+    shards_[shard]->get_rpc_server().send_notification(connection, std::move(payload));
+  });
 }
 
 // No shard acts on a map before it is durable, so a restart never brings back a deleted replica.

@@ -12,6 +12,7 @@
 #include "protocol/cluster.pb.h"
 #include "protocol/space.pb.h"
 #include "replication/transfer_limiter.h"
+#include "rpc/notification.h"
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
@@ -59,7 +60,7 @@ struct ServerRuntime {
 
 // A whole server. It serves as soon as its event loops run. Construct and destroy it while none of
 // them runs; callbacks that are pending at its destruction must never run.
-class Server {
+class Server final : private rpc::NotificationSender {
  public:
   // `cluster_map` is the one in kClusterMapFileName, which the server replaces by each newer one.
   // Recovers the replicas that it places on server `id`, and deletes any others. An empty disk and
@@ -69,7 +70,7 @@ class Server {
          const ServerOptions& options);
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
-  ~Server();
+  ~Server() override;
 
   // The inspection methods read every shard, so no event loop may run concurrently with them.
 
@@ -84,6 +85,7 @@ class Server {
   [[nodiscard]] proto::ShardStatus get_shard_status(ShardIndex shard) const;
 
  private:
+  void send_notification(rpc::ConnectionId connection, std::string payload) override;
   void adopt_cluster_map(std::shared_ptr<const proto::ClusterMap> cluster_map);
 
   ServerRuntime runtime_;

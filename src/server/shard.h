@@ -36,6 +36,7 @@ struct SharedServices {
   replication::SnapshotLimiters& snapshot_limiters;
   DiskStateFile& disk_state;
   const DiskExecutors& executors;
+  rpc::NotificationSender& notification_sender;
   // Stores a map that a shard has learned and passes it to every shard, if it is the newest.
   std::function<void(rpc::SharedClusterMap)> adopt_cluster_map;
 };
@@ -57,6 +58,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   // `cluster_map` is durable, and newer than that of the previous call.
   void set_cluster_map(rpc::SharedClusterMap cluster_map);
 
+  [[nodiscard]] rpc::RpcServer& get_rpc_server() { return rpc_server_; }
   [[nodiscard]] proto::ShardStatus get_status() const;
   [[nodiscard]] storage::GroupStore& get_store(GroupId group);
 

@@ -46,6 +46,30 @@ TEST_F(ConnectionPoolTest, IdleConnectionStaysOpenWithoutPings) {
   EXPECT_EQ(close_count, 0);
 }
 
+TEST_F(ConnectionPoolTest, NotificationReachesOnlyTheConnectionThatItNames) {
+  std::vector<std::pair<ServerId, std::string>> notifications;
+  pool->set_notification_handler([&](ServerId server, std::string_view payload) {
+    notifications.emplace_back(server, payload);
+  });
+  ASSERT_THAT(call_once(), succeeds());
+  simulation.get_network().reset_connections(get_address(1));
+  simulation.run_for(1s);
+  ASSERT_THAT(call_once(), succeeds());
+  RpcServer& server = servers.at(1).shards.front();
+  server.send_notification(ConnectionId{handler.requests.at(0).connection_id()}, "closed");
+  server.send_notification(ConnectionId{handler.requests.at(1).connection_id()}, "open");
+  simulation.run_for(1s);
+  EXPECT_THAT(notifications, ElementsAre(Pair(ServerId{1}, "open")));
+}
+
+TEST_F(ConnectionPoolTest, SenderThatAcceptsNoNotificationsHasNoConnectionId) {
+  proto::Request request;
+  request.set_connection_id(1);
+  start_call(request);
+  wait_for_calls();
+  EXPECT_EQ(handler.requests.at(0).connection_id(), 0);
+}
+
 TEST_F(ConnectionPoolTest, ServerThatIsDownOrUnknownIsUnavailable) {
   servers.clear();
   EXPECT_THAT(call_once(), fails_with(Error::kUnavailable));
