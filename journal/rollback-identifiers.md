@@ -53,6 +53,8 @@ entries and reports `has_diverged`, and the control group rebuilds it as it does
 
 ## Remaining limits
 
+- If the clock of a lost leader was ahead, the new history starts below the lost serials, and meets them if it issues enough before
+  its next skip.
 - A server id from a lost map is issued again if no running server has that map. Ids are small numbers that operators type and
   that index tables, so they do not skip.
 - A snapshot that also restores the memory of a leader continues its term, and repeats its serials.

@@ -17,8 +17,12 @@ bool Node::follow(ServerId leader) {
 
 // The leader's entry at `index` has `term`. Returns has_diverged.
 bool Node::detect_divergence(LogIndex index, Term term) {
-  has_diverged_ |=
-      index <= commit_index_ && index >= log_.get_base_index() && !log_.contains(index, term);
+  const LogIndex base_index = log_.get_base_index();
+  if (index < base_index) {
+    has_diverged_ |= term > log_.get_term(base_index);
+  } else if (index <= commit_index_) {
+    has_diverged_ |= term != log_.get_term(index);
+  }
   return has_diverged_;
 }
 

@@ -49,6 +49,18 @@ TEST_F(NodeTest, IdleGroupNeedsNoTicks) {
   }
 }
 
+TEST_F(NodeTest, LaterTermWithinTheCompactedPrefixShowsDivergence) {
+  propose_commands(kA, 10);
+  group->run_ticks(3);
+  group->compact_log(kB);
+  proto::RaftMessage message;
+  message.set_term(9);
+  message.mutable_append_request()->set_previous_index(2);
+  message.mutable_append_request()->set_previous_term(9);
+  get_node(kB).receive(kC, message);
+  EXPECT_TRUE(get_node(kB).has_diverged());
+}
+
 TEST_F(NodeTest, PreVoteOfOneFollowerDoesNotDisturbTheLeader) {
   group->set_isolated(kB, true);
   get_node(kB).suspect_peer(kA);

@@ -112,6 +112,10 @@ TEST_F(UndetectedRollbackTest, LeaseNumberIsNotReused) {
 
 // A partition may have fenced the lost chunk, and then refuses every lower id.
 TEST_F(UndetectedRollbackTest, ChunkIdsContinueInALaterTerm) {
+  for (int election_count = 0; election_count < 5; ++election_count) {
+    for (const std::uint32_t server : {1, 2}) cluster_.restart_server(server);
+    run_for(2s);
+  }
   const proto::ChunkId lost_chunk = write_chunk();
   roll_back();
   EXPECT_GT(write_chunk().term(), lost_chunk.term());
