@@ -27,6 +27,11 @@ class KernelHandle {
     return FileDescriptor(open_by_handle_at(root.get(), get_header(), O_RDONLY | O_CLOEXEC));
   }
 
+  // Keeps the generation, which follows the node id in a FUSE handle.
+  void copy_node_id(KernelHandle other) {
+    std::copy_n(other.get_header()->f_handle, sizeof(std::uint64_t), get_header()->f_handle);
+  }
+
  private:
   file_handle* get_header() { return reinterpret_cast<file_handle*>(storage_.data()); }
 
@@ -75,8 +80,9 @@ TEST_F(MountHandleTest, IsStaleOnAnotherFileSystem) {
   const TestMount other_mount(other_cluster, "other");
   write_text_file(a / "f", "first");
   write_text_file(other_mount.get_path() / "f", "second");
-  ASSERT_EQ(get_stat(a / "f").st_ino, get_stat(other_mount.get_path() / "f").st_ino);
-  EXPECT_EQ(read_content(KernelHandle(a / "f").open_on(other_mount.get_path())), kStaleContent);
+  KernelHandle handle(a / "f");
+  handle.copy_node_id(KernelHandle(other_mount.get_path() / "f"));
+  EXPECT_EQ(read_content(handle.open_on(other_mount.get_path())), kStaleContent);
 }
 
 TEST_F(MountHandleTest, NoIdentityRepeatsAfterAllServersCrash) {
