@@ -18,7 +18,7 @@
 namespace tetherfs::client {
 namespace {
 
-class ClusterClient final : public Client {
+class ClusterClient final : public ExtendedClient {
  public:
   ClusterClient(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
                 const ClientOptions& options)
@@ -86,20 +86,32 @@ class ClusterClient final : public Client {
         client::create_link(session_, call, object, directory, std::move(name)));
   }
   Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) override {
-    return client::remove_entry(session_, start_call(context), directory, std::move(name),
+    return client::remove_entry(session_, start_call(context), {directory, std::move(name)},
                                 /*is_directory=*/false);
   }
   Task<Result<void>> remove_directory(Context context, ObjectId directory,
                                       std::string name) override {
-    return client::remove_entry(session_, start_call(context), directory, std::move(name),
+    return remove_directory_entry(std::move(context), {directory, std::move(name)});
+  }
+  Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) override {
+    return client::remove_entry(session_, start_call(context), std::move(entry),
                                 /*is_directory=*/true);
   }
   Task<Result<void>> rename(Context context, ObjectId source_directory, std::string source_name,
                             ObjectId target_directory, std::string target_name,
                             RenameMode mode) override {
-    return flush_and_rename(session_, files_, start_call(context),
-                            {.directory = source_directory, .name = std::move(source_name)},
-                            {.directory = target_directory, .name = std::move(target_name)}, mode);
+    return rename_entry(std::move(context), {source_directory, std::move(source_name)},
+                        {target_directory, std::move(target_name)}, mode);
+  }
+  Task<Result<void>> rename_entry(Context context, EntryOperand source, EntryOperand target,
+                                  RenameMode mode) override {
+    return flush_and_rename(session_, files_, start_call(context), {std::move(source)},
+                            {std::move(target)}, mode);
+  }
+  Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) override {
+    const Call call = start_call(context);
+    co_return co_await files_.mutate(call, object,
+                                     client::clear_privilege_bits(session_, call, object));
   }
   Task<Result<Attributes>> get_attributes(Context context, ObjectId object, Via via) override {
     return merge_attributes(client::get_attributes(session_, start_call(context), object, via));
@@ -232,8 +244,9 @@ class ClusterClient final : public Client {
 
 }  // namespace
 
-std::unique_ptr<Client> create_client(runtime::EventLoop& loop, runtime::Network& network,
-                                      const ClientConfig& config, const ClientOptions& options) {
+std::unique_ptr<ExtendedClient> create_client(runtime::EventLoop& loop, runtime::Network& network,
+                                              const ClientConfig& config,
+                                              const ClientOptions& options) {
   return std::make_unique<ClusterClient>(loop, network, config, options);
 }
 

@@ -110,15 +110,16 @@ Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId objec
   co_return co_await mutate_object(session, call, directory, std::move(mutation));
 }
 
-Task<Result<void>> remove_entry(Session& session, Call call, ObjectId directory, std::string name,
+Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry,
                                 bool is_directory) {
-  if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
+  if (entry.name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
   proto::Mutation mutation;
   proto::RemoveRequest& request = *mutation.mutable_remove();
-  request.set_directory(to_underlying(directory));
-  request.set_name(std::move(name));
+  request.set_directory(to_underlying(entry.directory));
+  request.set_name(std::move(entry.name));
   request.set_is_directory(is_directory);
-  co_return co_await mutate_directory(session, call, directory, std::move(mutation));
+  request.set_required_object(to_underlying(entry.required_object.value_or(ObjectId{})));
+  co_return co_await mutate_directory(session, call, entry.directory, std::move(mutation));
 }
 
 Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, RenamedEntry target,
@@ -135,7 +136,17 @@ Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, Rena
   request.set_mode(to_underlying(mode));
   if (source.expected_object) request.set_expected_source(to_underlying(*source.expected_object));
   if (target.expected_object) request.set_expected_target(to_underlying(*target.expected_object));
+  request.set_required_target(to_underlying(target.required_object.value_or(ObjectId{})));
   co_return co_await mutate_directory(session, call, source.directory, std::move(mutation));
+}
+
+Task<Result<Attributes>> clear_privilege_bits(Session& session, Call call, ObjectId object) {
+  proto::Mutation mutation;
+  proto::SetAttributesRequest& request = *mutation.mutable_set_attributes();
+  request.set_object(to_underlying(object));
+  request.set_via_descriptor(true);
+  request.set_clears_privilege_bits(true);
+  co_return co_await mutate_object(session, call, object, std::move(mutation));
 }
 
 Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,

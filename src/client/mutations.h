@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "client/extended_client.h"
 #include "client/session.h"
 
 // Implement the methods of Client that have the same names. Oversized input is refused without a
@@ -21,16 +22,14 @@ Task<Result<Attributes>> create_special_file(Session& session, Call call, Object
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
                                      ObjectId directory, std::string name);
 // Implements unlink and remove_directory.
-Task<Result<void>> remove_entry(Session& session, Call call, ObjectId directory, std::string name,
-                                bool is_directory);
-struct RenamedEntry {
-  ObjectId directory{};
-  std::string name;
+Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry, bool is_directory);
+struct RenamedEntry : EntryOperand {
   // The rename fails with Error::kWouldBlock if the entry exists and names another object.
-  std::optional<ObjectId> expected_object;
+  std::optional<ObjectId> expected_object{};
 };
 Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, RenamedEntry target,
                           RenameMode mode);
+Task<Result<Attributes>> clear_privilege_bits(Session& session, Call call, ObjectId object);
 // A truncation requires `lease`, as in WriteRequest.
 Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,
                                         AttributeChanges changes, Via via, std::uint64_t lease);

@@ -74,17 +74,18 @@ Task<Result<void>> flush_directory(Session& session, FileTable& files, const Cal
   co_return co_await find_lost_write(session, call, directory, lost_writes);
 }
 
-// Sets `moved.expected_object` to the object that was flushed. Succeeds if the entry cannot be
-// looked up, so that the rename finds the error.
+// Sets `moved.expected_object` to the object that was flushed.
 Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& call,
                                RenamedEntry& moved) {
   moved.expected_object.reset();
   if (files.get_unflushed_files().empty()) co_return {};
   const auto entry = co_await lookup_entry(session, call, moved.directory, moved.name);
-  if (entry.has_error(Error::kUnavailable)) co_return entry.error();
   // No object has the id 0, so the rename expects that the entry is still absent.
-  if (entry.has_error(Error::kNotFound)) moved.expected_object = ObjectId{};
-  if (!entry) co_return {};
+  if (entry.has_error(Error::kNotFound)) {
+    moved.expected_object = ObjectId{};
+    co_return {};
+  }
+  if (!entry) co_return entry.error();
   moved.expected_object = entry->id;
   if (entry->type != ObjectType::kDirectory) {
     co_return co_await files.flush_for_publication(call, entry->id);
@@ -103,7 +104,7 @@ Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call cal
     }
     if (!status) co_return status;
     status = co_await rename(session, call, source, target, mode);
-    if (!status.has_error(Error::kWouldBlock)) co_return status;
+    if (!status.has_error(Error::kWouldBlock) || target.required_object) co_return status;
   }
 }
 

@@ -8,6 +8,7 @@
 #include "metadata/leader/leader.h"
 #include "metadata/operations/validation.h"
 #include "metadata/path_resolver.h"
+#include "protocol/features.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -16,6 +17,15 @@ void finish_response(ShardContext& shard, const Result<void>& status, proto::Res
   response.set_error(encode_status(status));
   if (!status) response.clear_body();
   response.set_time(std::max(response.time(), protocol::encode_time(shard.clock.get_time())));
+}
+
+// Replicas of an earlier release ignore these fields, so the others must not apply them either.
+void clear_mount_conditions(proto::Mutation& mutation) {
+  if (mutation.has_remove()) mutation.mutable_remove()->clear_required_object();
+  if (mutation.has_rename()) mutation.mutable_rename()->clear_required_target();
+  if (mutation.has_set_attributes()) {
+    mutation.mutable_set_attributes()->clear_clears_privilege_bits();
+  }
 }
 
 class PartitionReplica final : public Partition {
@@ -61,7 +71,13 @@ class PartitionReplica final : public Partition {
     const std::shared_ptr<Leader> leader = leader_;
     proto::Response response;
     auto status = leader ? validate_request(request, state_.partition) : Error::kNotLeader;
-    if (status) status = co_await leader->handle_request(request, response);
+    std::optional<proto::Request> downgraded;
+    if (request.has_mutation() &&
+        !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kMountConditions)) {
+      clear_mount_conditions(*downgraded.emplace(request).mutable_mutation());
+    }
+    const proto::Request& effective_request = downgraded ? *downgraded : request;
+    if (status) status = co_await leader->handle_request(effective_request, response);
     finish_response(shard_, status, response);
     co_return response;
   }

@@ -8,9 +8,28 @@
 namespace tetherfs::mount {
 namespace {
 
+// link(2) sends a GETATTR after it has looked up its source, and fails with ENOENT if the inode
+// then has no links, although a rename may only have replaced that name. stat(2) takes its values
+// from the reply even if the kernel discards that, so the inode can keep its link count.
+Attributes keep_inode_linked(const Upcall& upcall, fuse_ino_t node, Attributes orphan,
+                             bool has_descriptor) {
+  MountState& state = upcall.get_state();
+  if (has_descriptor || state.syscall_threads.contains(upcall.get_thread())) {
+    orphan.link_count = 1;
+    return orphan;
+  }
+  // The inode of an open file needs each new size.
+  const auto source = state.operands.find_link_source(upcall.get_thread(), orphan.id);
+  if (!state.descriptors.is_open(orphan.id) || (source && source->object.size == orphan.size)) {
+    fuse_lowlevel_notify_inval_inode(&state.session, node, /*off=*/-1, /*len=*/0);
+  }
+  return orphan;
+}
+
 // The kernel passes a descriptor when it needs only the size, for a read or a seek. Any other
 // GETATTR may be a stat, whose times must not change again when buffered writes commit.
-Task<Reply> get_attributes(Upcall upcall, ObjectId object, bool has_descriptor) {
+Task<Reply> get_attributes(Upcall upcall, fuse_ino_t node, bool has_descriptor) {
+  const ObjectId object = upcall.get_state().nodes.get_object(node);
   upcall.get_state().threads.record_get_attributes(upcall.get_thread());
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
   Client& client = upcall.get_client();
@@ -27,33 +46,33 @@ Task<Reply> get_attributes(Upcall upcall, ObjectId object, bool has_descriptor) 
     co_return *created;
   }
   if (!attributes) co_return attributes.error();
+  PermissionRefresher& permissions = upcall.get_state().permissions;
+  const struct stat values = to_stat(*attributes);
+  if (!permissions.record_reply(upcall.get_thread(), node, values)) {
+    co_await permissions.wait_for_refresh(upcall.get_thread(), node, values);
+  }
+  if (attributes->link_count == 0 && attributes->type != ObjectType::kDirectory) {
+    co_return keep_inode_linked(upcall, node, *attributes, has_descriptor);
+  }
   co_return *attributes;
 }
 
-// Before a write through the page cache or an fallocate, the kernel clears setuid and setgid with a
-// chmod in the writer's name, which servers refuse unless that is the owner. A chmod(2) by another
-// user never gets here, because the kernel refuses it.
-Task<Result<Attributes>> clear_privilege_bits(const Upcall& upcall, ObjectId object,
-                                              std::uint32_t mode) {
-  const Context root{.timeout = std::nullopt};
-  const auto current = co_await upcall.get_client().get_attributes(root, object, Via::kDescriptor);
-  if (!current || current->mode == mode) co_return current;
-  if ((current->mode ^ mode) != (current->mode & ~mode & (S_ISUID | S_ISGID)))
-    co_return Error::kNotPermitted;
-  co_return co_await upcall.get_client().set_attributes(root, object, {.mode = mode},
-                                                        Via::kDescriptor);
-}
-
-Task<Reply> set_attributes(Upcall upcall, ObjectId object, AttributeChanges changes,
+// With FUSE_HANDLE_KILLPRIV the kernel sends no mode to clear setuid and setgid, which would undo a
+// concurrent chmod. Servers clear them in the write, truncation or chown itself. A SETATTR without
+// fields remains: before a write to such a file, and for chown(path, -1, -1).
+Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges changes,
                            bool has_descriptor) {
+  const ObjectId object = upcall.get_state().nodes.get_object(node);
   // Via::kDescriptor would skip the write permission that truncate(2) requires.
   const Via via = changes.size && !has_descriptor ? Via::kHandle : Via::kDescriptor;
-  auto attributes =
-      co_await upcall.get_client().set_attributes(upcall.get_context(), object, changes, via);
-  if (attributes.has_error(Error::kNotPermitted) && changes.mode) {
-    attributes = co_await clear_privilege_bits(upcall, object, *changes.mode);
-  }
+  Task<Result<Attributes>> mutation =
+      changes == AttributeChanges{}
+          ? upcall.get_client().clear_privilege_bits(upcall.get_context(), object)
+          : upcall.get_client().set_attributes(upcall.get_context(), object, changes, via);
+  const auto attributes = co_await mutation;
   if (!attributes) co_return attributes.error();
+  upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), node,
+                                                       to_stat(*attributes));
   if (!changes.size) co_return *attributes;
   upcall.get_state().page_cache.record_truncation(*attributes);
   co_return TruncateReply{*attributes};
@@ -77,12 +96,12 @@ Task<Reply> get_file_system_statistics(Upcall upcall) {
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    Upcall::serve(request, get_attributes, get_object(request, node), file != nullptr);
+    Upcall::serve(request, get_attributes, node, file != nullptr);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields,
                           fuse_file_info* file) {
-    Upcall::serve(request, set_attributes, get_object(request, node),
-                  to_attribute_changes(*values, fields), file != nullptr);
+    Upcall::serve(request, set_attributes, node, to_attribute_changes(*values, fields),
+                  file != nullptr);
   };
   operations.statfs = [](fuse_req_t request, fuse_ino_t) {
     Upcall::serve(request, get_file_system_statistics);

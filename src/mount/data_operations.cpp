@@ -32,7 +32,10 @@ Task<Reply> read_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
   co_return DataReply{std::move(*data)};
 }
 
-Task<Reply> write_file(Upcall upcall, fuse_file_info file, std::uint64_t offset, std::string data) {
+Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
+                       std::string data) {
+  PermissionRefresher& permissions = upcall.get_state().permissions;
+  if (!file.writepage && permissions.is_refreshing(node)) co_await permissions.delay_write();
   const std::size_t byte_count = data.size();
   const auto status = co_await get_open_file(upcall, file.fh)
                           .write(get_write_context(upcall, file.fh), upcall.get_thread(), offset,
@@ -100,9 +103,9 @@ void add_data_operations(fuse_lowlevel_ops& operations) {
                        fuse_file_info* file) {
     Upcall::serve(request, read_file, *file, offset, size);
   };
-  operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, std::size_t size,
+  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, std::size_t size,
                         off_t offset, fuse_file_info* file) {
-    Upcall::serve(request, write_file, *file, offset, std::string(data, size));
+    Upcall::serve(request, write_file, node, *file, offset, std::string(data, size));
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     Upcall::serve(request, close_file, get_object(request, node), *file);

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <utility>
@@ -13,16 +14,16 @@
 namespace tetherfs::mount {
 namespace {
 
-// Bit 36 of the flags, whose upper half is the field flags2.
-constexpr std::uint32_t kDirectMmapFlag = 1U << 4;
+// The upper half of the flags is the field flags2.
+constexpr std::uint64_t kDirectMmapFlag = std::uint64_t{1} << 36;
 
 struct InitUpcall {
   fuse_in_header header;
   fuse_init_in arguments;
 };
 
-// True from negotiate_direct_mmap until libfuse sends its reply to INIT, on the same thread.
-thread_local bool is_init_reply_pending = false;
+// Not 0 from negotiate_direct_mmap until libfuse sends its reply to INIT, on the same thread.
+thread_local std::uint64_t added_init_flags = 0;
 
 ssize_t read_upcall(int device, void* buffer, std::size_t size, void* /*user_data*/) {
   return read(device, buffer, size);
@@ -30,10 +31,11 @@ ssize_t read_upcall(int device, void* buffer, std::size_t size, void* /*user_dat
 
 // `parts` are a header and, unless that has an error, the results.
 ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
-  if (std::exchange(is_init_reply_pending, false) && part_count == 2) {
+  if (const std::uint64_t flags = std::exchange(added_init_flags, 0);
+      flags != 0 && part_count == 2) {
     auto& results = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    results.flags |= FUSE_INIT_EXT;
-    results.flags2 |= kDirectMmapFlag;
+    results.flags |= static_cast<std::uint32_t>(flags);
+    results.flags2 |= flags >> 32;
   }
   return writev(device, parts, part_count);
 }
@@ -42,16 +44,14 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*
 
 bool negotiate_direct_mmap(fuse_session& session, const fuse_buf& upcall) {
   InitUpcall init{};
-  if (upcall.size < sizeof init) return false;
-  std::memcpy(&init, upcall.mem, sizeof init);
-  if (init.header.opcode != FUSE_INIT || (init.arguments.flags2 & kDirectMmapFlag) == 0) {
-    return false;
-  }
+  std::memcpy(&init, upcall.mem, std::min(sizeof init, upcall.size));
+  if (init.header.opcode != FUSE_INIT) return false;
   const fuse_custom_io io{.writev = write_reply, .read = read_upcall};
   check(fuse_session_custom_io(&session, &io, fuse_session_fd(&session)) == 0,
         "libfuse accepts custom I/O functions");
-  is_init_reply_pending = true;
-  return true;
+  added_init_flags = (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
+                     (FUSE_HANDLE_KILLPRIV | FUSE_INIT_EXT | kDirectMmapFlag);
+  return (added_init_flags & kDirectMmapFlag) != 0;
 }
 
 }  // namespace tetherfs::mount

@@ -28,10 +28,9 @@ class DirectoryLocations {
   void remove_node(fuse_ino_t node);
 
   [[nodiscard]] bool has_other_parent(fuse_ino_t node, fuse_ino_t parent) const;
-
- private:
   [[nodiscard]] std::optional<fuse_ino_t> find_node(const Entry& entry) const;
 
+ private:
   absl::flat_hash_map<fuse_ino_t, Entry> entries_;
   absl::flat_hash_map<Entry, fuse_ino_t> nodes_;  // The last one to get each entry.
 };

@@ -44,7 +44,9 @@ Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& r
 // The kernel counts an entry of READDIRPLUS as a lookup if it has a node id.
 void count_reference(const Upcall& /*upcall*/, const struct stat& /*entry*/) {}
 void count_reference(const Upcall& upcall, const fuse_entry_param& entry) {
-  if (entry.ino != 0) upcall.get_state().nodes.add_reference(entry.ino);
+  if (entry.ino == 0) return;
+  upcall.get_state().nodes.add_reference(entry.ino);
+  upcall.get_state().permissions.record_unordered_reply(entry.ino, entry.attr);
 }
 
 // Calls `add_entry`, which is fuse_add_direntry or fuse_add_direntry_plus, with `describe(entry)`

@@ -48,8 +48,11 @@ Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
   }
   const auto attributes = co_await upcall.get_client().lookup(
       upcall.get_context(), get_directory(upcall, entry), entry.name);
+  const bool needs_alias =
+      upcall.get_state().operands.record_lookup(upcall.get_thread(), entry, attributes);
   if (!attributes) co_return to_entry_error(attributes.error());
-  const fuse_ino_t node = choose_node(upcall, entry, attributes->id);
+  const fuse_ino_t node = needs_alias ? upcall.get_state().nodes.add_alias(attributes->id)
+                                      : choose_node(upcall, entry, attributes->id);
   if (attributes->type == ObjectType::kDirectory) {
     upcall.get_state().nodes.get_directories().set_entry(node, {entry.parent, entry.name});
   }
@@ -63,7 +66,9 @@ void add_lookup_operations(fuse_lowlevel_ops& operations) {
     Upcall::serve(request, lookup, NodeEntry{parent, name});
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {
-    Upcall(request).get_state().nodes.remove_references(node, count);
+    MountState& state = Upcall(request).get_state();
+    state.nodes.remove_references(node, count);
+    if (!state.nodes.contains(node)) state.permissions.remove_node(node);
     fuse_reply_none(request);
   };
 }

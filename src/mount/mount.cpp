@@ -114,7 +114,7 @@ Mount::~Mount() { fuse_session_unmount(session_.get()); }
 void Mount::serve(const client::ClientConfig& config) {
   runtime::AsioEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
-  const std::unique_ptr<Client> client = client::create_client(loop, network, config);
+  const auto client = client::create_client(loop, network, config);
   MountState state{loop, *client, *session_, path_};
   state_ = &state;
   runtime::TaskScope shutdown;

@@ -1,5 +1,6 @@
 #include <cstdio>
 #include <string>
+#include <tuple>
 
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
@@ -10,7 +11,9 @@ namespace {
 
 Reply make_entry_reply(const Upcall& upcall, const Result<Attributes>& attributes) {
   if (!attributes) return to_entry_error(attributes.error());
-  return upcall.make_entry(*attributes);
+  const fuse_entry_param entry = upcall.make_entry(*attributes);
+  upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
+  return entry;
 }
 
 Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
@@ -45,18 +48,74 @@ Task<Reply> create_symlink(Upcall upcall, ObjectId directory, std::string name,
                                                           std::move(name), std::move(target)));
 }
 
+// Links the object that now has the name of `source`, which has lost its last name. The kernel has
+// applied fs.protected_hardlinks to `source`, so the two must have equal permissions.
+Task<Result<Attributes>> link_replacement(const Upcall& upcall, OperandTracker::Lookup source,
+                                          ObjectId directory, const std::string& name) {
+  const auto get_permissions = [](const Attributes& object) {
+    return std::tie(object.type, object.mode, object.uid, object.gid);
+  };
+  const Context context = upcall.get_context();
+  while (true) {
+    const auto object = co_await upcall.get_client().lookup(
+        context, get_directory(upcall, source.entry), source.entry.name);
+    if (!object) co_return object;
+    if (object->id == source.object.id ||
+        get_permissions(*object) != get_permissions(source.object)) {
+      co_return Error::kStale;
+    }
+    const auto linked =
+        co_await upcall.get_client().create_link(context, object->id, directory, name);
+    if (!linked.has_error(Error::kStale)) co_return linked;
+    source.object = *object;
+  }
+}
+
+// If `object` has lost its last name, ESTALE makes the kernel repeat the system call once. Only if
+// that finds another object has the caller passed a name, and not a descriptor.
 Task<Reply> create_link(Upcall upcall, ObjectId object, ObjectId directory, std::string name) {
-  co_return make_entry_reply(upcall, co_await upcall.get_client().create_link(
-                                         upcall.get_context(), object, directory, std::move(name)));
+  OperandTracker& operands = upcall.get_state().operands;
+  const pid_t thread = upcall.get_thread();
+  const auto previous = operands.exchange_stale_link(thread, std::nullopt);
+  auto linked =
+      co_await upcall.get_client().create_link(upcall.get_context(), object, directory, name);
+  if (!linked.has_error(Error::kStale)) co_return make_entry_reply(upcall, linked);
+  if (!previous || previous->target_name != name) {
+    operands.exchange_stale_link(thread, {{object, std::move(name)}});
+    co_return Error::kStale;
+  }
+  const auto source = operands.find_link_source(thread, object);
+  if (source && object != previous->object) {
+    linked = co_await link_replacement(upcall, *source, directory, name);
+  }
+  co_return make_entry_reply(upcall, linked);
+}
+
+// Returns `entry` with the condition under which it may be removed. See OperandTracker.
+client::EntryOperand start_removal(const Upcall& upcall, const NodeEntry& entry) {
+  MountState& state = upcall.get_state();
+  std::optional<ObjectId> cached_directory;
+  if (const auto node = state.nodes.get_directories().find_node({entry.parent, entry.name})) {
+    cached_directory = state.nodes.get_object(*node);
+  }
+  return {get_directory(upcall, entry), entry.name,
+          state.operands.start_removal(upcall.get_thread(), entry, cached_directory)};
+}
+
+Error to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error error) {
+  if (error != Error::kWouldBlock) return to_entry_error(error);
+  upcall.get_state().operands.record_refusal(upcall.get_thread(), entry);
+  return Error::kStale;
 }
 
 Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
-  Client& client = upcall.get_client();
-  const ObjectId directory = get_directory(upcall, entry);
-  const auto status =
-      co_await (is_directory ? client.remove_directory(upcall.get_context(), directory, entry.name)
-                             : client.unlink(upcall.get_context(), directory, entry.name));
-  if (!status) co_return to_entry_error(status.error());
+  client::ExtendedClient& client = upcall.get_client();
+  Task<Result<void>> removal =
+      is_directory
+          ? client.remove_directory_entry(upcall.get_context(), start_removal(upcall, entry))
+          : client.unlink(upcall.get_context(), get_directory(upcall, entry), entry.name);
+  const auto status = co_await removal;
+  if (!status) co_return to_removal_error(upcall, entry, status.error());
   upcall.get_state().nodes.record_removal(entry);
   co_return EmptyReply{};
 }
@@ -71,10 +130,12 @@ Result<RenameMode> to_rename_mode(unsigned flags) {
 Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsigned flags) {
   const auto mode = to_rename_mode(flags);
   if (!mode) co_return mode.error();
-  const auto status = co_await upcall.get_client().rename(
-      upcall.get_context(), get_directory(upcall, source), source.name,
-      get_directory(upcall, target), target.name, *mode);
-  if (!status) co_return to_entry_error(status.error());
+  const client::EntryOperand source_operand{get_directory(upcall, source), source.name};
+  client::EntryOperand target_operand = start_removal(upcall, target);
+  if (*mode != RenameMode::kReplace) target_operand.required_object.reset();
+  const auto status = co_await upcall.get_client().rename_entry(
+      upcall.get_context(), source_operand, target_operand, *mode);
+  if (!status) co_return to_removal_error(upcall, target, status.error());
   upcall.get_state().nodes.record_rename(source, target, *mode == RenameMode::kExchange);
   co_return EmptyReply{};
 }

@@ -19,6 +19,8 @@ namespace tetherfs::mount {
 struct NodeEntry {
   fuse_ino_t parent = 0;
   std::string name;
+
+  bool operator==(const NodeEntry&) const = default;
 };
 
 // The inodes that the kernel holds, by node id. An object's primary node id is its ObjectId. An
@@ -41,6 +43,7 @@ class NodeTable {
   [[nodiscard]] ObjectId get_object(fuse_ino_t node) const;
   // Returns the primary node id and the aliases.
   [[nodiscard]] std::vector<fuse_ino_t> list_nodes(ObjectId object) const;
+  [[nodiscard]] bool contains(fuse_ino_t node) const { return nodes_.contains(node); }
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
   // This table reports renames and forgotten nodes to it.
   [[nodiscard]] DirectoryLocations& get_directories() { return directories_; }

@@ -68,6 +68,7 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   if (!file) co_return file.error();
   if (result->created) upcall.get_state().descriptors.record_creation(upcall.get_thread(), *file);
   const fuse_entry_param entry = upcall.make_entry(*file);
+  upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
   co_return CreateReply{entry, add_descriptor(upcall, entry.ino, *file, flags)};
 }
 

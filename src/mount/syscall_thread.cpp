@@ -6,6 +6,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <string>
@@ -119,6 +120,10 @@ SyscallThreadPool::Handle SyscallThreadPool::try_acquire() {
   Handle thread(idle_threads_.back());
   idle_threads_.pop_back();
   return thread;
+}
+
+bool SyscallThreadPool::contains(pid_t thread) const {
+  return std::ranges::count(threads_, thread, &SyscallThread::get_id) > 0;
 }
 
 int SyscallThreadPool::open_root() const {

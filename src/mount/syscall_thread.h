@@ -66,6 +66,7 @@ class SyscallThreadPool {
 
   // Returns null if kMaxThreadCount threads are in use, or after stop.
   [[nodiscard]] Handle try_acquire();
+  [[nodiscard]] bool contains(pid_t thread) const;
 
   // Call on a SyscallThread. Returns an O_PATH descriptor of the mount's root without an upcall, or
   // -1 if the mountpoint no longer leads to this mount.

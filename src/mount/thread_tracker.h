@@ -7,9 +7,8 @@
 #include <string>
 #include <string_view>
 
-#include <absl/container/flat_hash_map.h>
-
 #include "mount/fuse.h"
+#include "mount/thread_map.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::mount {
@@ -55,12 +54,7 @@ class ThreadTracker {
     bool is_repeating_open = false;
   };
 
-  static constexpr std::size_t kMinPruneThreshold = 1024;
-
-  Thread& get_thread(pid_t thread);
-
-  absl::flat_hash_map<pid_t, Thread> threads_;
-  std::size_t prune_threshold_ = kMinPruneThreshold;
+  ThreadMap<Thread> threads_;
 };
 
 }  // namespace tetherfs::mount

@@ -74,23 +74,28 @@ std::optional<Attributes> find_file_attributes(const Reply& reply) {
 // Holds nothing if a signal cancelled the upcall.
 using ReplyPromise = runtime::Promise<std::optional<Reply>>;
 
-Task<void> run_handler(Task<Reply> handler, MountState& state, ReplyPromise promise) {
+Task<void> run_handler(Upcall upcall, Task<Reply> handler, ReplyPromise promise) {
+  MountState& state = upcall.get_state();
   NodeTable& nodes = state.nodes;
   Reply reply = co_await handler;
   // The reply is sent in a deferred callback. A FORGET before that must not erase the node.
-  if (const auto* entry = std::get_if<fuse_entry_param>(&reply)) nodes.add_reference(entry->ino);
+  const auto* entry = std::get_if<fuse_entry_param>(&reply);
+  if (entry != nullptr) nodes.add_reference(entry->ino);
   if (const auto* created = std::get_if<CreateReply>(&reply)) {
     nodes.add_reference(created->entry.ino);
   }
+  absl::Cleanup undo_reference = [&] {
+    if (entry != nullptr) nodes.remove_references(entry->ino, 1);
+  };
+  if (entry != nullptr &&
+      !state.permissions.record_reply(upcall.get_thread(), entry->ino, entry->attr)) {
+    co_await state.permissions.wait_for_refresh(upcall.get_thread(), entry->ino, entry->attr);
+  }
   if (const auto file = find_file_attributes(reply);
       file && !state.page_cache.try_prepare_attributes(*file)) {
-    absl::Cleanup undo_reference = [&] {
-      if (const auto* entry = std::get_if<fuse_entry_param>(&reply))
-        nodes.remove_references(entry->ino, 1);
-    };
     co_await state.page_cache.prepare_attributes(*file);
-    std::move(undo_reference).Cancel();
   }
+  std::move(undo_reference).Cancel();
   promise.set_value(std::move(reply));
 }
 
@@ -103,7 +108,7 @@ Task<std::optional<Reply>> run_until_cancelled(Upcall upcall, Task<Reply> handle
     scope.cancel_all();
     promise.set_value(std::nullopt);
   });
-  scope.spawn(run_handler(std::move(handler), upcall.get_state(), promise));
+  scope.spawn(run_handler(upcall, std::move(handler), promise));
   co_return co_await promise.get_future();
 }
 

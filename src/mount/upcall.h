@@ -9,24 +9,26 @@
 #include <utility>
 #include <variant>
 
+#include "client/extended_client.h"
 #include "mount/descriptor_table.h"
 #include "mount/fuse.h"
 #include "mount/kernel_locks.h"
 #include "mount/node_table.h"
+#include "mount/operand_tracker.h"
+#include "mount/permission_refresher.h"
 #include "mount/signal_watcher.h"
 #include "mount/syscall_thread.h"
 #include "mount/thread_tracker.h"
 #include "mount/wal_index_guard.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
-#include "tetherfs/client.h"
 
 namespace tetherfs::mount {
 
 // What all upcalls of one mount share.
 struct MountState {
   runtime::EventLoop& loop;
-  Client& client;
+  client::ExtendedClient& client;
   fuse_session& session;
   std::filesystem::path mountpoint{};
   SyscallThreadPool syscall_threads{loop, mountpoint};
@@ -36,6 +38,8 @@ struct MountState {
   KernelLocks locks{loop, client};
   WalIndexGuard wal_indexes{client, page_cache};
   ThreadTracker threads{};
+  OperandTracker operands{};
+  PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
 };
@@ -98,7 +102,7 @@ class Upcall {
   [[nodiscard]] MountState& get_state() const {
     return **static_cast<MountState**>(fuse_req_userdata(request_));
   }
-  [[nodiscard]] Client& get_client() const { return get_state().client; }
+  [[nodiscard]] client::ExtendedClient& get_client() const { return get_state().client; }
   [[nodiscard]] pid_t get_thread() const { return fuse_req_ctx(request_)->pid; }
 
   // Returns the caller's credentials, and no timeout: an upcall waits while its partition is

@@ -14,6 +14,9 @@ enum class Feature : std::uint32_t {
   kLeases = 3,  // A new leader waits for the leases of earlier terms, and Plan.recalled is checked.
   kCycleProof = 3,         // Plan.cyclic_directory.
   kBoundedLockExpiry = 3,  // ExpireLeaseCommand.max_lock_count.
+  // RemoveRequest.required_object, RenameRequest.required_target and
+  // SetAttributesRequest.clears_privilege_bits.
+  kMountConditions = 3,
 };
 
 // The range of ClusterMap.feature_version that this release supports.

@@ -35,6 +35,13 @@ Task<bool> wait_to_retry(runtime::EventLoop& loop, Backoff& backoff, MonotonicTi
   co_return true;
 }
 
+// Returns whether `error` is a refused handshake, and every other server refuses it too.
+Task<bool> is_refused_by_cluster(Router& router, Error error, MonotonicTime deadline) {
+  if (error != Error::kIncompatible) co_return false;
+  const Result<void> status = co_await router.refresh_cluster_map(deadline);
+  co_return status.has_error(Error::kIncompatible);
+}
+
 // A server leads consecutive groups, so this stride reaches another server with each step. It is
 // coprime with the group count, so it visits every group.
 std::size_t compute_group_stride(const proto::ClusterMap& map) {
@@ -101,6 +108,9 @@ Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId own
     Result<proto::Response> response = co_await call_leader(*map, group, request, deadline);
     if (response) co_return std::move(*response->mutable_write_chunk());
     if (response.error() == Error::kStale) co_return Error::kStale;
+    if (co_await is_refused_by_cluster(router_, response.error(), deadline)) {
+      co_return response.error();
+    }
     if (response.error() == Error::kNoSpace) {
       full_groups.insert(group.group());
       continue;
@@ -127,9 +137,9 @@ Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::Clust
   const ServerId server = leaders_[id];
   request.set_group(group.group());
   Result<proto::Response> response = co_await call_replica(server, request, deadline);
-  const bool is_leader_lost = response.has_error(Error::kNotLeader) ||
-                              response.has_error(Error::kUnavailable) ||
-                              response.has_error(Error::kInterrupted);
+  const bool is_leader_lost =
+      response.has_error(Error::kNotLeader) || response.has_error(Error::kUnavailable) ||
+      response.has_error(Error::kInterrupted) || response.has_error(Error::kIncompatible);
   if (const auto leader = leaders_.find(id);
       is_leader_lost && leader != leaders_.end() && leader->second == server) {
     leader->second = protocol::get_next_host(map, group, server);
@@ -197,6 +207,7 @@ Task<Result<void>> ClusterChunkClient::read_from_replicas(
     }
     const Error error = response.error();
     if (error == Error::kChunkExpired || error == Error::kInvalidArgument) co_return error;
+    if (co_await is_refused_by_cluster(router_, error, deadline)) co_return error;
     is_listed |= error == Error::kCorrupt;
     const bool is_abandoned = (error == Error::kUnavailable || error == Error::kInterrupted) &&
                               std::ranges::count(abandoned_servers, server) > 0;

@@ -158,5 +158,22 @@ TEST(KeyRevocationTest, ServerThatWasDownLearnsTheRevocationAndKeepsIt) {
   EXPECT_THAT(get_root_handle(config, 3), has_failure(1, "has been revoked"));
 }
 
+TEST(KeyRevocationTest, ChunkWritesAndReadsFailInsteadOfRetrying) {
+  const TestCluster cluster;
+  const fs::path key = issue_key(cluster, "guest.key");
+  BlockingClient client(write_config_for_key(cluster, key), {.timeout = std::chrono::seconds(20)});
+  const std::string data(1 << 20, 'x');
+  const Attributes file = get_value(client.create_file(kRootId, "f")).attributes;
+  BlockingFile reader = client.open_file(get_value(client.write(file.id, 0, data)));
+  get_value(reader.read(1000, 1));  // Caches the extents.
+  BlockingFile writer = client.open_file(get_value(client.create_file(kRootId, "g")).attributes);
+
+  require_key_command(cluster, {"revoke", get_key_id(key)});
+  ASSERT_TRUE(wait_until([&] { return client.get_space_usage().has_error(Error::kIncompatible); }));
+  EXPECT_TRUE(reader.read(900'000, 1).has_error(Error::kIncompatible));
+  get_value(writer.write(0, data));
+  EXPECT_TRUE(writer.flush().has_error(Error::kIncompatible));
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

@@ -151,5 +151,20 @@ TEST_F(MountFailoverTest, ListingHasNoDuplicateOrOmissionThroughFailover) {
   EXPECT_EQ(names, expected_names);
 }
 
+TEST_F(MountFailoverTest, EveryFatalSignalEndsABlockedCall) {
+  cluster->stop();
+  const fs::path started = cluster->get_scratch_directory() / "started";
+  for (const auto& signals : {std::vector{SIGQUIT}, {SIGXCPU}, {SIGUSR1, SIGTERM}}) {
+    Process writer({"env", "--default-signal", "sh", "-c",
+                    R"(ulimit -c 0; trap : USR1; : > "$1"; : > "$2")", "writer", started, a / "f"});
+    ASSERT_TRUE(wait_until([&] { return fs::remove(started); }));
+    for (const int signal : signals) {
+      std::this_thread::sleep_for(200ms);
+      kill(writer.get_pid(), signal);
+    }
+    EXPECT_EQ(writer.wait_for_exit(20s).exit_status, 128 + signals.back());
+  }
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

@@ -1,8 +1,11 @@
+#include <linux/capability.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <thread>
 
 #include <gmock/gmock.h>
@@ -192,6 +195,82 @@ TEST_F(MountPermissionTest, LoserOfACreateRaceIsCheckedAgainstTheExistingFile) {
     });
     ASSERT_THAT(results, testing::UnorderedElementsAre(0, EACCES));
   }
+}
+
+TEST_F(MountPermissionTest, ClearingSetuidDoesNotUndoAConcurrentChmod) {
+  write_text_file(a / "f", "data");
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  for (int round = 0; round < 200; ++round) {
+    set_owner_and_mode(a / "f", 04777);
+    ASSERT_EQ(get_stat(b / "f").st_mode & ALLPERMS, 04777);
+    run_concurrently(2, [&](int index) {
+      if (index == 0) return fs::permissions(a / "f", fs::perms{0600});
+      usleep(round * 10);
+      run_as(round % 2 == 0 ? kOwner : kOther,
+             [&] { EXPECT_EQ(get_errno(fallocate(file.get(), 0, 0, 1)), 0); });
+    });
+    ASSERT_EQ(get_stat(a / "f").st_mode & ALLPERMS, 0600) << "round " << round;
+  }
+}
+
+TEST_F(MountPermissionTest, ChownWithoutIdsClearsSetuidOnlyForTheOwner) {
+  write_text_file(a / "f", "");
+  set_owner_and_mode(a / "f", 04755);
+  run_as(kOther, [&] { std::ignore = chown((b / "f").c_str(), -1, -1); });
+  EXPECT_EQ(get_stat(a / "f").st_mode & ALLPERMS, 04755);
+  run_as(kOwner, [&] { EXPECT_EQ(get_errno(chown((b / "f").c_str(), -1, -1)), 0); });
+  EXPECT_EQ(get_stat(a / "f").st_mode & ALLPERMS, 0755);
+}
+
+struct OwnerRace {
+  bool has_writer = false;
+  bool daemon_can_open_handles = true;
+};
+
+class MountOwnerRaceTest : public MountPermissionTest,
+                           public testing::WithParamInterface<OwnerRace> {};
+
+INSTANTIATE_TEST_SUITE_P(Races, MountOwnerRaceTest,
+                         testing::Values(OwnerRace{}, OwnerRace{.has_writer = true},
+                                         OwnerRace{.daemon_can_open_handles = false}));
+
+TEST_P(MountOwnerRaceTest, ConcurrentAccessChecksSeeEachNewOwner) {
+  if (!GetParam().daemon_can_open_handles) {
+    std::thread([&] {
+      ASSERT_EQ(prctl(PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH), 0);
+      remount_b();
+    }).join();
+  }
+  write_text_file(a / "f", "");
+  set_owner_and_mode(a / "f", 0600);
+  const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  constexpr int kLastStep = 1200;
+  std::atomic<int> step = 0;  // Odd during a chown. kOwner owns the file at multiples of 4.
+  std::atomic<int> checked_count = 0;
+  const auto change_owners = [&] {
+    while (step < kLastStep) {
+      const uid_t owner = ++step % 4 == 1 ? kOther.uid : kOwner.uid;
+      EXPECT_EQ(get_errno(chown((a / "f").c_str(), owner, -1)), 0);
+      ++step;
+      const int expected_count = checked_count + 8;
+      while (step < kLastStep && checked_count < expected_count) usleep(100);
+    }
+  };
+  std::atomic<int> wrong_count = 0;
+  const auto check_access = [&] {
+    for (int start_step = 0; (start_step = step) < kLastStep;) {
+      const int result = get_errno(syscall(SYS_faccessat2, file.get(), "", R_OK, AT_EMPTY_PATH));
+      if (start_step % 2 != 0 || start_step != step) continue;
+      ++checked_count;
+      if (result != (start_step % 4 == 0 ? 0 : EACCES)) ++wrong_count;
+    }
+  };
+  run_concurrently(10, [&](int index) {
+    if (index == 0) return change_owners();
+    if (index > 1) return run_as(kOwner, check_access);
+    while (GetParam().has_writer && step < kLastStep) ASSERT_EQ(pwrite(file.get(), "x", 1, 0), 1);
+  });
+  EXPECT_EQ(wrong_count, 0) << "of " << checked_count;
 }
 
 }  // namespace

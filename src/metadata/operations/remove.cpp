@@ -12,6 +12,9 @@ MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execu
   if (target->is_directory() != request.is_directory()) {
     return target->is_directory() ? Error::kIsDirectory : Error::kNotDirectory;
   }
+  if (request.required_object() != 0 && request.required_object() != entry->target()) {
+    return Error::kWouldBlock;
+  }
 
   const auto removed = execution.run_step(make_remove_link_step(*entry, link));
   // An entry outlives its object if a forced recovery of the object's partition has lost that.

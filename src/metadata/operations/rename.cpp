@@ -76,9 +76,13 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
       displaced->id != ObjectId{request.expected_target()}) {
     return Error::kWouldBlock;
   }
+  if (request.required_target() != 0 && request.required_target() != target_entry.target()) {
+    return Error::kWouldBlock;
+  }
   if (displaced && mode == RenameMode::kNoReplace) return Error::kExists;
   if (!displaced && mode == RenameMode::kExchange) return Error::kNotFound;
   if (displaced && displaced->id == moved->id) {
+    if (request.required_target() != 0) return Error::kWouldBlock;
     execution.discard_steps();
     return {};
   }

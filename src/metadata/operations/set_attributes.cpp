@@ -30,7 +30,8 @@ Result<void> check_permissions(const proto::SetAttributesRequest& request,
 
 void change_owner_and_mode(const proto::SetAttributesRequest& request,
                            const proto::Credentials& caller, Object& object) {
-  const bool changes_owner = request.has_uid() || request.has_gid();
+  const bool changes_owner = request.has_uid() || request.has_gid() ||
+                             (request.clears_privilege_bits() && is_owner_or_root(caller, object));
   if ((changes_owner && !object.is_directory()) || (request.has_size() && !is_root(caller))) {
     clear_privilege_bits(caller, object);
   }

@@ -330,5 +330,12 @@ TEST_F(BufferedFileTest, UnavailableFileDelaysNoRenameOfAnotherFile) {
   EXPECT_THAT(mutations, SizeIs(3));
 }
 
+TEST_F(BufferedFileTest, RenameFailsIfTheLookupOfAnUnflushedSourceIsDenied) {
+  ASSERT_TRUE(write(*file));
+  script.push_back(make_error(Error::kAccessDenied));
+  EXPECT_TRUE(rename(kNested, "file").has_error(Error::kAccessDenied));
+  EXPECT_THAT(mutations, IsEmpty());
+}
+
 }  // namespace
 }  // namespace tetherfs::client

@@ -91,7 +91,7 @@ class ClientTest : public testing::Test, public rpc::InboundHandler {
                         *this};
   simulation::Process client_process{simulation, "client:1"};
   const ClientConfig config{.file_system = kFileSystem, .servers = {{ServerId{1}, kAddress}}};
-  std::unique_ptr<Client> client =
+  std::unique_ptr<ExtendedClient> client =
       create_client(client_process.get_loop(), client_process.get_network(), config);
   std::optional<Result<void>> background_result;
   runtime::TaskScope scope;

@@ -62,6 +62,28 @@ TEST_F(OperationsTest, RenameRefusesAnEntryThatNamesAnUnexpectedObject) {
   EXPECT_EQ(lookup(kRootId, "source").value(), target);
 }
 
+TEST_F(OperationsTest, RemovalRequiresItsObjectOnceTheFeatureIsActive) {
+  const ObjectId first = create(make_mkdir(kRootId, "first", 1));
+  const ObjectId second = create(make_mkdir(kRootId, "second", 2));
+  const auto remove = [&](const std::string& name, ObjectId required) {
+    proto::Request request = make_remove(kRootId, name, /*is_directory=*/true);
+    request.mutable_mutation()->mutable_remove()->set_required_object(to_underlying(required));
+    return send(std::move(request));
+  };
+  const auto rename_first = [&](const std::string& name, ObjectId required) {
+    proto::Request request = make_rename(kRootId, "first", kRootId, name);
+    request.mutable_mutation()->mutable_rename()->set_required_target(to_underlying(required));
+    return send(std::move(request));
+  };
+  EXPECT_TRUE(remove("first", second).has_error(Error::kWouldBlock));
+  EXPECT_TRUE(rename_first("absent", second).has_error(Error::kWouldBlock));
+  EXPECT_TRUE(rename_first("first", first).has_error(Error::kWouldBlock));
+  EXPECT_TRUE(rename_first("second", second));
+  cluster_map_.set_feature_version(2);
+  EXPECT_TRUE(remove("second", second));
+  EXPECT_EQ(count_transaction_records(), 0);
+}
+
 TEST_F(OperationsTest, ExchangeUpdatesSubdirectoryCounts) {
   const ObjectId left = create(make_mkdir(kRootId, "left", 1));
   const ObjectId right = create(make_mkdir(kRootId, "right", 2));
