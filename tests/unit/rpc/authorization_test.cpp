@@ -50,7 +50,7 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
   EXPECT_THAT(list_requests(kSquashedClient),
               UnorderedElementsAre("mutation", "query", "resolve_paths", "report_open",
                                    "renew_lease", "get_space", "write_chunk", "read_chunk",
-                                   "get_cluster_map", "get_shard_status"));
+                                   "get_cluster_map", "get_shard_status", "update_lease"));
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
               UnorderedElementsAre("scan", "lookup_chunks"));
   EXPECT_THAT(
