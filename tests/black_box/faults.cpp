@@ -149,8 +149,11 @@ void isolate_paused_server(Fault& fault) {
   const Links links = list_two_way_links(target, list_other_servers(fault));
   fault.duration = fault.duration / 2 + 500ms;
   fault.testbed.servers.block_links(links);
-  pause_server(fault);
-  block_links(fault, links, target);
+  {
+    const FaultIntervals::Scope isolation(fault.testbed.intervals, {.isolated_servers = target});
+    pause_server(fault);
+    sleep_for(fault.duration);
+  }
   fault.testbed.servers.unblock_links(links);
 }
 

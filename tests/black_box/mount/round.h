@@ -11,7 +11,7 @@
 
 #include "black_box/mount/mount_caller.h"
 #include "black_box/mount/promises.h"
-#include "black_box/mount/version_bounds.h"
+#include "black_box/version_bounds.h"
 
 namespace tetherfs::black_box::mount {
 
