@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <thread>
 
 #include <fmt/format.h>
 
@@ -34,6 +35,14 @@ WorkloadOptions get_workload_options(const BenchmarkOptions& options) {
   return workload;
 }
 
+void wait_for_start_time(std::chrono::sys_seconds start_time) {
+  const std::chrono::duration<double> delay = std::chrono::system_clock::now() - start_time;
+  if (delay.count() > 0) {
+    throw SetupError(fmt::format("the preload ended {:.1f} s after --start-time", delay.count()));
+  }
+  std::this_thread::sleep_until(start_time);
+}
+
 }  // namespace
 
 BenchmarkResult run_benchmark(const BenchmarkOptions& options) {
@@ -51,6 +60,8 @@ BenchmarkResult run_benchmark(const BenchmarkOptions& options) {
   pool.run_on_each_client([&](ClientContext& context) {
     return clients.emplace_back(workload->create_client(context))->prepare();
   });
+
+  if (options.start_time) wait_for_start_time(*options.start_time);
 
   BenchmarkResult result{.directory = directory.path,
                          .statistics = {.timeline_interval = options.timeline_interval}};

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "bench/cluster_meter.h"
@@ -20,6 +22,8 @@ struct BenchmarkOptions {
   std::size_t max_backend_count = ClientPool::kUnlimited;
   runtime::Duration timeline_interval{};           // Zero disables the timeline.
   ClusterMeter::Collector collect_cluster_health;  // Set only for TetherFS.
+  // The wall time at which the measurement starts. Empty means as soon as the preload ends.
+  std::optional<std::chrono::sys_seconds> start_time;
   // Runs between the preload and the measurement, with the path of the run's directory.
   std::function<void(const std::string& directory)> on_preloaded;
 };

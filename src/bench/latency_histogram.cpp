@@ -21,11 +21,11 @@ runtime::Duration get_upper_bound(std::size_t bucket_index) {
 
 }  // namespace
 
-void LatencyHistogram::record(runtime::Duration latency) {
+void LatencyHistogram::record(runtime::Duration latency, std::uint64_t count) {
   const std::size_t index = get_bucket_index(latency);
   if (index >= buckets_.size()) buckets_.resize(index + 1);
-  ++buckets_[index];
-  ++sample_count_;
+  buckets_[index] += count;
+  sample_count_ += count;
   max_ = std::max(max_, latency);
 }
 
@@ -48,6 +48,18 @@ runtime::Duration LatencyHistogram::get_quantile(double fraction) const {
     }
   }
   return max_;
+}
+
+std::vector<std::pair<runtime::Duration, std::uint64_t>> LatencyHistogram::list_buckets() const {
+  std::vector<std::pair<runtime::Duration, std::uint64_t>> buckets;
+  for (std::size_t index = 0; index < buckets_.size(); ++index) {
+    if (buckets_[index] == 0) continue;
+    // The upper bound of an octave's last bucket belongs to the next one.
+    const runtime::Duration bound = get_upper_bound(index);
+    const auto latency = get_bucket_index(bound) > index ? bound - runtime::Duration(1) : bound;
+    buckets.emplace_back(std::min(latency, max_), buckets_[index]);
+  }
+  return buckets;
 }
 
 }  // namespace tetherfs::bench

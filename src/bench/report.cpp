@@ -62,6 +62,28 @@ Json format_timeline(const Statistics& statistics) {
 
 }  // namespace
 
+Json format_statistics(const Statistics& statistics) {
+  Json report = {
+      {"seconds", to_seconds(statistics.elapsed)},
+      {"operations", statistics.operation_count},
+      {"unstarted_operations", statistics.unstarted_count},
+      {"renames", statistics.renames.total},
+      {"ops_per_s", get_rate(statistics.operation_count, statistics.elapsed)},
+      {"renames_per_s", get_rate(statistics.renames.total, statistics.elapsed)},
+      {"p50_ms", to_milliseconds(statistics.latencies.get_quantile(0.5))},
+      {"p99_ms", to_milliseconds(statistics.latencies.get_quantile(0.99))},
+      {"p999_ms", to_milliseconds(statistics.latencies.get_quantile(0.999))},
+      {"max_ms", to_milliseconds(statistics.latencies.get_max())},
+      {"longest_stall_ms", to_milliseconds(statistics.longest_stall)},
+      {"violations", statistics.violation_count},
+  };
+  if (statistics.timeline_interval > runtime::Duration::zero()) {
+    report["timeline_ms"] = to_milliseconds(statistics.timeline_interval);
+    report["timeline"] = format_timeline(statistics);
+  }
+  return report;
+}
+
 std::string format_json_report(const BenchmarkOptions& options, const BenchmarkResult& result) {
   const Statistics& statistics = result.statistics;
   const RenameCounts& renames = statistics.renames;
@@ -71,23 +93,15 @@ std::string format_json_report(const BenchmarkOptions& options, const BenchmarkR
       {"in_flight", options.workload.client_count},
       {"seed", options.workload.seed},
       {"directory", result.directory},
-      {"seconds", to_seconds(statistics.elapsed)},
-      {"operations", statistics.operation_count},
-      {"unstarted_operations", statistics.unstarted_count},
-      {"ops_per_s", get_rate(statistics.operation_count, statistics.elapsed)},
-      {"renames_per_s", get_rate(renames.total, statistics.elapsed)},
-      {"p50_ms", to_milliseconds(statistics.latencies.get_quantile(0.5))},
-      {"p99_ms", to_milliseconds(statistics.latencies.get_quantile(0.99))},
-      {"p999_ms", to_milliseconds(statistics.latencies.get_quantile(0.999))},
-      {"max_ms", to_milliseconds(statistics.latencies.get_max())},
-      {"longest_stall_ms", to_milliseconds(statistics.longest_stall)},
-      {"violations", statistics.violation_count},
+  };
+  report.update(format_statistics(statistics));
+  report.update({
       {"violation_descriptions", format_violations(statistics)},
       {"operations_by_name", statistics.counts_by_name},
       {"cross_directory_rename_share", get_ratio(renames.cross_directory, renames.total)},
       {"directory_rename_share", get_ratio(renames.directory, renames.total)},
       {"replacing_rename_share", get_ratio(renames.replacing, renames.total)},
-  };
+  });
   if (result.bandwidth) {
     report["written_bytes"] = result.bandwidth->write.byte_count;
     report["read_bytes"] = result.bandwidth->read.byte_count;
@@ -102,7 +116,13 @@ std::string format_json_report(const BenchmarkOptions& options, const BenchmarkR
     std::visit([&](auto value) { report[figure.name] = value; }, figure.value);
   }
   if (!result.warnings.empty()) report["warnings"] = result.warnings;
-  if (!statistics.timeline.empty()) report["timeline"] = format_timeline(statistics);
+  if (options.start_time) {
+    report["start_time"] = options.start_time->time_since_epoch().count();
+    Json& histogram = report["latency_histogram"] = Json::array();
+    for (const auto& [latency, count] : statistics.latencies.list_buckets()) {
+      histogram.push_back({to_milliseconds(latency), count});
+    }
+  }
   return report.dump(2) + '\n';
 }
 

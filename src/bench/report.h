@@ -2,9 +2,14 @@
 
 #include <string>
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "bench/benchmark.h"
 
 namespace tetherfs::bench {
+
+// Returns the fields of a report that are also defined for several processes together.
+[[nodiscard]] nlohmann::ordered_json format_statistics(const Statistics& statistics);
 
 // Returns one JSON object, with the fields that docs/benchmarks.md lists.
 [[nodiscard]] std::string format_json_report(const BenchmarkOptions& options,

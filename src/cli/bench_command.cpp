@@ -32,12 +32,14 @@ struct BenchArguments {
   std::optional<std::size_t> client_count;
   std::optional<std::size_t> concurrency;
   std::optional<std::string> fault_command;
+  std::optional<std::uint32_t> start_time;
   bench::Schedule schedule;
   double seconds = 10;
   double timeout_seconds = 60;
   unsigned thread_count = std::max(1U, std::thread::hardware_concurrency() / 2);
   unsigned timeline_milliseconds = 0;
   bool uses_paths = false;
+  bool omits_server_figures = false;
   bool is_json = false;
 };
 
@@ -66,6 +68,9 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
   options.workload.client_count = arguments.concurrency.value_or(
       std::max(options.max_backend_count, options.workload_type.default_concurrency));
   options.schedule.duration = to_duration(arguments.seconds);
+  if (arguments.start_time) {
+    options.start_time = std::chrono::sys_seconds(std::chrono::seconds(*arguments.start_time));
+  }
   options.on_preloaded = [&arguments](const std::string& directory) {
     fmt::print(stderr, "Measuring {} in {} with seed {}\n", arguments.workload_name, directory,
                arguments.workload.seed);
@@ -75,7 +80,9 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
   }
   if (arguments.config_path) {
     const client::ClientConfig config = client::load_client_config(*arguments.config_path);
-    options.collect_cluster_health = [config] { return collect_cluster_health(config); };
+    if (!arguments.omits_server_figures) {
+      options.collect_cluster_health = [config] { return collect_cluster_health(config); };
+    }
     options.create_backend = bench::make_library_factory(
         config,
         {.uses_paths = arguments.uses_paths, .timeout = to_duration(arguments.timeout_seconds)});
@@ -96,6 +103,10 @@ int run_bench(const BenchArguments& arguments) {
   const bench::BenchmarkOptions options = make_options(arguments);
   if (options.workload_type.needs_library && !arguments.mount_points.empty()) {
     print_error(fmt::format("--mount: {} runs only through the library", arguments.workload_name));
+    return kExitUsage;
+  }
+  if (options.workload_type.needs_library && arguments.omits_server_figures) {
+    print_error(fmt::format("--no-server-figures: {} needs them", arguments.workload_name));
     return kExitUsage;
   }
   if (arguments.fault_command && !options.workload_type.injects_fault) {
@@ -193,6 +204,12 @@ void add_bench_command(CLI::App& app) {
       .add_option("--fault-command", arguments->fault_command,
                   "handle-storm: shell command that makes a server fail before the storm")
       ->type_name("COMMAND");
+  command
+      .add_option("--start-time", arguments->start_time,
+                  "Measure from this Unix time on, and add a histogram for bench-merge to --json")
+      ->type_name("SECONDS");
+  command.add_flag("--no-server-figures", arguments->omits_server_figures,
+                   "Do not poll the servers for their CPU time and counters");
   add_json_flag(command, arguments->is_json);
   set_examples(command,
                {"tetherfs bench mix --config client.toml --clients 256 --files 1000000",

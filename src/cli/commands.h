@@ -18,6 +18,7 @@ void add_configure_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
 void add_fs_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
+void add_bench_merge_command(CLI::App& app);
 void add_key_command(CLI::App& app);
 void add_scrub_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);

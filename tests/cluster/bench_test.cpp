@@ -41,6 +41,41 @@ TEST(BenchLibraryTest, OpenLoopMixByPathIsCorrectThroughKills) {
   expect_correct_runs_through_kills(TestCluster(), {"mix", "--threads=2", "--paths", "--rate=500"});
 }
 
+TEST(BenchLibraryTest, MergesTheReportsOfProcessesWithOneStartTime) {
+  const TestCluster cluster;
+  const auto make_arguments = [&](std::time_t start_time) -> Arguments {
+    return {"bench",
+            "publish",
+            "--config",
+            cluster.get_client_config(),
+            "--clients=2",
+            "--threads=1",
+            "--operations=200",
+            "--timeline-ms=100",
+            "--json",
+            "--start-time",
+            std::to_string(start_time)};
+  };
+  EXPECT_THAT(run_tetherfs(make_arguments(1)).error_output, HasSubstr("after --start-time"));
+  const std::time_t start_time = std::time(nullptr) + 10;
+  const CommandResult result = run_tetherfs(make_arguments(start_time));
+  expect_correct_run(result);
+  EXPECT_GE(std::chrono::system_clock::now(), std::chrono::system_clock::from_time_t(start_time));
+
+  auto report = nlohmann::json::parse(result.output);
+  const auto first_path = cluster.get_scratch_directory() / "first.json";
+  const auto second_path = cluster.get_scratch_directory() / "second.json";
+  write_text_file(first_path, report.dump());
+  report["directory"] = "/other";
+  write_text_file(second_path, report.dump());
+  const auto merged =
+      nlohmann::json::parse(run_tetherfs({"bench-merge", first_path, second_path}).output);
+  EXPECT_EQ(merged.at("operations"), 2 * report.at("operations").get<int>());
+  for (const char* key : {"p50_ms", "p99_ms", "max_ms"}) EXPECT_EQ(merged.at(key), report.at(key));
+  EXPECT_THAT(run_tetherfs({"bench-merge", first_path, first_path}).error_output,
+              HasSubstr("given twice"));
+}
+
 TEST(BenchLibraryTest, PublishIsCorrectThroughKills) {
   expect_correct_runs_through_kills(TestCluster(), {"publish", "--threads=2"});
 }

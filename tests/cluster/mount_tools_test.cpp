@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/build_paths.h"
 #include "cluster/mount_fixture.h"
 
 namespace tetherfs::cluster_test {
@@ -51,6 +52,15 @@ TEST_F(MountToolsTest, GitClonesRepacksAndVerifies) {
     git -C "$B/second" gc -q --prune=now
     git -C "$A/second" fsck --strict --full
     test -z "$(git -C "$B/second" status --porcelain)"
+  )sh");
+}
+
+TEST_F(MountToolsTest, ToolBenchmarkPassesItsChecks) {
+  run_script("benchmark=" + std::string(kExamplesDirectory) + R"sh(/../scripts/bench_tools.sh
+    export HOME=$A GIT_CONFIG_NOSYSTEM=1
+    git -C "$TREE" init && git -C "$TREE" add deep/file*
+    git -C "$TREE" -c user.name=test -c user.email=test@example.invalid commit --message files
+    "$benchmark" "$A" "$TREE" | grep '"rm_r":'
   )sh");
 }
 
