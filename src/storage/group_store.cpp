@@ -30,11 +30,6 @@ std::string get_group_end_key(GroupId group) {
   return get_manifest_key(GroupId{to_underlying(group) + 1});
 }
 
-// Lies outside the group's range, so that it survives erase_group.
-std::string get_last_generation_key(GroupId group) {
-  return KeySpace{GroupId{UINT32_MAX}, 0}.encode_key({.row = {0, to_underlying(group)}});
-}
-
 Mutation erase_generation(KeySpace keys) {
   return {Mutation::Type::kEraseRange, keys.get_first_key(), keys.get_end_key()};
 }
@@ -58,9 +53,7 @@ std::uint64_t count_cell_bytes(std::string_view column, std::optional<std::strin
 
 GroupStore::GroupStore(ShardStore& shard, GroupId group)
     : shard_(shard), keys_{group, 0}, cache_namespace_(shard.cache_.create_namespace()) {
-  if (const auto encoded = shard_.writer_.get_store().get(get_last_generation_key(group))) {
-    last_generation_ = read_big_endian(*encoded);
-  }
+  last_generation_ = read_last_generation(shard_.writer_.get_store(), group).generation;
   load_manifest();
   if (keys_.generation == 0) keys_ = reserve_generation();
   // Any other generation is an unfinished snapshot.

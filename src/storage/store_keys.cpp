@@ -1,7 +1,6 @@
 #include "storage/store_keys.h"
 
 #include "base/big_endian.h"
-#include "storage/key_value_store.h"
 
 namespace tetherfs::storage {
 namespace {
@@ -27,6 +26,15 @@ std::string KeySpace::get_row_end_key(RowKey row) const {
   if (row == kLastRow) return KeySpace{group, generation + 1}.get_first_key();
   if (++row.id == 0) ++row.table;
   return encode_key({.row = row});
+}
+
+std::string get_last_generation_key(GroupId group) {
+  return KeySpace{GroupId{UINT32_MAX}, 0}.encode_key({.row = {0, to_underlying(group)}});
+}
+
+KeySpace read_last_generation(const KeyValueReader& store, GroupId group) {
+  const std::optional<std::string> encoded = store.get(get_last_generation_key(group));
+  return {group, encoded ? static_cast<std::uint32_t>(read_big_endian(*encoded)) : 0};
 }
 
 CellKey decode_key(std::string_view key) {

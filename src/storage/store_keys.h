@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "storage/key_value_store.h"
 #include "storage/row_store.h"
 
 namespace tetherfs::storage {
@@ -33,6 +34,12 @@ struct KeySpace {
   [[nodiscard]] std::string get_end_key() const { return get_row_end_key(kLastRow); }
   [[nodiscard]] std::string get_row_end_key(RowKey row) const;
 };
+
+// The key of the group's last reserved generation. It lies outside the group's range, so that it
+// survives the erasure of the group.
+[[nodiscard]] std::string get_last_generation_key(GroupId group);
+// Returns generation 0 if none was reserved.
+[[nodiscard]] KeySpace read_last_generation(const KeyValueReader& store, GroupId group);
 
 // The result refers to `key`.
 [[nodiscard]] CellKey decode_key(std::string_view key);

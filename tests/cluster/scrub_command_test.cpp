@@ -48,8 +48,8 @@ class ScrubCommandTest : public testing::Test {
     {
       const auto store =
           storage::open_rocksdb_store(cluster_.get_server_directory(server) / "data" / "store", {});
-      store->write({{.key = storage::KeySpace{kRootPartition, 1}.encode_key({{200, 1}, "x"}),
-                     .operand = std::to_string(server)}});
+      const auto keys = storage::read_last_generation(*store, kRootPartition);
+      store->write({{.key = keys.encode_key({{200, 1}, "x"}), .operand = std::to_string(server)}});
       store->sync();
     }
     cluster_.start();

@@ -25,7 +25,7 @@ class DigestScrubTest : public testing::TestWithParam<GroupId> {
  protected:
   // Adds a cell that no state machine reads.
   void add_cell(std::uint32_t server, const std::string& value) {
-    const storage::KeySpace keys{GetParam(), 1};
+    const auto keys = storage::read_last_generation(cluster_.get_store(server), GetParam());
     cluster_.get_store(server).write({{.key = keys.encode_key({{200, 1}, "x"}), .operand = value}});
   }
 
