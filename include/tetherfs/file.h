@@ -18,6 +18,8 @@ struct ExternalCache {
   std::function<Task<void>()> evict;
   // If set, a rename or link that publishes the file calls `evict` too.
   bool is_writable = false;
+  // Optional. The client calls that of one File after it has taken a lock and called `evict`.
+  std::function<Task<void>()> refresh;
 };
 
 enum class SeekTarget : std::uint8_t { kData, kHole };

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "client/change_merger.h"
 #include "client/file_reader.h"
 
 namespace tetherfs::client {
@@ -42,21 +43,28 @@ class BufferedFile final : public File {
     if (!data) co_return data;
     data->resize(std::max<std::uint64_t>(data->size(), buffered_end_offset - offset));
     for (const WriteBuffer::Piece& piece : pieces) {
-      data->replace(piece.offset - offset, piece.data.size(), piece.data);
+      if (piece.baseline.empty()) {
+        data->replace(piece.offset - offset, piece.data.size(), piece.data);
+      } else {
+        copy_changes(piece.baseline, piece.data, std::span(*data).subspan(piece.offset - offset));
+      }
     }
     co_return data;
   }
 
   Task<Result<void>> write(Context context, std::uint64_t offset, std::string data) override {
-    if (!is_valid_range(offset, data.size())) co_return Error::kFileTooLarge;
-    if (const auto status = report_failure(); !status) co_return status;
-    const Call call = start_call(context);
-    auto status = co_await files_.write(call, state_, offset, data);
-    // The commit may clear these bits, and a stat after the write must show that.
-    if (status && (state_->attributes.mode & (S_ISUID | S_ISGID)) != 0) {
-      status = co_await files_.drain(call, id_);
-    }
-    co_return status ? report_failure() : status;
+    return buffer(std::move(context), offset, std::move(data), /*baseline=*/{});
+  }
+
+  Task<Result<void>> write_changes(Context context, std::uint64_t offset, std::string baseline,
+                                   std::string data) override {
+    if (baseline.size() != data.size()) co_return Error::kInvalidArgument;
+    // Unchanged bytes at the end must not extend the file.
+    const std::size_t length =
+        data.rend() - std::mismatch(data.rbegin(), data.rend(), baseline.rbegin()).first;
+    data.resize(length);
+    baseline.resize(length);
+    co_return co_await buffer(std::move(context), offset, std::move(data), std::move(baseline));
   }
 
   Task<Result<void>> append(Context context, std::string data) override {
@@ -102,6 +110,19 @@ class BufferedFile final : public File {
     if (!failure || failure->sequence == ignored_failure_) return {};
     failure->is_reported = true;
     return failure->error;
+  }
+
+  Task<Result<void>> buffer(Context context, std::uint64_t offset, std::string data,
+                            std::string baseline) {
+    if (!is_valid_range(offset, data.size())) co_return Error::kFileTooLarge;
+    if (const auto status = report_failure(); !status) co_return status;
+    const Call call = start_call(context);
+    auto status = co_await files_.write(call, state_, offset, data, baseline);
+    // The commit may clear these bits, and a stat after the write must show that.
+    if (status && (state_->attributes.mode & (S_ISUID | S_ISGID)) != 0) {
+      status = co_await files_.drain(call, id_);
+    }
+    co_return status ? report_failure() : status;
   }
 
   Task<Result<void>> flush(const Call& call) {

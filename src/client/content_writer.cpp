@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "client/mutations.h"
 #include "client/run_concurrently.h"
+#include "protocol/conversions.h"
 
 namespace tetherfs::client {
 namespace {
@@ -17,6 +18,9 @@ proto::Mutation make_write(const WriteTarget& target) {
   request.set_via_descriptor(target.via == Via::kDescriptor);
   request.set_appends(target.appends);
   request.set_lease(target.lease);
+  if (target.expected_change_time) {
+    request.set_expected_change_time(protocol::encode_time(*target.expected_change_time));
+  }
   return mutation;
 }
 

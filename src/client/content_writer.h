@@ -17,6 +17,7 @@ struct WriteTarget {
   Via via = Via::kDescriptor;
   std::uint64_t lease = 0;  // See WriteRequest.
   bool appends = false;
+  std::optional<Timestamp> expected_change_time;  // See WriteRequest.
 };
 
 // Ranges of one file whose bytes are stored together: inline, or as one chunk.

@@ -238,7 +238,7 @@ class ClusterClient final : public ExtendedClient {
   Session session_;
   OpenReporter open_reporter_{session_};
   ContentReader content_{session_};
-  FileTable files_{session_, open_reporter_};
+  FileTable files_{session_, content_, open_reporter_};
   LockManager locks_{session_, files_};
 };
 

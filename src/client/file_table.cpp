@@ -35,6 +35,13 @@ Task<Result<void>> FileTable::synchronize(const Call& call, ObjectId file) {
   co_return co_await evict_and_drain(call, file, EvictedCaches::kAll);
 }
 
+Task<void> FileTable::refresh_external_cache(ObjectId file) const {
+  const auto state = find(file);
+  if (!state || state->external_caches.empty()) co_return;
+  // A copy, because its File may be destroyed meanwhile.
+  if (const auto refresh = state->external_caches.front().refresh) co_await refresh();
+}
+
 void FileTable::set_lease(ObjectId file, std::uint64_t lease) {
   if (lease == 0) {
     leases_.erase(file);
@@ -82,7 +89,8 @@ std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
     std::default_delete<FileState>()(state);
   };
   std::shared_ptr<FileState> state(
-      new FileState{.attributes = file, .buffer = {session_, budget_, file.id}}, remove_state);
+      new FileState{.attributes = file, .buffer = {session_, content_, budget_, file.id}},
+      remove_state);
   states_.emplace(file.id, state);
   open_reporter_.retain(file.id);
   return state;
@@ -105,16 +113,19 @@ void FileTable::remove_external_cache(FileState& state, CacheRegistration regist
 }
 
 Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState> state,
-                                    std::uint64_t offset, std::string_view data) {
+                                    std::uint64_t offset, std::string_view data,
+                                    std::string_view baseline) {
   const std::uint64_t lease = get_lease(state->attributes.id);
   if (lease == kExpiredLease) co_return Error::kLockLost;
   const LeasePin lease_pin = pin_lease(state->attributes.id);
   while (!data.empty()) {
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
-    const std::size_t byte_count = state->buffer.write(call.credentials, lease, offset, data);
+    const std::size_t byte_count =
+        state->buffer.write(call.credentials, lease, offset, data, baseline);
     if (lease_pin) state->lease_pin = lease_pin;
     offset += byte_count;
     data.remove_prefix(byte_count);
+    if (!baseline.empty()) baseline.remove_prefix(byte_count);
     if (!state->is_writing_back) scope_.spawn(write_back(state));
   }
   co_return {};

@@ -46,8 +46,8 @@ class FileTable {
  public:
   using CacheRegistration = std::list<ExternalCache>::iterator;
 
-  FileTable(Session& session, OpenReporter& open_reporter)
-      : session_(session), open_reporter_(open_reporter) {}
+  FileTable(Session& session, ContentReader& content, OpenReporter& open_reporter)
+      : session_(session), content_(content), open_reporter_(open_reporter) {}
 
   // File locks
 
@@ -55,6 +55,8 @@ class FileTable {
   // modified in external caches or buffered, and drops what is cached. Fails only at the deadline:
   // a write error is kept for flush and rename.
   Task<Result<void>> synchronize(const Call& call, ObjectId file);
+  // Call after synchronize if a lock was granted.
+  Task<void> refresh_external_cache(ObjectId file) const;
   // Later writes and truncations of `file` fail with Error::kLockLost unless `lease` is still the
   // client's lock lease. Buffered writes keep the lease that they had. 0 removes the condition.
   void set_lease(ObjectId file, std::uint64_t lease);
@@ -78,9 +80,10 @@ class FileTable {
   // Returns the files with buffered or lost writes, or with a writable external cache.
   [[nodiscard]] const absl::btree_set<ObjectId>& get_unflushed_files() const { return unflushed_; }
 
-  // Buffers `data`. Fails only at the deadline, or with Error::kLockLost for kExpiredLease.
+  // Buffers `data` as WriteBuffer::write does. Fails only at the deadline, or with Error::kLockLost
+  // for kExpiredLease.
   Task<Result<void>> write(const Call& call, std::shared_ptr<FileState> state, std::uint64_t offset,
-                           std::string_view data);
+                           std::string_view data, std::string_view baseline);
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
   Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
@@ -105,6 +108,7 @@ class FileTable {
   Task<void> watch_failure(std::shared_ptr<FileState> state);
 
   Session& session_;
+  ContentReader& content_;
   OpenReporter& open_reporter_;
   BufferBudget budget_{Notifier(session_.get_loop())};
   absl::flat_hash_map<ObjectId, std::weak_ptr<FileState>> states_;

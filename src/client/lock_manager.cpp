@@ -198,6 +198,7 @@ Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
   if (!status || mode <= weakest.mode) co_return change.result.set_value(status);
 
   std::ignore = co_await files_.synchronize(call, file.id);
+  co_await files_.refresh_external_cache(file.id);
   change.result.set_value({});
   if (co_await change.is_grant_received.get_future()) co_return;
   hit_probe<"client.unclaimed_lock_grant_reverted">();

@@ -73,6 +73,10 @@ Task<Result<void>> Session::load_cluster_map(runtime::MonotonicTime deadline) {
   co_return co_await router_.refresh_cluster_map(deadline);
 }
 
+bool Session::is_feature_active(protocol::Feature feature) const {
+  return protocol::is_feature_active(*router_.get_cluster_map(), feature);
+}
+
 runtime::Duration Session::get_lock_lease_period() const {
   return protocol::get_lock_lease_period(router_.get_cluster_map()->parameters());
 }

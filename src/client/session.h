@@ -4,6 +4,7 @@
 
 #include "client/config.h"
 #include "client/request_sequencer.h"
+#include "protocol/features.h"
 #include "protocol/rpc.pb.h"
 #include "rpc/cluster_chunk_client.h"
 #include "rpc/connection_pool.h"
@@ -43,6 +44,7 @@ class Session {
   // Each requires a successful load_cluster_map.
   [[nodiscard]] runtime::Duration get_lock_lease_period() const;
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const;
+  [[nodiscard]] bool is_feature_active(protocol::Feature feature) const;
   // Its calls require a successful load_cluster_map.
   [[nodiscard]] rpc::ChunkClient& get_chunk_client() { return chunks_; }
   // Returns the epoch until a server has replied.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "client/change_merger.h"
 
 namespace tetherfs::client {
 namespace {
@@ -15,25 +16,37 @@ constexpr std::size_t kMaxBytesPerFile = 64 * kMebibyte;
 constexpr std::size_t kMaxBlocksPerFile = 64;
 constexpr std::chrono::seconds kSealDelay{1};
 
+// Returns nothing if `bytes` is empty.
+std::string_view slice(std::string_view bytes, std::size_t index, std::size_t length) {
+  return bytes.empty() ? bytes : bytes.substr(index, length);
+}
+
 }  // namespace
 
 std::vector<WriteBuffer::Piece> WriteBuffer::read(std::uint64_t offset,
                                                   std::uint64_t length) const {
   std::vector<Piece> pieces;
-  const auto add_overlap = [&](std::uint64_t range_offset, std::string_view data) {
+  const auto add_overlap = [&](std::uint64_t range_offset, std::string_view data,
+                               std::string_view baseline) {
     const std::uint64_t begin = std::max(offset, range_offset);
     const std::uint64_t end = std::min(offset + length, range_offset + data.size());
     if (begin >= end) return;
-    pieces.push_back({begin, std::string(data.substr(begin - range_offset, end - begin))});
+    pieces.push_back({begin, std::string(data.substr(begin - range_offset, end - begin)),
+                      std::string(slice(baseline, begin - range_offset, end - begin))});
   };
   for (const SealedBlock& sealed : sealed_blocks_) {
-    std::string_view data = sealed.block.data;
+    std::size_t index = 0;
     for (const WriteBlock::Range& range : sealed.block.ranges) {
-      add_overlap(range.offset, data.substr(0, range.length));
-      data.remove_prefix(range.length);
+      add_overlap(range.offset, slice(sealed.block.data, index, range.length),
+                  slice(sealed.baseline, index, range.length));
+      index += range.length;
     }
   }
-  for (const auto& [range_offset, data] : open_block_.get_ranges()) add_overlap(range_offset, data);
+  std::size_t index = 0;
+  for (const auto& [range_offset, data] : open_block_.get_ranges()) {
+    add_overlap(range_offset, data, slice(open_baseline_, index, data.size()));
+    index += data.size();
+  }
   return pieces;
 }
 
@@ -56,8 +69,13 @@ Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
 }
 
 std::size_t WriteBuffer::write(const Credentials& credentials, std::uint64_t lease,
-                               std::uint64_t offset, std::string_view data) {
-  if (credentials.uid != credentials_.uid || lease != lease_) seal();
+                               std::uint64_t offset, std::string_view data,
+                               std::string_view baseline) {
+  // The baselines of a block are concatenated in the order of their offsets.
+  const bool fits_baseline =
+      baseline.empty() ? open_baseline_.empty()
+                       : !open_baseline_.empty() && offset >= open_block_.get_end_offset();
+  if (credentials.uid != credentials_.uid || lease != lease_ || !fits_baseline) seal();
   if (open_block_.is_empty()) {
     credentials_ = credentials;
     lease_ = lease;
@@ -66,6 +84,7 @@ std::size_t WriteBuffer::write(const Credentials& credentials, std::uint64_t lea
   data = data.substr(0, open_block_.get_free_bytes());
   const std::size_t old_byte_count = open_block_.get_byte_count();
   open_block_.write(offset, data);
+  open_baseline_ += baseline.substr(0, data.size());
   const std::size_t added_bytes = open_block_.get_byte_count() - old_byte_count;
   byte_count_ += added_bytes;
   budget_.used_bytes += added_bytes;
@@ -92,8 +111,10 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
   Result<Attributes> attributes;
   if (upload_status) {
     const Call call{.credentials = first.credentials};
-    attributes =
-        co_await commit_blocks(session_, call, {.file = file_, .lease = first.lease}, batch);
+    const WriteTarget target{.file = file_, .lease = first.lease};
+    attributes = co_await (first.baseline.empty() ? commit_blocks(session_, call, target, batch)
+                                                  : commit_changes(session_, content_, call, target,
+                                                                   first.block, first.baseline));
   } else {
     attributes = upload_status.error();
   }
@@ -109,13 +130,20 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
 void WriteBuffer::seal() {
   if (open_block_.is_empty()) return;
   seal_timer_.cancel();
-  sealed_blocks_.push_back(
-      {.block = open_block_.take_block(), .credentials = credentials_, .lease = lease_});
+  sealed_blocks_.push_back({.block = open_block_.take_block(),
+                            .baseline = std::exchange(open_baseline_, {}),
+                            .credentials = credentials_,
+                            .lease = lease_});
   uploads_.spawn(upload(sealed_blocks_.back()));
 }
 
 Task<void> WriteBuffer::upload(SealedBlock& sealed) {
-  sealed.upload_status = co_await upload_block(session_, file_, sealed.block, runtime::kNoDeadline);
+  if (sealed.baseline.empty()) {
+    sealed.upload_status =
+        co_await upload_block(session_, file_, sealed.block, runtime::kNoDeadline);
+  } else {
+    sealed.upload_status.emplace();  // Its bytes are known only at the commit.
+  }
   progress_.notify_all();
 }
 
@@ -123,14 +151,15 @@ Task<void> WriteBuffer::upload(SealedBlock& sealed) {
 std::vector<WriteBlock*> WriteBuffer::select_batch() {
   std::vector<WriteBlock*> batch;
   const SealedBlock& first = sealed_blocks_.front();
+  if (!first.baseline.empty()) return {&sealed_blocks_.front().block};
   std::size_t extent_count = 0;
   std::size_t inline_bytes = 0;
   for (SealedBlock& sealed : sealed_blocks_) {
     extent_count += sealed.block.ranges.size();
     if (sealed.block.is_inline()) inline_bytes += sealed.block.data.size();
-    if (!sealed.upload_status || !*sealed.upload_status || sealed.lease != first.lease ||
-        sealed.credentials.uid != first.credentials.uid || extent_count > kMaxExtentsPerWrite ||
-        inline_bytes > kMaxInlineBytes) {
+    if (!sealed.upload_status || !*sealed.upload_status || !sealed.baseline.empty() ||
+        sealed.lease != first.lease || sealed.credentials.uid != first.credentials.uid ||
+        extent_count > kMaxExtentsPerWrite || inline_bytes > kMaxInlineBytes) {
       break;
     }
     batch.push_back(&sealed.block);

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/content_reader.h"
 #include "client/dirty_ranges.h"
 #include "client/notifier.h"
 #include "runtime/task_scope.h"
@@ -29,10 +30,11 @@ class WriteBuffer {
   struct Piece {
     std::uint64_t offset = 0;
     std::string data;
+    std::string baseline;  // Empty, or as in File::write_changes.
   };
 
-  WriteBuffer(Session& session, BufferBudget& budget, ObjectId file)
-      : session_(session), budget_(budget), file_(file) {}
+  WriteBuffer(Session& session, ContentReader& content, BufferBudget& budget, ObjectId file)
+      : session_(session), content_(content), budget_(budget), file_(file) {}
 
   [[nodiscard]] bool is_empty() const { return byte_count_ == 0; }
   // Returns the end of the last buffered byte, or 0.
@@ -44,9 +46,10 @@ class WriteBuffer {
 
   // Returns false if `deadline` passes while the file or the client has too much buffered.
   Task<bool> wait_for_space(runtime::MonotonicTime deadline);
-  // Buffers a prefix of `data` and returns its length. `lease` is that of WriteRequest.
+  // Buffers a prefix of `data` and returns its length. `lease` is that of WriteRequest. `baseline`
+  // is empty, or as in File::write_changes.
   std::size_t write(const Credentials& credentials, std::uint64_t lease, std::uint64_t offset,
-                    std::string_view data);
+                    std::string_view data, std::string_view baseline);
 
   // Waits until the writes so far are committed or discarded. Fails only at `deadline`.
   Task<Result<void>> drain(runtime::MonotonicTime deadline);
@@ -58,6 +61,7 @@ class WriteBuffer {
  private:
   struct SealedBlock {
     WriteBlock block;
+    std::string baseline;  // If not empty, only the changes against it are stored.
     Credentials credentials;
     std::uint64_t lease = 0;
     std::optional<Result<void>> upload_status;
@@ -69,10 +73,12 @@ class WriteBuffer {
   void remove_blocks(std::size_t block_count);
 
   Session& session_;
+  ContentReader& content_;
   BufferBudget& budget_;
   const ObjectId file_;
 
   DirtyRanges open_block_;
+  std::string open_baseline_;
   Credentials credentials_;  // Of the writes in `open_block_`, as is `lease_`.
   std::uint64_t lease_ = 0;
   runtime::Timer seal_timer_{session_.get_loop()};

@@ -19,6 +19,12 @@ bool should_use_direct_io(const Attributes& file, int flags, bool has_direct_mma
          (file.mode & (S_ISUID | S_ISGID)) != 0;
 }
 
+// sendfile(2), splice(2) and RWF_APPEND use the kernel's copy of the size without an upcall.
+Task<void> refresh_size(Client& client, PageCache& page_cache, ObjectId id) {
+  const auto file = co_await client.get_attributes({.timeout = std::nullopt}, id, Via::kDescriptor);
+  if (file) co_await page_cache.raise_size(*file);
+}
+
 }  // namespace
 
 OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const Attributes& file,
@@ -33,13 +39,12 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const
   // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
   keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.has_version(id_, file.change_time) &&
                  (uses_direct_io_ || !is_writable_);
-  std::optional<ExternalCache> cache;
-  if (uses_page_cache_) {
-    page_cache_.add_descriptor(file, is_writable_, keeps_pages_);
-    cache = {.evict = [&page_cache, id = id_] { return page_cache.evict(id); },
-             .is_writable = is_writable_};
-  }
-  file_ = client_.open_file(file, std::move(cache));
+  if (uses_page_cache_) page_cache_.add_descriptor(file, is_writable_, keeps_pages_);
+  file_ = client_.open_file(
+      file, ExternalCache{.evict = [&page_cache, id = id_] { return page_cache.evict(id); },
+                          .is_writable = is_writable_ && uses_page_cache_,
+                          .refresh = [&client, &page_cache,
+                                      id = id_] { return refresh_size(client, page_cache, id); }});
   if (is_writable_) {
     // A write that is lost leaves its bytes in the pages and does not move the change time.
     page_cache_.clear_version(id_);

@@ -106,6 +106,13 @@ Task<void> PageCache::prepare_growth(ObjectId file, std::uint64_t end_offset) {
   }
 }
 
+Task<void> PageCache::raise_size(Attributes file) {
+  if (!try_prepare_attributes(file)) co_await prepare_attributes(file);
+  if (file.size == 0) co_return;
+  files_.try_emplace(file.id, CachedFile{.padding_offset = file.size});
+  co_await start_eviction(file.id, {.offset = file.size, .min_size = file.size});
+}
+
 Task<void> PageCache::evict(ObjectId file, std::uint64_t offset, std::uint64_t length) {
   const CachedFile* cached = find_file(file);
   if (cached != nullptr && cached->may_have_pages) {

@@ -70,6 +70,8 @@ class PageCache {
   void record_truncation(const Attributes& file) { std::ignore = try_prepare_attributes(file); }
   // Await this after a direct write or an fallocate up to `end_offset`, before the reply.
   Task<void> prepare_growth(ObjectId file, std::uint64_t end_offset);
+  // Raises the kernel's size to that of `file` without a reply.
+  Task<void> raise_size(Attributes file);
 
   // Eviction
 

@@ -36,7 +36,7 @@ struct MountState {
   PageCache page_cache{loop, session, nodes};
   DescriptorTable descriptors{client};
   KernelLocks locks{loop, client};
-  WalIndexGuard wal_indexes{client, page_cache};
+  WalIndexGuard wal_indexes{loop, client, page_cache};
   ThreadTracker threads{};
   OperandTracker operands{};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};

@@ -1,8 +1,11 @@
 #include "mount/wal_index_guard.h"
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <tuple>
+
+#include "runtime/when_all.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -30,6 +33,12 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
   const auto status = co_await client_.set_lock(kRootContext, file, kMountOwner,
                                                 {LockMode::kExclusive}, on_conflict);
   if (!status) co_return status;
+  // SQLite takes no lock on the log. This one fences its writes if the mount's locks expire.
+  for (const ObjectId log : std::span(*database_files).subspan(1)) {
+    const auto fenced = co_await client_.set_lock(kRootContext, log, kMountOwner,
+                                                  {LockMode::kExclusive}, OnLockConflict::kWait);
+    if (!fenced) co_return fenced;
+  }
   for (const ObjectId database_file : *database_files) {
     // New attributes make the client drop the extents that it has cached.
     std::ignore = co_await client_.get_attributes(kRootContext, database_file, Via::kDescriptor);
@@ -48,9 +57,15 @@ Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descri
   index = indexes_.find(file);
   index->second.descriptors.erase(descriptor);
   if (!index->second.descriptors.empty()) co_return;
+  // The unlocks start together, so that none follows a later admit_lock.
+  std::vector<Task<Result<void>>> unlocks;
+  index->second.database_files.push_back(file);
+  for (const ObjectId locked_file : index->second.database_files) {
+    unlocks.push_back(
+        client_.set_lock(kRootContext, locked_file, kMountOwner, {}, OnLockConflict::kFail));
+  }
   indexes_.erase(index);
-  std::ignore =
-      co_await client_.set_lock(kRootContext, file, kMountOwner, {}, OnLockConflict::kFail);
+  co_await runtime::when_all(loop_, std::move(unlocks));
 }
 
 Task<Result<std::vector<ObjectId>>> WalIndexGuard::find_database_files(Context context,

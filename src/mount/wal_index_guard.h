@@ -18,7 +18,8 @@ namespace tetherfs::mount {
 // lock therefore also needs an exclusive lock which belongs to the whole mount.
 class WalIndexGuard {
  public:
-  WalIndexGuard(Client& client, PageCache& page_cache) : client_(client), page_cache_(page_cache) {}
+  WalIndexGuard(runtime::EventLoop& loop, Client& client, PageCache& page_cache)
+      : loop_(loop), client_(client), page_cache_(page_cache) {}
 
   // Returns whether an fcntl lock on `range` must first await admit_lock.
   [[nodiscard]] static bool is_user_lock(const LockRange& range);
@@ -36,6 +37,7 @@ class WalIndexGuard {
   // The result is empty if `file` is no WAL index.
   Task<Result<std::vector<ObjectId>>> find_database_files(Context context, ObjectId file);
 
+  runtime::EventLoop& loop_;
   Client& client_;
   PageCache& page_cache_;
   absl::flat_hash_map<ObjectId, Index> indexes_;

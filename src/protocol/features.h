@@ -17,6 +17,7 @@ enum class Feature : std::uint32_t {
   // RemoveRequest.required_object, RenameRequest.required_target and
   // SetAttributesRequest.clears_privilege_bits.
   kMountConditions = 3,
+  kConditionalWrite = 3,  // WriteRequest.expected_change_time.
 };
 
 // The range of ClusterMap.feature_version that this release supports.

@@ -1,3 +1,6 @@
+#include <sys/file.h>
+#include <sys/sendfile.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <thread>
@@ -78,6 +81,23 @@ TEST_F(MountPageCacheTest, LocalGrowthDoesNotHideARemoteAppend) {
     ASSERT_EQ(pread(reader.get(), content.data(), content.size(), 0), content.size());
     EXPECT_EQ(content, "firstsecond") << "uses_fallocate: " << uses_fallocate;
   }
+}
+
+TEST_F(MountPageCacheTest, LockGivesSendfileAndAppendFlagTheCurrentSize) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor remote_writer = open_file(b / "f", O_WRONLY | O_APPEND);
+  const FileDescriptor writer = open_file(a / "f", O_WRONLY);
+  ASSERT_EQ(try_write(remote_writer, "b"), 0);
+  ASSERT_EQ(get_errno(flock(writer.get(), LOCK_SH)), 0);
+  char byte = 'c';
+  const iovec part{&byte, 1};
+  ASSERT_EQ(pwritev2(writer.get(), &part, 1, 0, RWF_APPEND | RWF_SYNC), 1);
+
+  const FileDescriptor reader = open_file(a / "f", O_RDONLY);
+  ASSERT_EQ(try_write(remote_writer, "d"), 0);
+  ASSERT_EQ(get_errno(flock(reader.get(), LOCK_SH)), 0);
+  EXPECT_EQ(sendfile(open_file(a / "copy", O_WRONLY | O_CREAT).get(), reader.get(), nullptr, 9), 4);
+  EXPECT_EQ(read_content(a / "copy"), "abcd");
 }
 
 TEST_F(MountPageCacheTest, MsyncKeepsAnAdjacentByteFromAnotherMount) {

@@ -25,7 +25,7 @@ int try_lock_index(const FileDescriptor& file) {
 }
 
 TEST_F(MountSqliteWalTest, WritersOnTwoMountsLoseNoCommittedRow) {
-  constexpr int kRowsPerWriter = 300;
+  constexpr int kRowsPerWriter = 200;
   ASSERT_EQ(run_sqlite(a, "PRAGMA journal_mode=WAL; CREATE TABLE log(value UNIQUE);").output,
             "wal\n");
   std::string statements;

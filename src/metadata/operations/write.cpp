@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
+#include "protocol/conversions.h"
 #include "protocol/extent.h"
 
 namespace tetherfs::metadata {
@@ -13,6 +14,10 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
       mutation.execution.read_file(ObjectId{request.object()}, get_via(request), kAccessWrite);
   if (!file) return file.error();
   if (const auto status = mutation.check_lease(request.lease()); !status) return status.error();
+  if (request.has_expected_change_time() &&
+      request.expected_change_time() != protocol::encode_time(file->change_time)) {
+    return Error::kWouldBlock;
+  }
   if (request.extents().empty()) return make_attributes_reply(*file);
 
   const std::uint64_t base_offset = request.appends() ? file->size : 0;

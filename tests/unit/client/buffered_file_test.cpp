@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "protocol/chunk_checksum.h"
 #include "protocol/extent.h"
+#include "protocol/features.h"
 #include "unit/client/client_fixture.h"
 
 namespace tetherfs::client {
@@ -134,6 +135,14 @@ class BufferedFileTest : public ClientTest {
     return simulation.run_task(target.write({}, offset, std::string(length, 'x')));
   }
 
+  // Changes each byte with an even offset to 'c'.
+  Result<void> write_alternating_changes(std::size_t length) {
+    const std::string baseline(length, '.');
+    std::string data = baseline;
+    for (std::size_t offset = 0; offset < length; offset += 2) data[offset] = 'c';
+    return simulation.run_task(file->write_changes({}, 0, baseline, data));
+  }
+
   Result<void> flush(File& target) { return simulation.run_task(target.flush({})); }
 
   Result<void> rename(ObjectId directory, std::string name) {
@@ -178,6 +187,32 @@ TEST_F(BufferedFileTest, ScatteredWritesShareOneChunkAndOneCommit) {
   EXPECT_THAT(chunks, ElementsAre(Pair(1, SizeIs(100 * 4096))));
   EXPECT_THAT(mutations, SizeIs(1));
   EXPECT_THAT(extents, SizeIs(100));
+}
+
+TEST_F(BufferedFileTest, ChangesBecomeSeparateExtentsWithoutConditionalWrites) {
+  ASSERT_TRUE(write_alternating_changes(600));
+  EXPECT_TRUE(flush(*file));
+  ASSERT_THAT(extents, SizeIs(300));
+  EXPECT_EQ(extents.back().offset(), 598);
+  EXPECT_EQ(extents.back().data(), "c");
+}
+
+TEST_F(BufferedFileTest, ManyChangesAreMergedIntoTheCurrentBytesAndRepeatedAfterAConflict) {
+  feature_version = protocol::kMaxFeatureVersion;
+  ASSERT_TRUE(write(*file, 0, 600));
+  ASSERT_TRUE(flush(*file));
+  ASSERT_TRUE(write_alternating_changes(600));
+  EXPECT_EQ(*simulation.run_task(file->read({}, 1, 4)), "xcxc");
+  std::size_t attempt_count = 0;
+  answer = [&, serve = answer](const proto::Request& request) {
+    if (!request.has_mutation() || ++attempt_count > 1) return serve(request);
+    extents[0].set_data(std::string(600, 'y'));
+    return make_error(Error::kWouldBlock);
+  };
+  EXPECT_TRUE(flush(*file));
+  ASSERT_THAT(extents, SizeIs(2));
+  EXPECT_THAT(extents[1].data(), testing::StartsWith("cycy"));
+  EXPECT_EQ(mutations.back().write().expected_change_time(), 1);
 }
 
 TEST_F(BufferedFileTest, WriterWaitsWhileItsBufferIsFullAndCommitsKeepTheOrder) {

@@ -33,6 +33,7 @@ class ClientTest : public testing::Test, public rpc::InboundHandler {
     if (request.has_get_cluster_map()) {
       ++map_request_count;
       *response.mutable_cluster_map() = make_cluster_map();
+      response.mutable_cluster_map()->set_feature_version(feature_version);
     } else {
       requests.push_back(request);
       response = script.empty() ? answer(request) : script.front();
@@ -77,6 +78,7 @@ class ClientTest : public testing::Test, public rpc::InboundHandler {
   }
 
   std::vector<proto::Request> requests;
+  std::uint32_t feature_version = 0;
   std::size_t map_request_count = 0;
   std::deque<proto::Response> script;
   std::function<proto::Response(const proto::Request&)> answer = [](const proto::Request&) {

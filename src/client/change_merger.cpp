@@ -1,0 +1,110 @@
+#include "client/change_merger.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "client/dirty_ranges.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::client {
+namespace {
+
+// Up to this many runs become an extent each, without a read.
+constexpr std::size_t kMaxUnmergedRuns = 32;
+// After this many conflicts, the runs become extents however many there are.
+constexpr int kMaxMergeAttempts = 100;
+
+Task<Result<Attributes>> commit_block(Session& session, const Call& call, WriteTarget target,
+                                      WriteBlock& block) {
+  co_return co_await commit_blocks(session, call, target, std::array{&block});
+}
+
+Task<Result<Attributes>> commit_runs(Session& session, const Call& call, WriteTarget target,
+                                     const WriteBlock& block, std::string_view baseline) {
+  DirtyRanges runs;
+  std::string_view data = block.data;
+  for (const WriteBlock::Range& range : block.ranges) {
+    for (const auto& run : find_changes(baseline, data.substr(0, range.length), range.length)) {
+      if (runs.get_free_bytes() == 0) {
+        WriteBlock full_block = runs.take_block();
+        const auto file = co_await commit_block(session, call, target, full_block);
+        if (!file) co_return file;
+      }
+      runs.write(range.offset + run.offset, data.substr(run.offset, run.length));
+    }
+    data.remove_prefix(range.length);
+    baseline.remove_prefix(range.length);
+  }
+  WriteBlock last_block = runs.take_block();
+  co_return co_await commit_block(session, call, target, last_block);
+}
+
+// Returns the concatenated bytes of `ranges`, with the attributes of the earliest read.
+Task<Result<FileContent>> read_ranges(Session& session, ContentReader& content, const Call& call,
+                                      ObjectId file, std::span<const WriteBlock::Range> ranges) {
+  std::vector<Task<Result<FileContent>>> reads;
+  for (const WriteBlock::Range& range : ranges) {
+    reads.push_back(content.read(call, file, range.offset, range.length, Via::kDescriptor));
+  }
+  auto parts = co_await runtime::when_all(session.get_loop(), std::move(reads));
+  FileContent result{.attributes = {.change_time = Timestamp::max()}};
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    Result<FileContent>& part = parts[index];
+    if (!part) co_return part.error();
+    if (part->attributes.change_time < result.attributes.change_time) {
+      result.attributes = part->attributes;
+    }
+    part->data.resize(ranges[index].length);
+    result.data += part->data;
+  }
+  co_return result;
+}
+
+}  // namespace
+
+std::vector<WriteBlock::Range> find_changes(std::string_view baseline, std::string_view data,
+                                            std::size_t max_count) {
+  std::vector<WriteBlock::Range> runs;
+  for (std::size_t begin = 0, end = 0; begin < data.size() && runs.size() < max_count;
+       begin = ++end) {
+    while (end < data.size() && end - begin < kMaxChunkBytes && data[end] != baseline[end]) ++end;
+    if (end == begin) continue;
+    runs.push_back({begin, static_cast<std::uint32_t>(end - begin)});
+    --end;
+  }
+  return runs;
+}
+
+void copy_changes(std::string_view baseline, std::string_view data, std::span<char> output) {
+  for (std::size_t index = 0; index < data.size(); ++index) {
+    output[index] = data[index] != baseline[index] ? data[index] : output[index];
+  }
+}
+
+Task<Result<Attributes>> commit_changes(Session& session, ContentReader& content, const Call& call,
+                                        WriteTarget target, const WriteBlock& block,
+                                        std::string_view baseline) {
+  if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded) {
+    co_return loaded.error();
+  }
+  const bool should_merge =
+      session.is_feature_active(protocol::Feature::kConditionalWrite) &&
+      find_changes(baseline, block.data, kMaxUnmergedRuns + 1).size() > kMaxUnmergedRuns;
+  WriteBlock merged{.ranges = block.ranges};
+  for (int attempt = 0; should_merge && attempt < kMaxMergeAttempts; ++attempt) {
+    auto current = co_await read_ranges(session, content, call, target.file, block.ranges);
+    if (!current) co_return current.error();
+    copy_changes(baseline, block.data, current->data);
+    // After a conflict elsewhere in the file, the uploaded chunk is still right.
+    if (current->data != merged.data) merged.chunk.reset();
+    merged.data = std::move(current->data);
+    WriteTarget unchanged_target = target;
+    unchanged_target.expected_change_time = current->attributes.change_time;
+    auto file = co_await commit_block(session, call, unchanged_target, merged);
+    if (!file.has_error(Error::kWouldBlock)) co_return file;
+  }
+  co_return co_await commit_runs(session, call, target, block, baseline);
+}
+
+}  // namespace tetherfs::client

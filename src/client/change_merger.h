@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "client/content_reader.h"
+#include "client/content_writer.h"
+
+// Implements File::write_changes. A change is a byte of `data` that differs from the byte at the
+// same index of `baseline`, which is as long.
+namespace tetherfs::client {
+
+// Returns the first `max_count` runs of changes. Their offsets are indexes.
+[[nodiscard]] std::vector<WriteBlock::Range> find_changes(std::string_view baseline,
+                                                          std::string_view data,
+                                                          std::size_t max_count);
+
+void copy_changes(std::string_view baseline, std::string_view data, std::span<char> output);
+
+// Stores the changes of `block`. An array of small integers has a run in every element, so many
+// runs are merged into the file's current bytes, and those are stored if the file is still
+// unchanged.
+Task<Result<Attributes>> commit_changes(Session& session, ContentReader& content, const Call& call,
+                                        WriteTarget target, const WriteBlock& block,
+                                        std::string_view baseline);
+
+}  // namespace tetherfs::client
