@@ -5,13 +5,11 @@
 
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
-#include "runtime/timer.h"
 
 namespace tetherfs::server {
 namespace {
 
 constexpr runtime::Duration kConfirmationTimeout = std::chrono::seconds(1);
-constexpr runtime::Duration kRemovalPollInterval = std::chrono::milliseconds(10);
 
 proto::Response make_error_response(Error error, std::optional<ServerId> leader = {}) {
   proto::Response response;
@@ -37,9 +35,9 @@ void Dispatcher::add_group(const replication::Replica& replica, Handler handler)
 
 Task<void> Dispatcher::remove_group(GroupId group) {
   const std::unique_ptr<Group> removed = std::move(groups_.extract(group).mapped());
-  while (removed->finished_count < removed->request_count) {
+  if (removed->finished_count < removed->request_count) {
     hit_probe<"server.group_removed_during_request">();
-    co_await runtime::sleep_for(loop_, kRemovalPollInterval);
+    co_await removed->all_finished.emplace(loop_).get_future();
   }
 }
 
@@ -50,7 +48,9 @@ Task<proto::Response> Dispatcher::track_request(GroupId group, Task<proto::Respo
 Task<proto::Response> Dispatcher::run_request(Group& group, Task<proto::Response> task) {
   ++group.request_count;
   proto::Response response = co_await task;
-  ++group.finished_count;
+  if (++group.finished_count == group.request_count && group.all_finished) {
+    group.all_finished->set_value({});
+  }
   co_return response;
 }
 

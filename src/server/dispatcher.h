@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <variant>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/any_invocable.h>
@@ -12,6 +13,7 @@
 #include "rpc/connection_pool.h"
 #include "rpc/router.h"
 #include "runtime/event_loop.h"
+#include "runtime/future.h"
 
 namespace tetherfs::server {
 
@@ -59,6 +61,7 @@ class Dispatcher {
     Handler handler;
     std::uint64_t request_count = 0;
     std::uint64_t finished_count = 0;
+    std::optional<runtime::Promise<std::monostate>> all_finished;  // Set by remove_group.
   };
 
   static Task<proto::Response> run_request(Group& group, Task<proto::Response> task);
