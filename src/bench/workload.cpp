@@ -13,6 +13,7 @@
 #include "bench/lock_handoff/lock_handoff.h"
 #include "bench/measurement.h"
 #include "bench/mix/mix.h"
+#include "bench/overload/overload.h"
 #include "bench/publish/publish.h"
 #include "bench/rename_over/rename_over.h"
 #include "bench/rename_race/rename_race.h"
@@ -41,6 +42,7 @@ constexpr auto kWorkloadTypes = std::to_array<WorkloadType>({
     {.name = "hot-directory", .create = create_hot_directory_workload, .needs_library = true},
     {.name = "rename-over", .create = create_rename_over_workload, .needs_library = true},
     {.name = "lock-handoff", .create = create_lock_handoff_workload, .needs_library = true},
+    {.name = "overload", .create = create_overload_workload, .needs_library = true},
 });
 
 }  // namespace

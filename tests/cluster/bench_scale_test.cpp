@@ -124,6 +124,12 @@ TEST(LockHandoffTest, LockStaysExclusiveThroughAKill) {
   EXPECT_EQ(report.at("operations"), 200);
 }
 
+TEST(OverloadWorkloadTest, EveryCallSucceedsOrTimesOutThroughAKill) {
+  const auto report = run_workload(TestCluster(), {"overload", "--seconds=2"}, 1);
+
+  EXPECT_GT(report.at("operations"), 0);
+}
+
 TEST(HotDirectoryTest, IsCorrectThroughAKill) {
   const auto report =
       run_workload(TestCluster(), {"hot-directory", "--operations=3000", "--seconds=60"}, 2);
