@@ -122,12 +122,17 @@ bool TcpNetwork::enforce_budget(const ConnectionPermit& permit) {
   if (permit.get_decision() == Decision::kAdmit) return true;
   log_shortage(fmt::format("refusing connections: {} of at most {} are open",
                            budget_->connection_count.load(), budget_->max_connections));
-  if (permit.get_decision() == Decision::kDisplaceClient) {
-    for (TcpConnection* connection : connections_) {
-      if (connection->try_displace()) break;
-    }
-  }
+  if (permit.get_decision() == Decision::kDisplaceClient) displace_client(this);
   return permit.get_decision() != Decision::kClose;
+}
+
+void TcpNetwork::displace_client(const TcpNetwork* first_network) {
+  for (TcpConnection* connection : connections_) {
+    if (connection->try_displace()) return;
+  }
+  if (next_network_ == first_network) return;
+  next_network_->loop_.post(
+      [next = next_network_, first_network] { next->displace_client(first_network); });
 }
 
 void TcpNetwork::log_shortage(std::string_view message) {

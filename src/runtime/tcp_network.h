@@ -40,6 +40,10 @@ class TcpNetwork final : public Network {
   // accept handler on this network's loop.
   void adopt_socket(FileDescriptor descriptor, std::unique_ptr<TlsSession> session);
 
+  // Links the networks that share a budget into a ring, before their loops run. One that has no
+  // client to displace asks the next.
+  void set_next_network(TcpNetwork& network) { next_network_ = &network; }
+
   [[nodiscard]] const std::shared_ptr<TlsContext>& get_tls_context() const { return tls_context_; }
 
  private:
@@ -47,12 +51,14 @@ class TcpNetwork final : public Network {
 
   // Returns whether the connection of `permit` may stay open.
   [[nodiscard]] bool enforce_budget(const ConnectionPermit& permit);
+  void displace_client(const TcpNetwork* first_network);
   void log_shortage(std::string_view message);
 
   AsioEventLoop& loop_;
   std::shared_ptr<TlsContext> tls_context_;
   AcceptHandler accept_handler_;
   std::shared_ptr<ConnectionBudget> budget_;
+  TcpNetwork* next_network_ = this;
   HostResolver resolver_{loop_};
   LogThrottle shortage_log_;
   absl::flat_hash_set<TcpConnection*> connections_;

@@ -128,6 +128,9 @@ class Threads {
     networks.reserve(config.shard_count);
     while (shards_.size() < config.shard_count)
       networks.push_back(&shards_.emplace_back(key, budget).network);
+    for (std::size_t index = 0; index < networks.size(); ++index) {
+      networks[index]->set_next_network(*networks[(index + 1) % networks.size()]);
+    }
     try {
       listener_ = std::make_unique<runtime::TcpListener>(
           shards_.front().loop, config.listen_address, networks, descriptors.listener);

@@ -334,13 +334,19 @@ TEST_F(TcpNetworkTest, ServersDisplaceClientsAtTheConnectionLimit) {
   const auto budget = std::make_shared<ConnectionBudget>(16);
   TcpNetwork limited(loop, server_key, budget);
   std::deque<Peer> inbound;
-  limited.set_accept_handler(
-      [&](std::unique_ptr<Connection> connection) { inbound.emplace_back(std::move(connection)); });
-  const TcpListener limited_listener(loop, "127.0.0.1:0", {&limited});
+  const auto add_inbound = [&](std::unique_ptr<Connection> connection) {
+    inbound.emplace_back(std::move(connection));
+  };
+  limited.set_accept_handler(add_inbound);
+  TcpNetwork other_shard(loop, server_key, budget);
+  other_shard.set_accept_handler(add_inbound);
+  other_shard.set_next_network(limited);
+  limited.set_next_network(other_shard);
+  const TcpListener limited_listener(loop, "127.0.0.1:0", {&limited, &other_shard});
   address = fmt::format("127.0.0.1:{}", limited_listener.get_port());
   std::deque<Peer> outbound;
   const auto connect_from = [&](TcpNetwork& source) {
-    outbound.emplace_back(source.connect(address, 0));
+    outbound.emplace_back(source.connect(address, &source == &network ? 0 : 1));
     EXPECT_TRUE(run_until(loop, [&] { return inbound.size() == outbound.size(); }));
     return inbound.back().connection->get_refusal();
   };
