@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
+#include "protocol/storage.pb.h"
 #include "storage/rocksdb_store.h"
 #include "storage/store_keys.h"
 
@@ -48,8 +49,15 @@ class ScrubCommandTest : public testing::Test {
     {
       const auto store =
           storage::open_rocksdb_store(cluster_.get_server_directory(server) / "data" / "store", {});
-      const auto keys = storage::read_last_generation(*store, kRootPartition);
-      store->write({{.key = keys.encode_key({{200, 1}, "x"}), .operand = std::to_string(server)}});
+      // The group has no manifest before its first flush.
+      const std::string manifest_key = storage::KeySpace{kRootPartition, 0}.get_first_key();
+      proto::StoreManifest manifest;
+      manifest.set_format_version(1);
+      manifest.set_generation(1);
+      manifest.MergeFromString(store->get(manifest_key).value_or(""));
+      const storage::KeySpace keys{kRootPartition, manifest.generation()};
+      store->write({{.key = manifest_key, .operand = manifest.SerializeAsString()},
+                    {.key = keys.encode_key({{200, 1}, "x"}), .operand = std::to_string(server)}});
       store->sync();
     }
     cluster_.start();
