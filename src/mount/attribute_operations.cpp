@@ -1,6 +1,7 @@
 #include "base/limits.h"
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
+#include "mount/tree/path_check.h"
 #include "mount/upcall.h"
 
 // The kernel does not say whether fstat, fchmod, fchown or futimens came through a descriptor, so
@@ -30,6 +31,12 @@ Attributes keep_inode_linked(const Upcall& upcall, fuse_ino_t node, Attributes o
 // GETATTR may be a stat, whose times must not change again when buffered writes commit.
 Task<Reply> get_attributes(Upcall upcall, fuse_ino_t node, bool has_descriptor) {
   const ObjectId object = upcall.get_state().nodes.get_object(node);
+  if (DentryWalker* walker = upcall.find_walker()) {
+    const auto attributes = co_await walker->answer_get_attributes(object);
+    co_return attributes ? Reply(*attributes) : attributes.error();
+  }
+  const auto path_status = co_await check_path(upcall, node);
+  if (!path_status) co_return path_status.error();
   upcall.get_state().threads.record_get_attributes(upcall.get_thread());
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
   Client& client = upcall.get_client();

@@ -49,8 +49,9 @@ bool negotiate_direct_mmap(fuse_session& session, const fuse_buf& upcall) {
   const fuse_custom_io io{.writev = write_reply, .read = read_upcall};
   check(fuse_session_custom_io(&session, &io, fuse_session_fd(&session)) == 0,
         "libfuse accepts custom I/O functions");
-  added_init_flags = (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
-                     (FUSE_HANDLE_KILLPRIV | FUSE_INIT_EXT | kDirectMmapFlag);
+  added_init_flags =
+      (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
+      (FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT | kDirectMmapFlag);
   return (added_init_flags & kDirectMmapFlag) != 0;
 }
 

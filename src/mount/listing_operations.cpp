@@ -81,7 +81,8 @@ Task<Reply> read_directory(Upcall upcall, ListingRequest request) {
 
 // The kernel treats an entry with a node id as the reply to a LOOKUP: it stores the size, and moves
 // a directory to that name. The snapshot may be old, so an entry gets its node id and attributes
-// only from a lookup made during this upcall.
+// only from a lookup made during this upcall. A directory gets neither, because the DentryTable
+// could not tell whether the kernel has moved it.
 Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
   const auto entries = co_await read_entries(upcall, request);
   if (!entries) co_return to_entry_error(entries.error());
@@ -100,7 +101,7 @@ Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
         [](const EntryWithAttributes& other) { return other.entry.cookie; });
     const auto node = upcall.get_state().nodes.find_node({request.node, entry.name}, entry.id);
     if (current == current_entries.end() || current->entry != entry ||
-        current->attributes.link_count == 0 || !node ||
+        current->attributes.link_count == 0 || !node || entry.type == ObjectType::kDirectory ||
         !upcall.get_state().page_cache.try_prepare_attributes(current->attributes)) {
       return fuse_entry_param{.attr = to_minimal_stat(entry)};
     }

@@ -1,62 +1,163 @@
+#include <algorithm>
 #include <string>
 
+#include <absl/algorithm/container.h>
+
 #include "mount/operations.h"
+#include "mount/tree/path_check.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
 namespace {
 
-// The kernel looks up "." to resolve a file handle, and ".." to reconnect a directory to the root.
-Task<Reply> lookup_by_handle(Upcall upcall, fuse_ino_t node, bool is_parent) {
-  Client& client = upcall.get_client();
-  const Context context = upcall.get_context_without_groups();
-  // The kernel asks only for a node that it does not hold, and an alias ends with its inode.
-  if (!is_parent && NodeTable::is_alias(node)) co_return Error::kStale;
-  ObjectId object = upcall.get_state().nodes.get_object(node);
-  if (is_parent) {
-    const auto parent = co_await client.get_parent(context, object);
-    if (!parent) co_return parent.error();
-    object = *parent;
-  }
-  const auto attributes = co_await client.get_attributes(context, object, Via::kHandle);
+// Each preparation fails only if the directory has moved again.
+constexpr int kMaxPreparationCount = 3;
+
+// The kernel looks up "." to resolve a file handle whose node it does not hold.
+Task<Reply> lookup_handle(Upcall upcall, fuse_ino_t node) {
+  if (!NodeTable::is_portable(node)) co_return Error::kStale;
+  const auto attributes = co_await upcall.get_client().get_attributes(
+      upcall.get_context_without_groups(), upcall.get_state().nodes.get_object(node), Via::kHandle);
   if (!attributes) co_return attributes.error();
-  co_return upcall.make_entry(*attributes);
+  if (NodeTable::is_alias(node) && attributes->type != ObjectType::kDirectory) {
+    co_return Error::kStale;
+  }
+  co_return upcall.make_entry(*attributes, node);
 }
 
-// Never returns the node of a rename's source for its target, nor one that the kernel cannot move
-// to `entry` during a rename. See NodeTable and DirectoryLocations.
-fuse_ino_t choose_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object) {
+// To connect a directory's handle to the root, the kernel looks up "..", searches that directory
+// for the name, and looks the name up. A rename in between would fail it with ESTALE, unless the
+// dentry is connected by then. The search is then pointless, and the root cannot be removed during
+// it.
+Task<Reply> lookup_parent(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
-  const pid_t thread = upcall.get_thread();
-  const std::optional<fuse_ino_t> existing_node = state.nodes.find_node(entry, object);
-  fuse_ino_t node = existing_node ? *existing_node : state.nodes.add_alias(object);
+  const bool is_connected =
+      co_await state.reconnector.reconnect_node(node, Reconnector::kLongLockTimeout);
+  if (is_connected) co_return co_await lookup_handle(upcall, FUSE_ROOT_ID);
+  const auto parent = co_await state.client.get_parent(upcall.get_context_without_groups(),
+                                                       state.nodes.get_object(node));
+  if (!parent) co_return parent.error();
+  co_return co_await lookup_handle(upcall, to_underlying(*parent));
+}
+
+// Returns the node of a rename's source, if this may be the lookup of its target. See NodeTable.
+std::optional<fuse_ino_t> find_rename_source(const Upcall& upcall, const NodeEntry& entry) {
+  if (upcall.get_thread() == kUnknownThread) return std::nullopt;
+  return upcall.get_state().threads.start_lookup(upcall.get_thread(), get_directory(upcall, entry),
+                                                 entry.name);
+}
+
+fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object) {
+  NodeTable& nodes = upcall.get_state().nodes;
+  const std::optional<fuse_ino_t> existing_node = nodes.find_node(entry, object);
+  const fuse_ino_t node = existing_node ? *existing_node : nodes.add_alias(object);
   // A pin makes other entries aliases for all callers. It is needless for a thread with an id,
   // because only its next lookup can be the target.
-  if (thread == kUnknownThread || !existing_node) state.nodes.pin_node(node, entry);
-  if (thread == kUnknownThread) return node;
-  if (node == state.threads.start_lookup(thread, get_directory(upcall, entry), entry.name) ||
-      (state.nodes.get_directories().has_other_parent(node, entry.parent) && is_renaming(thread))) {
-    node = state.nodes.add_alias(object);
+  if (upcall.get_thread() == kUnknownThread || !existing_node) nodes.pin_node(node, entry);
+  return node == find_rename_source(upcall, entry) ? nodes.add_alias(object) : node;
+}
+
+// Returns a node that the kernel can put at `entry` without a lock, so never with ESTALE or ELOOP.
+// That is a new one if the directory's nodes have other parents, or if a rename(2) in progress
+// would decide by itself that source and target are equal or form a cycle.
+Task<fuse_ino_t> choose_directory_node(Upcall upcall, NodeEntry entry, ObjectId object) {
+  MountState& state = upcall.get_state();
+  const auto find_node = [&] {
+    return state.nodes.get_directories().find_attachable_node(
+        entry, object, /*may_change_name=*/upcall.get_thread() != kUnknownThread);
+  };
+  std::optional<fuse_ino_t> node = find_node();
+  const fuse_ino_t other_parent = upcall.get_call().get_other_parent();
+  if (node && other_parent != 0) {
+    const bool is_false_cycle = co_await is_outdated_ancestor(state, *node, other_parent);
+    node = is_false_cycle ? std::nullopt : find_node();
   }
-  state.threads.record_lookup(thread, object, node);
-  return node;
+  const bool is_usable = node && node != find_rename_source(upcall, entry);
+  co_return is_usable ? *node : state.nodes.add_directory_node(object);
+}
+
+// Returns the node that must first be moved, so that `object` needs no second one at `entry`.
+std::optional<fuse_ino_t> find_node_to_move(const Upcall& upcall, const NodeEntry& entry,
+                                            ObjectId object) {
+  const DentryTable& dentries = upcall.get_state().nodes.get_directories();
+  const auto source = find_rename_source(upcall, entry);
+  if (dentries.find_attachable_node(entry, object, upcall.get_thread() != kUnknownThread)) {
+    return std::nullopt;
+  }
+  const DentryTable::NodeList nodes = dentries.list_nodes(object);
+  if (nodes.empty() || absl::c_linear_search(nodes, source)) return std::nullopt;
+  return nodes.front();
+}
+
+Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry) {
+  MountState& state = upcall.get_state();
+  DentryTable& dentries = state.nodes.get_directories();
+  for (int remaining_count = kMaxPreparationCount;;) {
+    const ObservationId observation = dentries.start_observation();
+    const auto object = co_await state.client.lookup(upcall.get_context(),
+                                                     get_directory(upcall, entry), entry.name);
+    const bool needs_alias = state.operands.record_lookup(upcall.get_thread(), entry, object);
+    if (!object) co_return object.error();
+    if (needs_alias) {
+      const fuse_ino_t alias = state.nodes.add_alias(object->id);
+      dentries.attach(alias, object->id, entry).is_private = true;
+      co_return upcall.make_entry(*object, alias);
+    }
+    if (object->type != ObjectType::kDirectory) {
+      co_return upcall.make_entry(*object, choose_file_node(upcall, entry, object->id));
+    }
+    const auto moved_node = find_node_to_move(upcall, entry, object->id);
+    if (moved_node && remaining_count > 0) {
+      const DentryMove move{*moved_node, object->id, entry, observation};
+      const bool is_prepared = co_await state.reconnector.prepare_lookup(move);
+      remaining_count = is_prepared ? remaining_count - 1 : 0;
+      continue;
+    }
+    const fuse_ino_t node = co_await choose_directory_node(upcall, entry, object->id);
+    Dentry& dentry = dentries.attach(node, object->id, entry);
+    dentry.confirmed_by = std::max(dentry.confirmed_by, observation);
+    if (upcall.get_thread() == kUnknownThread) dentry.is_pinned = true;
+    co_return upcall.make_entry(*object, node);
+  }
+}
+
+Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
+  MountState& state = upcall.get_state();
+  DentryTable& dentries = state.nodes.get_directories();
+  if (!upcall.get_call().start_lookup(entry)) co_return Error::kStale;
+  // getcwd(2) fails in a directory that was looked up under its old name, until it has its new one.
+  if (const fuse_ino_t invalidated_node = upcall.get_call().take_invalidated_node()) {
+    dentries.unhash_node(invalidated_node);
+    co_await state.reconnector.reconnect_node(invalidated_node, Reconnector::kShortLockTimeout);
+  }
+  const std::optional<fuse_ino_t> cached_node = dentries.find_hashed_node(entry);
+  const auto reply = co_await resolve_entry(upcall, entry);
+  const ObjectId object{reply ? reply->attr.st_ino : 0};
+  const bool is_directory = reply && S_ISDIR(reply->attr.st_mode);
+  if (!is_directory) dentries.unhash_entry(entry);
+  const bool is_invalidated = cached_node && state.nodes.get_object(*cached_node) != object;
+  upcall.get_call().finish_lookup(is_directory ? reply->ino : 0, is_invalidated ? *cached_node : 0);
+  if (!reply) co_return to_entry_error(reply.error());
+  if (upcall.get_thread() != kUnknownThread) {
+    state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
+  }
+  co_return *reply;
+}
+
+Task<Reply> lookup_for_walker(Upcall upcall, DentryWalker* walker, NodeEntry entry) {
+  const auto answer = co_await walker->answer_lookup(std::move(entry));
+  if (answer.has_error(Error::kInterrupted)) co_return InterruptedReply{};
+  if (!answer) co_return answer.error();
+  co_return upcall.make_entry(answer->attributes, answer->node);
 }
 
 Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
-  if (entry.name == "." || entry.name == "..") {
-    co_return co_await lookup_by_handle(upcall, entry.parent, entry.name == "..");
+  if (entry.name == ".") return lookup_handle(upcall, entry.parent);
+  if (entry.name == "..") return lookup_parent(upcall, entry.parent);
+  if (DentryWalker* walker = upcall.find_walker()) {
+    return lookup_for_walker(upcall, walker, std::move(entry));
   }
-  const auto attributes = co_await upcall.get_client().lookup(
-      upcall.get_context(), get_directory(upcall, entry), entry.name);
-  const bool needs_alias =
-      upcall.get_state().operands.record_lookup(upcall.get_thread(), entry, attributes);
-  if (!attributes) co_return to_entry_error(attributes.error());
-  const fuse_ino_t node = needs_alias ? upcall.get_state().nodes.add_alias(attributes->id)
-                                      : choose_node(upcall, entry, attributes->id);
-  if (attributes->type == ObjectType::kDirectory) {
-    upcall.get_state().nodes.get_directories().set_entry(node, {entry.parent, entry.name});
-  }
-  co_return upcall.make_entry(*attributes, node);
+  return lookup_name(upcall, std::move(entry));
 }
 
 }  // namespace

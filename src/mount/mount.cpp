@@ -75,6 +75,7 @@ Task<void> shut_down(MountState& state, runtime::AsioEventLoop& loop) {
   }
   state.is_stopping = true;
   state.upcalls.cancel_all();
+  state.reconnector.stop();
   // Only now, so that no write of a process that believes it holds a lock follows the unlock.
   if (!co_await state.client.release_all_locks({.timeout = kUnlockTimeout})) {
     spdlog::error(

@@ -4,6 +4,7 @@
 
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
+#include "mount/tree/path_check.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -34,11 +35,12 @@ Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mod
 Task<Reply> create_directory(Upcall upcall, NodeEntry entry, mode_t mode) {
   const auto directory = co_await upcall.get_client().create_directory(
       upcall.get_context(), get_directory(upcall, entry), entry.name, {.mode = mode & ALLPERMS});
-  if (directory) {
-    upcall.get_state().nodes.get_directories().set_entry(to_underlying(directory->id),
-                                                         {entry.parent, entry.name});
-  }
-  co_return make_entry_reply(upcall, directory);
+  if (!directory) co_return to_entry_error(directory.error());
+  // Another client may already have moved the directory to an entry that the kernel has looked up.
+  NodeTable& nodes = upcall.get_state().nodes;
+  const fuse_ino_t node = nodes.add_directory_node(directory->id);
+  nodes.get_directories().attach(node, directory->id, entry);
+  co_return upcall.make_entry(*directory, node);
 }
 
 Task<Reply> create_symlink(Upcall upcall, ObjectId directory, std::string name,
@@ -95,7 +97,7 @@ Task<Reply> create_link(Upcall upcall, ObjectId object, ObjectId directory, std:
 client::EntryOperand start_removal(const Upcall& upcall, const NodeEntry& entry) {
   MountState& state = upcall.get_state();
   std::optional<ObjectId> cached_directory;
-  if (const auto node = state.nodes.get_directories().find_node({entry.parent, entry.name})) {
+  if (const auto node = state.nodes.get_directories().find_node(entry)) {
     cached_directory = state.nodes.get_object(*node);
   }
   return {get_directory(upcall, entry), entry.name,
@@ -128,6 +130,8 @@ Result<RenameMode> to_rename_mode(unsigned flags) {
 }
 
 Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsigned flags) {
+  if (DentryWalker* walker = upcall.find_walker())
+    co_return make_empty_reply(walker->answer_rename());
   const auto mode = to_rename_mode(flags);
   if (!mode) co_return mode.error();
   const client::EntryOperand source_operand{get_directory(upcall, source), source.name};
@@ -135,6 +139,7 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
   if (*mode != RenameMode::kReplace) target_operand.required_object.reset();
   const auto status = co_await upcall.get_client().rename_entry(
       upcall.get_context(), source_operand, target_operand, *mode);
+  record_rename_result(upcall, source, target, *mode, status);
   if (!status) co_return to_removal_error(upcall, target, status.error());
   upcall.get_state().nodes.record_rename(source, target, *mode == RenameMode::kExchange);
   co_return EmptyReply{};

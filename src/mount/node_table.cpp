@@ -1,10 +1,13 @@
 #include "mount/node_table.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace tetherfs::mount {
 
 ObjectId NodeTable::get_object(fuse_ino_t node) const {
+  if (!is_alias(node)) return ObjectId{node};
+  if (is_portable(node)) return ObjectId{node - kAliasBit - std::bit_floor(node - kAliasBit)};
   const auto alias = alias_objects_.find(node);
   return alias != alias_objects_.end() ? alias->second : ObjectId{node};
 }
@@ -31,10 +34,21 @@ std::optional<fuse_ino_t> NodeTable::find_node(const NodeEntry& entry, ObjectId 
 }
 
 fuse_ino_t NodeTable::add_alias(ObjectId object) {
-  const fuse_ino_t alias = next_alias_++ | kAliasBit;
+  const fuse_ino_t alias = (next_alias_++ % kLowestMarkerBit) | kAliasBit;
   alias_objects_.emplace(alias, object);
   aliases_.emplace(object, alias);
   return alias;
+}
+
+fuse_ino_t NodeTable::add_directory_node(ObjectId directory) {
+  const fuse_ino_t primary = to_underlying(directory);
+  if (directories_.find(primary) == nullptr) return primary;
+  for (fuse_ino_t marker = kAliasBit / 2; marker >= kLowestMarkerBit && marker > primary;
+       marker /= 2) {
+    const fuse_ino_t alias = kAliasBit | marker | primary;
+    if (directories_.find(alias) == nullptr) return alias;
+  }
+  return add_alias(directory);
 }
 
 void NodeTable::pin_node(fuse_ino_t node, const NodeEntry& entry) {
@@ -42,6 +56,11 @@ void NodeTable::pin_node(fuse_ino_t node, const NodeEntry& entry) {
   if (!pin) pin = {make_key(entry), entry.parent};
   if (pin->parent != entry.parent) pin->parent = 0;
   pinned_nodes_[pin->entry] = node;
+}
+
+void NodeTable::add_reference(fuse_ino_t node) {
+  if (++nodes_[node].reference_count == 1 && is_alias(node))
+    aliases_.emplace(get_object(node), node);
 }
 
 void NodeTable::remove_references(fuse_ino_t node, std::uint64_t count) {
@@ -60,11 +79,12 @@ void NodeTable::remove_references(fuse_ino_t node, std::uint64_t count) {
   alias_objects_.erase(node);
 }
 
-void NodeTable::record_removal(const NodeEntry& entry) { unpin_entry(entry); }
+void NodeTable::record_removal(const NodeEntry& entry) {
+  directories_.unhash_entry(entry);
+  unpin_entry(entry);
+}
 
 void NodeTable::record_rename(const NodeEntry& source, const NodeEntry& target, bool is_exchange) {
-  directories_.record_rename({source.parent, source.name}, {target.parent, target.name},
-                             is_exchange);
   const auto source_node = unpin_entry(source);
   const auto target_node = unpin_entry(target);
   // The kernel moves its inodes to their new entries, where later lookups must find them.

@@ -10,18 +10,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/ids.h"
-#include "mount/directory_locations.h"
 #include "mount/fuse.h"
+#include "mount/tree/dentry_table.h"
 
 namespace tetherfs::mount {
-
-// An entry as the kernel names it in an upcall.
-struct NodeEntry {
-  fuse_ino_t parent = 0;
-  std::string name;
-
-  bool operator==(const NodeEntry&) const = default;
-};
 
 // The inodes that the kernel holds, by node id. An object's primary node id is its ObjectId. An
 // alias is another node id for it, which the kernel treats as another inode with the same st_ino.
@@ -31,6 +23,10 @@ struct NodeEntry {
 // clients would succeed. So a node that may be the source of a rename in progress is pinned to its
 // entry, and any other entry of its object gets an alias. A pin ends when the kernel forgets the
 // node, or changes the entry under the directory lock that such a rename would hold.
+// Directories are pinned in the DentryTable instead.
+//
+// A directory's first aliases are portable: they contain its ObjectId, so that a file handle with
+// one opens on every mount. Below the alias bit, such an id has a marker bit and then the ObjectId.
 class NodeTable {
  public:
   // Aliases are numbered from `alias_seed`. It must be random, so that a file handle with the alias
@@ -39,25 +35,31 @@ class NodeTable {
 
   // An ObjectId has 63 bits.
   [[nodiscard]] static constexpr bool is_alias(fuse_ino_t node) { return (node & kAliasBit) != 0; }
-  // For an alias that the kernel does not hold, the result names no object.
+  [[nodiscard]] static constexpr bool is_portable(fuse_ino_t node) {
+    return !is_alias(node) || (node & ~kAliasBit) >= kLowestMarkerBit;
+  }
+  // For any other alias that the kernel does not hold, the result names no object.
   [[nodiscard]] ObjectId get_object(fuse_ino_t node) const;
   // Returns the primary node id and the aliases.
   [[nodiscard]] std::vector<fuse_ino_t> list_nodes(ObjectId object) const;
   [[nodiscard]] bool contains(fuse_ino_t node) const { return nodes_.contains(node); }
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
-  // This table reports renames and forgotten nodes to it.
-  [[nodiscard]] DirectoryLocations& get_directories() { return directories_; }
+  // This table reports removals and forgotten nodes to it.
+  [[nodiscard]] DentryTable& get_directories() { return directories_; }
 
   // Returns the node id for a reply that `entry` names `object`, or nothing if that needs a new
   // alias.
   [[nodiscard]] std::optional<fuse_ino_t> find_node(const NodeEntry& entry, ObjectId object) const;
   // The alias must be used in a reply.
   [[nodiscard]] fuse_ino_t add_alias(ObjectId object);
+  // Returns a node id for `directory` that has no dentry, a portable one if possible. It must be
+  // used in a reply.
+  [[nodiscard]] fuse_ino_t add_directory_node(ObjectId directory);
   // `node` is a result of find_node or add_alias for `entry`, and must be used in a reply.
   void pin_node(fuse_ino_t node, const NodeEntry& entry);
 
   // Call for each node id in a reply that the kernel counts as a lookup, and for each FORGET.
-  void add_reference(fuse_ino_t node) { ++nodes_[node].reference_count; }
+  void add_reference(fuse_ino_t node);
   void remove_references(fuse_ino_t node, std::uint64_t count);
 
   // Call before the reply to a successful UNLINK, RMDIR or RENAME.
@@ -79,6 +81,7 @@ class NodeTable {
   };
 
   static constexpr fuse_ino_t kAliasBit = fuse_ino_t{1} << 63;
+  static constexpr fuse_ino_t kLowestMarkerBit = fuse_ino_t{1} << 56;
 
   [[nodiscard]] EntryKey make_key(const NodeEntry& entry) const;
   // Returns the node that was pinned to `entry`, if the lock of `entry.parent` ends that pin.
@@ -90,7 +93,7 @@ class NodeTable {
   absl::btree_set<std::pair<ObjectId, fuse_ino_t>> aliases_;
   // The node that was last pinned to each entry. Earlier ones keep their pins.
   absl::flat_hash_map<EntryKey, fuse_ino_t> pinned_nodes_;
-  DirectoryLocations directories_;
+  DentryTable directories_;
 };
 
 }  // namespace tetherfs::mount

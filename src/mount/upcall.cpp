@@ -19,6 +19,7 @@ struct ReplySender {
   fuse_req_t request;
 
   void operator()(EmptyReply /*reply*/) const { fuse_reply_err(request, 0); }
+  void operator()(InterruptedReply /*reply*/) const { fuse_reply_err(request, EINTR); }
   void operator()(Error error) const { fuse_reply_err(request, to_errno(error)); }
   void operator()(const fuse_entry_param& entry) const { fuse_reply_entry(request, &entry); }
   void operator()(const Attributes& attributes) const {

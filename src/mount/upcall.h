@@ -18,7 +18,10 @@
 #include "mount/permission_refresher.h"
 #include "mount/signal_watcher.h"
 #include "mount/syscall_thread.h"
+#include "mount/thread_map.h"
 #include "mount/thread_tracker.h"
+#include "mount/tree/call_state.h"
+#include "mount/tree/reconnector.h"
 #include "mount/wal_index_guard.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
@@ -33,6 +36,9 @@ struct MountState {
   std::filesystem::path mountpoint{};
   SyscallThreadPool syscall_threads{loop, mountpoint};
   NodeTable nodes{loop.generate_random()};
+  Reconnector reconnector{loop, client, nodes, syscall_threads};
+  ThreadMap<CallState> calls{};
+  runtime::MonotonicTime next_ancestor_check_time{};  // Set when check_path times out.
   PageCache page_cache{loop, session, nodes};
   DescriptorTable descriptors{client};
   KernelLocks locks{loop, client};
@@ -45,6 +51,7 @@ struct MountState {
 };
 
 struct EmptyReply {};
+struct InterruptedReply {};
 struct CreateReply {
   fuse_entry_param entry;
   fuse_file_info file;
@@ -74,7 +81,7 @@ struct XattrReply {
 // The answer to an upcall.
 using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
                            CreateReply, DataReply, SeekReply, SymlinkReply, TruncateReply,
-                           WriteReply, XattrReply, struct flock, struct statvfs>;
+                           WriteReply, XattrReply, struct flock, struct statvfs, InterruptedReply>;
 
 [[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
   if (!status) return status.error();
@@ -104,6 +111,12 @@ class Upcall {
   }
   [[nodiscard]] client::ExtendedClient& get_client() const { return get_state().client; }
   [[nodiscard]] pid_t get_thread() const { return fuse_req_ctx(request_)->pid; }
+  // The reference is valid until the handler suspends.
+  [[nodiscard]] CallState& get_call() const { return get_state().calls[get_thread()]; }
+  // Returns null unless the daemon made this call itself, to change the kernel's dentries.
+  [[nodiscard]] DentryWalker* find_walker() const {
+    return get_state().reconnector.find_walker(get_thread());
+  }
 
   // Returns the caller's credentials, and no timeout: an upcall waits while its partition is
   // unavailable.

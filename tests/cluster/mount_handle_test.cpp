@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "cluster/kernel_handle.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 
@@ -12,31 +13,6 @@ namespace tetherfs::cluster_test {
 namespace {
 
 namespace fs = std::filesystem;
-
-// A result of name_to_handle_at(2).
-class KernelHandle {
- public:
-  explicit KernelHandle(const fs::path& path) : storage_(sizeof(file_handle) + MAX_HANDLE_SZ) {
-    get_header()->handle_bytes = MAX_HANDLE_SZ;
-    int mount_id = 0;
-    EXPECT_EQ(get_errno(name_to_handle_at(AT_FDCWD, path.c_str(), get_header(), &mount_id, 0)), 0);
-  }
-
-  FileDescriptor open_on(const fs::path& mountpoint) {
-    const FileDescriptor root = open_file(mountpoint, O_RDONLY);
-    return FileDescriptor(open_by_handle_at(root.get(), get_header(), O_RDONLY | O_CLOEXEC));
-  }
-
-  // Keeps the generation, which follows the node id in a FUSE handle.
-  void copy_node_id(KernelHandle other) {
-    std::copy_n(other.get_header()->f_handle, sizeof(std::uint64_t), get_header()->f_handle);
-  }
-
- private:
-  file_handle* get_header() { return reinterpret_cast<file_handle*>(storage_.data()); }
-
-  std::vector<char> storage_;
-};
 
 constexpr const char* kStaleContent = "error: Stale file handle";
 

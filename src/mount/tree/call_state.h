@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include <absl/container/inlined_vector.h>
+
+#include "mount/tree/dentry_table.h"
+
+namespace tetherfs::mount {
+
+// Infers from one thread's LOOKUPs and GETATTRs how far its system call has got. FUSE does not mark
+// the end of a call, so each result may also describe the start of the next one.
+//
+// A path walk sends GETATTR for a directory before each lookup in it and before "..". A mutation
+// then takes the kernel's locks, looks up its names, and sends GETATTR again for each parent. Only
+// rename(2) looks up two names with no GETATTR between them.
+class CallState {
+ public:
+  struct Lookup {
+    NodeEntry entry;
+    fuse_ino_t directory = 0;  // The node in the reply, if that is a directory.
+  };
+
+  enum class Phase : std::uint8_t {
+    kUnlocked,
+    kAfterLookup,  // The previous upcall returned this directory.
+    kUnderDirectoryLock,
+    kUnderRenameLock,
+    kRestart,  // The call has followed an outdated "..", and must get ESTALE.
+  };
+
+  [[nodiscard]] Phase record_get_attributes(fuse_ino_t node);
+  // Call if that GETATTR is answered although the directory has left the dentry `parent`.
+  void record_outdated_parent(fuse_ino_t parent) { outdated_parent_ = parent; }
+
+  // Returns false if the LOOKUP must get ESTALE.
+  [[nodiscard]] bool start_lookup(const NodeEntry& entry);
+  // `invalidated_node` is a directory that this reply makes the kernel unhash, or 0.
+  void finish_lookup(fuse_ino_t directory, fuse_ino_t invalidated_node);
+  // The kernel repeats a lookup that invalidated a dentry. Returns that node once, or 0.
+  [[nodiscard]] fuse_ino_t take_invalidated_node();
+  // If the current lookup is part of a rename between two directories, returns the other one, or 0.
+  [[nodiscard]] fuse_ino_t get_other_parent() const;
+
+  // Returns the directory node that the thread's last two lookups found at `entry`, or 0 for
+  // another result. Returns nothing if neither was of `entry`.
+  [[nodiscard]] std::optional<fuse_ino_t> find_result(const NodeEntry& entry) const;
+  // Call for each RENAME.
+  void finish_call() { *this = {}; }
+
+ private:
+  Lookup lookup_;
+  std::optional<Lookup> source_lookup_;  // Directly preceded `lookup_`.
+  bool is_after_lookup_ = false;
+  fuse_ino_t last_get_attributes_node_ = 0;
+  fuse_ino_t invalidated_node_ = 0;
+  // The GETATTRs that a mutation would send next, in order.
+  absl::InlinedVector<fuse_ino_t, 4> locked_nodes_;
+  fuse_ino_t outdated_parent_ = 0;
+  bool has_visited_outdated_parent_ = false;
+  bool is_restarting_ = false;
+};
+
+}  // namespace tetherfs::mount

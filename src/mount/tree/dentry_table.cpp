@@ -1,0 +1,99 @@
+#include "mount/tree/dentry_table.h"
+
+#include <fmt/core.h>
+
+namespace tetherfs::mount {
+
+std::string DentryTable::make_temporary_name(fuse_ino_t node) {
+  return fmt::format(".tetherfs-moving-{:x}", node);
+}
+
+Dentry* DentryTable::find(fuse_ino_t node) {
+  const auto record = dentries_.find(node);
+  return record != dentries_.end() ? &record->second : nullptr;
+}
+
+std::optional<fuse_ino_t> DentryTable::find_node(const NodeEntry& entry) const {
+  const auto record = nodes_by_entry_.find(entry);
+  return record != nodes_by_entry_.end() ? std::optional(record->second) : std::nullopt;
+}
+
+std::optional<fuse_ino_t> DentryTable::find_hashed_node(const NodeEntry& entry) const {
+  const auto node = find_node(entry);
+  return node && dentries_.at(*node).is_hashed ? node : std::nullopt;
+}
+
+DentryTable::NodeList DentryTable::list_nodes(ObjectId object) const {
+  NodeList nodes;
+  for (auto record = nodes_by_object_.lower_bound({object, 0});
+       record != nodes_by_object_.end() && record->first == object; ++record) {
+    if (!dentries_.at(record->second).is_private) nodes.push_back(record->second);
+  }
+  return nodes;
+}
+
+std::optional<fuse_ino_t> DentryTable::find_attachable_node(const NodeEntry& entry, ObjectId object,
+                                                            bool may_change_name) const {
+  std::optional<fuse_ino_t> result;
+  for (const fuse_ino_t node : list_nodes(object)) {
+    const Dentry& dentry = dentries_.at(node);
+    if (dentry.mover != nullptr || dentry.entry.parent != entry.parent) continue;
+    const bool has_name = dentry.entry.name == entry.name;
+    if (has_name && dentry.is_hashed) return node;
+    if (!result && (has_name || (may_change_name && !dentry.is_pinned) ||
+                    dentry.entry.name == make_temporary_name(node))) {
+      result = node;
+    }
+  }
+  return result;
+}
+
+std::vector<fuse_ino_t> DentryTable::list_path(fuse_ino_t node) const {
+  std::vector<fuse_ino_t> path;
+  // Records whose FORGET is still queued can form a cycle.
+  for (auto record = dentries_.find(node);
+       record != dentries_.end() && path.size() < dentries_.size();
+       record = dentries_.find(record->second.entry.parent)) {
+    path.push_back(record->first);
+  }
+  return path;
+}
+
+Dentry& DentryTable::attach(fuse_ino_t node, ObjectId object, const NodeEntry& entry) {
+  Dentry& dentry = dentries_[node];
+  if (dentry.entry == entry && dentry.is_hashed) return dentry;
+  unhash_entry(entry);
+  if (dentry.entry != entry) dentry.is_pinned = false;
+  release_entry(node, dentry.entry);
+  nodes_by_entry_[entry] = node;
+  nodes_by_object_.emplace(object, node);
+  dentry.object = object;
+  dentry.entry = entry;
+  dentry.is_hashed = true;
+  dentry.version = ++last_sequence_;
+  return dentry;
+}
+
+void DentryTable::unhash_node(fuse_ino_t node) {
+  if (Dentry* dentry = find(node); dentry != nullptr && dentry->is_hashed) {
+    dentry->is_hashed = false;
+    dentry->version = ++last_sequence_;
+  }
+}
+
+void DentryTable::unhash_entry(const NodeEntry& entry) {
+  if (const auto node = find_node(entry)) unhash_node(*node);
+}
+
+void DentryTable::remove_node(fuse_ino_t node) {
+  const auto record = dentries_.extract(node);
+  if (!record) return;
+  release_entry(node, record.mapped().entry);
+  nodes_by_object_.erase({record.mapped().object, node});
+}
+
+void DentryTable::release_entry(fuse_ino_t node, const NodeEntry& entry) {
+  if (find_node(entry) == node) nodes_by_entry_.erase(entry);
+}
+
+}  // namespace tetherfs::mount

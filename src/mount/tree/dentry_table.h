@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "mount/fuse.h"
+#include "runtime/event_loop.h"
+#include "tetherfs/types.h"
+
+namespace tetherfs::mount {
+
+class SyscallThread;
+
+// An entry as the kernel names it in an upcall.
+struct NodeEntry {
+  fuse_ino_t parent = 0;
+  std::string name;
+
+  bool operator==(const NodeEntry&) const = default;
+};
+
+// Orders observations of the servers' tree by the time at which they started.
+enum class ObservationId : std::uint64_t {};
+
+// Where the kernel has one directory node. It keeps a single dentry per directory inode, whose
+// parent decides "..", getcwd(2) and the cycle checks of lookup and rename(2).
+struct Dentry {
+  ObjectId object{};
+  NodeEntry entry;
+  // False once a lookup of `entry` had another result. The dentry keeps its parent and its name,
+  // but getcwd(2) in it fails.
+  bool is_hashed = true;
+  // May be the source of a rename(2) whose lookup of the target cannot be recognized.
+  bool is_pinned = false;
+  // Was given to one system call, and must be given to no other.
+  bool is_private = false;
+  // The thread whose system call may be changing `entry`.
+  const SyscallThread* mover = nullptr;
+  // Changes with `entry` and `is_hashed`.
+  std::uint64_t version = 0;
+  // The newest observation that agreed with the parent. An older one must not move the dentry.
+  ObservationId confirmed_by{};
+  // Before this time it must not take `entry` from another node of its object.
+  runtime::MonotonicTime next_takeover_time{};
+};
+
+// The daemon's model of the kernel's directory dentries. The root has no record.
+class DentryTable {
+ public:
+  using NodeList = absl::InlinedVector<fuse_ino_t, 2>;
+
+  // Returns the name that `node` has while its real name is being looked up.
+  [[nodiscard]] static std::string make_temporary_name(fuse_ino_t node);
+
+  // The result is valid until the next call that adds or removes a node.
+  [[nodiscard]] Dentry* find(fuse_ino_t node);
+  // Return the last node that got `entry`. The second returns it only while it is hashed.
+  [[nodiscard]] std::optional<fuse_ino_t> find_node(const NodeEntry& entry) const;
+  [[nodiscard]] std::optional<fuse_ino_t> find_hashed_node(const NodeEntry& entry) const;
+  // Returns the nodes of `object` that are not private, the primary node first.
+  [[nodiscard]] NodeList list_nodes(ObjectId object) const;
+  // Returns a node of `object` that the kernel can put at `entry` without a lock, because it has
+  // that parent. Unless `may_change_name`, it also has that name or its temporary name.
+  [[nodiscard]] std::optional<fuse_ino_t> find_attachable_node(const NodeEntry& entry,
+                                                               ObjectId object,
+                                                               bool may_change_name) const;
+  // Returns `node` and its ancestors below the root, upwards.
+  [[nodiscard]] std::vector<fuse_ino_t> list_path(fuse_ino_t node) const;
+
+  // Call before the first request of an observation.
+  [[nodiscard]] ObservationId start_observation() { return ObservationId{++last_sequence_}; }
+
+  // Records that `node` is hashed at `entry`, and no other node is.
+  Dentry& attach(fuse_ino_t node, ObjectId object, const NodeEntry& entry);
+  void unhash_node(fuse_ino_t node);
+  void unhash_entry(const NodeEntry& entry);
+  void remove_node(fuse_ino_t node);
+
+ private:
+  struct EntryHash {
+    std::size_t operator()(const NodeEntry& entry) const {
+      return absl::HashOf(entry.parent, entry.name);
+    }
+  };
+
+  void release_entry(fuse_ino_t node, const NodeEntry& entry);
+
+  std::uint64_t last_sequence_ = 0;
+  absl::flat_hash_map<fuse_ino_t, Dentry> dentries_;
+  absl::flat_hash_map<NodeEntry, fuse_ino_t, EntryHash> nodes_by_entry_;
+  absl::btree_set<std::pair<ObjectId, fuse_ino_t>> nodes_by_object_;
+};
+
+}  // namespace tetherfs::mount

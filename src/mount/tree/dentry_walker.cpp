@@ -1,0 +1,227 @@
+#include "mount/tree/dentry_walker.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <ranges>
+#include <utility>
+
+#include <linux/openat2.h>
+
+#include "runtime/file_descriptor.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// Closes `directory`. Never leaves the mount, so that no other file system is changed.
+SyscallThread::Function make_open_function(int directory, std::string name) {
+  return [directory, name = std::move(name)] {
+    const runtime::FileDescriptor parent(directory);
+    open_how options{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC,
+                     .resolve = RESOLVE_NO_XDEV | RESOLVE_NO_SYMLINKS};
+    const long child = syscall(SYS_openat2, directory, name.c_str(), &options, sizeof options);
+    return child >= 0 ? static_cast<int>(child) : -errno;
+  };
+}
+
+}  // namespace
+
+DentryWalker::DentryWalker(Client& client, NodeTable& nodes, SyscallThreadPool& threads,
+                           SyscallThreadPool::Handle thread, client::Notifier& move_finished)
+    : client_(client),
+      nodes_(nodes),
+      dentries_(nodes.get_directories()),
+      threads_(threads),
+      thread_(std::move(thread)),
+      move_finished_(move_finished) {}
+
+bool DentryWalker::is_waiting_for_lock() const {
+  return (awaited_mover_ != nullptr ? *awaited_mover_ : *thread_).is_waiting_for_lock();
+}
+
+Task<int> DentryWalker::move_by_lookup(DentryMove move) {
+  // A caller applies a reply only when it next runs, and would then move the dentry back. A lookup
+  // of the old entry waits for that caller.
+  const Dentry* dentry = dentries_.find(move.node);
+  if (dentry != nullptr && dentry->entry.parent != move.target.parent) {
+    co_await open_node(move.node);
+  }
+  const int error = co_await open_node(move.target.parent);
+  if (error != 0) co_return error;
+  co_await wait_for_mover(move.node);
+  co_return co_await open_child(std::move(move));
+}
+
+Task<int> DentryWalker::move_by_rename(DentryMove move) {
+  int error = co_await open_node(move.target.parent);
+  if (error != 0) co_return error;
+  const int target_directory = std::exchange(descriptor_, -1);
+  open_node_ = 0;
+  Script script{.lookup = make_stationary_move(move.node),
+                .version = get_version(move.node),
+                .absent_entry = move.target,
+                .rename = move};
+  if (!script.lookup || script.lookup->target.parent == move.target.parent) co_return EINTR;
+  const NodeEntry source = script.lookup->target;
+  error = co_await open_node(source.parent);
+  if (error != 0) co_return error;
+  SyscallThread::Function rename = [=, source_directory = descriptor_] {
+    const int result =
+        renameat(source_directory, source.name.c_str(), target_directory, move.target.name.c_str());
+    return result == 0 ? 0 : -errno;
+  };
+  co_return -co_await run_script(std::move(script), std::move(rename));
+}
+
+Task<int> DentryWalker::unhash_node(fuse_ino_t node) {
+  const Dentry* dentry = dentries_.find(node);
+  if (dentry == nullptr || !dentry->is_hashed) co_return 0;
+  const NodeEntry entry = dentry->entry;
+  const int error = co_await open_node(entry.parent);
+  if (error != 0) co_return error;
+  if (dentries_.find_hashed_node(entry) != node) co_return EINTR;
+  open_node_ = 0;
+  Script script{.absent_entry = entry};
+  auto open = make_open_function(std::exchange(descriptor_, -1), entry.name);
+  co_await run_script(std::move(script), std::move(open));
+  co_return 0;
+}
+
+Task<void> DentryWalker::close_descriptors() {
+  descriptor_ = -1;
+  open_node_ = 0;
+  co_await thread_->close_descriptors();
+}
+
+Task<Result<DentryWalker::LookupAnswer>> DentryWalker::answer_lookup(NodeEntry entry) {
+  script_.has_answered = true;
+  if (entry == script_.absent_entry) {
+    dentries_.unhash_entry(entry);
+    co_return Error::kNotFound;
+  }
+  if (!script_.lookup || entry != script_.lookup->target) co_return Error::kInterrupted;
+  const DentryMove move = *script_.lookup;
+  const auto attributes = co_await answer_get_attributes(move.object);
+  if (!attributes || !is_permitted(move)) co_return Error::kInterrupted;
+  const Dentry* dentry = dentries_.find(move.node);
+  if (dentry != nullptr && dentry->entry != entry) {
+    if (dentry->version != script_.version) co_return Error::kInterrupted;
+    // The source of a rename has only its name changed, under its parent's lock.
+    if (!script_.rename) {
+      start_move(move);
+      co_return LookupAnswer{move.node, *attributes};
+    }
+  }
+  Dentry& attached = dentries_.attach(move.node, move.object, entry);
+  attached.confirmed_by = std::max(attached.confirmed_by, move.observation);
+  co_return LookupAnswer{move.node, *attributes};
+}
+
+// Other callers' permissions are checked against these attributes too, so they must be current.
+Task<Result<Attributes>> DentryWalker::answer_get_attributes(ObjectId directory) {
+  const Context context{.timeout = std::nullopt};
+  const auto attributes = co_await client_.get_attributes(context, directory, Via::kDescriptor);
+  if (!attributes.has_error(Error::kStale)) co_return attributes;
+  // A dentry may have to be moved out of a deleted directory.
+  co_return Attributes{
+      .id = directory, .type = ObjectType::kDirectory, .mode = S_IRWXU, .uid = geteuid()};
+}
+
+Result<void> DentryWalker::answer_rename() {
+  if (!script_.rename || !is_permitted(*script_.rename)) return Error::kWouldBlock;
+  start_move(*script_.rename);
+  return {};
+}
+
+Task<int> DentryWalker::open_node(fuse_ino_t node) {
+  if (open_node_ == node) co_return 0;
+  SyscallThread::Function open_root = [&threads = threads_, previous = descriptor_] {
+    const runtime::FileDescriptor directory(previous);
+    return threads.open_root();
+  };
+  descriptor_ = co_await thread_->run(std::move(open_root));
+  open_node_ = descriptor_ >= 0 ? FUSE_ROOT_ID : 0;
+  if (descriptor_ < 0) co_return ENODEV;
+  const std::vector<fuse_ino_t> path = dentries_.list_path(node);
+  for (const fuse_ino_t child : std::views::reverse(path)) {
+    co_await wait_for_mover(child);
+    const auto move = make_stationary_move(child);
+    if (!move || move->target.parent != open_node_) co_return EINTR;
+    const int error = co_await open_child(*move);
+    if (error != 0) co_return error;
+  }
+  co_return open_node_ == node ? 0 : EINTR;
+}
+
+Task<int> DentryWalker::open_child(DentryMove move) {
+  open_node_ = 0;
+  Script script{.lookup = move, .version = get_version(move.node)};
+  auto open = make_open_function(std::exchange(descriptor_, -1), move.target.name);
+  const int result = co_await run_script(std::move(script), std::move(open));
+  if (result < 0) co_return -result;
+  descriptor_ = result;
+  open_node_ = move.node;
+  co_return 0;
+}
+
+std::optional<DentryMove> DentryWalker::make_stationary_move(fuse_ino_t node) {
+  const Dentry* dentry = dentries_.find(node);
+  if (dentry == nullptr) return std::nullopt;
+  DentryMove move{node, dentry->object, dentry->entry};
+  if (!dentry->is_hashed) move.target.name = DentryTable::make_temporary_name(node);
+  return move;
+}
+
+bool DentryWalker::is_permitted(const DentryMove& move) {
+  if (is_cancelled_ || nodes_.get_object(move.node) != move.object) return false;
+  const Dentry* dentry = dentries_.find(move.node);
+  return dentry == nullptr ||
+         ((dentry->mover == nullptr || dentry->mover == thread_.get()) &&
+          (dentry->entry.parent == move.target.parent || dentry->confirmed_by < move.observation));
+}
+
+std::uint64_t DentryWalker::get_version(fuse_ino_t node) {
+  const Dentry* dentry = dentries_.find(node);
+  return dentry != nullptr ? dentry->version : 0;
+}
+
+void DentryWalker::start_move(const DentryMove& move) {
+  if (Dentry* dentry = dentries_.find(move.node)) dentry->mover = thread_.get();
+  dentries_.unhash_entry(move.target);
+  script_.started_move = move;
+}
+
+Task<void> DentryWalker::wait_for_mover(fuse_ino_t node) {
+  while (true) {
+    const Dentry* dentry = dentries_.find(node);
+    awaited_mover_ = dentry != nullptr ? dentry->mover : nullptr;
+    if (awaited_mover_ == nullptr) co_return;
+    co_await move_finished_.wait();
+  }
+}
+
+Task<int> DentryWalker::run_script(Script script, SyscallThread::Function function) {
+  script_ = std::move(script);
+  const int result = co_await thread_->run(std::move(function));
+  script = std::exchange(script_, {});
+  const std::optional<DentryMove>& move = script.started_move;
+  Dentry* dentry = move ? dentries_.find(move->node) : nullptr;
+  if (move && dentry != nullptr && dentry->mover == thread_.get()) {
+    dentry->mover = nullptr;
+    // EXDEV follows a successful lookup of a mountpoint.
+    if (result >= 0 || result == -EXDEV) {
+      dentry->confirmed_by = std::max(dentry->confirmed_by, move->observation);
+      dentries_.attach(move->node, move->object, move->target);
+    }
+  }
+  if (move) move_finished_.notify_all();
+  // If the upcalls arrive with another thread id, a rename would reach the servers.
+  const bool is_unrecognized = !script.has_answered && (result >= 0 || result == -ESTALE);
+  co_return is_unrecognized ? -ENODEV : result;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "client/notifier.h"
+#include "mount/node_table.h"
+#include "mount/syscall_thread.h"
+#include "tetherfs/client.h"
+
+namespace tetherfs::mount {
+
+// Puts `node` at `target`, where `observation` found its object.
+struct DentryMove {
+  fuse_ino_t node = 0;
+  ObjectId object{};
+  NodeEntry target;
+  ObservationId observation{};
+};
+
+// Changes the kernel's dentry tree, and nothing on the servers. FUSE has no notification for that,
+// so a SyscallThread makes lookups and renames on the mount, and this class answers their upcalls
+// from the DentryTable.
+//
+// Functions that return an int return 0 or an errno value. EINTR means that the table changed.
+class DentryWalker {
+ public:
+  struct LookupAnswer {
+    fuse_ino_t node = 0;
+    Attributes attributes;
+  };
+
+  // Notifies `move_finished` whenever it resets a Dentry::mover.
+  DentryWalker(Client& client, NodeTable& nodes, SyscallThreadPool& threads,
+               SyscallThreadPool::Handle thread, client::Notifier& move_finished);
+
+  [[nodiscard]] pid_t get_thread() const { return thread_->get_id(); }
+  [[nodiscard]] bool is_waiting_for_lock() const;
+
+  // Moves a dentry with a lookup. Between two parents that fails with ESTALE unless the mount's
+  // rename lock and the old parent's lock are free.
+  Task<int> move_by_lookup(DentryMove move);
+  // Waits for those locks, and for an exclusive lock of the new parent.
+  Task<int> move_by_rename(DentryMove move);
+  // Unhashes `node` without a lock. The kernel then forgets it, unless it is in use.
+  Task<int> unhash_node(fuse_ino_t node);
+  // Makes every move that has not started fail.
+  void cancel() { is_cancelled_ = true; }
+  Task<void> close_descriptors();
+
+  // These answer the thread's upcalls. Error::kInterrupted stands for EINTR, after which the
+  // kernel keeps a cached dentry.
+  Task<Result<LookupAnswer>> answer_lookup(NodeEntry entry);
+  Task<Result<Attributes>> answer_get_attributes(ObjectId directory);
+  Result<void> answer_rename();
+
+ private:
+  // The results of the system call in progress.
+  struct Script {
+    std::optional<DentryMove> lookup;
+    std::uint64_t version = 0;  // Of the dentry of `lookup`, if it has one.
+    std::optional<NodeEntry> absent_entry;
+    std::optional<DentryMove> rename;
+    std::optional<DentryMove> started_move;
+    bool has_answered = false;
+  };
+
+  // These two make `descriptor_` refer to a node.
+  Task<int> open_node(fuse_ino_t node);
+  Task<int> open_child(DentryMove move);
+
+  // Returns the lookup that finds `node` under its present parent.
+  [[nodiscard]] std::optional<DentryMove> make_stationary_move(fuse_ino_t node);
+  [[nodiscard]] bool is_permitted(const DentryMove& move);
+  [[nodiscard]] std::uint64_t get_version(fuse_ino_t node);
+  void start_move(const DentryMove& move);
+  Task<void> wait_for_mover(fuse_ino_t node);
+  // `function` returns a negated errno value on failure, and so does this.
+  Task<int> run_script(Script script, SyscallThread::Function function);
+
+  Client& client_;
+  NodeTable& nodes_;
+  DentryTable& dentries_;
+  SyscallThreadPool& threads_;
+  SyscallThreadPool::Handle thread_;
+  client::Notifier& move_finished_;
+  int descriptor_ = -1;  // In the table of `thread_`.
+  fuse_ino_t open_node_ = 0;
+  const SyscallThread* awaited_mover_ = nullptr;
+  bool is_cancelled_ = false;
+  Script script_;
+};
+
+}  // namespace tetherfs::mount

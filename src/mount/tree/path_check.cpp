@@ -1,0 +1,143 @@
+#include "mount/tree/path_check.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+#include <vector>
+
+#include "runtime/when_all.h"
+
+namespace tetherfs::mount {
+namespace {
+
+using Phase = CallState::Phase;
+
+// Names and ancestors affect only getcwd(2), so their partitions must not block a call for long.
+constexpr std::chrono::milliseconds kAncestorTimeout{1000};
+constexpr std::chrono::seconds kAncestorRetryInterval{10};
+constexpr std::size_t kMaxCheckedDepth = 64;
+constexpr std::chrono::milliseconds kUnknownThreadLockTimeout{500};
+// Two nodes of one directory that are both in use take its entry from each other.
+constexpr std::chrono::milliseconds kTakeoverInterval{100};
+
+// Returns Error::kNotFound if the directory of `node` no longer has the entry of its dentry.
+Task<Result<void>> check_entry(MountState& state, fuse_ino_t node) {
+  const Dentry* dentry = state.nodes.get_directories().find(node);
+  if (dentry == nullptr) co_return Result<void>();
+  const ObjectId object = dentry->object;
+  const ObjectId directory = state.nodes.get_object(dentry->entry.parent);
+  const Context context{.timeout = kAncestorTimeout};
+  const auto entry = co_await state.client.lookup_entry(context, directory, dentry->entry.name);
+  bool is_current = entry && entry->id == object;
+  if (entry.has_error(Error::kUnavailable)) co_return Error::kUnavailable;
+  if (entry.has_error(Error::kAccessDenied)) {
+    const auto parent = co_await state.client.get_parent(context, object);
+    is_current = parent && *parent == directory;
+  }
+  co_return is_current ? Result<void>() : Error::kNotFound;
+}
+
+// Returns the first error of check_entry for `nodes`.
+Task<Result<void>> check_entries(MountState& state, std::vector<fuse_ino_t> nodes) {
+  std::vector<Task<Result<void>>> checks;
+  checks.reserve(nodes.size());
+  for (const fuse_ino_t node : nodes) checks.push_back(check_entry(state, node));
+  const auto results = co_await runtime::when_all(state.loop, std::move(checks));
+  for (const Result<void>& status : results) {
+    if (!status) co_return status;
+  }
+  co_return Result<void>();
+}
+
+// Returns whether getcwd(2) in `node`, whose parent is current, would fail or give an old path.
+Task<bool> is_path_outdated(MountState& state, fuse_ino_t node) {
+  DentryTable& dentries = state.nodes.get_directories();
+  Dentry& dentry = *dentries.find(node);
+  const runtime::MonotonicTime now = state.loop.get_monotonic_time();
+  if (!dentry.is_hashed) {
+    const auto owner = dentries.find_hashed_node(dentry.entry);
+    if (!owner || state.nodes.get_object(*owner) != dentry.object) co_return true;
+    if (now < dentry.next_takeover_time) co_return false;
+    dentry.next_takeover_time = now + kTakeoverInterval;
+    co_return true;
+  }
+  if (now < state.next_ancestor_check_time) co_return false;
+  std::vector<fuse_ino_t> path = dentries.list_path(node);
+  path.resize(std::min(path.size(), kMaxCheckedDepth));
+  const auto status = co_await check_entries(state, std::move(path));
+  if (status.has_error(Error::kUnavailable)) {
+    state.next_ancestor_check_time = now + kAncestorRetryInterval;
+  }
+  co_return status.has_error(Error::kNotFound);
+}
+
+runtime::Duration get_lock_timeout(bool is_known_thread, Phase phase) {
+  if (!is_known_thread) return kUnknownThreadLockTimeout;
+  const bool may_hold_lock =
+      phase == Phase::kUnderDirectoryLock || phase == Phase::kUnderRenameLock;
+  return may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
+}
+
+}  // namespace
+
+Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
+  MountState& state = upcall.get_state();
+  DentryTable& dentries = state.nodes.get_directories();
+  if (state.syscall_threads.contains(upcall.get_thread())) co_return Result<void>();
+  const bool is_known_thread = upcall.get_thread() != kUnknownThread;
+  Phase phase = upcall.get_call().record_get_attributes(node);
+  if (!is_known_thread) phase = Phase::kUnlocked;
+  if (phase == Phase::kRestart) co_return Error::kStale;
+  Dentry* dentry = dentries.find(node);
+  if (dentry == nullptr || dentry->is_private) co_return Result<void>();
+
+  const ObservationId observation = dentries.start_observation();
+  const auto parent =
+      co_await state.client.get_parent(upcall.get_context_without_groups(), dentry->object);
+  dentry = dentries.find(node);
+  if (!parent) co_return Result<void>();  // The directory was removed.
+  if (dentry->mover == nullptr && state.nodes.get_object(dentry->entry.parent) == *parent) {
+    dentry->confirmed_by = std::max(dentry->confirmed_by, observation);
+    if (phase == Phase::kAfterLookup || phase == Phase::kUnderRenameLock) co_return Result<void>();
+    const bool is_outdated = co_await is_path_outdated(state, node);
+    if (!is_outdated) co_return Result<void>();
+  }
+  co_await state.reconnector.reconnect_node(node, get_lock_timeout(is_known_thread, phase));
+  dentry = dentries.find(node);
+  if (dentry->confirmed_by >= observation) co_return Result<void>();
+  // The caller may hold the lock that the move needs. Its next upcall shows whether it follows
+  // "..".
+  if (!is_known_thread) co_return Error::kStale;
+  upcall.get_call().record_outdated_parent(dentry->entry.parent);
+  co_return Result<void>();
+}
+
+Task<bool> is_outdated_ancestor(MountState& state, fuse_ino_t ancestor, fuse_ino_t node) {
+  std::vector<fuse_ino_t> path = state.nodes.get_directories().list_path(node);
+  const auto end = std::ranges::find(path, ancestor);
+  if (end == path.end()) co_return false;
+  path.erase(end, path.end());
+  co_return !co_await check_entries(state, std::move(path));
+}
+
+void record_rename_result(const Upcall& upcall, const NodeEntry& source, const NodeEntry& target,
+                          RenameMode mode, const Result<void>& status) {
+  DentryTable& dentries = upcall.get_state().nodes.get_directories();
+  // The kernel moves the dentries that it looked up, whatever other threads have found since.
+  const auto find_node = [&](const NodeEntry& entry) {
+    return upcall.get_call().find_result(entry).value_or(dentries.find_node(entry).value_or(0));
+  };
+  const auto move_node = [&](fuse_ino_t node, const NodeEntry& entry) {
+    if (const Dentry* dentry = dentries.find(node)) dentries.attach(node, dentry->object, entry);
+  };
+  const fuse_ino_t source_node = find_node(source);
+  const fuse_ino_t target_node = find_node(target);
+  upcall.get_call().finish_call();
+  if (!status && to_entry_error(status.error()) != Error::kNotFound) return;
+  dentries.unhash_entry(source);
+  dentries.unhash_entry(target);
+  if (status) move_node(source_node, target);
+  if (status && mode == RenameMode::kExchange) move_node(target_node, source);
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "mount/upcall.h"
+
+// Compares the kernel's dentries with the servers' parent links.
+namespace tetherfs::mount {
+
+// Await this before each reply to GETATTR, which the kernel sends before it follows "..". Moves the
+// dentry of `node` and those above it if another client has moved their directories. Returns
+// Error::kStale if the kernel must repeat the system call.
+Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node);
+
+// Returns whether the kernel has `ancestor` above `node`, and the servers do not.
+Task<bool> is_outdated_ancestor(MountState& state, fuse_ino_t ancestor, fuse_ino_t node);
+
+// Call before each reply to RENAME.
+void record_rename_result(const Upcall& upcall, const NodeEntry& source, const NodeEntry& target,
+                          RenameMode mode, const Result<void>& status);
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,205 @@
+#include "mount/tree/reconnector.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <ranges>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
+
+#include "runtime/timer.h"
+
+namespace tetherfs::mount {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{1};
+constexpr std::chrono::milliseconds kLookupLockTimeout{4};
+constexpr int kMaxNameCheckCount = 8;
+constexpr int kMaxAttemptCount = 1000;
+
+struct PathComponent {
+  ObjectId object{};
+  std::string name;
+};
+
+// Reads the names first, and then each parent. Returns Error::kConflict if they do not match.
+Task<Result<std::vector<PathComponent>>> try_read_path(Client& client, ObjectId directory,
+                                                       bool checks_names) {
+  const Context context{.timeout = std::nullopt};
+  const std::vector<Handle> handles{client.get_handle(directory)};
+  const auto paths = co_await client.resolve_paths(context, handles);
+  if (!paths.front()) co_return paths.front().error();
+  const std::vector<std::string> names = absl::StrSplit(*paths.front(), '/', absl::SkipEmpty());
+  std::vector<PathComponent> path;
+  for (const std::string& name : std::views::reverse(names)) {
+    const auto parent = co_await client.get_parent(context, directory);
+    if (!parent || directory == kRootId) co_return Error::kConflict;
+    if (checks_names) {
+      const auto entry = co_await client.lookup_entry(context, *parent, name);
+      if (entry ? entry->id != directory : !entry.has_error(Error::kAccessDenied)) {
+        co_return Error::kConflict;
+      }
+    }
+    path.push_back({std::exchange(directory, *parent), name});
+  }
+  if (directory != kRootId) co_return Error::kConflict;
+  std::ranges::reverse(path);
+  co_return path;
+}
+
+// Returns the path from the root to `directory`. Each link existed during the call. If renames keep
+// outrunning the reads, only the parents did, and check_path corrects the names later.
+Task<Result<std::vector<PathComponent>>> read_path(Client& client, ObjectId directory) {
+  for (int count = 0; count < kMaxNameCheckCount; ++count) {
+    auto path = co_await try_read_path(client, directory, /*checks_names=*/true);
+    if (!path.has_error(Error::kConflict)) co_return path;
+  }
+  co_return co_await try_read_path(client, directory, /*checks_names=*/false);
+}
+
+bool is_transient(int error) {
+  return error == ESTALE || error == EINTR || error == EAGAIN || error == ELOOP;
+}
+
+}  // namespace
+
+Reconnector::Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
+                         SyscallThreadPool& threads)
+    : loop_(loop),
+      client_(client),
+      nodes_(nodes),
+      dentries_(nodes.get_directories()),
+      threads_(threads) {}
+
+DentryWalker* Reconnector::find_walker(pid_t thread) const {
+  const auto walker = walkers_.find(thread);
+  return walker != walkers_.end() ? walker->second : nullptr;
+}
+
+Task<bool> Reconnector::reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout) {
+  const ObservationId start = dentries_.start_observation();
+  const auto is_forgotten = [&] { return !nodes_.contains(node); };
+  while (!is_forgotten()) {
+    const auto running = reconnections_.find(node);
+    const JobPointer job =
+        running != reconnections_.end()
+            ? running->second
+            : start_job([this, node](DentryWalker& walker) { return try_reconnect(walker, node); });
+    if (!job->error) reconnections_[node] = job;
+    if (!co_await wait_for_job(job, lock_timeout, is_forgotten)) break;
+    // An earlier job may have read the path before the rename that this caller must see.
+    if (job->start > start) co_return job->error == 0;
+  }
+  co_return false;
+}
+
+Task<bool> Reconnector::prepare_lookup(DentryMove move) {
+  // The kernel has the directory above its own parent, which has therefore moved too.
+  if (absl::c_linear_search(dentries_.list_path(move.target.parent), move.node)) {
+    co_return co_await reconnect_node(move.target.parent, kShortLockTimeout);
+  }
+  const auto is_done = [&] {
+    const Dentry* dentry = dentries_.find(move.node);
+    return dentry == nullptr ||
+           (dentry->entry.parent != move.target.parent &&
+            dentry->confirmed_by > move.observation) ||
+           dentries_.find_attachable_node(move.target, move.object, /*may_change_name=*/false);
+  };
+  // A second lookup of the real name would wait for the held one.
+  DentryMove temporary_move = move;
+  temporary_move.target.name = DentryTable::make_temporary_name(move.node);
+  const JobPointer job = start_job(
+      [temporary_move](DentryWalker& walker) { return walker.move_by_lookup(temporary_move); });
+  const absl::Cleanup cancel_job = [&job] {
+    job->is_cancelled = true;
+    if (job->walker) job->walker->cancel();
+  };
+  runtime::Duration lock_timeout = kLookupLockTimeout;
+  co_await wait_for_job(job, lock_timeout, is_done);
+  if (is_done()) co_return true;
+
+  const JobPointer eviction =
+      start_job([node = move.node](DentryWalker& walker) { return walker.unhash_node(node); });
+  lock_timeout = kLookupLockTimeout;
+  co_await wait_for_job(eviction, lock_timeout, is_done);
+  // The FORGET may still be queued.
+  if (!is_done()) co_await runtime::sleep_for(loop_, kPollInterval);
+  co_return is_done();
+}
+
+Reconnector::JobPointer Reconnector::start_job(Attempt attempt) {
+  const auto job = std::make_shared<Job>();
+  job->start = dentries_.start_observation();
+  tasks_.spawn(run_job(job, std::move(attempt)));
+  return job;
+}
+
+Task<void> Reconnector::run_job(JobPointer job, Attempt attempt) {
+  int error = EAGAIN;
+  for (int count = 0; count < kMaxAttemptCount && !job->is_cancelled; ++count) {
+    if (auto thread = threads_.try_acquire()) {
+      DentryWalker& walker =
+          job->walker.emplace(client_, nodes_, threads_, std::move(thread), progress_);
+      walkers_[walker.get_thread()] = &walker;
+      error = co_await attempt(walker);
+      co_await walker.close_descriptors();
+      walkers_.erase(walker.get_thread());
+      job->walker.reset();
+    }
+    if (!is_transient(error)) break;
+    job->is_backing_off = true;
+    co_await runtime::sleep_for(loop_, kPollInterval);
+    job->is_backing_off = false;
+  }
+  job->error = error;
+  absl::erase_if(reconnections_, [&](const auto& running) { return running.second == job; });
+  progress_.notify_all();
+}
+
+Task<bool> Reconnector::wait_for_job(JobPointer job, runtime::Duration& lock_timeout,
+                                     absl::FunctionRef<bool()> is_done) {
+  runtime::Timer timer(loop_);
+  const auto poll = [&] {
+    if (job->is_backing_off || (job->walker && job->walker->is_waiting_for_lock())) {
+      lock_timeout -= kPollInterval;
+    }
+    progress_.notify_all();
+  };
+  while (!job->error && !is_done()) {
+    if (lock_timeout <= runtime::Duration::zero()) co_return false;
+    if (!timer.is_pending()) timer.start_after(kPollInterval, poll);
+    co_await progress_.wait();
+  }
+  co_return true;
+}
+
+Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node) {
+  const ObservationId observation = dentries_.start_observation();
+  const auto path = co_await read_path(client_, nodes_.get_object(node));
+  if (!path) co_return path.has_error(Error::kConflict) ? EINTR : ENOENT;
+  fuse_ino_t parent = FUSE_ROOT_ID;
+  for (const PathComponent& component : *path) {
+    if (!nodes_.contains(node)) co_return ENOENT;
+    DentryMove move{node, component.object, {parent, component.name}, observation};
+    if (&component != &path->back()) {
+      const DentryTable::NodeList nodes = dentries_.list_nodes(move.object);
+      move.node = dentries_.find_attachable_node(move.target, move.object, /*may_change_name=*/true)
+                      .value_or(nodes.empty() ? to_underlying(move.object) : nodes.front());
+    }
+    int error = co_await walker.move_by_lookup(move);
+    // A rename also needs write permission and fails for a mountpoint, so lookups are repeated.
+    if (error == ESTALE) {
+      const int rename_error = co_await walker.move_by_rename(move);
+      if (rename_error == 0) error = 0;
+    }
+    if (error != 0) co_return error;
+    parent = move.node;
+  }
+  co_return 0;
+}
+
+}  // namespace tetherfs::mount

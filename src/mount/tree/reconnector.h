@@ -1,0 +1,75 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
+
+#include "mount/tree/dentry_walker.h"
+#include "runtime/task_scope.h"
+
+namespace tetherfs::mount {
+
+// Makes the kernel's dentry tree follow other clients' renames of directories, while the upcall
+// that revealed the difference is held. See journal/dentry-tree.md.
+//
+// The caller of that upcall may hold a kernel lock that the move needs. Each wait therefore limits
+// the time for which the move is blocked by a lock. Waits for servers and processors do not count.
+class Reconnector {
+ public:
+  // For a caller that is likely to hold a lock, or whose result does not depend on the move.
+  static constexpr std::chrono::milliseconds kShortLockTimeout{10};
+  static constexpr std::chrono::milliseconds kLongLockTimeout{1000};
+
+  Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
+              SyscallThreadPool& threads);
+
+  // Returns the walker that must answer the upcalls of `thread`, or null for any other caller.
+  [[nodiscard]] DentryWalker* find_walker(pid_t thread) const;
+
+  // Gives `node` and its ancestors the entries that their directories had at some time during the
+  // call. Returns false on failure, or after `lock_timeout`, in which case the work continues.
+  Task<bool> reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout);
+
+  // Call while a LOOKUP of `move.target` is held. Tries to give `move.node` that parent, or else to
+  // make the kernel forget it. The reply can then use the node without risking ESTALE or ELOOP.
+  // Returns false if a lock prevented the first and the node is in use.
+  Task<bool> prepare_lookup(DentryMove move);
+
+  // Ends all work. No upcall may be in progress or be served afterwards.
+  void stop() { tasks_.cancel_all(); }
+
+ private:
+  struct Job {
+    ObservationId start{};
+    std::optional<DentryWalker> walker;
+    bool is_backing_off = false;
+    bool is_cancelled = false;
+    std::optional<int> error;  // Set at the end, to 0 on success.
+  };
+  using JobPointer = std::shared_ptr<Job>;
+  using Attempt = absl::AnyInvocable<Task<int>(DentryWalker&)>;
+
+  JobPointer start_job(Attempt attempt);
+  Task<void> run_job(JobPointer job, Attempt attempt);
+  // Waits until `job` has ended or `is_done` holds, and subtracts the time for which it was blocked
+  // from `lock_timeout`. Returns false if that is used up.
+  Task<bool> wait_for_job(JobPointer job, runtime::Duration& lock_timeout,
+                          absl::FunctionRef<bool()> is_done);
+  Task<int> try_reconnect(DentryWalker& walker, fuse_ino_t node);
+
+  runtime::EventLoop& loop_;
+  Client& client_;
+  NodeTable& nodes_;
+  DentryTable& dentries_;
+  SyscallThreadPool& threads_;
+  client::Notifier progress_{loop_};
+  absl::flat_hash_map<pid_t, DentryWalker*> walkers_;
+  absl::flat_hash_map<fuse_ino_t, JobPointer> reconnections_;  // Those in progress.
+  runtime::TaskScope tasks_;
+};
+
+}  // namespace tetherfs::mount
