@@ -19,6 +19,8 @@ enum class PlantedBug : std::uint8_t {
   kVoteAfterDataLoss,
   kPreVoteCountsAsVote,
   kNoReadBarrier,
+  kNoLeaseWait,
+  kReadLeaseNeverExpires,
   kNoLogReplay,
   kLogEndsAtDamage,
   kNoListingSnapshot,

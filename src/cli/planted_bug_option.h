@@ -26,6 +26,8 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"vote-after-data-loss", PlantedBug::kVoteAfterDataLoss},
       {"pre-vote-counts-as-vote", PlantedBug::kPreVoteCountsAsVote},
       {"no-read-barrier", PlantedBug::kNoReadBarrier},
+      {"no-lease-wait", PlantedBug::kNoLeaseWait},
+      {"read-lease-never-expires", PlantedBug::kReadLeaseNeverExpires},
       {"log-ends-at-damage", PlantedBug::kLogEndsAtDamage},
       {"no-log-replay", PlantedBug::kNoLogReplay},
       {"no-listing-snapshot", PlantedBug::kNoListingSnapshot},

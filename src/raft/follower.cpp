@@ -49,6 +49,7 @@ void Node::handle_append_request(ServerId leader, proto::AppendRequest& request)
 
   proto::RaftMessage message;
   message.mutable_append_accepted()->set_match_index(std::max(index, log_.get_base_index()));
+  message.mutable_append_accepted()->set_read_round(request.read_round());
   send_when_durable(leader, std::move(message));
 }
 

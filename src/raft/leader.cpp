@@ -87,11 +87,24 @@ Result<void> Node::transfer_leadership(ServerId target) {
   return {};
 }
 
+bool Node::is_transferring_leadership() const {
+  const auto* leader = std::get_if<Leader>(&role_);
+  return leader != nullptr && leader->transfer;
+}
+
+void Node::renew_term() {
+  if (is_leader()) start_election();
+}
+
 Result<ReadRound> Node::request_read_round() {
   auto* leader = std::get_if<Leader>(&role_);
   if (leader == nullptr) return Error::kNotLeader;
-  leader->is_read_requested = true;
-  return leader->sent_read_round + 1;
+  return leader->requested_read_round = leader->sent_read_round + 1;
+}
+
+ReadRound Node::get_sent_read_round() const {
+  const auto* leader = std::get_if<Leader>(&role_);
+  return leader == nullptr ? 0 : leader->sent_read_round;
 }
 
 ReadRound Node::get_confirmed_read_round() const {
@@ -116,8 +129,8 @@ bool Node::has_apply_lag(const Progress& progress) const {
 bool Node::needs_heartbeat(const Leader& leader, const Progress& progress) const {
   return !progress.commit_index || has_apply_lag(progress) ||
          *progress.commit_index < std::min(commit_index_, progress.match_index) ||
-         (progress.read_round < leader.sent_read_round &&
-          get_confirmed_read_round() < leader.sent_read_round);
+         (progress.read_round < leader.requested_read_round &&
+          get_confirmed_read_round() < leader.requested_read_round);
 }
 
 bool Node::leader_needs_tick(const Leader& leader) const {
@@ -162,8 +175,8 @@ void Node::flush_leader(Leader& leader, Output& output) {
     send_when_durable(id_, std::move(own_copy));
   }
 
-  const bool starts_read_round = std::exchange(leader.is_read_requested, false);
-  if (starts_read_round) ++leader.sent_read_round;
+  const bool starts_read_round = leader.requested_read_round > leader.sent_read_round;
+  if (starts_read_round || first_unwritten_index_) ++leader.sent_read_round;
   for (auto& [member, progress] : leader.members) {
     if (!is_reachable(member)) continue;
     replicate(member, progress, output);

@@ -104,6 +104,7 @@ void Node::send_append(ServerId member, Progress& progress, LogIndex last_index,
   request.set_previous_index(progress.next_index - 1);
   request.set_previous_term(log_.get_term(progress.next_index - 1));
   request.set_commit_index(commit_index_);
+  request.set_read_round(get_sent_read_round());
   std::uint64_t entry_count = 0;
   std::uint64_t byte_count = 0;
   while (progress.next_index + entry_count <= last_index &&
@@ -118,11 +119,15 @@ void Node::send_append(ServerId member, Progress& progress, LogIndex last_index,
 
 void Node::handle_append_accepted(ServerId sender, const proto::AppendAccepted& response) {
   auto* leader = std::get_if<Leader>(&role_);
-  if (leader == nullptr || response.match_index() > log_.get_last_index()) return;
+  if (leader == nullptr || response.match_index() > log_.get_last_index() ||
+      response.read_round() > leader->sent_read_round) {
+    return;
+  }
   if (sender == id_) {
     leader->durable_index = response.match_index();
   } else if (Progress* progress = find_mutable_progress(sender)) {
     progress->record_accepted(response.match_index());
+    progress->read_round = std::max(progress->read_round, response.read_round());
   }
   advance_commit_index(*leader);
 }

@@ -163,11 +163,16 @@ class Node {
   // Refuses proposals until the voter `target` has the whole log and has taken over, or until
   // Options::election_timeout_ticks have passed.
   Result<void> transfer_leadership(ServerId target);
+  [[nodiscard]] bool is_transferring_leadership() const;
+  // Makes a leader a candidate for the next term.
+  void renew_term();
 
   // ReadIndex. Once get_confirmed_read_round reaches the result in the same term, the commit index
   // covers every entry that any leader had committed before this call.
   Result<ReadRound> request_read_round();
   [[nodiscard]] ReadRound get_confirmed_read_round() const;
+  // Each Output with new entries also starts a round, which their acknowledgements confirm.
+  [[nodiscard]] ReadRound get_sent_read_round() const;
 
   // Returns null unless this node leads and `member` is another member.
   [[nodiscard]] const Progress* find_progress(ServerId member) const;
@@ -212,7 +217,7 @@ class Node {
     absl::btree_map<ServerId, Progress> members;
     LogIndex durable_index = 0;
     ReadRound sent_read_round = 0;
-    bool is_read_requested = false;
+    ReadRound requested_read_round = 0;  // The latest result of request_read_round.
     std::optional<Transfer> transfer;
   };
 

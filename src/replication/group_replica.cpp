@@ -53,7 +53,7 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
       store_(shard.store, group_),
       node_(recover_node(shard, group_, replica_id_, store_, initial_membership_)),
       move_executor_(get_parts()),
-      leadership_policy_(get_parts()),
+      leadership_policy_(get_parts(), lease_),
       compactor_(get_parts(), snapshot_senders_),
       snapshot_receiver_(get_parts(), [this] {
         end_leadership();
@@ -72,6 +72,7 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
 void GroupReplica::close() {
   end_leadership();
   fetches_.cancel_all();
+  leadership_timer_.cancel();
   snapshot_senders_.clear();
   snapshot_receiver_.cancel();
   scrubber_.cancel();
@@ -141,6 +142,7 @@ Result<void> GroupReplica::force_recovery(const proto::ForceRecoveryRequest& req
   const Result<void> status = node_.force_recovery(
       request.membership(), state_machine_->make_recovery_command(request.epoch()));
   if (!status) return status;
+  lease_.assume_new_leases();
   spdlog::warn(
       "forced recovery of group {} in term {}: entries that only other replicas had are lost",
       to_underlying(group_), request.membership().recovery_term());
@@ -158,10 +160,19 @@ Task<Result<void>> GroupReplica::wait_for_read_barrier() {
   if (!is_leading()) co_return Error::kNotLeader;
   if (is_planted(PlantedBug::kNoReadBarrier)) co_return Result<void>();
   ++shard_.counters.read_barriers;
-  barriers_.push_back({*node_.request_read_round(), node_.get_commit_index(),
+  const bool has_lease = lease_.use_read_lease();
+  if (has_lease) {
+    ++shard_.counters.lease_reads;
+    if (get_applied_index() == node_.get_commit_index()) co_return Result<void>();
+  }
+  barriers_.push_back({has_lease ? 0 : *node_.request_read_round(), node_.get_commit_index(),
                        runtime::Promise<Result<void>>(shard_.loop)});
   shard_.schedule_output(group_);
   co_return co_await barriers_.back().result.get_future();
+}
+
+void GroupReplica::request_leadership_proof() {
+  if (node_.request_read_round()) shard_.schedule_output(group_);
 }
 
 proto::ReplicaStatus GroupReplica::get_status() const {
@@ -209,6 +220,7 @@ void GroupReplica::add_member_progress(ServerId member, proto::ReplicaStatus& st
 
 void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
   if (snapshot_receiver_.is_installing() || !node_.admit_message(sender, message)) return;
+  lease_.observe_message(message);
   if (message.has_vote_response()) update_term_floor();
   if (message.has_heartbeat_request()) {
     node_.set_chunk_status(state_machine_->get_chunk_status().value_or(raft::ChunkStatus{}));
@@ -261,7 +273,7 @@ void GroupReplica::tick() {
   compactor_.tick();
   if (!is_leading()) return;
   move_executor_.tick(*state_machine_);
-  leadership_policy_.tick();
+  leadership_policy_.tick(*state_machine_);
 }
 
 bool GroupReplica::needs_tick() const {
@@ -273,7 +285,9 @@ std::optional<raft::WriteId> GroupReplica::write_output() {
   track_peers();
   if (node_.is_leader() && won_term_ != node_.get_term()) record_election();
   raft::Output output = node_.take_output();
+  lease_.record_round();
   for (raft::OutboundMessage& outbound : output.messages) {
+    lease_.stamp_message(outbound.message);
     shard_.links.send(outbound.receiver, group_, std::move(outbound.message));
   }
   for (const raft::Output::Fetch& fetch : output.fetches) fetches_.spawn(fetch_entries(fetch));
@@ -290,6 +304,7 @@ std::optional<raft::WriteId> GroupReplica::write_output() {
 
 void GroupReplica::record_election() {
   won_term_ = node_.get_term();
+  lease_.begin_term();
   if (shard_.options.on_election_won) shard_.options.on_election_won(group_, won_term_);
 }
 
@@ -304,6 +319,7 @@ bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
     complete_barriers();
   } else {
     end_leadership();
+    begin_leadership_when_due();
   }
   node_.evict_entries(get_applied_index(), shard_.options.cached_entry_bytes);
   compactor_.enforce_retention();
@@ -374,14 +390,23 @@ void GroupReplica::apply_entry(LogIndex index) {
     proposals_.front().result.set_value(Result<std::any>(tl::in_place, std::move(result)));
     proposals_.pop_front();
   }
-  if (!leader_term_ && node_.is_leader() && entry.term() == node_.get_term()) {
-    leader_term_ = entry.term();
-    ++shard_.counters.elections_won;
-    leadership_policy_.begin_term();
-    spdlog::debug("server {} leads group {} in term {}", to_underlying(shard_.server),
-                  to_underlying(group_), entry.term());
-    state_machine_->on_leadership_gained(entry.term());
+}
+
+// An earlier leader may still answer reads without the entries that this one has just committed.
+void GroupReplica::begin_leadership_when_due() {
+  const Term term = node_.get_term();
+  if (!node_.is_leader() || store_.get_applied_position().term != term) return;
+  const runtime::MonotonicTime start_time = lease_.get_earlier_read_lease_expiry();
+  if (shard_.loop.get_monotonic_time() < start_time) {
+    hit_probe<"replication.leader_waited_for_read_lease">();
+    return leadership_timer_.start_at(start_time, [this] { shard_.schedule_output(group_); });
   }
+  leader_term_ = term;
+  ++shard_.counters.elections_won;
+  leadership_policy_.begin_term();
+  spdlog::debug("server {} leads group {} in term {}", to_underlying(shard_.server),
+                to_underlying(group_), term);
+  state_machine_->on_leadership_gained(term);
 }
 
 void GroupReplica::complete_barriers() {

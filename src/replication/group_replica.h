@@ -13,6 +13,7 @@
 #include "protocol/cluster.pb.h"
 #include "protocol/raft.pb.h"
 #include "raft/node.h"
+#include "replication/leadership_lease.h"
 #include "replication/leadership_policy.h"
 #include "replication/log_compactor.h"
 #include "replication/move_executor.h"
@@ -23,6 +24,7 @@
 #include "replication/store_scrubber.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
+#include "runtime/timer.h"
 #include "storage/group_store.h"
 
 namespace tetherfs::replication {
@@ -48,6 +50,13 @@ class GroupReplica final : public Replica {
   [[nodiscard]] std::optional<Term> get_leader_term() const override { return leader_term_; }
   Task<Result<std::any>> propose(Term term, std::string command) override;
   Task<Result<void>> wait_for_read_barrier() override;
+  [[nodiscard]] runtime::MonotonicTime get_leadership_proof_time() override {
+    return is_leading() ? lease_.get_proof_time() : runtime::MonotonicTime::min();
+  }
+  void request_leadership_proof() override;
+  [[nodiscard]] runtime::MonotonicTime get_earlier_lease_expiry() const override {
+    return lease_.get_earlier_lease_expiry();
+  }
 
   // Has every replica compute its digest and verify its chunks. Returns the index of the entry once
   // this replica has applied it, or fails like propose.
@@ -102,6 +111,7 @@ class GroupReplica final : public Replica {
   Task<void> fetch_entries(raft::Output::Fetch fetch);
   void apply_entry(LogIndex index);
   void complete_barriers();
+  void begin_leadership_when_due();
   void end_leadership();
 
   ShardContext& shard_;
@@ -119,6 +129,8 @@ class GroupReplica final : public Replica {
   std::deque<Proposal> proposals_;
   std::deque<Barrier> barriers_;
 
+  LeadershipLease lease_{get_parts()};
+  runtime::Timer leadership_timer_{shard_.loop};
   MoveExecutor move_executor_;
   LeadershipPolicy leadership_policy_;
   std::map<ServerId, SnapshotSender> snapshot_senders_;

@@ -1,6 +1,7 @@
 #include "replication/leadership_policy.h"
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <utility>
 
@@ -16,6 +17,8 @@ namespace {
 // A transfer blocks proposals for up to one election timeout. Attempts are this many apart.
 constexpr std::uint32_t kTimeoutsPerAttempt = 4;
 constexpr int kMaxDelayDoublings = 5;
+// Exceeds the time for ending the leases and for one transfer.
+constexpr runtime::Duration kLeaseResumptionDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -38,10 +41,11 @@ void LeadershipPolicy::begin_term() {
 }
 
 bool LeadershipPolicy::needs_tick() const {
-  return must_leave() || replica_.shard.disk_monitor.is_stalled() || can_return_leadership();
+  return must_leave() || replica_.shard.disk_monitor.is_stalled() || can_return_leadership() ||
+         has_ended_leases();
 }
 
-void LeadershipPolicy::tick() {
+void LeadershipPolicy::tick(StateMachine& state_machine) {
   if (std::exchange(transfer_term_, replica_.node.get_term()) != replica_.node.get_term()) {
     transfer_count_ = 0;
     reset_in_sync_time();
@@ -52,17 +56,36 @@ void LeadershipPolicy::tick() {
   if (must_leave() || (disk.is_stalled() && has_healthy_majority())) {
     if (!must_leave()) hit_probe<"replication.leader_left_stalled_disk">();
     const raft::ServerList successors = list_successors();
-    if (!successors.empty()) start_transfer(successors[transfer_count_ % successors.size()]);
-  } else if (!can_return_leadership() || has_slow_disk(*find_preferred_leader())) {
+    if (!successors.empty() && lease_.end_leases(state_machine)) {
+      start_transfer(successors[transfer_count_ % successors.size()]);
+    }
+    return;
+  }
+  if (!can_return_leadership() || has_slow_disk(*find_preferred_leader())) {
     reset_in_sync_time();
   } else {
     in_sync_time_ += replica_.shard.options.tick_interval;
     if (in_sync_time_ >=
-        replica_.shard.options.preferred_leader_delay * (1 << failed_return_count_)) {
+            replica_.shard.options.preferred_leader_delay * (1 << failed_return_count_) &&
+        lease_.end_leases(state_machine)) {
       return_time_ = replica_.shard.loop.get_monotonic_time();
       start_transfer(*find_preferred_leader());
     }
   }
+  resume_leases(state_machine);
+}
+
+bool LeadershipPolicy::has_ended_leases() const {
+  return lease_.get_end_time() && lease_.is_enabled();
+}
+
+// After a transfer that failed or was given up, only a new term can grant leases again.
+void LeadershipPolicy::resume_leases(StateMachine& state_machine) {
+  if (!has_ended_leases() || replica_.node.is_transferring_leadership() ||
+      replica_.shard.loop.get_monotonic_time() < *lease_.get_end_time() + kLeaseResumptionDelay) {
+    return;
+  }
+  if (lease_.end_leases(state_machine)) replica_.node.renew_term();
 }
 
 bool LeadershipPolicy::is_being_removed() const {

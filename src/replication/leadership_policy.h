@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "raft/membership.h"
+#include "replication/leadership_lease.h"
 #include "replication/replica_parts.h"
 #include "runtime/event_loop.h"
 
@@ -12,10 +13,11 @@ namespace tetherfs::replication {
 
 // Decides when a leader hands over, and to whom: at once if its server is not active, its move is
 // about to remove it or its disk is stalled, otherwise to the preferred leader once that has been
-// in sync for a while.
+// in sync for a while. The leader first ends its leases, and keeps serving until they have expired.
 class LeadershipPolicy {
  public:
-  explicit LeadershipPolicy(ReplicaParts replica) : replica_(replica) {}
+  LeadershipPolicy(ReplicaParts replica, LeadershipLease& lease)
+      : replica_(replica), lease_(lease) {}
 
   // Returns the first server of the placement, unless it is not active or is being removed.
   [[nodiscard]] std::optional<ServerId> find_preferred_leader() const;
@@ -27,7 +29,7 @@ class LeadershipPolicy {
 
   // Both require that the replica leads.
   [[nodiscard]] bool needs_tick() const;
-  void tick();
+  void tick(StateMachine& state_machine);
 
  private:
   [[nodiscard]] bool is_being_removed() const;
@@ -37,9 +39,12 @@ class LeadershipPolicy {
   [[nodiscard]] bool has_healthy_majority() const;
   [[nodiscard]] bool can_return_leadership() const;
   [[nodiscard]] raft::ServerList list_successors() const;
+  [[nodiscard]] bool has_ended_leases() const;
+  void resume_leases(StateMachine& state_machine);
   void start_transfer(ServerId successor);
 
   ReplicaParts replica_;
+  LeadershipLease& lease_;
   runtime::Duration in_sync_time_{};
   // The transfers of `transfer_term_`, all of which have failed if this replica still leads it.
   Term transfer_term_ = 0;

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "protocol/raft.pb.h"
 #include "raft/progress.h"
+#include "runtime/event_loop.h"
 #include "storage/row_store.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
@@ -33,6 +34,10 @@ class StateMachine {
   // Follows each on_leadership_gained, before any entry of a later term is applied. Pending
   // proposals and barriers fail after this call.
   virtual void on_leadership_lost() = 0;
+  // Makes a leader grant no further lease in its term, and returns when those that it has granted
+  // end. It is called once per tick until that time has passed, and only then does a transfer
+  // start.
+  virtual runtime::MonotonicTime end_leases() { return {}; }
 
   // Returns the command that a forced recovery appends to the surviving log, or "" for none. It
   // must keep the identifiers of lost entries from being issued again: see recovery_epoch.h.
@@ -67,9 +72,20 @@ class Replica {
   // mean that nothing was appended; after Error::kInterrupted the command may still commit.
   virtual Task<Result<std::any>> propose(Term term, std::string command) = 0;
 
-  // Succeeds once a majority has confirmed, after the Task started, that this replica leads, and it
-  // has applied every entry that was committed at that start. Otherwise Error::kNotLeader.
+  // Succeeds if no later leader had answered anything when the Task started, once this replica has
+  // applied every entry that was committed then. Otherwise Error::kNotLeader. Takes a round trip to
+  // a majority, unless the leadership proof is younger than kReadLeaseDuration.
   virtual Task<Result<void>> wait_for_read_barrier() = 0;
+
+  // Returns the send time of the newest round that a majority has acknowledged in this term. A
+  // lease may last until kMaxLeaseDuration after it. Returns MonotonicTime::min() if there is no
+  // such round, if leases are disabled, and after StateMachine::end_leases.
+  [[nodiscard]] virtual runtime::MonotonicTime get_leadership_proof_time() = 0;
+  // Starts a round, if this replica leads.
+  virtual void request_leadership_proof() = 0;
+  // Returns when every lease of earlier terms has ended. Until then, a leader must not propose a
+  // change to anything that a lease can cover.
+  [[nodiscard]] virtual runtime::MonotonicTime get_earlier_lease_expiry() const = 0;
 };
 
 }  // namespace tetherfs::replication

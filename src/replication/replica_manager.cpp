@@ -12,6 +12,7 @@
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
+#include "protocol/features.h"
 #include "protocol/group_placement.h"
 #include "replication/stored_log.h"
 #include "runtime/future.h"
@@ -103,7 +104,8 @@ std::optional<ReplicaId> ReplicaManager::find_placed_id(GroupId group) const {
 ReplicaPlacement ReplicaManager::make_placement(GroupId group) const {
   ReplicaPlacement placement{
       .group = *protocol::find_group(cluster_map_, group),
-      .format_time = protocol::decode_time(cluster_map_.parameters().format_time())};
+      .format_time = protocol::decode_time(cluster_map_.parameters().format_time()),
+      .are_leases_enabled = protocol::are_leases_enabled(cluster_map_)};
   for (const proto::ReplicaIdentity& replica : placement.group.replicas()) {
     const ServerId server{replica.server()};
     if (!protocol::is_active(cluster_map_, server)) placement.inactive_servers.push_back(server);

@@ -17,6 +17,7 @@ struct ReplicaPlacement {
   proto::GroupPlacement group;
   raft::ServerList inactive_servers;  // The hosts of the group's replicas that should not lead.
   Timestamp format_time;              // Of the file system, or zero if the map has none.
+  bool are_leases_enabled = false;
 };
 
 }  // namespace tetherfs::replication

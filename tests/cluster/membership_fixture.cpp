@@ -9,6 +9,8 @@
 #include "cluster/cluster_access.h"
 #include "cluster/mount_calls.h"
 #include "cluster/random_bytes.h"
+#include "runtime/posix_disk.h"
+#include "server/message_file.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -25,6 +27,14 @@ void run_mix(const TestCluster& cluster, const std::filesystem::path& log) {
 }
 
 }  // namespace
+
+proto::ClusterMap read_stored_map(const TestCluster& cluster, int server) {
+  proto::ClusterMap map;
+  server::read_message_file(
+      *runtime::open_posix_disk(cluster.get_server_directory(server) / "data"),
+      server::kClusterMapFileName, map);
+  return map;
+}
 
 CommandResult run_admin_command(const TestCluster& cluster, Arguments arguments) {
   arguments.insert(arguments.begin() + 1, {"--config", cluster.get_admin_config()});

@@ -5,12 +5,14 @@
 #include <vector>
 
 #include "cluster/test_cluster.h"
+#include "protocol/cluster.pb.h"
 #include "tetherfs/handle.h"
 
 namespace tetherfs::cluster_test {
 
 // Runs `tetherfs COMMAND --config admin.toml ARGUMENTS...`, where COMMAND is arguments[0].
 CommandResult run_admin_command(const TestCluster& cluster, Arguments arguments);
+proto::ClusterMap read_stored_map(const TestCluster& cluster, int server);
 
 // Runs `tetherfs bench mix` repeatedly, until destruction ends it after a whole run. Fails the test
 // on any error or wrong answer.

@@ -31,14 +31,6 @@ nlohmann::json get_server_status(const TestCluster& cluster, int server) {
   return nullptr;
 }
 
-proto::ClusterMap read_stored_map(const TestCluster& cluster, int server) {
-  proto::ClusterMap map;
-  server::read_message_file(
-      *runtime::open_posix_disk(cluster.get_server_directory(server) / "data"),
-      server::kClusterMapFileName, map);
-  return map;
-}
-
 void wait_until_settled(const TestCluster& cluster) {
   ASSERT_THAT(run_admin_command(cluster, {"status", "--wait", "--timeout-seconds=80"}),
               has_exit_status(0));

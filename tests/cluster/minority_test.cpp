@@ -1,4 +1,5 @@
 // A server that is cut off from the majority refuses changes and reads.
+#include <algorithm>
 #include <chrono>
 
 #include <gmock/gmock.h>
@@ -6,6 +7,8 @@
 
 #include "cluster/cluster_access.h"
 #include "cluster/cluster_proxy.h"
+#include "cluster/membership_fixture.h"
+#include "replication/lease_timing.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -39,18 +42,36 @@ class MinorityTest : public testing::Test {
         4);
   }
 
+  void expect_refusals_while_paused(bool has_lease) {
+    const int leader = create_old_file();
+    const std::array others = {leader % 3 + 1, (leader + 1) % 3 + 1};
+    for (const int server : others) cluster_.pause_server(server);
+    if (has_lease) {
+      static_assert(kRefusalTimeout > replication::kReadLeaseDuration);
+      EXPECT_FALSE(create_client(cluster_, leader, kRefusalTimeout)->create_file(kRootId, "early"));
+    }
+    expect_refusals(leader);
+
+    for (const int server : others) cluster_.resume_server(server);
+    EXPECT_EQ(get_value(create_client(cluster_, leader)->lookup(kRootId, "old")).id, old_file_.id);
+  }
+
   TestCluster cluster_{3, {"--partitions", "3"}};
   Handle old_file_;
 };
 
-TEST_F(MinorityTest, LeaderRefusesWhileTheOtherServersArePaused) {
-  const int leader = create_old_file();
-  const std::array others = {leader % 3 + 1, (leader + 1) % 3 + 1};
-  for (const int server : others) cluster_.pause_server(server);
-  expect_refusals(leader);
+TEST_F(MinorityTest, LeaderRefusesAfterItsLeaseWhileTheOtherServersArePaused) {
+  expect_refusals_while_paused(/*has_lease=*/true);
+}
 
-  for (const int server : others) cluster_.resume_server(server);
-  EXPECT_EQ(get_value(create_client(cluster_, leader)->lookup(kRootId, "old")).id, old_file_.id);
+TEST_F(MinorityTest, LeaderWithoutLeasesRefusesAtOnceWhileTheOtherServersArePaused) {
+  ASSERT_EQ(run_admin_command(cluster_, {"configure", "--leases", "off"}).exit_status, 0);
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::all_of(std::array{1, 2, 3}, [&](int server) {
+      return read_stored_map(cluster_, server).are_leases_disabled();
+    });
+  }));
+  expect_refusals_while_paused(/*has_lease=*/false);
 }
 
 TEST_F(MinorityTest, IsolatedLeaderRefusesWhileTheMajorityContinues) {

@@ -50,6 +50,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"slow_disk", bind_own(&FaultInjector::slow_down_disk)},
       {"clock_jump", bind_own(&FaultInjector::jump_server_clock)},
       {"isolation", bind_own(&FaultInjector::isolate_server)},
+      {"isolation_with_reset", bind_own(&FaultInjector::reset_and_isolate_server)},
       {"pause_and_isolation", bind_own(&FaultInjector::pause_and_isolate_server)},
       {"network_split", bind_own(&FaultInjector::split_network)},
       {"one_way_partition", bind_own(&FaultInjector::block_random_directions)},
@@ -170,6 +171,14 @@ void FaultInjector::jump_server_clock(ServerNode& target) {
 void FaultInjector::isolate_server(ServerNode& target) {
   network_.partition_hosts({target.get_address()}, list_other_servers(target));
   schedule_network_recovery();
+}
+
+// The followers elect a successor at once, while the leader's lease lasts and clients reach it.
+void FaultInjector::reset_and_isolate_server(ServerNode& target) {
+  for (ClientNode& client : clients_) client.queue_scenarios(30);
+  network_.reset_connections(target.get_address(), 1.0);
+  simulation_.run_for(configuration_.network.latency.max);
+  isolate_server(target);
 }
 
 // A leader that resumes behind a partition still believes that it leads. New clients try it first,

@@ -48,6 +48,7 @@ class FaultInjector {
   void slow_down_disk(ServerNode& target);
   void jump_server_clock(ServerNode& target);
   void isolate_server(ServerNode& target);
+  void reset_and_isolate_server(ServerNode& target);
   void pause_and_isolate_server(ServerNode& target);
   void split_network(ServerNode& target);
   void block_random_directions(ServerNode& target);

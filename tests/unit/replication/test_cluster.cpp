@@ -6,7 +6,9 @@
 
 #include <fmt/format.h>
 
+#include "protocol/features.h"
 #include "protocol/group_placement.h"
+#include "replication/lease_timing.h"
 #include "replication/replica_manager.h"
 
 namespace tetherfs::replication {
@@ -21,9 +23,13 @@ constexpr std::uint8_t kCommandTable = 2;
 // Checks each callback against the group's history and the contract of StateMachine.
 class RecordingStateMachine final : public StateMachine {
  public:
-  RecordingStateMachine(ServerId server, Replica& replica, GroupHistory& history,
-                        std::vector<std::string>& violations)
-      : server_(server), replica_(replica), history_(history), violations_(violations) {}
+  RecordingStateMachine(runtime::EventLoop& loop, ServerId server, Replica& replica,
+                        GroupHistory& history, std::vector<std::string>& violations)
+      : loop_(loop),
+        server_(server),
+        replica_(replica),
+        history_(history),
+        violations_(violations) {}
 
   void load() override {
     expect(!is_leading_, "load during a leadership");
@@ -42,6 +48,14 @@ class RecordingStateMachine final : public StateMachine {
   void on_leadership_gained(Term term) override {
     expect(!std::exchange(is_leading_, true), "leadership gained twice");
     expect(history_.leaders.try_emplace(term, server_).second, "second leadership of one term");
+    for (const auto& [earlier_term, expiry] : history_.lease_expiries) {
+      expect(expiry <= std::max(replica_.get_earlier_lease_expiry(), loop_.get_monotonic_time()),
+             "an earlier lease is unknown");
+    }
+  }
+
+  runtime::MonotonicTime end_leases() override {
+    return history_.lease_expiries[replica_.get_leader_term().value()];
   }
 
   void on_leadership_lost() override {
@@ -55,6 +69,7 @@ class RecordingStateMachine final : public StateMachine {
                                       to_underlying(replica_.get_group()), violation));
   }
 
+  runtime::EventLoop& loop_;
   ServerId server_;
   Replica& replica_;
   GroupHistory& history_;
@@ -66,6 +81,8 @@ class RecordingStateMachine final : public StateMachine {
 proto::ClusterMap make_initial_map(const ClusterOptions& options) {
   proto::ClusterMap map;
   map.set_version(1);
+  map.set_feature_version(protocol::kMaxFeatureVersion);
+  map.set_are_leases_disabled(!options.are_leases_enabled);
   map.mutable_control_group()->set_group(to_underlying(kControlGroup));
   for (std::uint32_t id = 1; id <= options.server_count; ++id) map.add_servers()->set_id(id);
   for (std::uint32_t group = 0; group < options.group_count; ++group) {
@@ -132,9 +149,9 @@ class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwne
         store_(loop_, writer, cluster.options_.store),
         host_(loop_, endpoint, process.get_loop_count(), log, store_, transport_, limiters,
               state_owner, cluster.options_.replication,
-              [&cluster, endpoint](Replica& replica) {
+              [this, &cluster, endpoint](Replica& replica) {
                 return std::make_unique<RecordingStateMachine>(
-                    endpoint.server, replica, cluster.histories_[replica.get_group()],
+                    loop_, endpoint.server, replica, cluster.histories_[replica.get_group()],
                     cluster.violations_);
               }),
         manager_(host_, *this, cluster.get_machine(endpoint.server).map),
@@ -219,7 +236,8 @@ struct TestCluster::Instance {
 };
 
 ClusterOptions make_tiny_options() {
-  return {.replication = {.raft = {.max_append_bytes = 300,
+  return {.are_leases_enabled = true,
+          .replication = {.raft = {.max_append_bytes = 300,
                                    .max_inflight_bytes = 1000,
                                    .max_inflight_entries = 6,
                                    .max_uncommitted_bytes = 2000,
@@ -487,6 +505,10 @@ Task<void> TestCluster::run_barrier(Replica& replica, std::optional<Result<void>
   const Result<void> barrier = co_await replica.wait_for_read_barrier();
   if (barrier && replica.get_applied_index() < acknowledged_index) {
     violations_.emplace_back("a barrier passed without an acknowledged command");
+  }
+  if (const std::optional<Term> term = barrier ? replica.get_leader_term() : std::nullopt) {
+    runtime::MonotonicTime& expiry = histories_[replica.get_group()].lease_expiries[*term];
+    expiry = std::max(expiry, replica.get_leadership_proof_time() + kMaxLeaseDuration);
   }
   if (result != nullptr) *result = barrier;
 }

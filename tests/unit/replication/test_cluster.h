@@ -24,6 +24,8 @@ struct GroupHistory {
   std::map<LogIndex, std::string> digests;  // Of all commands up to the index.
   std::map<Term, ServerId> leaders;
   LogIndex acknowledged_index = 0;
+  // By term: the end of the lease that a barrier could have granted.
+  std::map<Term, runtime::MonotonicTime> lease_expiries;
 };
 
 struct ClusterOptions {
@@ -31,6 +33,7 @@ struct ClusterOptions {
   std::uint32_t server_count = 3;
   std::uint32_t spare_server_count = 0;  // The last servers, which start without replicas.
   std::uint32_t group_count = 1;
+  bool are_leases_enabled = false;
   ReplicationOptions replication;
   storage::LogOptions log{.segment_bytes = 64 * kKibibyte};
   storage::StoreOptions store;
