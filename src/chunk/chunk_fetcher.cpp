@@ -85,8 +85,9 @@ Task<void> ChunkFetcher::retry_lost_chunks() {
   for (ChunkKey key; !lost_chunks_.empty();) {
     const auto next = lost_chunks_.upper_bound(key);
     key = next == lost_chunks_.end() ? *lost_chunks_.begin() : *next;
-    co_await runtime::sleep_for(shard_.loop, kLostChunkRetryInterval);
-    std::ignore = co_await restore_chunk(key);
+    if (!co_await restore_chunk(key)) {
+      co_await runtime::sleep_for(shard_.loop, kLostChunkRetryInterval);
+    }
   }
 }
 
@@ -97,8 +98,10 @@ std::vector<ServerId> ChunkFetcher::list_abandoned_servers() const {
     return servers;
   }
   for (const proto::ServerInfo& server : shard_.cluster_map.servers()) {
-    if (server.state() == proto::ServerInfo::LOST ||
-        server.state() == proto::ServerInfo::REMOVING) {
+    const bool is_leaving =
+        server.state() == proto::ServerInfo::LOST || server.state() == proto::ServerInfo::REMOVING;
+    if (is_leaving && shard_.chunk_client.get_unavailable_duration(ServerId{server.id()}) >=
+                          shard_.options.lost_chunk_delay) {
       servers.push_back(ServerId{server.id()});
     }
   }

@@ -232,6 +232,11 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
       current != endpoint && response && response->error() != 0) {
     response = co_await pool_.call(current, request, deadline);
   }
+  if (response && response->error() != to_underlying(Error::kUnavailable)) {
+    first_failure_times_.erase(server);
+  } else {
+    first_failure_times_.try_emplace(server, loop_.get_monotonic_time());
+  }
   if (!response) {
     router_.request_map_refresh();
     co_return response;
@@ -241,6 +246,12 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
   if (response->leader_hint() != 0) leaders_[group] = ServerId{response->leader_hint()};
   if (response->error() != 0) co_return decode_error(response->error());
   co_return response;
+}
+
+runtime::Duration ClusterChunkClient::get_unavailable_duration(ServerId server) const {
+  const auto failure = first_failure_times_.find(server);
+  if (failure == first_failure_times_.end()) return {};
+  return loop_.get_monotonic_time() - failure->second;
 }
 
 SharedClusterMap ClusterChunkClient::update_cluster_map() {

@@ -48,6 +48,9 @@ class ClusterChunkClient final : public ChunkClient {
   Task<Result<proto::Response>> call_replica(ServerId server, proto::Request& request,
                                              runtime::MonotonicTime deadline);
 
+  // Returns for how long every call to `server` has failed as unavailable.
+  [[nodiscard]] runtime::Duration get_unavailable_duration(ServerId server) const;
+
  private:
   [[nodiscard]] SharedClusterMap update_cluster_map();
   [[nodiscard]] const proto::GroupPlacement& choose_group(const proto::ClusterMap& map);
@@ -64,6 +67,7 @@ class ClusterChunkClient final : public ChunkClient {
   ConnectionPool pool_;
   SharedClusterMap cluster_map_;  // The map whose addresses `pool_` has.
   absl::flat_hash_map<GroupId, ServerId> leaders_;
+  absl::flat_hash_map<ServerId, runtime::MonotonicTime> first_failure_times_;
   std::uint64_t newest_map_version_ = 0;  // Of any response.
   std::size_t group_stride_ = 1;
   std::size_t group_index_ = 0;
