@@ -20,8 +20,7 @@ Attributes keep_inode_linked(const Upcall& upcall, fuse_ino_t node, Attributes o
     return orphan;
   }
   // The inode of an open file needs each new size.
-  const auto source = state.operands.find_link_source(upcall.get_thread(), orphan.id);
-  if (!state.descriptors.is_open(orphan.id) || (source && source->object.size == orphan.size)) {
+  if (!state.page_cache.is_open_with_other_size(orphan)) {
     fuse_lowlevel_notify_inval_inode(&state.session, node, /*off=*/-1, /*len=*/0);
   }
   return orphan;

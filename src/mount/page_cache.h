@@ -61,6 +61,10 @@ class PageCache {
   // Sizes. The kernel pads a file's last page with zeros, and raises the size before it drops that
   // page, if it drops it at all. Readers would get the padding in place of data.
 
+  [[nodiscard]] bool is_open_with_other_size(const Attributes& file) {
+    const CachedFile* cached = find_file(file.id);
+    return cached != nullptr && cached->padding_offset != file.size;
+  }
   // Call for a GETATTR with a descriptor, which precedes every read(2) that reaches the padding.
   void record_reader(ObjectId file, pid_t thread);
   // Call for all attributes in a reply. If the result is false, await prepare_attributes first.

@@ -81,6 +81,14 @@ TEST_P(MountOperandRaceTest, LinkSucceedsWhileItsSourceNameIsReplaced) {
   };
   const std::jthread first_writer(replace_source, "first");
   const std::jthread second_writer(replace_source, "second");
+  // The daemon cannot tell concurrent callers apart from another PID namespace.
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (pid_namespace == PidNamespace::kShared && !stop.stop_requested()) {
+      const FileDescriptor file = open_file(a / "source", O_RDONLY);
+      struct stat status{};
+      for (int count = 0; count < 10; ++count) ASSERT_EQ(get_errno(fstat(file.get(), &status)), 0);
+    }
+  });
   for (int round = 0; round < 4 * kRoundCount; ++round) {
     const fs::path target = a / std::to_string(round);
     ASSERT_EQ(get_errno(link((a / "source").c_str(), target.c_str())), 0) << "round " << round;
