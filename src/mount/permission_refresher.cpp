@@ -72,7 +72,7 @@ Task<void> PermissionRefresher::wait_for_refresh(pid_t thread, fuse_ino_t node,
   if (Inode& inode = inodes_.at(node); inode.mutating_thread == thread) inode = {inode.permissions};
   co_await wait_for_mutation(node);
   while (!record_reply(thread, node, attributes)) {
-    if (!is_refreshing(node)) scope_.spawn(refresh_inode(node, get_permissions(attributes)));
+    if (!is_refreshing(node)) scope_.spawn(refresh_inode(node));
     if (!is_refreshing(node)) co_return;
     const std::uint64_t refresh = refreshes_.at(node);
     while (is_refreshing(node) && refreshes_.at(node) == refresh) co_await refresh_finished_.wait();
@@ -118,7 +118,7 @@ Task<void> PermissionRefresher::wait_for_mutation(fuse_ino_t node) {
   }
 }
 
-Task<void> PermissionRefresher::refresh_inode(fuse_ino_t node, Permissions fallback) {
+Task<void> PermissionRefresher::refresh_inode(fuse_ino_t node) {
   refreshes_[node] = ++refresh_count_;
   inodes_.at(node).permissions.reset();
   co_await wait_for_mutation(node);
@@ -126,7 +126,7 @@ Task<void> PermissionRefresher::refresh_inode(fuse_ino_t node, Permissions fallb
   // The reply to a later mutation may be installed before or after.
   const auto inode = inodes_.find(node);
   if (inode != inodes_.end() && inode->second.mutating_thread == 0) {
-    inode->second = {installed.value_or(fallback)};
+    inode->second = {installed};
   }
   refreshes_.erase(node);
   refresh_finished_.notify_all();
@@ -134,14 +134,21 @@ Task<void> PermissionRefresher::refresh_inode(fuse_ino_t node, Permissions fallb
 
 Task<std::optional<PermissionRefresher::Permissions>>
 PermissionRefresher::install_current_permissions(fuse_ino_t node) {
-  const SyscallThreadPool::Handle thread = threads_.try_acquire();
+  SyscallThreadPool::Handle thread = threads_.try_acquire();
+  for (int poll_count = 0; !thread && poll_count < kMaxLockPollCount; ++poll_count) {
+    co_await runtime::sleep_for(loop_, kLockPollInterval);
+    thread = threads_.try_acquire();
+  }
   if (!thread) co_return std::nullopt;
   const int file = co_await open_node(*thread, node);
   if (file < 0) co_return std::nullopt;
   const auto status = std::make_shared<struct statx>();
   const auto refresh = [file, status] { return refresh_status(file, *status); };
-  int error = EAGAIN;
-  while (error == EAGAIN) error = co_await thread->run(refresh);
+  int error = 0;
+  // The kernel discards all replies during a truncation, which may wait for servers.
+  while ((error = co_await thread->run(refresh)) == EAGAIN) {
+    co_await runtime::sleep_for(loop_, kProgressPollInterval);
+  }
   // A path may have led to another object.
   if (error != 0 || ObjectId{status->stx_ino} != nodes_.get_object(node)) co_return std::nullopt;
   co_return Permissions{status->stx_mode, status->stx_uid, status->stx_gid};

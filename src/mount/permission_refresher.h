@@ -64,8 +64,8 @@ class PermissionRefresher {
   // For a new node, the kernel installs the first reply.
   Inode& get_inode(fuse_ino_t node, const struct stat& attributes);
   Task<void> wait_for_mutation(fuse_ino_t node);
-  // If the inode cannot be reached, it is assumed to get `fallback` from the held reply.
-  Task<void> refresh_inode(fuse_ino_t node, Permissions fallback);
+  // If the inode cannot be reached, its permissions stay unknown and the next reply tries again.
+  Task<void> refresh_inode(fuse_ino_t node);
   // Returns the permissions that the inode then has, or nothing if it could not be reached.
   Task<std::optional<Permissions>> install_current_permissions(fuse_ino_t node);
   Task<int> open_node(SyscallThread& thread, fuse_ino_t node);

@@ -35,6 +35,10 @@ bool has_pending_fatal_signal(pid_t thread) {
   std::uint64_t non_fatal_signals = kNonFatalSignals;
   for (std::string key; status >> key;
        status.ignore(std::numeric_limits<std::streamsize>::max(), '\n')) {
+    // A debugger may suppress any signal but SIGKILL.
+    if (std::string tracer; key == "TracerPid:" && status >> tracer && tracer != "0") {
+      non_fatal_signals = ~make_signal_mask({SIGKILL});
+    }
     const bool is_pending = key == "SigPnd:" || key == "ShdPnd:";
     if (!is_pending && key != "SigBlk:" && key != "SigIgn:" && key != "SigCgt:") continue;
     std::uint64_t signals = 0;
