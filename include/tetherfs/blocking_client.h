@@ -29,6 +29,9 @@ class BlockingClient {
   Result<Attributes> lookup_path(std::string path) {
     return call(&Client::lookup_path, std::move(path));
   }
+  Result<ObjectId> lookup_directory(std::string path) {
+    return call(&Client::lookup_directory, std::move(path));
+  }
   Result<DirectoryPage> read_directory(ObjectId directory, std::uint64_t after_cookie,
                                        std::uint32_t max_entries) {
     return call(&Client::read_directory, directory, after_cookie, max_entries);
@@ -125,6 +128,8 @@ class BlockingClient {
 
   // The result must be destroyed before this client.
   [[nodiscard]] BlockingFile open_file(const Attributes& file) { return {thread_, context_, file}; }
+
+  [[nodiscard]] ClientCounters get_counters();
 
   void retain(ObjectId object);
   void release(ObjectId object);

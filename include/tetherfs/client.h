@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "tetherfs/client_counters.h"
 #include "tetherfs/directory_reader.h"
 #include "tetherfs/file.h"
 #include "tetherfs/file_lock.h"
@@ -58,6 +59,8 @@ struct EntryWithAttributes {
 // A Client belongs to one event loop, and its Tasks must be awaited there. Any number may be in
 // progress. Destroying a Task abandons the call; a mutation may still be applied.
 //
+// A query may be answered from a cache, which servers keep current through leases.
+//
 // Only a File buffers writes. The calls of the same Client see them, and are ordered after them.
 class Client {
  public:
@@ -74,6 +77,9 @@ class Client {
                                           std::string name) = 0;
   // Looks up each component of `path` from the root. Symbolic links are not followed.
   virtual Task<Result<Attributes>> lookup_path(Context context, std::string path) = 0;
+  // Like lookup_path for a directory, but returns only its id. That stays cached while other
+  // clients change the directory's entries, and with them its attributes.
+  virtual Task<Result<ObjectId>> lookup_directory(Context context, std::string path) = 0;
   // Returns up to `max_entries` entries with a cookie above `after_cookie`, read at one instant.
   virtual Task<Result<DirectoryPage>> read_directory(Context context, ObjectId directory,
                                                      std::uint64_t after_cookie,
@@ -182,6 +188,13 @@ class Client {
   // files, with the writes in their external caches. Call that before destroying the Client, which
   // discards its buffers. Fails only by timeout: File::flush reports lost writes.
   virtual Task<Result<void>> drain_writes(Context context, std::optional<ObjectId> file) = 0;
+
+  // The cache
+
+  // Returns all grants and stops caching. Call it before destroying the Client, or another client's
+  // next change may wait for the end of a lease. It takes at most 500 ms.
+  virtual Task<void> close_cache() = 0;
+  [[nodiscard]] virtual ClientCounters get_counters() const = 0;
 
   // Handles
 

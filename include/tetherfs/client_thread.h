@@ -19,7 +19,7 @@ class ClientThread {
   // Throws SetupError for an unusable config file. Connects on first use.
   explicit ClientThread(const std::filesystem::path& config_path,
                         const ClientOptions& options = {});
-  // Cancels unfinished tasks. Their futures throw std::future_error.
+  // Closes the cache, and cancels unfinished tasks. Their futures throw std::future_error.
   ~ClientThread();
 
   // Call its methods only from submitted tasks. The exception is get_handle, which is thread-safe.

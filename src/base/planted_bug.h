@@ -28,6 +28,7 @@ enum class PlantedBug : std::uint8_t {
   kObservedTimeIgnored,
   kOnlyFirstExtentStored,
   kKernelCachesDirectories,
+  kLeaseCountedFromReply,
 };
 
 #ifdef TETHERFS_PLANTED_BUGS

@@ -21,7 +21,11 @@ Task<bool> run_operation(runtime::EventLoop& loop, const WorkloadClient& client,
                          Operation operation, OperationTimes times, const ClientSchedule& share,
                          Statistics& statistics) {
   try {
+    const std::uint64_t request_count = share.get_request_count ? share.get_request_count() : 0;
     co_await operation.task;
+    if (share.get_request_count && share.get_request_count() == request_count) {
+      ++statistics.cached_operation_count;
+    }
     times.finished = loop.get_monotonic_time() - share.start_time;
     client.classify_operation(operation);
     statistics.record_operation(operation.name, operation.rename, times);

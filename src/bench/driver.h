@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <optional>
 
@@ -28,6 +29,7 @@ struct ClientSchedule {
   std::size_t client_index = 0;
   std::size_t client_count = 1;
   runtime::Duration offset{};  // From `start_time` to the start of the schedule.
+  std::function<std::uint64_t()> get_request_count{};  // Empty on a mount.
 };
 
 // Runs the operations of `client` on `loop` and records them in `statistics`.

@@ -221,14 +221,13 @@ class LibraryBackend final : public Backend, private Library {
   // ENOENT of a name in it.
   Task<ObjectId> resolve_directory(const Directory& directory) {
     if (!uses_paths_ || directory.path.empty()) co_return directory.id;
-    const auto attributes = co_await client_->lookup_path(context_, directory.path);
-    if (!attributes) {
-      throw Violation(directory.path, "expected a directory, got \"{}\"",
-                      get_message(attributes.error()));
+    const auto id = co_await client_->lookup_directory(context_, directory.path);
+    if (!id) {
+      throw Violation(directory.path, "expected a directory, got \"{}\"", get_message(id.error()));
     }
-    if (attributes->id != directory.id) {
+    if (*id != directory.id) {
       throw Violation(directory.path, "expected id {}, got {}", to_underlying(directory.id),
-                      to_underlying(attributes->id));
+                      to_underlying(*id));
     }
     co_return directory.id;
   }
@@ -251,6 +250,7 @@ class LibraryBackend final : public Backend, private Library {
 
 BackendFactory make_library_factory(client::ClientConfig config, LibraryOptions options) {
   auto key = client::load_key(config);
+  if (options.disables_cache) config.cache_bytes = 0;
   return [config = std::move(config), key, options](runtime::AsioEventLoop& loop,
                                                     std::size_t /*index*/) {
     return std::make_unique<LibraryBackend>(loop, key, config, options);

@@ -10,6 +10,7 @@ namespace tetherfs::bench {
 struct LibraryOptions {
   // Look up each directory by its path from the root instead of using its id.
   bool uses_paths = false;
+  bool disables_cache = false;
   // How long one call retries before it fails.
   std::chrono::milliseconds timeout = std::chrono::seconds(60);
 };

@@ -1,5 +1,6 @@
 #include "bench/measurement.h"
 
+#include <map>
 #include <mutex>
 #include <utility>
 
@@ -18,6 +19,42 @@ Task<void> run_check(Task<void> task, std::string_view name, std::mutex& mutex,
     const std::scoped_lock lock(mutex);
     measurement.add_violation(fmt::format("{} {}", name, violation.what()));
   }
+}
+
+// Returns the requests that calls have sent, which excludes those that maintain the cache.
+std::uint64_t count_call_requests(const ClientContext& context) {
+  std::uint64_t count = 0;
+  for (Backend* backend : {context.backend.get(), context.observer.get()}) {
+    const ClientCounters counters = backend->get_library()->get_client().get_counters();
+    count += counters.request_count - counters.renewal_count - counters.acknowledgement_count;
+  }
+  return count;
+}
+
+Task<void> store_counters(const ClientContext& context, std::mutex& mutex,
+                          std::map<const Backend*, ClientCounters>& counters) {
+  const std::scoped_lock lock(mutex);
+  for (Backend* backend : {context.backend.get(), context.observer.get()}) {
+    if (Library* library = backend->get_library()) {
+      counters[backend] = library->get_client().get_counters();
+    }
+  }
+  co_return;
+}
+
+// Sums the counts of requests. Several clients may share a backend.
+ClientCounters sum_request_counters(ClientPool& pool) {
+  std::mutex mutex;
+  std::map<const Backend*, ClientCounters> counters_by_backend;
+  pool.run_on_each_client(
+      [&](ClientContext& context) { return store_counters(context, mutex, counters_by_backend); });
+  ClientCounters sum;
+  for (const auto& [backend, counters] : counters_by_backend) {
+    sum.request_count += counters.request_count;
+    sum.renewal_count += counters.renewal_count;
+    sum.acknowledgement_count += counters.acknowledgement_count;
+  }
+  return sum;
 }
 
 }  // namespace
@@ -40,21 +77,32 @@ void Measurement::run_to_completion(const WorkloadClients& clients) {
 void Measurement::run_clients(const WorkloadClients& clients, const Schedule& schedule) {
   std::vector<Statistics> thread_statistics(
       pool_.get_thread_count(), {.timeline_interval = result_.statistics.timeline_interval});
+  const ClientCounters before = sum_request_counters(pool_);
   const runtime::Duration offset = get_elapsed();
   pool_.run_on_each_client(
       [&](ClientContext& context) {
+        std::function<std::uint64_t()> get_request_count;
+        if (context.backend->get_library() != nullptr) {
+          get_request_count = [&context] { return count_call_requests(context); };
+        }
         return drive_client(context.loop, *clients[context.index],
                             {.schedule = schedule,
                              .start_time = start_time_,
                              .client_index = context.index,
                              .client_count = clients.size(),
-                             .offset = offset},
+                             .offset = offset,
+                             .get_request_count = std::move(get_request_count)},
                             thread_statistics[context.thread_index]);
       },
       [this] {
         if (meter_ != nullptr) meter_->sample();
       });
   for (const Statistics& statistics : thread_statistics) result_.statistics.merge(statistics);
+  const ClientCounters after = sum_request_counters(pool_);
+  result_.statistics.request_count += after.request_count - before.request_count;
+  result_.statistics.renewal_count += after.renewal_count - before.renewal_count;
+  result_.statistics.acknowledgement_count +=
+      after.acknowledgement_count - before.acknowledgement_count;
 }
 
 void Measurement::run_checks(

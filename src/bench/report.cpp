@@ -102,6 +102,13 @@ std::string format_json_report(const BenchmarkOptions& options, const BenchmarkR
       {"directory_rename_share", get_ratio(renames.directory, renames.total)},
       {"replacing_rename_share", get_ratio(renames.replacing, renames.total)},
   });
+  if (statistics.request_count > 0) {
+    const std::uint64_t count = statistics.operation_count;
+    report["requests_per_op"] = get_ratio(statistics.request_count, count);
+    report["renewals_per_op"] = get_ratio(statistics.renewal_count, count);
+    report["recall_acknowledgements_per_op"] = get_ratio(statistics.acknowledgement_count, count);
+    report["cache_hit_share"] = get_ratio(statistics.cached_operation_count, count);
+  }
   if (result.bandwidth) {
     report["written_bytes"] = result.bandwidth->write.byte_count;
     report["read_bytes"] = result.bandwidth->read.byte_count;
@@ -143,6 +150,12 @@ std::string format_text_report(const BenchmarkResult& result) {
     report += fmt::format("bandwidth      write {:.0f} MB/s, read {:.0f} MB/s\n",
                           get_megabytes_per_second(result.bandwidth->write),
                           get_megabytes_per_second(result.bandwidth->read));
+  }
+  if (statistics.request_count > 0) {
+    report +=
+        fmt::format("requests       {:.2f} per operation, none for {:.0f}% of operations\n",
+                    get_ratio(statistics.request_count, statistics.operation_count),
+                    100 * get_ratio(statistics.cached_operation_count, statistics.operation_count));
   }
   if (statistics.unstarted_count > 0) {
     report += fmt::format("never started  {} scheduled operations\n", statistics.unstarted_count);

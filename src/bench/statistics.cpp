@@ -69,6 +69,10 @@ void Statistics::merge(const Statistics& other) {
   operation_count += other.operation_count;
   unstarted_count += other.unstarted_count;
   byte_count += other.byte_count;
+  request_count += other.request_count;
+  renewal_count += other.renewal_count;
+  acknowledgement_count += other.acknowledgement_count;
+  cached_operation_count += other.cached_operation_count;
   for (const auto& [name, count] : other.counts_by_name) counts_by_name[name] += count;
   add_renames(renames, other.renames);
   latencies.merge(other.latencies);

@@ -53,6 +53,11 @@ struct Statistics {
   std::uint64_t operation_count = 0;
   std::uint64_t unstarted_count = 0;
   std::uint64_t byte_count = 0;
+  // Of library clients: their ClientCounters, and the operations that sent no request.
+  std::uint64_t request_count = 0;
+  std::uint64_t renewal_count = 0;
+  std::uint64_t acknowledgement_count = 0;
+  std::uint64_t cached_operation_count = 0;
   absl::btree_map<std::string_view, std::uint64_t> counts_by_name;
   RenameCounts renames;
   LatencyHistogram latencies;         // From the scheduled start. Includes unstarted operations.

@@ -39,6 +39,7 @@ struct BenchArguments {
   unsigned thread_count = std::max(1U, std::thread::hardware_concurrency() / 2);
   unsigned timeline_milliseconds = 0;
   bool uses_paths = false;
+  bool disables_cache = false;
   bool omits_server_figures = false;
   bool is_json = false;
 };
@@ -83,9 +84,10 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
     if (!arguments.omits_server_figures) {
       options.collect_cluster_health = [config] { return collect_cluster_health(config); };
     }
-    options.create_backend = bench::make_library_factory(
-        config,
-        {.uses_paths = arguments.uses_paths, .timeout = to_duration(arguments.timeout_seconds)});
+    options.create_backend =
+        bench::make_library_factory(config, {.uses_paths = arguments.uses_paths,
+                                             .disables_cache = arguments.disables_cache,
+                                             .timeout = to_duration(arguments.timeout_seconds)});
   }
   if (!arguments.mount_points.empty()) {
     options.create_backend = bench::make_posix_factory(arguments.mount_points);
@@ -171,6 +173,8 @@ void add_target_options(CLI::App& command, BenchArguments& arguments) {
                            ->allow_extra_args(false)
                            ->type_name("DIR");
   command.add_flag("--paths", arguments.uses_paths, "Library: use full paths, as mounts do");
+  command.add_flag("--no-cache", arguments.disables_cache, "Library: send every call to a server")
+      ->excludes(mount);
   add_number_option(command, "--threads", arguments.thread_count, 1, 1024,
                     "Library: event loops; default half of the cores")
       ->excludes(mount);

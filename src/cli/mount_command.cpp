@@ -29,7 +29,8 @@ struct MountArguments {
 // The client's thread has ended on return, so the process may fork.
 Result<Attributes> read_root(const MountArguments& arguments) {
   BlockingClient client(arguments.config_path,
-                        {.timeout = std::chrono::seconds(arguments.timeout_seconds)});
+                        {.timeout = std::chrono::seconds(arguments.timeout_seconds)},
+                        {.cache_bytes = 0});
   return client.get_attributes(kRootId);
 }
 

@@ -35,6 +35,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"observed-time-ignored", PlantedBug::kObservedTimeIgnored},
       {"only-first-extent-stored", PlantedBug::kOnlyFirstExtentStored},
       {"kernel-caches-directories", PlantedBug::kKernelCachesDirectories},
+      {"lease-counted-from-reply", PlantedBug::kLeaseCountedFromReply},
   };
   return app.add_option("--planted-bug", name, "Enable a bug that the checks must detect")
       ->envname("TETHERFS_PLANTED_BUG")

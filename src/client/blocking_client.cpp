@@ -8,7 +8,11 @@ Task<void> update_retention(Client& client, void (Client::*update)(ObjectId), Ob
   co_return;
 }
 
+Task<ClientCounters> read_counters(Client& client) { co_return client.get_counters(); }
+
 }  // namespace
+
+ClientCounters BlockingClient::get_counters() { return thread_.submit(read_counters).get(); }
 
 void BlockingClient::retain(ObjectId object) {
   thread_

@@ -24,6 +24,7 @@ ClientThread::ClientThread(const std::filesystem::path& config_path, const Clien
 }
 
 ClientThread::~ClientThread() {
+  submit([](Client& client) { return client.close_cache(); }).wait();
   state_->loop.stop();
   state_->loop.join();
 }

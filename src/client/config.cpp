@@ -11,6 +11,8 @@
 namespace tetherfs::client {
 namespace {
 
+constexpr std::size_t kMaxCacheMebibytes = 1 << 20;
+
 toml::array encode_servers(std::span<const SeedServer> servers) {
   toml::array array;
   for (const SeedServer& server : servers) {
@@ -22,12 +24,15 @@ toml::array encode_servers(std::span<const SeedServer> servers) {
 }  // namespace
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
-  const ConfigTable root =
-      ConfigTable::load(path, {"file_system_id", "servers", "key_file", "authority_directory"});
-  ClientConfig config{.file_system = FileSystemId{root.get_id("file_system_id")},
-                      .key_file = root.get_path("key_file", path.stem() += ".key"),
-                      .authority_directory = root.get_path("authority_directory", "authority"),
-                      .source_path = std::filesystem::absolute(path)};
+  const ConfigTable root = ConfigTable::load(
+      path, {"file_system_id", "servers", "key_file", "authority_directory", "cache_mib"});
+  ClientConfig config{
+      .file_system = FileSystemId{root.get_id("file_system_id")},
+      .key_file = root.get_path("key_file", path.stem() += ".key"),
+      .authority_directory = root.get_path("authority_directory", "authority"),
+      .cache_bytes = kMebibyte * root.get_integer<std::size_t>("cache_mib", 0, kMaxCacheMebibytes,
+                                                               kDefaultCacheBytes / kMebibyte),
+      .source_path = std::filesystem::absolute(path)};
   for (const ConfigTable& server : root.get_tables("servers", {"id", "address"})) {
     const ServerId id{
         server.get_integer<std::uint32_t>("id", 1, std::numeric_limits<std::uint32_t>::max())};
@@ -43,6 +48,9 @@ void write_client_config(const std::filesystem::path& path, const ClientConfig& 
   toml::table table{{"file_system_id", format_config_id(to_underlying(config.file_system))},
                     {"servers", encode_servers(config.servers)}};
   if (!config.key_file.empty()) table.insert("key_file", config.key_file.string());
+  if (config.cache_bytes != kDefaultCacheBytes) {
+    table.insert("cache_mib", static_cast<std::int64_t>(config.cache_bytes / kMebibyte));
+  }
   if (!config.authority_directory.empty()) {
     table.insert("authority_directory", config.authority_directory.string());
   }

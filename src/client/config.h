@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/limits.h"
 #include "rpc/router.h"
 #include "runtime/tls_context.h"
 #include "tetherfs/types.h"
@@ -12,6 +13,8 @@
 namespace tetherfs::client {
 
 using rpc::SeedServer;
+
+inline constexpr std::size_t kDefaultCacheBytes = 128 * kMebibyte;
 
 // The content of client.toml and admin.toml.
 struct ClientConfig {
@@ -21,6 +24,7 @@ struct ClientConfig {
   std::filesystem::path key_file;
   // The runtime::KeyAuthority of the cluster. Only commands that issue keys open it.
   std::filesystem::path authority_directory;
+  std::size_t cache_bytes = kDefaultCacheBytes;  // See ClientOptions.
   // The loaded file, if any. A client reads it again when no server that it knows answers.
   std::filesystem::path source_path;
 };

@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "base/probe.h"
+#include "client/lookups.h"
 #include "client/queries.h"
 #include "client/run_concurrently.h"
 #include "protocol/conversions.h"
@@ -14,23 +15,12 @@
 namespace tetherfs::client {
 namespace {
 
+using protocol::clip_page;
 using protocol::get_end_offset;
 
 // Compaction replaces chunks without changing the file, but not again and again. After this many
 // attempts at one version, its extents reference a chunk that no longer exists.
 constexpr int kMaxAttemptsPerVersion = 8;
-
-// Returns copies of the extents of `page`, reduced to [begin_offset, end_offset).
-std::vector<proto::Extent> clip_page(const proto::ExtentPage& page, std::uint64_t begin_offset,
-                                     std::uint64_t end_offset) {
-  std::vector<proto::Extent> extents;
-  if (begin_offset >= end_offset) return extents;
-  auto extent = std::ranges::upper_bound(page.extents(), begin_offset, {}, get_end_offset);
-  for (; extent != page.extents().end() && extent->offset() < end_offset; ++extent) {
-    protocol::clip_extent(extents.emplace_back(*extent), begin_offset, end_offset);
-  }
-  return extents;
-}
 
 Task<Result<proto::ReadReply>> lookup_whole_file(Session& session, const Call& call,
                                                  ObjectId directory, const std::string& name) {
@@ -108,6 +98,9 @@ Task<Result<std::string>> ContentReader::read_version(const Call& call,
   Result<proto::ReadReply> next_page;
   for (const proto::ReadReply* page = &first_page;; page = &*next_page) {
     const auto copied = co_await copy_page(call, page->content(), offset, data);
+    // Compaction replaces extents without a recall.
+    if (copied.has_error(Error::kChunkExpired))
+      session_.get_cache().drop_content(ObjectId{file.id()});
     if (!copied) co_return copied.error();
     const std::uint64_t position = page->content().end_offset();
     if (data.empty() || position >= offset + data.size()) co_return data;

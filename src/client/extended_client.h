@@ -7,6 +7,8 @@
 
 namespace tetherfs::client {
 
+class MetadataCache;
+
 // An entry that a mutation removes, replaces or moves.
 struct EntryOperand {
   ObjectId directory{};
@@ -20,6 +22,9 @@ struct EntryOperand {
 // Adds the operations that only the mount needs. They are not part of the public API.
 class ExtendedClient : public Client {
  public:
+  // For a CacheView.
+  [[nodiscard]] virtual MetadataCache& get_cache() = 0;
+
   // Client::remove_directory and Client::rename with a condition.
   virtual Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) = 0;
   virtual Task<Result<void>> rename_entry(Context context, EntryOperand source, EntryOperand target,

@@ -8,6 +8,7 @@
 #include "client/handle_batches.h"
 #include "client/listings.h"
 #include "client/lock_manager.h"
+#include "client/lookups.h"
 #include "client/mutations.h"
 #include "client/open_reporter.h"
 #include "client/queries.h"
@@ -34,6 +35,9 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<Attributes>> lookup_path(Context context, std::string path) override {
     return merge_attributes(client::lookup_path(session_, start_call(context), std::move(path)));
+  }
+  Task<Result<ObjectId>> lookup_directory(Context context, std::string path) override {
+    return client::lookup_directory(session_, start_call(context), std::move(path));
   }
   Task<Result<DirectoryPage>> read_directory(Context context, ObjectId directory,
                                              std::uint64_t after_cookie,
@@ -218,6 +222,10 @@ class ClusterClient final : public ExtendedClient {
     if (file) co_return co_await files_.drain(call, *file);
     co_return co_await files_.drain_all(call);
   }
+
+  [[nodiscard]] MetadataCache& get_cache() override { return session_.get_cache(); }
+  Task<void> close_cache() override { return session_.close_cache(); }
+  [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }
 
   void retain(ObjectId object) override { open_reporter_.retain(object); }
   void release(ObjectId object) override { open_reporter_.release(object); }

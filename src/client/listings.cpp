@@ -1,8 +1,10 @@
 #include "client/listings.h"
 
+#include <limits>
 #include <optional>
 #include <utility>
 
+#include "base/limits.h"
 #include "base/probe.h"
 #include "client/handle_batches.h"
 #include "client/notifier.h"
@@ -22,13 +24,37 @@ proto::ReadDirectoryRequest make_request(ObjectId directory, std::uint64_t after
   return request;
 }
 
+std::optional<proto::ReadDirectoryReply> find_cached_page(
+    Session& session, const Call& call, const proto::ReadDirectoryRequest& request) {
+  if (request.with_attributes() || request.prefetch_count() > 0 || request.max_entries() == 0) {
+    return std::nullopt;
+  }
+  CacheView view = session.view_cache(call);
+  const auto listing = view.find_listing(ObjectId{request.directory()});
+  if (!listing || (request.has_version() && !listing->value->has_version(request.version()))) {
+    return std::nullopt;
+  }
+  return listing->value->encode_page(request.after_cookie(),
+                                     request.needs_snapshot()
+                                         ? std::numeric_limits<std::size_t>::max()
+                                         : std::min(request.max_entries(), kMaxPageEntries));
+}
+
 Task<Result<proto::ReadDirectoryReply>> fetch_page(Session& session, Call call,
                                                    proto::ReadDirectoryRequest request) {
+  if (request.prefetch_count() == 0) {
+    session.get_prefetch_policy().record_listing(ObjectId{request.directory()});
+  }
+  if (auto page = find_cached_page(session, call, request)) {
+    co_await session.record_hit();
+    co_return std::move(*page);
+  }
   const GroupId partition = get_partition(ObjectId{request.directory()});
   proto::Query query;
-  *query.mutable_read_directory() = std::move(request);
+  *query.mutable_read_directory() = request;
   auto reply = co_await session.send_query(call, partition, std::move(query));
   if (!reply) co_return reply.error();
+  session.get_cache().store_page(request, reply->read_directory());
   co_return std::move(*reply->mutable_read_directory());
 }
 
@@ -176,6 +202,11 @@ Task<Result<std::vector<EntryWithAttributes>>> lookup_entries(Session& session, 
         {listed, attributes.value_or(Attributes{.id = listed.id, .type = listed.type})});
   }
   co_return entries;
+}
+
+Task<void> prefetch_entries(Session& session, const Call& call,
+                            proto::ReadDirectoryRequest request) {
+  std::ignore = co_await fetch_page(session, call, std::move(request));
 }
 
 std::unique_ptr<DirectoryReader> open_directory(Session& session, Context context,

@@ -19,4 +19,8 @@ Task<Result<std::vector<EntryWithAttributes>>> lookup_entries(Session& session, 
                                                               ObjectId directory,
                                                               const ListingOptions& options);
 
+// Sends a request of PrefetchPolicy. The query that follows it reports any error.
+Task<void> prefetch_entries(Session& session, const Call& call,
+                            proto::ReadDirectoryRequest request);
+
 }  // namespace tetherfs::client

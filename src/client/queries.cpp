@@ -1,121 +1,69 @@
 #include "client/queries.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
-#include <vector>
-
-#include <absl/strings/str_split.h>
 
 #include "base/error_table.h"
-#include "base/limits.h"
+#include "client/listings.h"
 #include "protocol/conversions.h"
+#include "protocol/extent.h"
 
 namespace tetherfs::client {
 namespace {
 
-using Detail = proto::LookupRequest::Detail;
-
-Task<Result<proto::LookupReply>> send_lookup(Session& session, const Call& call, ObjectId directory,
-                                             const std::string& name, Detail detail) {
-  if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
-  proto::Query query;
-  proto::LookupRequest& request = *query.mutable_lookup();
-  request.set_directory(to_underlying(directory));
-  request.set_name(name);
-  request.set_detail(detail);
-  auto reply = co_await session.send_query(call, get_partition(directory), std::move(query));
-  if (!reply) co_return reply.error();
-  co_return std::move(*reply->mutable_lookup());
+std::optional<CachedContent> find_cached_content(Session& session, const Call& call, ObjectId id,
+                                                 ObjectType type, Via via) {
+  auto content = session.view_cache(call).find_content(id, via);
+  if (!content || content->value.attributes.type != type) return std::nullopt;
+  return std::move(content->value);
 }
 
-Task<Result<proto::ReadReply>> read_object(Session& session, const Call& call, ObjectId object,
-                                           Detail detail) {
-  if (detail == proto::LookupRequest::CONTENT) {
-    co_return co_await read_extents(session, call, object, 0, kMaxFileBytes, Via::kHandle);
+PrefetchPolicy::Prefetch record_miss(Session& session, const Call& call, ObjectId file) {
+  CacheView view = session.view_cache(call);
+  return session.get_prefetch_policy().record_content_miss(view, file);
+}
+
+Task<std::optional<CachedContent>> find_or_prefetch_content(Session& session, const Call& call,
+                                                            ObjectId id, ObjectType type, Via via) {
+  auto content = find_cached_content(session, call, id, type, via);
+  if (content) {
+    co_await session.record_hit();
+  } else if (auto prefetch = record_miss(session, call, id)) {
+    co_await prefetch_entries(session, call, std::move(*prefetch));
+    content = find_cached_content(session, call, id, type, via);
   }
-  const auto attributes = co_await get_attributes(session, call, object, Via::kHandle);
-  if (!attributes) co_return attributes.error();
-  proto::ReadReply reply;
-  protocol::encode(*attributes, *reply.mutable_attributes());
-  co_return reply;
+  co_return content;
 }
 
-// An object in another partition than its entry takes a second request. If it is stale by then, its
-// name was removed or replaced, and only another lookup tells which.
-Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call, ObjectId directory,
-                                             const std::string& name, Detail detail) {
-  std::optional<ObjectId> stale_object;
-  while (true) {
-    auto reply = co_await send_lookup(session, call, directory, name, detail);
-    if (!reply) co_return reply.error();
-    if (reply->has_attributes()) {
-      proto::ReadReply object;
-      object.set_allocated_attributes(reply->release_attributes());
-      object.set_allocated_content(reply->release_content());
-      co_return object;
-    }
-    const ObjectId object{reply->entry().id()};
-    // Only a damaged tree has an entry that outlives its object. Retrying would never end.
-    if (object == stale_object) co_return Error::kStale;
-    auto content = co_await read_object(session, call, object, detail);
-    if (!content.has_error(Error::kStale)) co_return content;
-    stale_object = object;
-  }
-}
-
-bool is_entry_name(const std::string& component) {
-  return !component.empty() && component != "." && component != "..";
-}
-
-Task<Result<Attributes>> walk_path(Session& session, const Call& call, const std::string& path) {
-  const std::vector<std::string> components = absl::StrSplit(path, '/');
-  ObjectId directory = kRootId;
-  for (const std::string& component : components) {
-    if (component == "..") {
-      const auto parent = co_await get_parent(session, call, directory);
-      if (!parent) co_return parent.error();
-      directory = *parent;
-    }
-    if (!is_entry_name(component)) continue;
-    if (&component == &components.back()) {
-      co_return co_await lookup(session, call, directory, component);
-    }
-    const auto entry = co_await lookup_entry(session, call, directory, component);
-    if (!entry) co_return entry.error();
-    if (entry->type != ObjectType::kDirectory) co_return Error::kNotDirectory;
-    directory = entry->id;
-  }
-  co_return co_await get_attributes(session, call, directory, Via::kHandle);
+std::optional<ObjectId> find_cached_parent(Session& session, const Call& call, ObjectId directory) {
+  CacheView view = session.view_cache(call);
+  const auto permissions = view.find_permissions(directory);
+  return permissions ? std::optional(permissions->value->parent) : std::nullopt;
 }
 
 }  // namespace
 
-Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId directory,
-                                          std::string name) {
-  const auto reply =
-      co_await send_lookup(session, call, directory, name, proto::LookupRequest::ENTRY);
-  if (!reply) co_return reply.error();
-  DirectoryEntry entry = protocol::decode(reply->entry());
-  entry.name = std::move(name);
-  co_return entry;
-}
-
-Task<Result<Attributes>> lookup(Session& session, Call call, ObjectId directory, std::string name) {
-  const auto object =
-      co_await lookup_object(session, call, directory, name, proto::LookupRequest::ATTRIBUTES);
-  if (!object) co_return object.error();
-  co_return protocol::decode(object->attributes());
-}
-
-Task<Result<Attributes>> lookup_path(Session& session, Call call, std::string path) {
-  const auto attributes = co_await walk_path(session, call, path);
-  // A directory of the path was removed during the walk. The caller passed no handle.
-  if (attributes.has_error(Error::kStale)) co_return Error::kNotFound;
-  co_return attributes;
+proto::ReadReply make_read_reply(const CachedContent& content, std::uint64_t offset,
+                                 std::uint64_t length) {
+  const std::uint64_t size = content.attributes.size;
+  offset = std::min(offset, size);
+  const std::uint64_t end_offset = offset + std::min(length, size - offset);
+  proto::ReadReply reply;
+  protocol::encode(content.attributes, *reply.mutable_attributes());
+  reply.mutable_content()->set_end_offset(end_offset);
+  for (proto::Extent& extent : protocol::clip_page(*content.page, offset, end_offset)) {
+    *reply.mutable_content()->add_extents() = std::move(extent);
+  }
+  return reply;
 }
 
 Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId object, Via via,
                                         std::uint32_t access_mask) {
+  if (const auto cached = session.view_cache(call).find_attributes(object, access_mask)) {
+    co_await session.record_hit();
+    co_return cached->value;
+  }
   proto::Query query;
   proto::GetAttributesRequest& request = *query.mutable_get_attributes();
   request.add_objects(to_underlying(object));
@@ -131,6 +79,10 @@ Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId ob
 
 Task<Result<proto::ReadReply>> read_extents(Session& session, const Call& call, ObjectId file,
                                             std::uint64_t offset, std::uint64_t length, Via via) {
+  if (const auto cached =
+          co_await find_or_prefetch_content(session, call, file, ObjectType::kFile, via)) {
+    co_return make_read_reply(*cached, offset, length);
+  }
   proto::Query query;
   proto::ReadRequest& request = *query.mutable_read();
   request.set_object(to_underlying(file));
@@ -139,23 +91,30 @@ Task<Result<proto::ReadReply>> read_extents(Session& session, const Call& call, 
   request.set_length(length);
   auto reply = co_await session.send_query(call, get_partition(file), std::move(query));
   if (!reply) co_return reply.error();
+  if (offset == 0) {
+    session.get_cache().store_content(reply->read().attributes(), reply->read().content());
+  }
   co_return std::move(*reply->mutable_read());
 }
 
-Task<Result<proto::ReadReply>> lookup_content(Session& session, const Call& call,
-                                              ObjectId directory, const std::string& name) {
-  return lookup_object(session, call, directory, name, proto::LookupRequest::CONTENT);
-}
-
 Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId symlink) {
+  if (const auto cached = co_await find_or_prefetch_content(
+          session, call, symlink, ObjectType::kSymlink, Via::kDescriptor)) {
+    co_return cached->page->extents(0).data();
+  }
   proto::Query query;
   query.mutable_read_symlink()->set_object(to_underlying(symlink));
   const auto reply = co_await session.send_query(call, get_partition(symlink), std::move(query));
   if (!reply) co_return reply.error();
+  session.get_cache().store_symlink_target(symlink, reply->read_symlink().target());
   co_return reply->read_symlink().target();
 }
 
 Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory) {
+  if (const auto parent = find_cached_parent(session, call, directory)) {
+    co_await session.record_hit();
+    co_return *parent;
+  }
   proto::Query query;
   query.mutable_get_parent()->set_directory(to_underlying(directory));
   const auto reply = co_await session.send_query(call, get_partition(directory), std::move(query));

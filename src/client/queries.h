@@ -5,24 +5,21 @@
 
 #include "client/session.h"
 
-// Implement the methods of Client that have the same names.
+// Implement the methods of Client that have the same names. Each uses the cache where it can.
 namespace tetherfs::client {
 
-Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId directory,
-                                          std::string name);
-Task<Result<Attributes>> lookup(Session& session, Call call, ObjectId directory, std::string name);
-Task<Result<Attributes>> lookup_path(Session& session, Call call, std::string path);
 // The caller must have the permissions in `access_mask`.
 Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId object, Via via,
                                         std::uint32_t access_mask = 0);
 Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId symlink);
 Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory);
 
-// Each returns a file's attributes and one page of its extents.
+// Returns a file's attributes and one page of its extents.
 Task<Result<proto::ReadReply>> read_extents(Session& session, const Call& call, ObjectId file,
                                             std::uint64_t offset, std::uint64_t length, Via via);
-Task<Result<proto::ReadReply>> lookup_content(Session& session, const Call& call,
-                                              ObjectId directory, const std::string& name);
+// Returns what read_extents would for a file with `content`.
+[[nodiscard]] proto::ReadReply make_read_reply(const CachedContent& content, std::uint64_t offset,
+                                               std::uint64_t length);
 Task<Result<SpaceUsage>> get_space_usage(Session& session, Call call);
 
 }  // namespace tetherfs::client

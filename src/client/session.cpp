@@ -17,6 +17,7 @@ namespace tetherfs::client {
 namespace {
 
 constexpr std::chrono::milliseconds kMapPollInterval{5};
+constexpr std::uint64_t kHitsPerYield = 1024;
 
 std::vector<SeedServer> load_seeds(const ClientConfig& config) {
   if (config.source_path.empty()) return config.servers;
@@ -49,6 +50,8 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
       pool_(loop, network, {.file_system_id = to_underlying(config.file_system)}),
       router_(loop, pool_, rpc::make_seed_map(config.servers),
               make_router_options(config, options)),
+      leases_(loop, pool_, router_, client_id_,
+              options.cache_bytes.value_or(options.pinned_server ? 0 : config.cache_bytes)),
       chunks_(loop, network, {.file_system_id = to_underlying(config.file_system)}, router_) {}
 
 Call Session::start_call(Context context) const {
@@ -88,9 +91,8 @@ runtime::Duration Session::get_orphan_grace_period() const {
 
 Task<Result<proto::Response>> Session::send_request(GroupId partition, proto::Request request,
                                                     runtime::MonotonicTime deadline) {
-  if (!is_partition(partition)) co_return Error::kStale;
-  if (!has_cluster_map()) {
-    if (const auto loaded = co_await load_cluster_map(deadline); !loaded) co_return loaded.error();
+  if (const auto status = co_await start_request(partition, deadline); !status) {
+    co_return status.error();
   }
   request.set_group(to_underlying(partition));
   co_return co_await router_.call(std::move(request), deadline);
@@ -104,10 +106,14 @@ Task<Result<proto::Response>> Session::send_to_any_server(proto::Request request
 
 Task<Result<proto::QueryReply>> Session::send_query(const Call& call, GroupId partition,
                                                     proto::Query query) {
+  if (const auto status = co_await start_request(partition, call.deadline); !status) {
+    co_return status.error();
+  }
   protocol::encode(call.credentials, *query.mutable_credentials());
   proto::Request request;
+  request.set_group(to_underlying(partition));
   *request.mutable_query() = std::move(query);
-  auto response = co_await send_request(partition, std::move(request), call.deadline);
+  auto response = co_await leases_.send_query(std::move(request), call.deadline);
   if (!response) co_return response.error();
   co_return std::move(*response->mutable_query());
 }
@@ -115,9 +121,8 @@ Task<Result<proto::QueryReply>> Session::send_query(const Call& call, GroupId pa
 Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, GroupId partition,
                                                           proto::Mutation mutation) {
   // The reply that carries the map also gives the first estimate of server time.
-  if (!has_cluster_map()) {
-    const auto loaded = co_await load_cluster_map(call.deadline);
-    if (!loaded) co_return loaded.error();
+  if (const auto status = co_await start_request(partition, call.deadline); !status) {
+    co_return status.error();
   }
   while (sequencer_.is_window_full(partition)) {
     constexpr runtime::Duration kPollInterval = std::chrono::milliseconds(10);
@@ -132,10 +137,28 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   id.set_watermark(reservation.get_watermark());
   protocol::encode(call.credentials, *mutation.mutable_credentials());
   proto::Request request;
+  request.set_group(to_underlying(partition));
   *request.mutable_mutation() = std::move(mutation);
-  auto response = co_await send_request(partition, std::move(request), call.deadline);
+  auto response = co_await leases_.send_mutation(std::move(request), call.deadline);
   if (!response) co_return response.error();
   co_return std::move(*response->mutable_mutation());
+}
+
+Task<void> Session::record_hit() {
+  if (++counters_.hit_count % kHitsPerYield == 0) co_await runtime::sleep_for(loop_, {});
+}
+
+ClientCounters Session::get_counters() const {
+  ClientCounters counters = counters_;
+  leases_.add_counters(counters);
+  return counters;
+}
+
+Task<Result<void>> Session::start_request(GroupId partition, runtime::MonotonicTime deadline) {
+  if (!is_partition(partition)) co_return Error::kStale;
+  ++counters_.request_count;
+  if (has_cluster_map()) co_return {};
+  co_return co_await load_cluster_map(deadline);
 }
 
 bool Session::has_cluster_map() const { return router_.get_cluster_map()->partitions_size() > 0; }

@@ -2,6 +2,9 @@
 
 #include <cstdint>
 
+#include "client/cache/cache_view.h"
+#include "client/cache/lease_client.h"
+#include "client/cache/prefetch_policy.h"
 #include "client/config.h"
 #include "client/request_sequencer.h"
 #include "protocol/features.h"
@@ -22,8 +25,8 @@ struct Call {
   runtime::MonotonicTime deadline = runtime::kNoDeadline;
 };
 
-// One client's identity and connections. It sends single requests and holds no state that a server
-// must know about, so nothing is rebuilt after a failover.
+// One client's identity and connections. It sends single requests. A failover only empties part of
+// its cache, and nothing has to be rebuilt.
 class Session {
  public:
   // Throws SetupError if options.pinned_server is not in config.servers.
@@ -38,6 +41,15 @@ class Session {
   [[nodiscard]] std::size_t& get_listing_byte_count() { return listing_byte_count_; }
 
   [[nodiscard]] Call start_call(Context context) const;
+
+  [[nodiscard]] MetadataCache& get_cache() { return leases_.get_cache(); }
+  [[nodiscard]] CacheView view_cache(const Call& call) { return {get_cache(), call.credentials}; }
+  [[nodiscard]] PrefetchPolicy& get_prefetch_policy() { return prefetch_policy_; }
+  // Await it for each query that the cache answers. It rarely suspends, so that a caller that polls
+  // the cache lets the event loop receive recalls.
+  Task<void> record_hit();
+  Task<void> close_cache() { return leases_.close_sessions(); }
+  [[nodiscard]] ClientCounters get_counters() const;
 
   // Fetches the placement map unless the session has one. Concurrent callers share one fetch.
   Task<Result<void>> load_cluster_map(runtime::MonotonicTime deadline);
@@ -65,12 +77,17 @@ class Session {
 
  private:
   [[nodiscard]] bool has_cluster_map() const;
+  // Counts a request, and loads the map that it needs.
+  Task<Result<void>> start_request(GroupId partition, runtime::MonotonicTime deadline);
 
   runtime::EventLoop& loop_;
   const FileSystemId file_system_;
   const std::uint64_t client_id_;
   rpc::ConnectionPool pool_;
   rpc::Router router_;
+  LeaseClient leases_;
+  PrefetchPolicy prefetch_policy_;
+  ClientCounters counters_;  // Without those of `leases_`.
   rpc::ClusterChunkClient chunks_;
   RequestSequencer sequencer_;
   std::size_t listing_byte_count_ = 0;

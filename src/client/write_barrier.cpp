@@ -7,7 +7,7 @@
 #include <absl/container/btree_map.h>
 
 #include "client/listings.h"
-#include "client/queries.h"
+#include "client/lookups.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::client {

@@ -30,6 +30,11 @@ Task<Result<proto::GetXattrReply>> query_xattrs(Session& session, const Call& ca
 Task<Result<std::string>> get_xattr(Session& session, Call call, ObjectId object, std::string name,
                                     Via via) {
   if (const auto status = check_name(name); !status) co_return status.error();
+  if (name != kXattrNamespace && name.find('\0') == std::string::npos &&
+      session.view_cache(call).has_no_xattrs(object, kAccessRead)) {
+    co_await session.record_hit();
+    co_return Error::kNoAttribute;
+  }
   auto reply = co_await query_xattrs(session, call, object, std::move(name), via);
   if (!reply) co_return reply.error();
   co_return std::move(*reply->mutable_value());
@@ -37,6 +42,10 @@ Task<Result<std::string>> get_xattr(Session& session, Call call, ObjectId object
 
 Task<Result<std::vector<std::string>>> list_xattrs(Session& session, Call call, ObjectId object,
                                                    Via via) {
+  if (session.view_cache(call).has_no_xattrs(object, /*access_mask=*/0)) {
+    co_await session.record_hit();
+    co_return std::vector<std::string>();
+  }
   const auto reply = co_await query_xattrs(session, call, object, std::nullopt, via);
   if (!reply) co_return reply.error();
   co_return std::vector<std::string>(reply->names().begin(), reply->names().end());

@@ -83,6 +83,7 @@ Task<void> shut_down(MountState& state, runtime::AsioEventLoop& loop) {
         kUnlockTimeout.count());
   }
   co_await state.syscall_threads.stop();
+  co_await state.client.close_cache();
   co_await state.page_cache.wait_for_evictions();
   loop.stop();
 }

@@ -14,7 +14,7 @@ namespace tetherfs::verify {
 // must outlive this object. Destroying it, or one of its Tasks, leaves the calls that were in
 // progress in the history with an unknown outcome.
 //
-// Buffered I/O, lookup_entries and release_all_locks are not recorded.
+// Buffered I/O, lookup_entries, lookup_directory and release_all_locks are not recorded.
 class RecordingClient final : public Client {
  public:
   RecordingClient(Client& client, HistoryRecorder& recorder, std::uint32_t client_label)
@@ -59,6 +59,12 @@ class RecordingClient final : public Client {
   Task<Result<SpaceUsage>> get_space_usage(Context context) override {
     return client_.get_space_usage(std::move(context));
   }
+
+  Task<Result<ObjectId>> lookup_directory(Context context, std::string path) override {
+    return client_.lookup_directory(std::move(context), std::move(path));
+  }
+  Task<void> close_cache() override { return client_.close_cache(); }
+  [[nodiscard]] ClientCounters get_counters() const override { return client_.get_counters(); }
 
   void retain(ObjectId object) override { client_.retain(object); }
   void release(ObjectId object) override { client_.release(object); }

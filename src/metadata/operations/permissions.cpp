@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/access.h"
+
 namespace tetherfs::metadata {
 
 bool is_root(const proto::Credentials& caller) { return caller.uid() == 0; }
@@ -20,17 +22,8 @@ bool is_in_group_or_root(const proto::Credentials& caller, std::uint32_t gid) {
 
 bool has_access(const proto::Credentials& caller, const Attributes& object,
                 std::uint32_t access_mask) {
-  if (is_root(caller)) {
-    return (access_mask & kAccessExecute) == 0 || object.type == ObjectType::kDirectory ||
-           (object.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-  }
-  std::uint32_t granted = object.mode;
-  if (caller.uid() == object.uid) {
-    granted >>= 6;
-  } else if (is_in_group_or_root(caller, object.gid)) {
-    granted >>= 3;
-  }
-  return (access_mask & ~granted) == 0;
+  return is_access_permitted(caller.uid(), is_in_group_or_root(caller, object.gid), object,
+                             access_mask);
 }
 
 void clear_privilege_bits(const proto::Credentials& caller, Attributes& file) {

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/access.h"
 #include "base/limits.h"
 
 namespace tetherfs::metadata {
@@ -50,8 +51,7 @@ class Validator {
 
   void check_name(std::string_view name) {
     require(name.size() <= kMaxNameBytes, Error::kNameTooLong);
-    require(!name.empty() && name != "." && name != ".." &&
-            std::ranges::none_of(name, [](char byte) { return byte == '/' || byte == '\0'; }));
+    require(is_entry_name(name));
   }
 
   template <typename Request>

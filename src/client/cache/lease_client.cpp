@@ -1,0 +1,172 @@
+#include "client/cache/lease_client.h"
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+#include <utility>
+#include <vector>
+
+#include "base/planted_bug.h"
+#include "client/cache/own_mutation.h"
+#include "runtime/timer.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::client {
+namespace {
+
+// By then the lease has ended, so no change waits for the request any longer.
+constexpr std::chrono::milliseconds kLeaseRequestTimeout{500};
+// Bounds the requests to a server that extends the lease little or not at all.
+constexpr std::chrono::milliseconds kMinRenewalInterval{30};
+constexpr std::uint64_t kClosingSequence = std::numeric_limits<std::uint64_t>::max();
+
+}  // namespace
+
+LeaseClient::LeaseClient(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
+                         std::uint64_t client_id, std::size_t max_cache_bytes)
+    : loop_(loop),
+      router_(router),
+      client_id_(client_id),
+      cache_(loop, max_cache_bytes, std::bind_front(&LeaseClient::start_renewal, this)) {
+  if (!cache_.is_enabled()) return;
+  pool.set_notification_handler(
+      [this](ServerId /*server*/, std::string_view payload) { handle_notification(payload); });
+}
+
+void LeaseClient::add_counters(ClientCounters& counters) const {
+  counters.request_count += renewal_count_ + acknowledgement_count_;
+  counters.renewal_count += renewal_count_;
+  counters.acknowledgement_count += acknowledgement_count_;
+  cache_.add_counters(counters);
+}
+
+Task<Result<proto::Response>> LeaseClient::send_query(proto::Request request,
+                                                      runtime::MonotonicTime deadline) {
+  if (!cache_.is_enabled()) return router_.call(std::move(request), deadline);
+  request_grants(request);
+  return call_and_apply(std::move(request), deadline);
+}
+
+Task<Result<proto::Response>> LeaseClient::send_mutation(proto::Request request,
+                                                         runtime::MonotonicTime deadline) {
+  if (!cache_.is_enabled()) return router_.call(std::move(request), deadline);
+  return release_and_mutate(std::move(request), deadline);
+}
+
+Task<void> LeaseClient::close_sessions() {
+  const runtime::MonotonicTime deadline = loop_.get_monotonic_time() + kLeaseRequestTimeout;
+  std::vector<Task<Result<proto::Response>>> calls;
+  for (const GroupId partition : cache_.close_sessions()) {
+    calls.push_back(router_.call(make_lease_request(partition), deadline));
+  }
+  co_await runtime::when_all(loop_, std::move(calls));
+}
+
+proto::LeaseRequest& LeaseClient::add_session(proto::Request& request, GroupId partition) const {
+  proto::LeaseRequest& lease = *request.add_leases();
+  lease.set_client(client_id_);
+  cache_.describe_session(partition, lease);
+  return lease;
+}
+
+void LeaseClient::request_grants(proto::Request& request) {
+  request_times_[GroupId{request.group()}] = loop_.get_monotonic_time();
+  proto::LeaseRequest& lease = add_session(request, GroupId{request.group()});
+  lease.set_accepts_grants(true);
+  lease.set_renews_lease(true);
+}
+
+void LeaseClient::add_released_items(proto::Request& request,
+                                     std::span<const protocol::LeaseItem> items) const {
+  auto& leases = *request.mutable_leases();
+  for (const protocol::LeaseItem item : items) {
+    const GroupId partition = get_partition(item.object);
+    const auto lease =
+        std::ranges::find(leases, to_underlying(partition), &proto::LeaseRequest::partition);
+    if (lease != leases.end()) {
+      protocol::encode(item, *lease->add_released_items());
+    } else if (std::cmp_less(leases.size(), protocol::kMaxLeaseRequests)) {
+      protocol::encode(item, *add_session(request, partition).add_released_items());
+    }
+  }
+}
+
+proto::Request LeaseClient::make_lease_request(GroupId partition) const {
+  proto::Request request;
+  request.set_group(to_underlying(partition));
+  request.set_no_forward(true);  // The response to a forwarded request has no update.
+  request.mutable_update_lease();
+  add_session(request, partition);
+  return request;
+}
+
+Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request,
+                                                          runtime::MonotonicTime deadline) {
+  LeaseTime send_time = LeaseTime::read_clocks(loop_);
+  auto response = co_await router_.call(std::move(request), deadline);
+  if (is_planted(PlantedBug::kLeaseCountedFromReply)) send_time = LeaseTime::read_clocks(loop_);
+  if (response && response->has_lease()) apply_update(response->lease(), send_time);
+  co_return response;
+}
+
+Task<Result<proto::Response>> LeaseClient::release_and_mutate(proto::Request request,
+                                                              runtime::MonotonicTime deadline) {
+  OwnMutation mutation(cache_, request.mutation());
+  request_grants(request);
+  add_released_items(request, mutation.get_released_items());
+  auto response = co_await call_and_apply(std::move(request), deadline);
+  if (response) mutation.record_success(response->mutation());
+  co_return response;
+}
+
+void LeaseClient::apply_update(const proto::LeaseUpdate& update,
+                               std::optional<LeaseTime> send_time) {
+  cache_.apply_update(update, send_time, router_.get_cluster_map()->parameters().name_hash_seed());
+}
+
+void LeaseClient::handle_notification(std::string_view payload) {
+  proto::LeaseUpdate update;
+  if (!update.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
+  const GroupId partition{update.partition()};
+  if (!is_partition(partition)) return;
+  apply_update(update, std::nullopt);
+  const Notification notification{LeaseSession::decode_id(update.session()),
+                                  update.closes_session() ? kClosingSequence : update.sequence()};
+  const auto [newest, is_first] = notifications_.try_emplace(partition, notification);
+  newest->second = std::max(newest->second, notification);
+  if (is_first) scope_.spawn(acknowledge_notifications(partition));
+}
+
+Task<void> LeaseClient::acknowledge_notifications(GroupId partition) {
+  // After a lost notification, the first response has the recalls that the second request confirms.
+  for (std::optional<Notification> acknowledged; acknowledged < notifications_.at(partition);) {
+    proto::Request request = make_lease_request(partition);
+    const proto::LeaseRequest& lease = request.leases(0);
+    const Notification applied{
+        LeaseSession::decode_id(lease.session()),
+        lease.closes_session() ? kClosingSequence : lease.applied_sequence()};
+    if (std::exchange(acknowledged, applied) == applied) break;
+    ++acknowledgement_count_;
+    std::ignore = co_await call_and_apply(std::move(request),
+                                          loop_.get_monotonic_time() + kLeaseRequestTimeout);
+  }
+  notifications_.erase(partition);
+}
+
+void LeaseClient::start_renewal(GroupId partition) { scope_.spawn(renew_lease(partition)); }
+
+Task<void> LeaseClient::renew_lease(GroupId partition) {
+  // The call that had the hit often goes on to send a request, whose response renews the lease.
+  co_await runtime::sleep_for(loop_, {});
+  if (loop_.get_monotonic_time() - request_times_[partition] >= kMinRenewalInterval) {
+    proto::Request request = make_lease_request(partition);
+    request.mutable_leases(0)->set_renews_lease(true);
+    ++renewal_count_;
+    std::ignore = co_await call_and_apply(std::move(request),
+                                          loop_.get_monotonic_time() + kLeaseRequestTimeout);
+  }
+  co_await runtime::sleep_for(loop_, kMinRenewalInterval);
+  cache_.finish_renewal(partition);
+}
+
+}  // namespace tetherfs::client

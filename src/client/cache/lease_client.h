@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/cache/metadata_cache.h"
+#include "rpc/router.h"
+#include "runtime/task_scope.h"
+
+namespace tetherfs::client {
+
+// Connects a MetadataCache to the servers: adds its sessions to requests, applies the updates in
+// responses and notifications, acknowledges recalls and renews leases.
+class LeaseClient {
+ public:
+  // Construct it before `pool` connects. `max_cache_bytes` 0 leaves all requests unchanged.
+  LeaseClient(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
+              std::uint64_t client_id, std::size_t max_cache_bytes);
+  LeaseClient(const LeaseClient&) = delete;
+  LeaseClient& operator=(const LeaseClient&) = delete;
+
+  [[nodiscard]] MetadataCache& get_cache() { return cache_; }
+  void add_counters(ClientCounters& counters) const;
+
+  // Each is Router::call for a request with that body, and asks for grants.
+  Task<Result<proto::Response>> send_query(proto::Request request, runtime::MonotonicTime deadline);
+  Task<Result<proto::Response>> send_mutation(proto::Request request,
+                                              runtime::MonotonicTime deadline);
+
+  // Implements Client::close_cache.
+  Task<void> close_sessions();
+
+ private:
+  // The newest notification of a partition that is not acknowledged.
+  struct Notification {
+    LeaseSession::Id session;
+    std::uint64_t sequence = 0;  // The maximum if it closes the session.
+
+    auto operator<=>(const Notification&) const = default;
+  };
+
+  proto::LeaseRequest& add_session(proto::Request& request, GroupId partition) const;
+  void request_grants(proto::Request& request);
+  void add_released_items(proto::Request& request,
+                          std::span<const protocol::LeaseItem> items) const;
+  [[nodiscard]] proto::Request make_lease_request(GroupId partition) const;
+  Task<Result<proto::Response>> call_and_apply(proto::Request request,
+                                               runtime::MonotonicTime deadline);
+  Task<Result<proto::Response>> release_and_mutate(proto::Request request,
+                                                   runtime::MonotonicTime deadline);
+  void apply_update(const proto::LeaseUpdate& update, std::optional<LeaseTime> send_time);
+
+  void handle_notification(std::string_view payload);
+  Task<void> acknowledge_notifications(GroupId partition);
+  void start_renewal(GroupId partition);
+  Task<void> renew_lease(GroupId partition);
+
+  runtime::EventLoop& loop_;
+  rpc::Router& router_;
+  const std::uint64_t client_id_;
+  MetadataCache cache_;
+  absl::flat_hash_map<GroupId, Notification> notifications_;  // Each has a task that acknowledges.
+  // When the last request that asks for grants was sent to each partition.
+  absl::flat_hash_map<GroupId, runtime::MonotonicTime> request_times_;
+  std::uint64_t renewal_count_ = 0;
+  std::uint64_t acknowledgement_count_ = 0;
+  runtime::TaskScope scope_;
+};
+
+}  // namespace tetherfs::client

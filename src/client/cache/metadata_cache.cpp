@@ -1,0 +1,199 @@
+#include "client/cache/metadata_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "protocol/conversions.h"
+#include "protocol/extent.h"
+
+namespace tetherfs::client {
+namespace {
+
+// A server counts a lease from a later time than its client, and adds a margin for clock drift.
+constexpr std::chrono::seconds kMaxServerExpiryLag{1};
+
+void close_session(LeaseSession& session) {
+  ++session.epoch;
+  session.expiry = {};
+  session.is_closed = true;
+}
+
+}  // namespace
+
+MetadataCache::MetadataCache(const runtime::EventLoop& loop, std::size_t max_bytes,
+                             RenewalHandler start_renewal)
+    : loop_(loop),
+      start_renewal_(std::move(start_renewal)),
+      is_enabled_(max_bytes > 0),
+      objects_(max_bytes) {}
+
+void MetadataCache::add_counters(ClientCounters& counters) const {
+  counters.recall_count += recall_count_;
+  counters.eviction_count += objects_.get_eviction_count();
+  counters.cached_bytes += objects_.get_byte_count();
+}
+
+bool MetadataCache::describe_session(GroupId partition, proto::LeaseRequest& request) const {
+  request.set_partition(to_underlying(partition));
+  const auto entry = sessions_.find(partition);
+  if (entry == sessions_.end()) return false;
+  const LeaseSession& session = entry->second;
+  request.mutable_session()->set_term(session.id.first);
+  request.mutable_session()->set_number(session.id.second);
+  request.set_applied_sequence(session.applied_sequence);
+  request.set_closes_session(session.is_closed);
+  return true;
+}
+
+void MetadataCache::apply_update(const proto::LeaseUpdate& update,
+                                 std::optional<LeaseTime> send_time, std::uint64_t name_hash_seed) {
+  if (!is_enabled_) return;
+  name_hash_seed_ = name_hash_seed;
+  const Effects effects = update_session(update, send_time);
+  if (observer_ == nullptr) return;
+  const GroupId partition{update.partition()};
+  if (effects.is_partition_dropped) observer_->on_partition_dropped(partition);
+  for (const protocol::LeaseItem item : effects.dropped_items) observer_->on_item_dropped(item);
+  if (effects.expiry) observer_->on_lease_extended(partition, *effects.expiry);
+}
+
+MetadataCache::Effects MetadataCache::update_session(const proto::LeaseUpdate& update,
+                                                     std::optional<LeaseTime> send_time) {
+  Effects effects;
+  LeaseSession& session = sessions_[GroupId{update.partition()}];
+  const LeaseSession::Id id = LeaseSession::decode_id(update.session());
+  if (id > session.id) {
+    effects.is_partition_dropped = session.epoch > 0;
+    if (effects.is_partition_dropped) hit_probe<"cache.session_replaced">();
+    session = {.id = id, .epoch = session.epoch + 1, .is_renewing = session.is_renewing};
+  }
+  if (id < session.id || session.is_closed) return effects;
+  if (update.closes_session()) {
+    close_session(session);
+    effects.is_partition_dropped = true;
+    return effects;
+  }
+  // A notification was lost. The response to the acknowledgement has its recalls.
+  if (update.base_sequence() > session.applied_sequence) return effects;
+
+  if (update.sequence() > session.applied_sequence) {
+    for (const proto::Recall& recall : update.recalls()) {
+      if (recall.sequence() <= session.applied_sequence) continue;
+      ++recall_count_;
+      drop_item(effects.dropped_items.emplace_back(protocol::decode(recall.item())));
+    }
+    install_grants(update, session.epoch);
+    session.applied_sequence = update.sequence();
+  } else if (!update.grants().empty()) {
+    hit_probe<"cache.overtaken_grants_ignored">();
+  }
+
+  const std::chrono::microseconds duration(update.lease_microseconds());
+  if (send_time && send_time->monotonic + duration > session.expiry.monotonic) {
+    session.expiry = {send_time->monotonic + duration, send_time->wall + duration};
+    effects.expiry = session.expiry.monotonic;
+  }
+  return effects;
+}
+
+void MetadataCache::install_grants(const proto::LeaseUpdate& update, std::uint64_t epoch) {
+  for (const proto::Grant& grant : update.grants()) {
+    squashes_root_ = update.squashes_root();
+    CachedObject& object = objects_.find_or_add_object(ObjectId{grant.item().object()}, epoch);
+    object.install_grant(grant, ++last_version_);
+    objects_.update_byte_count(object);
+  }
+  objects_.evict_objects();
+}
+
+std::vector<GroupId> MetadataCache::close_sessions() {
+  is_enabled_ = false;
+  std::vector<GroupId> partitions;
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  for (auto& [partition, session] : sessions_) {
+    if (now < session.expiry.monotonic + kMaxServerExpiryLag) partitions.push_back(partition);
+    close_session(session);
+  }
+  std::ranges::sort(partitions);  // The order of the map differs between runs of the simulator.
+  for (const GroupId partition : partitions) {
+    if (observer_ != nullptr) observer_->on_partition_dropped(partition);
+  }
+  return partitions;
+}
+
+void MetadataCache::request_renewal(GroupId partition) {
+  const auto session = sessions_.find(partition);
+  if (session != sessions_.end()) start_renewal(partition, session->second);
+}
+
+void MetadataCache::start_renewal(GroupId partition, LeaseSession& session) {
+  if (!session.is_closed && !std::exchange(session.is_renewing, true)) start_renewal_(partition);
+}
+
+void MetadataCache::finish_renewal(GroupId partition) {
+  sessions_.at(partition).is_renewing = false;
+}
+
+void MetadataCache::store_content(const proto::Attributes& file, const proto::ExtentPage& page) {
+  store_content(ObjectId{file.id()}, protocol::decode_time(file.change_time()), page);
+}
+
+void MetadataCache::store_symlink_target(ObjectId symlink, const std::string& target) {
+  if (is_enabled_) store_content(symlink, std::nullopt, protocol::make_inline_page(target));
+}
+
+void MetadataCache::store_content(ObjectId id, std::optional<Timestamp> change_time,
+                                  const proto::ExtentPage& page) {
+  CachedObject* object = find_object(id);
+  if (object == nullptr || !object->attributes || object->content ||
+      (change_time && change_time != object->attributes->value.change_time)) {
+    return;
+  }
+  object->set_content(page);
+  objects_.update_byte_count(*object);
+  objects_.evict_objects();
+}
+
+void MetadataCache::drop_content(ObjectId file) {
+  if (CachedObject* object = find_object(file)) {
+    object->content.reset();
+    objects_.update_byte_count(*object);
+  }
+}
+
+void MetadataCache::store_page(const proto::ReadDirectoryRequest& request,
+                               const proto::ReadDirectoryReply& reply) {
+  CachedObject* object = find_object(ObjectId{request.directory()});
+  if (object == nullptr || !object->directory) return;
+  if (request.prefetch_count() > 0) {
+    for (const proto::Entry& entry : reply.entries()) {
+      CachedObject* listed = find_object(ObjectId{entry.id()});
+      if (listed != nullptr) listed->listed_at = {object->id, entry.cookie()};
+    }
+  }
+  CachedDirectory& directory = *object->directory;
+  if (request.after_cookie() >= protocol::kMinCookie || !reply.is_last() ||
+      !directory.entry_version || directory.entry_version->value != reply.version() ||
+      directory.find_granted_listing() != nullptr) {
+    return;
+  }
+  directory.listing = std::make_shared<CachedListing>(reply);
+  objects_.update_byte_count(*object);
+  objects_.evict_objects();
+}
+
+CachedObject* MetadataCache::find_object(ObjectId id) {
+  const auto session = sessions_.find(get_partition(id));
+  return session != sessions_.end() ? objects_.find_object(id, session->second.epoch) : nullptr;
+}
+
+bool MetadataCache::drop_item(protocol::LeaseItem item) {
+  CachedObject* object = find_object(item.object);
+  if (object == nullptr) return false;
+  const bool was_held = object->drop_item(item.part);
+  objects_.update_byte_count(*object);
+  return was_held;
+}
+
+}  // namespace tetherfs::client

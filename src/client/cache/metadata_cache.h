@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/cache/cache_observer.h"
+#include "client/cache/lease_session.h"
+#include "client/cache/object_cache.h"
+#include "tetherfs/client_counters.h"
+
+namespace tetherfs::client {
+
+// The items that servers have granted to one client, and the sessions that cover them. It does no
+// I/O. docs/leases.md describes the protocol.
+//
+// LeaseClient passes it the servers' updates, OwnMutation releases items, and CacheView reads them.
+class MetadataCache {
+ public:
+  // Must not call the cache before it returns.
+  using RenewalHandler = std::function<void(GroupId partition)>;
+
+  // `max_bytes` 0 disables the cache.
+  MetadataCache(const runtime::EventLoop& loop, std::size_t max_bytes,
+                RenewalHandler start_renewal);
+
+  // Returns whether requests should ask for grants.
+  [[nodiscard]] bool is_enabled() const { return is_enabled_; }
+  void set_observer(CacheObserver* observer) { observer_ = observer; }
+  void add_counters(ClientCounters& counters) const;
+
+  // Sessions
+
+  // Sets the fields of `request` that describe the session. Returns false if there is none.
+  bool describe_session(GroupId partition, proto::LeaseRequest& request) const;
+  // `send_time` precedes the request that `update` answers, and is empty for a notification.
+  void apply_update(const proto::LeaseUpdate& update, std::optional<LeaseTime> send_time,
+                    std::uint64_t name_hash_seed);
+  // Drops all grants and disables the cache. Returns the partitions where a change could still have
+  // to wait for this client.
+  [[nodiscard]] std::vector<GroupId> close_sessions();
+
+  // Calls the RenewalHandler, unless finish_renewal has not followed its last call.
+  void request_renewal(GroupId partition);
+  void finish_renewal(GroupId partition);
+
+  // Data that a grant covers without containing it. Each is ignored unless its version is granted.
+
+  // `page` starts at offset 0.
+  void store_content(const proto::Attributes& file, const proto::ExtentPage& page);
+  void store_symlink_target(ObjectId symlink, const std::string& target);  // It never changes.
+  void drop_content(ObjectId file);
+  void store_page(const proto::ReadDirectoryRequest& request,
+                  const proto::ReadDirectoryReply& reply);
+
+ private:
+  friend class CacheView;
+  friend class OwnMutation;
+
+  // What the observer must be told.
+  struct Effects {
+    bool is_partition_dropped = false;
+    std::vector<protocol::LeaseItem> dropped_items;
+    std::optional<runtime::MonotonicTime> expiry;
+  };
+
+  void store_content(ObjectId id, std::optional<Timestamp> change_time,
+                     const proto::ExtentPage& page);
+
+  [[nodiscard]] Effects update_session(const proto::LeaseUpdate& update,
+                                       std::optional<LeaseTime> send_time);
+  void install_grants(const proto::LeaseUpdate& update, std::uint64_t epoch);
+  [[nodiscard]] CachedObject* find_object(ObjectId id);  // Also during a lapse of the lease.
+  bool drop_item(protocol::LeaseItem item);
+  void start_renewal(GroupId partition, LeaseSession& session);
+
+  const runtime::EventLoop& loop_;
+  const RenewalHandler start_renewal_;
+  bool is_enabled_;
+  CacheObserver* observer_ = nullptr;
+
+  absl::flat_hash_map<GroupId, LeaseSession> sessions_;
+  ObjectCache objects_;
+  std::uint64_t name_hash_seed_ = 0;
+  bool squashes_root_ = false;
+  std::uint64_t last_version_ = 0;
+  std::uint64_t recall_count_ = 0;
+};
+
+}  // namespace tetherfs::client

@@ -1,0 +1,64 @@
+#include "client/cache/prefetch_policy.h"
+
+#include "base/limits.h"
+
+namespace tetherfs::client {
+namespace {
+
+constexpr std::uint64_t kMinMissCount = 3;
+// A prefetch waits until the misses have cost a server about as much as it will.
+constexpr std::uint64_t kEntriesPerMiss = 16;
+constexpr std::uint64_t kEntriesPerMissAfterListing = 256;
+// For prefetches that start at the missed entry.
+constexpr std::uint32_t kAttributeWindowEntries = 256;
+constexpr std::uint32_t kContentWindowEntries = 64;
+
+proto::ReadDirectoryRequest make_prefetch(EntryPosition first, std::uint32_t entry_count) {
+  proto::ReadDirectoryRequest request;
+  request.set_directory(to_underlying(first.directory));
+  request.set_after_cookie(first.cookie - 1);
+  request.set_max_entries(entry_count);
+  request.set_prefetch_count(entry_count);
+  return request;
+}
+
+}  // namespace
+
+void PrefetchPolicy::MissSequence::add_miss(ObjectId missed_directory) {
+  if (directory != missed_directory) *this = {.directory = missed_directory};
+  ++miss_count;
+}
+
+PrefetchPolicy::Prefetch PrefetchPolicy::record_lookup_miss(CacheView& view, ObjectId directory,
+                                                            std::string_view name) {
+  lookups_.add_miss(directory);
+  const auto attributes = view.find_attributes(directory, kAccessRead | kAccessExecute);
+  if (!attributes || attributes->value.type != ObjectType::kDirectory) return std::nullopt;
+  const std::uint64_t entry_count = attributes->value.size;
+  if (entry_count > kMaxPageEntries) {
+    // More misses than windows mean that the program does not follow the order of the listing.
+    if (!lookups_.is_listed || lookups_.miss_count > 2 * entry_count / kAttributeWindowEntries) {
+      return std::nullopt;
+    }
+    return make_prefetch({directory, view.compute_cookie(name)}, kAttributeWindowEntries);
+  }
+  const std::uint64_t threshold = lookups_.is_listed
+                                      ? 1 + entry_count / kEntriesPerMissAfterListing
+                                      : kMinMissCount + entry_count / kEntriesPerMiss;
+  if (lookups_.miss_count != threshold) return std::nullopt;
+  return make_prefetch({directory, protocol::kMinCookie}, kMaxPageEntries);
+}
+
+PrefetchPolicy::Prefetch PrefetchPolicy::record_content_miss(CacheView& view, ObjectId file) {
+  const auto position = view.find_listed_position(file);
+  if (!position) return std::nullopt;
+  const auto attributes = view.find_attributes(file, kAccessRead);
+  if (!attributes || attributes->value.size > kMaxInlineBytes) return std::nullopt;
+  reads_.add_miss(position->directory);
+  if (reads_.miss_count < 2 || !view.find_attributes(position->directory)) return std::nullopt;
+  proto::ReadDirectoryRequest request = make_prefetch(*position, kContentWindowEntries);
+  request.set_prefetch_bytes(kMaxInlineBytes);
+  return request;
+}
+
+}  // namespace tetherfs::client
