@@ -40,6 +40,8 @@ void load_budgets(const ConfigTable& table, ServerConfig& config) {
   config.rocksdb.block_cache_bytes = cache_bytes / 4;
   config.options.store.cache_bytes =
       (cache_bytes - config.rocksdb.block_cache_bytes) / config.shard_count;
+  config.options.store.dirty_bytes =
+      std::min(config.options.store.dirty_bytes, config.options.store.cache_bytes / 2);
 
   storage::LogOptions& log = config.options.log;
   log.budget_bytes = get_bytes(table, "wal_mebibytes", log.budget_bytes / kMebibyte);

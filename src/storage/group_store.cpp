@@ -9,7 +9,6 @@
 
 #include "base/big_endian.h"
 #include "base/check.h"
-#include "base/limits.h"
 #include "protocol/storage.pb.h"
 
 namespace tetherfs::storage {
@@ -18,11 +17,6 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 // Release 0.1.0 counts generations in steps of 1, also after a downgrade, and never reaches ours.
 constexpr std::uint32_t kGenerationStep = 1024;
-
-// A row up to this size is loaded whole: by a lookup, which must stay about as cheap as reading one
-// cell, or by a scan.
-constexpr std::uint32_t kLookupLoadBytes = 4 * kKibibyte;
-constexpr std::uint32_t kScanLoadBytes = 64 * kKibibyte;
 
 std::string get_manifest_key(GroupId group) { return KeySpace{group, 0}.get_first_key(); }
 
@@ -64,7 +58,7 @@ GroupStore::GroupStore(ShardStore& shard, GroupId group)
 
 GroupStore::~GroupStore() {
   shard_.groups_.erase(keys_.group);
-  shard_.unflushed_bytes_ -= changes_.get_byte_count();
+  shard_.cache_.discard_changes(take_dirty_pages());
   shard_.flushing_bytes_ -= flushing_bytes_;
 }
 
@@ -125,128 +119,113 @@ Mutation GroupStore::encode_manifest() const {
   return {Mutation::Type::kPut, get_manifest_key(keys_.group), manifest.SerializeAsString()};
 }
 
-std::optional<std::string_view> GroupStore::get(RowKey row, std::string_view column) {
-  return find_cell(acquire_row(row), {row, column});
+RowPage& GroupStore::acquire_page(RowKey row, std::string_view column, std::size_t cell_count) {
+  const CachedRowKey key(cache_namespace_, row);
+  if (RowPage* page = shard_.cache_.find_page(key, column)) [[likely]] {
+    return *page;
+  }
+  return shard_.loader_.load_page({keys_, key, column, cell_count});
 }
 
-void GroupStore::put(RowKey row, std::string_view column, std::string value) {
-  set_cell({row, column}, std::move(value));
+std::optional<std::string_view> GroupStore::get(RowKey row, std::string_view column) {
+  const RowPage& page = acquire_page(row, column);
+  return page.find_value(page.search_column(column));
+}
+
+void GroupStore::put(RowKey row, std::string_view column, std::string_view value) {
+  set_cell({row, column}, value);
 }
 
 void GroupStore::erase(RowKey row, std::string_view column) {
   set_cell({row, column}, std::nullopt);
 }
 
-void GroupStore::declare_row_empty(RowKey row) {
-  RowCache::Row& cached_row = acquire_row(row);
-  shard_.cache_.mark_complete(cached_row);
-  check(cached_row.get_cells().empty(), "a row that is declared empty has no cell");
+void GroupStore::set_cell(CellKey key, std::optional<std::string_view> value) {
+  is_applying_ = true;
+  RowPage& page = acquire_page(key.row, key.column);
+  const RowPage::SearchResult position = page.search_column(key.column);
+  const std::optional<std::string_view> old_value = page.find_value(position);
+  cell_bytes_ += count_cell_bytes(key.column, value) - count_cell_bytes(key.column, old_value);
+
+  shard_.unflushed_bytes_ -= dirty_pages_.byte_count;
+  if (value) {
+    shard_.cache_.put_cell(page, position, key.column, *value, dirty_pages_);
+  } else if (old_value) {
+    RowCache::erase_cell(page, position, dirty_pages_);
+  }
+  shard_.unflushed_bytes_ += dirty_pages_.byte_count;
 }
 
-void GroupStore::scan_row(RowKey row, std::string_view first_column, CellVisitor visitor) {
-  RowCache::Row& cached_row = acquire_row(row);
-  load_row(row, cached_row, kScanLoadBytes);
-  if (!cached_row.is_complete()) {
-    scan_uncached({row, first_column}, row,
-                  [&](CellKey key, std::string_view value) { return visitor(key.column, value); });
-    return;
+void GroupStore::declare_row_empty(RowKey row) {
+  const CachedRowKey key(cache_namespace_, row);
+  if (const RowPage* page = shard_.cache_.find_page(key, {})) {
+    check(page->visit_cells({}, [](auto /*column*/, auto /*value*/) { return false; }),
+          "a row that is declared empty has no cell");
+  } else if (!shard_.cache_.is_large_row(key)) {
+    shard_.cache_.insert_empty_row(key);
   }
-  const auto end = cached_row.get_cells().end();
-  for (auto cell = cached_row.find_first_cell(first_column); cell != end; ++cell) {
-    if (!visitor(cell->first, *cell->second)) return;
+}
+
+// Each miss loads as many cells as the scan has visited, so a long scan needs few reads.
+void GroupStore::scan_row(RowKey row, std::string_view first_column, CellVisitor visitor) {
+  std::optional<std::string> end_column;
+  std::size_t cell_count = 1;
+  for (std::string_view column = first_column;; column = *end_column) {
+    const RowPage& page = acquire_page(row, column, cell_count);
+    if (!page.visit_cells(column, visitor) || page.cache_state.is_whole_row) return;
+    cell_count += page.get_cell_count();
+    end_column = shard_.cache_.find_range_end({cache_namespace_, row}, column);
+    if (!end_column) return;
   }
 }
 
 void GroupStore::scan_table(RowKey first_row, std::string_view first_column, TableVisitor visitor) {
-  scan_uncached(
+  scan_rows(
       {first_row, first_column}, {first_row.table, kLastRow.id},
       [&](CellKey key, std::string_view value) { return visitor(key.row.id, key.column, value); });
 }
 
-RowCache::Row& GroupStore::acquire_row(RowKey key) {
-  return shard_.cache_.acquire_row(cache_namespace_, key);
+void GroupStore::scan_rows(CellKey first, RowKey last_row, CellKeyVisitor visitor) const {
+  std::vector<RowKey> changed_rows;
+  const auto add_rows = [&](const DirtyPages& pages) {
+    for (const DirtyPages::Entry& entry : pages.entries) {
+      const RowKey row = entry.row.get_row();
+      if (first.row <= row && row <= last_row) changed_rows.push_back(row);
+    }
+  };
+  add_rows(dirty_pages_);
+  std::ranges::for_each(flushing_pages_, add_rows);
+  MergedScan(shard_.cache_, cache_namespace_, std::move(changed_rows), first, last_row)
+      .visit_cells(shard_.writer_.get_store(), keys_, visitor);
 }
 
-// Completes `row` unless it exceeds `limit_bytes`.
-void GroupStore::load_row(RowKey key, RowCache::Row& row, std::uint32_t limit_bytes) {
-  if (row.is_complete() || row.get_exceeded_limit() >= limit_bytes) return;
-  std::size_t byte_count = 0;
-  scan_uncached({.row = key}, key, [&](CellKey cell, std::string_view value) {
-    byte_count += count_cell_bytes(cell.column, value);
-    if (byte_count > limit_bytes) return false;
-    shard_.cache_.set_cell(row, cell.column, std::string(value));
-    return true;
-  });
-  if (byte_count > limit_bytes) {
-    row.set_exceeded_limit(limit_bytes);
-  } else {
-    shard_.cache_.mark_complete(row);
+bool GroupStore::prefetch_cells(RowKey row, std::string_view column, std::size_t cell_count) {
+  const CachedRowKey key(cache_namespace_, row);
+  std::optional<std::string> end_column;
+  while (const RowPage* page = shard_.cache_.find_page(key, column)) {
+    if (cell_count == 0 || page->cache_state.is_whole_row) return true;
+    cell_count -= std::min(cell_count, page->get_cell_count() - page->search_column(column).index);
+    if (cell_count == 0) return true;
+    end_column = shard_.cache_.find_range_end(key, column);
+    if (!end_column) return true;
+    column = *end_column;
   }
+  shard_.loader_.queue_load({keys_, key, column, cell_count});
+  return false;
 }
 
-std::optional<std::string_view> GroupStore::find_cell(RowCache::Row& row, CellKey key) {
-  load_row(key.row, row, kLookupLoadBytes);
-  if (const std::optional<std::string>* value = row.find_cell(key.column)) return *value;
-  if (row.is_complete()) return std::nullopt;
-  shard_.cache_.set_cell(row, key.column, read_uncached(key));
-  return *row.find_cell(key.column);
-}
-
-// Reads the cell first: only a change that knows the old state can be dropped when it is undone.
-void GroupStore::set_cell(CellKey key, std::optional<std::string> value) {
-  is_applying_ = true;
-  RowCache::Row& row = acquire_row(key.row);
-  const std::optional<std::string_view> old_value = find_cell(row, key);
-  const bool was_present = old_value.has_value();
-  if (!was_present && !value) return;
-  cell_bytes_ += count_cell_bytes(key.column, value) - count_cell_bytes(key.column, old_value);
-
-  shard_.unflushed_bytes_ -= changes_.get_byte_count();
-  changes_.set_cell(key, value, was_present);
-  shard_.unflushed_bytes_ += changes_.get_byte_count();
-  shard_.cache_.set_cell(row, key.column, std::move(value));
-}
-
-// A flush may reach the KeyValueStore at any moment, but its ChangeSet hides every cell that it
-// alters until it is visible.
-std::optional<std::string> GroupStore::read_uncached(CellKey key) const {
-  for (std::size_t depth = 0; const ChangeSet* changes = find_change_set(depth); ++depth) {
-    if (const std::optional<std::string>* value = changes->find_cell(key)) return *value;
-  }
-  return shard_.writer_.get_store().get(keys_.encode_key(key));
-}
-
-// Visits the state that remains when the newest `depth` ChangeSets are left out.
-void GroupStore::scan_uncached(CellKey first, RowKey last_row, CellKeyVisitor visitor,
-                               std::size_t depth) const {
-  if (const ChangeSet* changes = find_change_set(depth)) {
-    const auto scan_below = [&](CellKeyVisitor merge_cell) {
-      scan_uncached(first, last_row, merge_cell, depth + 1);
-    };
-    changes->scan_merged(first, last_row, scan_below, visitor);
-    return;
-  }
-  shard_.writer_.get_store().scan(keys_.encode_key(first), keys_.get_row_end_key(last_row),
-                                  [&](std::string_view key, std::string_view value) {
-                                    return visitor(decode_key(key), value);
-                                  });
-}
-
-// Depth 0 is the newest.
-const ChangeSet* GroupStore::find_change_set(std::size_t depth) const {
-  if (depth == 0) return &changes_;
-  return depth <= flushing_changes_.size() ? flushing_changes_[depth - 1].get() : nullptr;
-}
+Task<void> GroupStore::wait_for_prefetches() { co_await shard_.loader_.wait_for_loads(); }
 
 void GroupStore::set_applied_position(LogPosition position) {
   check(position.index > applied_position_.index, "the applied index increases");
   applied_position_ = position;
   is_applying_ = false;
   // A slow store gets fewer and larger batches, so that its queue does not delay snapshots.
-  if (changes_.get_byte_count() >= shard_.options_.flush_bytes && flushing_changes_.empty()) {
+  if (dirty_pages_.byte_count >= shard_.options_.flush_bytes && flushing_pages_.empty()) {
     start_flush();
   }
   shard_.limit_unflushed_bytes();
+  shard_.cache_.evict_pages(0);
 }
 
 void GroupStore::set_replica_metadata(std::string metadata) {
@@ -279,21 +258,26 @@ void GroupStore::start_flush() {
   check(!is_applying_, "a flush does not start in the middle of a command");
   if (flushed_position_ == applied_position_) return;
 
-  auto changes = std::make_shared<const ChangeSet>(std::exchange(changes_, {}));
-  shard_.unflushed_bytes_ -= changes->get_byte_count();
-  shard_.flushing_bytes_ += changes->get_byte_count();
-  flushing_bytes_ += changes->get_byte_count();
-  flushing_changes_.push_front(changes);
-  flush_tasks_.spawn(flush_changes(std::move(changes)));
+  flush_tasks_.spawn(flush_pages(take_dirty_pages()));
 }
 
-Task<void> GroupStore::flush_changes(std::shared_ptr<const ChangeSet> changes) {
-  co_await write_with_manifest([changes, keys = keys_] { return changes->encode_batch(keys); });
+DirtyPages GroupStore::take_dirty_pages() {
+  shard_.unflushed_bytes_ -= dirty_pages_.byte_count;
+  return std::exchange(dirty_pages_, {});
+}
 
-  std::erase(flushing_changes_, changes);
-  const std::size_t byte_count = changes->get_byte_count();
-  // Frees the cells off the loop.
-  shard_.writer_.get_write_executor().post([changes = std::move(changes)] {});
+Task<void> GroupStore::flush_pages(DirtyPages pages) {
+  const std::size_t byte_count = pages.byte_count;
+  shard_.flushing_bytes_ += byte_count;
+  flushing_bytes_ += byte_count;
+  ChangeBuffer changes = shard_.cache_.start_flush(flushing_pages_.emplace_back(std::move(pages)));
+  const RowCache::FlushNumber number = shard_.cache_.get_started_flush_number();
+  co_await write_with_manifest([changes = std::move(changes), keys = keys_]() mutable {
+    return changes.encode_batch(keys);
+  });
+
+  shard_.cache_.finish_flush(number, flushing_pages_.front());
+  flushing_pages_.pop_front();
   flushing_bytes_ -= byte_count;
   shard_.release_flushing_bytes(byte_count);
 }
@@ -354,8 +338,7 @@ Task<Result<void>> GroupStore::write_snapshot_chunk(std::string data) {
 void GroupStore::commit_snapshot(LogPosition position, std::string replica_metadata) {
   check(received_keys_.has_value(), "begin_snapshot precedes commit_snapshot");
   check(position.index >= applied_position_.index, "a snapshot is not older than the state");
-  shard_.unflushed_bytes_ -= std::exchange(changes_, {}).get_byte_count();
-  flushing_changes_.clear();
+  shard_.cache_.discard_changes(take_dirty_pages());
   cache_namespace_ = shard_.cache_.create_namespace();
 
   const KeySpace old_keys = std::exchange(keys_, *std::exchange(received_keys_, std::nullopt));
@@ -368,7 +351,7 @@ void GroupStore::commit_snapshot(LogPosition position, std::string replica_metad
 
 std::uint64_t GroupStore::compute_digest() const {
   std::uint64_t digest = 0;
-  scan_uncached({}, kLastRow, [&](CellKey key, std::string_view value) {
+  scan_rows({}, kLastRow, [&](CellKey key, std::string_view value) {
     digest = hash_cell(digest, key, value);
     return true;
   });

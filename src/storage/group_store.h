@@ -10,8 +10,8 @@
 
 #include "base/ids.h"
 #include "runtime/task_scope.h"
-#include "storage/change_set.h"
 #include "storage/log_types.h"
+#include "storage/merged_scan.h"
 #include "storage/row_store.h"
 #include "storage/shard_store.h"
 #include "storage/snapshot_reader.h"
@@ -25,7 +25,7 @@ namespace tetherfs::storage {
 // durable position.
 //
 // Belongs to the loop of its ShardStore. The stores of a shard share one cache, so a call to any of
-// them invalidates the result of get. A cache miss blocks the loop for one KeyValueStore read.
+// them invalidates the result of get.
 // Between a write and the next set_applied_position, only RowStore methods and
 // set_replica_metadata may be called.
 class GroupStore final : public RowStore {
@@ -41,11 +41,13 @@ class GroupStore final : public RowStore {
   static Task<void> erase_group(ShardStore& shard, GroupId group);
 
   [[nodiscard]] std::optional<std::string_view> get(RowKey row, std::string_view column) override;
-  void put(RowKey row, std::string_view column, std::string value) override;
+  void put(RowKey row, std::string_view column, std::string_view value) override;
   void erase(RowKey row, std::string_view column) override;
   void declare_row_empty(RowKey row) override;
   void scan_row(RowKey row, std::string_view first_column, CellVisitor visitor) override;
   void scan_table(RowKey first_row, std::string_view first_column, TableVisitor visitor) override;
+  bool prefetch_cells(RowKey row, std::string_view column, std::size_t cell_count) override;
+  Task<void> wait_for_prefetches() override;
 
   // Call after applying each entry, even one without writes. Starts flushes as the budgets require.
   void set_applied_position(LogPosition position);
@@ -103,32 +105,28 @@ class GroupStore final : public RowStore {
   KeySpace reserve_generation();
   void erase_in_background(std::string first_key, std::string end_key);
 
-  RowCache::Row& acquire_row(RowKey key);
-  void load_row(RowKey key, RowCache::Row& row, std::uint32_t limit_bytes);
-  std::optional<std::string_view> find_cell(RowCache::Row& row, CellKey key);
-  void set_cell(CellKey key, std::optional<std::string> value);
-  [[nodiscard]] std::optional<std::string> read_uncached(CellKey key) const;
-  void scan_uncached(CellKey first, RowKey last_row, CellKeyVisitor visitor,
-                     std::size_t depth = 0) const;
-  [[nodiscard]] const ChangeSet* find_change_set(std::size_t depth) const;
+  // Returns the page that contains `column`. A miss also loads up to `cell_count` cells from there.
+  RowPage& acquire_page(RowKey row, std::string_view column, std::size_t cell_count = 1);
+  void set_cell(CellKey key, std::optional<std::string_view> value);
+  void scan_rows(CellKey first, RowKey last_row, CellKeyVisitor visitor) const;
 
   void start_flush();
-  Task<void> flush_changes(std::shared_ptr<const ChangeSet> changes);
+  DirtyPages take_dirty_pages();
+  Task<void> flush_pages(DirtyPages pages);
   Task<void> write_with_manifest(absl::AnyInvocable<WriteBatch()> build_batch);
 
   ShardStore& shard_;
   KeySpace keys_;
   std::optional<KeySpace> received_keys_;  // Of the snapshot that is being received.
   std::uint32_t last_generation_ = 0;
-  RowCache::Namespace cache_namespace_;
+  CacheNamespace cache_namespace_;
   std::string replica_metadata_;
   std::uint64_t cell_bytes_ = 0;
   std::uint64_t received_cell_bytes_ = 0;
   bool is_applying_ = false;
 
-  // The state is `changes_` over `flushing_changes_`, newest first, over the KeyValueStore.
-  ChangeSet changes_;
-  std::deque<std::shared_ptr<const ChangeSet>> flushing_changes_;
+  DirtyPages dirty_pages_;
+  std::deque<DirtyPages> flushing_pages_;  // Of each flush in progress, oldest first.
   std::size_t flushing_bytes_ = 0;
 
   // A position passes through these in order.

@@ -3,6 +3,8 @@
 #include <optional>
 #include <string_view>
 
+#include <absl/container/fixed_array.h>
+
 #include "base/check.h"
 #include "storage/row_store.h"
 
@@ -22,6 +24,14 @@ template <typename Record>
   const auto bytes = store.get(row, column);
   if (!bytes) return std::nullopt;
   return parse_record<Record>(*bytes);
+}
+
+// A small record needs no allocation.
+template <typename Record>
+void put_record(RowStore& store, RowKey row, std::string_view column, const Record& record) {
+  absl::FixedArray<char, 1024> bytes(record.ByteSizeLong());
+  record.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(bytes.data()));
+  store.put(row, column, {bytes.data(), bytes.size()});
 }
 
 }  // namespace tetherfs::storage

@@ -8,9 +8,11 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "tetherfs/task.h"
+
 namespace tetherfs::storage {
 
-// Cells that are cached and evicted together, such as an object's record and directory entries.
+// Cells that are stored and cached together, such as an object's record and directory entries.
 struct RowKey {
   std::uint8_t table = 0;  // 0 is reserved for the replica's own records.
   std::uint64_t id = 0;
@@ -32,10 +34,10 @@ class RowStore {
 
   virtual ~RowStore() = default;
 
-  // The result is valid until the next call to the store.
+  // The result is valid until the next call to the store, and must not be an argument of that call.
   [[nodiscard]] virtual std::optional<std::string_view> get(RowKey row,
                                                             std::string_view column) = 0;
-  virtual void put(RowKey row, std::string_view column, std::string value) = 0;
+  virtual void put(RowKey row, std::string_view column, std::string_view value) = 0;
   // A cell that is erased before it was ever flushed costs no disk write.
   virtual void erase(RowKey row, std::string_view column) = 0;
 
@@ -47,6 +49,17 @@ class RowStore {
   // Visits the cells of first_row.table from (first_row.id, first_column) on, without caching them.
   virtual void scan_table(RowKey first_row, std::string_view first_column,
                           TableVisitor visitor) = 0;
+
+  // The calls above block the loop on a cache miss, which these two avoid.
+  //
+  // Returns true if `column`, and `cell_count` cells of `row` from there on, are cached. Otherwise
+  // queues a read of some of them.
+  virtual bool prefetch_cells(RowKey /*row*/, std::string_view /*column*/,
+                              std::size_t /*cell_count*/) {
+    return true;
+  }
+  // Runs the queued reads in the background. Their cells are then likely to be cached.
+  virtual Task<void> wait_for_prefetches() { co_return; }
 };
 
 }  // namespace tetherfs::storage

@@ -23,11 +23,16 @@ void ShardStore::set_drain_callback(runtime::Callback callback) {
   drain_callback_ = std::move(callback);
 }
 
+std::map<std::string, std::uint64_t> ShardStore::get_counters() const {
+  return {{"store_background_loads", loader_.get_background_load_count()},
+          {"store_blocking_loads", loader_.get_blocking_load_count()}};
+}
+
 // Leaves half of the budget to flushes in progress, so that applying need not wait for them.
 void ShardStore::limit_unflushed_bytes() {
   while (unflushed_bytes_ > options_.dirty_bytes / 2) {
     const auto largest = std::ranges::max_element(
-        groups_, {}, [](const auto& group) { return group.second->changes_.get_byte_count(); });
+        groups_, {}, [](const auto& group) { return group.second->dirty_pages_.byte_count; });
     largest->second->start_flush();
   }
 }

@@ -3,11 +3,13 @@
 #include <chrono>
 #include <cstddef>
 #include <map>
+#include <string>
 
 #include "base/ids.h"
 #include "base/limits.h"
 #include "runtime/event_loop.h"
 #include "runtime/timer.h"
+#include "storage/page_loader.h"
 #include "storage/row_cache.h"
 #include "storage/store_writer.h"
 
@@ -19,10 +21,12 @@ class GroupStore;
 struct StoreOptions {
   // For cached rows, with their bookkeeping.
   std::size_t cache_bytes = 256 * kMebibyte;
-  // For changes that have not reached the KeyValueStore. See ShardStore::is_backlogged.
-  std::size_t dirty_bytes = 32 * kMebibyte;
-  // A group starts a flush when its changes reach this size.
-  std::size_t flush_bytes = kMebibyte;
+  // For the cached pages whose changes have not reached the KeyValueStore, and which therefore
+  // cannot be evicted. See ShardStore::is_backlogged.
+  std::size_t dirty_bytes = 128 * kMebibyte;
+  // A group starts a flush when its changed pages reach this size. Copying their changes blocks
+  // the loop.
+  std::size_t flush_bytes = 8 * kMebibyte;
   // GroupStore::request_sync waits for the next multiple of this interval, so that the groups of
   // all shards share one sync.
   runtime::Duration sync_interval = std::chrono::milliseconds(500);
@@ -42,6 +46,7 @@ class ShardStore {
 
   [[nodiscard]] std::size_t get_cached_bytes() const { return cache_.get_byte_count(); }
   [[nodiscard]] std::size_t get_dirty_bytes() const { return unflushed_bytes_ + flushing_bytes_; }
+  [[nodiscard]] std::map<std::string, std::uint64_t> get_counters() const;
 
  private:
   friend class GroupStore;
@@ -54,6 +59,7 @@ class ShardStore {
   StoreWriter& writer_;
   const StoreOptions options_;
   RowCache cache_;
+  PageLoader loader_{loop_, writer_, cache_};
   std::map<GroupId, GroupStore*> groups_;
   std::size_t unflushed_bytes_ = 0;
   std::size_t flushing_bytes_ = 0;

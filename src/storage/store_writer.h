@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 #include <absl/functional/any_invocable.h>
 
@@ -14,20 +16,28 @@ namespace tetherfs::storage {
 // Counts the writes of a StoreWriter from 1, in the order in which they reach the store.
 using WriteSequence = std::uint64_t;
 
-// Moves the blocking writes and syncs of a server's KeyValueStore off the event loops. One per
+// Moves the blocking calls of a server's KeyValueStore off the event loops. One per
 // server. Every method is thread-safe, and each Future belongs to the calling `loop`.
 class StoreWriter {
  public:
   // A sync takes up to seconds, so in production each executor is a thread of its own. They may be
-  // the same executor.
+  // the same executor. Without `read_executors`, reads run on `write_executor`.
   StoreWriter(KeyValueStore& store, runtime::Executor& write_executor,
-              runtime::Executor& sync_executor)
-      : store_(store), write_executor_(write_executor), sync_executor_(sync_executor) {}
+              runtime::Executor& sync_executor, std::vector<runtime::Executor*> read_executors = {})
+      : store_(store),
+        write_executor_(write_executor),
+        sync_executor_(sync_executor),
+        read_executors_(std::move(read_executors)) {
+    if (read_executors_.empty()) read_executors_.push_back(&write_executor);
+  }
 
   [[nodiscard]] KeyValueStore& get_store() const { return store_; }
 
   // A callback posted here sees every earlier write and no later one.
   [[nodiscard]] runtime::Executor& get_write_executor() const { return write_executor_; }
+  [[nodiscard]] const std::vector<runtime::Executor*>& get_read_executors() const {
+    return read_executors_;
+  }
 
   // Calls `build_batch` on the write executor and writes the result.
   runtime::Future<WriteSequence> write(runtime::EventLoop& loop,
@@ -44,6 +54,7 @@ class StoreWriter {
   KeyValueStore& store_;
   runtime::Executor& write_executor_;
   runtime::Executor& sync_executor_;
+  std::vector<runtime::Executor*> read_executors_;
   std::atomic<WriteSequence> written_sequence_ = 0;
   std::atomic<WriteSequence> durable_sequence_ = 0;
 };

@@ -3,7 +3,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "metadata/state/object_table.h"
 
@@ -21,8 +20,8 @@ class XattrTable {
     return store_.get(objects_.get_row(id), get_column(name));
   }
 
-  void put(ObjectId id, std::string_view name, std::string value) {
-    store_.put(objects_.get_row(id), get_column(name), std::move(value));
+  void put(ObjectId id, std::string_view name, std::string_view value) {
+    store_.put(objects_.get_row(id), get_column(name), value);
   }
 
   void erase(ObjectId id, std::string_view name) {

@@ -67,6 +67,7 @@ void SimulatedKeyValueStore::scan(std::string_view first_key, std::string_view e
                                   Visitor visitor) const {
   ++read_count_;
   scan_contents(contents_, first_key, end_key, visitor);
+  if (after_scan_) std::exchange(after_scan_, nullptr)();
 }
 
 void SimulatedKeyValueStore::write(const storage::WriteBatch& batch) {

@@ -36,6 +36,8 @@ class SimulatedKeyValueStore final : public storage::KeyValueStore {
     crash(0);
   }
 
+  void call_after_next_scan(std::function<void()> callback) { after_scan_ = std::move(callback); }
+
   [[nodiscard]] const Contents& get_contents() const { return contents_; }
   [[nodiscard]] std::uint64_t get_read_count() const { return read_count_; }
   [[nodiscard]] std::uint64_t get_mutation_count() const { return mutation_count_; }
@@ -45,6 +47,7 @@ class SimulatedKeyValueStore final : public storage::KeyValueStore {
   Contents contents_;
   Contents synced_contents_;
   std::deque<storage::WriteBatch> unsynced_batches_;
+  mutable std::function<void()> after_scan_;
   mutable std::uint64_t read_count_ = 0;
   std::uint64_t mutation_count_ = 0;
   std::uint64_t sync_count_ = 0;

@@ -19,8 +19,8 @@ class MapRowStore final : public storage::RowStore {
     if (cell == cells_.end()) return std::nullopt;
     return cell->second;
   }
-  void put(storage::RowKey row, std::string_view column, std::string value) override {
-    cells_[{row, std::string(column)}] = std::move(value);
+  void put(storage::RowKey row, std::string_view column, std::string_view value) override {
+    cells_[{row, std::string(column)}] = value;
   }
   void erase(storage::RowKey row, std::string_view column) override {
     cells_.erase({row, std::string(column)});

@@ -36,9 +36,11 @@ class StoreModel {
     const int choice = random_.generate_below(1000);
     if (choice < 350) {
       apply_command(index);
-    } else if (choice < 600) {
+    } else if (choice < 450) {
+      start_prefetch(group);
+    } else if (choice < 650) {
       check_get(index);
-    } else if (choice < 800) {
+    } else if (choice < 830) {
       check_scan(index);
     } else if (choice < 960) {
       simulation_.run_for(random_.generate_duration({{}, std::chrono::microseconds(500)}));
@@ -112,6 +114,14 @@ class StoreModel {
     history.erase(history.begin(), history.lower_bound(durable_index));
   }
 
+  // The read races with the commands, flushes and evictions of later steps.
+  void start_prefetch(GroupStore& group) {
+    if (!group.prefetch_cells(generate_row(), generate_column(),
+                              random_.choose_value({0, 1, 30}))) {
+      prefetch_tasks_.spawn(group.wait_for_prefetches());
+    }
+  }
+
   void check_get(std::uint32_t index) {
     const Cells::key_type key{generate_row(), generate_column()};
     const auto cell = get_cells(index).find(key);
@@ -170,6 +180,7 @@ class StoreModel {
 
   void crash_server() {
     snapshot_task_.cancel_all();
+    prefetch_tasks_.cancel_all();
     server_.reset();
     crash_store_(random_.generate_bits());
     start_server();
@@ -193,6 +204,7 @@ class StoreModel {
   std::array<History, StoreServer::kGroupCount> histories_{History{{0, {}}}, History{{0, {}}}};
   LogIndex last_index_ = 0;
   runtime::TaskScope snapshot_task_;
+  runtime::TaskScope prefetch_tasks_;
 };
 
 void run_steps(StoreModel& model, std::uint64_t seed) {

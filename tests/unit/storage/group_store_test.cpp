@@ -102,6 +102,56 @@ TEST_F(GroupStoreTest, OneMissLoadsASmallRow) {
   EXPECT_EQ(store.get_read_count(), read_count + 1);
 }
 
+TEST_F(GroupStoreTest, PrefetchedCellsNeedNoBlockingRead) {
+  put_cells(get_group(), 2000);
+  sync_group();
+  restart_server();
+  run_background_work();
+
+  const std::uint64_t read_count = store.get_read_count();
+  EXPECT_FALSE(get_group().prefetch_cells(kRow, make_column(1000), 500));
+  EXPECT_FALSE(get_group().prefetch_cells({2, 1}, "absent", 1));
+  EXPECT_EQ(store.get_read_count(), read_count);
+  simulation.run_task(get_group().wait_for_prefetches());
+
+  EXPECT_TRUE(get_group().prefetch_cells(kRow, make_column(1000), 500));
+  EXPECT_EQ(get_group().get({2, 1}, "absent"), std::nullopt);
+  for (int number = 1000; number < 1500; ++number) {
+    EXPECT_EQ(get_group().get(kRow, make_column(number)), "value");
+  }
+  EXPECT_EQ(server->get_shard().get_counters().at("store_blocking_loads"), 0);
+}
+
+TEST_F(GroupStoreTest, LoadThatALaterFlushOvertakesIsDropped) {
+  put_cells(get_group(), 1);
+  sync_group();
+  restart_server();
+  run_background_work();
+
+  // The changed row is flushed and evicted between the read and the delivery of its result.
+  store.call_after_next_scan([&] {
+    get_group().put(kRow, make_column(0), "new value");
+    finish_command(get_group());
+    sync_group();
+    for (std::uint64_t id = 0; id < 20000; ++id) get_group().declare_row_empty({2, id});
+  });
+  EXPECT_FALSE(get_group().prefetch_cells(kRow, "", 1));
+  simulation.run_task(get_group().wait_for_prefetches());
+  EXPECT_EQ(get_group().get(kRow, make_column(0)), "new value");
+}
+
+TEST_F(GroupStoreTest, RowThatIsUsedAsAQueueKeepsFewPages) {
+  constexpr int kQueueLength = 200;
+  for (int number = 0; number < 20000; ++number) {
+    get_group().put(kRow, make_column(number), "value");
+    if (number >= kQueueLength) get_group().erase(kRow, make_column(number - kQueueLength));
+    finish_command(get_group());
+    if (number % 100 == 0) run_background_work();
+  }
+  sync_group();
+  EXPECT_LT(server->get_shard().get_cached_bytes(), 32 * kKibibyte);
+}
+
 TEST_F(GroupStoreTest, RowLargerThanTheCacheStaysWithinTheBudget) {
   constexpr int kCellCount = 20000;
   put_cells(get_group(), kCellCount);

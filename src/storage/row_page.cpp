@@ -1,0 +1,130 @@
+#include "storage/row_page.h"
+
+#include <algorithm>
+#include <bit>
+#include <new>
+
+#include "base/check.h"
+
+namespace tetherfs::storage {
+namespace {
+
+// jemalloc has four size classes between two powers of 2, so the rounding costs no memory.
+std::size_t round_to_size_class(std::size_t byte_count) {
+  const std::size_t step = std::max<std::size_t>(std::bit_floor(byte_count) / 4, 16);
+  return (byte_count + step - 1) & ~(step - 1);
+}
+
+// Returns the first 4 bytes of `column`, padded with zeros, as a big-endian number.
+std::uint32_t get_prefix(std::string_view column) {
+  std::uint32_t prefix = 0;
+  for (std::size_t index = 0; index < sizeof prefix; ++index) {
+    prefix = prefix << 8 | (index < column.size() ? static_cast<unsigned char>(column[index]) : 0);
+  }
+  return prefix;
+}
+
+}  // namespace
+
+RowPage::RowPage(std::string_view first_column, std::size_t capacity)
+    : capacity_(capacity),
+      first_column_size_(first_column.size()),
+      data_offset_(capacity - first_column.size()) {
+  std::ranges::copy(first_column, get_bytes() + data_offset_);
+}
+
+RowPage::Pointer RowPage::create_page(std::string_view first_column, std::size_t free_bytes) {
+  const std::size_t capacity =
+      round_to_size_class(sizeof(RowPage) + first_column.size() + free_bytes);
+  check(capacity <= UINT32_MAX, "a page is smaller than 4 GiB");
+  return Pointer(new (::operator new(capacity)) RowPage(first_column, capacity));
+}
+
+RowPage::Pointer RowPage::copy_cells(std::string_view first_column, std::size_t begin_index,
+                                     std::size_t end_index, std::size_t free_bytes) const {
+  Pointer copy = create_page(first_column, count_bytes(begin_index, end_index) + free_bytes);
+  copy->cache_state = cache_state;
+  for (std::size_t index = begin_index; index < end_index; ++index) {
+    Slot slot = get_slots()[index];
+    const std::size_t byte_count = slot.column_size + slot.value_size;
+    copy->data_offset_ -= byte_count;
+    std::copy_n(get_bytes() + slot.offset, byte_count, copy->get_bytes() + copy->data_offset_);
+    slot.offset = copy->data_offset_;
+    copy->get_slots()[copy->cell_count_++] = slot;
+  }
+  return copy;
+}
+
+std::size_t RowPage::count_bytes(std::size_t begin_index, std::size_t end_index) const {
+  std::size_t byte_count = 0;
+  for (std::size_t index = begin_index; index < end_index; ++index) {
+    byte_count += count_cell_bytes(get_column(index), get_value(index));
+  }
+  return byte_count;
+}
+
+RowPage::SearchResult RowPage::search_column(std::string_view column) const {
+  // The empty column is the most used one, and its slot shares a cache line with the header.
+  if (column.empty()) return {0, cell_count_ > 0 && get_slots()[0].column_size == 0};
+
+  const std::uint32_t prefix = get_prefix(column);
+  std::size_t begin_index = 0;
+  for (std::size_t end_index = cell_count_; begin_index < end_index;) {
+    const std::size_t index = (begin_index + end_index) / 2;
+    std::strong_ordering order = get_slots()[index].column_prefix <=> prefix;
+    if (order == 0) order = get_column(index) <=> column;
+    if (order == 0) return {index, true};
+    if (order < 0) {
+      begin_index = index + 1;
+    } else {
+      end_index = index;
+    }
+  }
+  return {begin_index, false};
+}
+
+bool RowPage::visit_cells(std::string_view first_column, RowStore::CellVisitor visitor) const {
+  for (std::size_t index = search_column(first_column).index; index < cell_count_; ++index) {
+    if (get_state(index) == CellState::kErased) continue;
+    if (!visitor(get_column(index), get_value(index))) return false;
+  }
+  return true;
+}
+
+bool RowPage::try_set_cell(SearchResult position, std::string_view column, std::string_view value,
+                           CellState state) {
+  Slot* const slot = get_slots() + position.index;
+  if (!position.is_match || value.size() > slot->value_size) {
+    check(column.size() <= UINT16_MAX, "a column is shorter than 64 KiB");
+    const std::size_t slot_count = cell_count_ + (position.is_match ? 0 : 1);
+    const std::size_t byte_count = column.size() + value.size();
+    if (sizeof(RowPage) + slot_count * sizeof(Slot) + byte_count > data_offset_) return false;
+
+    if (!position.is_match) {
+      std::copy_backward(slot, get_slots() + cell_count_, get_slots() + slot_count);
+    }
+    cell_count_ = slot_count;
+    data_offset_ -= byte_count;
+    slot->column_prefix = get_prefix(column);
+    slot->offset = data_offset_;
+    slot->column_size = column.size();
+    std::ranges::copy(column, get_bytes() + slot->offset);
+  }
+  slot->value_size = value.size();
+  slot->state = state;
+  std::ranges::copy(value, get_bytes() + slot->offset + column.size());
+  return true;
+}
+
+void RowPage::append_cell(std::string_view column, std::string_view value, CellState state) {
+  check(try_set_cell({.index = cell_count_}, column, value, state), "an appended cell fits");
+}
+
+// The bytes of a cell become free only if they adjoin the free space. A copy reclaims the others.
+void RowPage::remove_cell(std::size_t index) {
+  Slot* const slot = get_slots() + index;
+  if (slot->offset == data_offset_) data_offset_ += slot->column_size + slot->value_size;
+  std::copy(slot + 1, get_slots() + cell_count_--, slot);
+}
+
+}  // namespace tetherfs::storage
