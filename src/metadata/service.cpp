@@ -5,13 +5,18 @@
 
 #include "base/error_table.h"
 #include "metadata/apply.h"
+#include "metadata/command_parser.h"
 #include "metadata/leader/leader.h"
 #include "metadata/operations/validation.h"
 #include "metadata/path_resolver.h"
+#include "metadata/row_preloader.h"
 #include "protocol/features.h"
 
 namespace tetherfs::metadata {
 namespace {
+
+// Each component of a path takes one round.
+constexpr int kMaxPreloadRounds = 8;
 
 void finish_response(ShardContext& shard, const Result<void>& status, proto::Response& response) {
   response.set_error(encode_status(status));
@@ -40,8 +45,12 @@ class PartitionReplica final : public Partition {
 
   void load() override { state_.load(); }
 
+  bool preload_rows(LogIndex index, std::string_view command_bytes) override {
+    return metadata::preload_rows(state_, parser_.parse_command(index, command_bytes));
+  }
+
   std::any apply(LogIndex index, std::string_view command_bytes) override {
-    const auto command = parse_record<proto::PartitionCommand>(command_bytes);
+    const proto::PartitionCommand& command = parser_.parse_command(index, command_bytes);
     shard_.clock.observe(protocol::decode_time(command.time()));
     AppliedCommand applied = apply_command(state_, index, command);
     const std::uint64_t recycled_count = state_.objects.take_recycled_count();
@@ -49,6 +58,7 @@ class PartitionReplica final : public Partition {
       shard_.counters.numbers_recycled += recycled_count;
       leader_->on_command_applied(applied);
     }
+    parser_.forget_command();
     return std::move(applied.outcome);
   }
 
@@ -77,6 +87,11 @@ class PartitionReplica final : public Partition {
       clear_mount_conditions(*downgraded.emplace(request).mutable_mutation());
     }
     const proto::Request& effective_request = downgraded ? *downgraded : request;
+    for (int round = 0;
+         status && round < kMaxPreloadRounds && !metadata::preload_rows(state_, request); ++round) {
+      co_await state_.store.wait_for_prefetches();
+      if (leader != leader_) status = Error::kNotLeader;
+    }
     if (status) status = co_await leader->handle_request(effective_request, response);
     finish_response(shard_, status, response);
     co_return response;
@@ -92,6 +107,7 @@ class PartitionReplica final : public Partition {
   ShardContext& shard_;
   replication::Replica& replica_;
   PartitionState state_;
+  CommandParser parser_;
   std::shared_ptr<Leader> leader_;
 };
 

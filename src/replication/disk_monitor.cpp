@@ -21,7 +21,7 @@ bool DiskMonitor::tick() {
     }
   }
   const bool has_stall = is_stalled(DiskRole::kLog) || is_stalled(DiskRole::kChunkWriter) ||
-                         is_stalled(DiskRole::kChunkReader) ||
+                         is_stalled(DiskRole::kChunkReader) || is_stalled(DiskRole::kStoreReader) ||
                          (is_stalled(DiskRole::kStore) && store_.is_backlogged());
   return std::exchange(is_stalled_, has_stall) != has_stall;
 }

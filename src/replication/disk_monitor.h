@@ -9,7 +9,7 @@
 
 namespace tetherfs::replication {
 
-enum class DiskRole : std::uint8_t { kLog, kStore, kChunkWriter, kChunkReader };
+enum class DiskRole : std::uint8_t { kLog, kStore, kStoreReader, kChunkWriter, kChunkReader };
 
 // Measures, in ticks of one shard, how long the current operation of each disk thread has run.
 // It causes no I/O, so it learns nothing about an idle disk.

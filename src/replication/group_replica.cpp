@@ -76,6 +76,7 @@ void GroupReplica::close() {
   snapshot_senders_.clear();
   snapshot_receiver_.cancel();
   scrubber_.cancel();
+  preloader_.cancel();
   for (const ServerId peer : tracked_peers_) shard_.links.untrack_member(peer, group_);
 }
 
@@ -311,7 +312,8 @@ void GroupReplica::record_election() {
 bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
   if (snapshot_receiver_.is_installing()) return true;
   const LogIndex last_index = std::min(node_.get_commit_index(), get_applied_index() + max_count);
-  while (get_applied_index() < last_index && !shard_.store.is_backlogged()) {
+  while (get_applied_index() < last_index && !shard_.store.is_backlogged() &&
+         preloader_.prepare_entry(*state_machine_, get_applied_index() + 1)) {
     apply_entry(get_applied_index() + 1);
   }
   node_.set_applied_index(get_applied_index());
@@ -323,7 +325,7 @@ bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
   }
   node_.evict_entries(get_applied_index(), shard_.options.cached_entry_bytes);
   compactor_.enforce_retention();
-  return get_applied_index() == node_.get_commit_index();
+  return get_applied_index() == node_.get_commit_index() || preloader_.is_waiting();
 }
 
 // Unlike leader_term_, this ends as soon as the node steps down.

@@ -13,6 +13,7 @@
 #include "protocol/cluster.pb.h"
 #include "protocol/raft.pb.h"
 #include "raft/node.h"
+#include "replication/entry_preloader.h"
 #include "replication/leadership_lease.h"
 #include "replication/leadership_policy.h"
 #include "replication/log_compactor.h"
@@ -136,6 +137,7 @@ class GroupReplica final : public Replica {
   std::map<ServerId, SnapshotSender> snapshot_senders_;
   LogCompactor compactor_;
   SnapshotReceiver snapshot_receiver_;
+  EntryPreloader preloader_{get_parts()};
   StoreScrubber scrubber_{get_parts()};
   runtime::TaskScope fetches_;
   std::unique_ptr<StateMachine> state_machine_;

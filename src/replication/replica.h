@@ -26,6 +26,10 @@ class StateMachine {
   // store. The store of a new group is empty. Must not write.
   virtual void load() = 0;
 
+  // Returns true if the rows that the committed `command` reads are cached. Otherwise prefetches
+  // them. May be called for later entries than the next, and repeatedly. Must not write.
+  virtual bool preload_rows(LogIndex /*index*/, std::string_view /*command*/) { return true; }
+
   // Applies a committed command. The result goes to the proposer, if that is this replica.
   virtual std::any apply(LogIndex index, std::string_view command) = 0;
 

@@ -64,6 +64,7 @@ class ReplicaHost {
   // One element per replica, in group order, without object_count.
   [[nodiscard]] std::vector<proto::ReplicaStatus> get_replica_statuses() const;
   [[nodiscard]] const Counters& get_counters() const { return shard_.counters; }
+  [[nodiscard]] const storage::ShardStore& get_shard_store() const { return shard_.store; }
   [[nodiscard]] const DiskMonitor& get_disk_monitor() const { return shard_.disk_monitor; }
 
  private:

@@ -39,6 +39,7 @@ namespace {
 
 // For reads, and again for writes. The threads mostly wait, so this is the disk's queue depth.
 constexpr std::size_t kChunkThreadCount = 8;
+constexpr std::size_t kStoreReadThreadCount = 8;
 
 constexpr timespec kSpaceCheckInterval{.tv_nsec = 100'000'000};
 
@@ -150,6 +151,7 @@ class Threads {
             .log_executor = log_executor_,
             .store_write_executor = store_write_executor_,
             .store_sync_executor = store_sync_executor_,
+            .store_read_executors = store_readers_.get_executors(),
             .chunk_executors = {chunk_writers_.get_executors(), chunk_readers_.get_executors()},
             .get_cpu_time = get_process_cpu_time,
             .get_disk_space = [&reserve] { return reserve.get_space(); }};
@@ -169,6 +171,7 @@ class Threads {
     log_executor_.stop();
     store_write_executor_.stop();
     store_sync_executor_.stop();
+    store_readers_.stop_all();
     chunk_writers_.stop_all();
     chunk_readers_.stop_all();
   }
@@ -188,6 +191,7 @@ class Threads {
   runtime::ThreadExecutor log_executor_{"wal"};
   runtime::ThreadExecutor store_write_executor_{"store-write"};
   runtime::ThreadExecutor store_sync_executor_{"store-sync"};
+  ExecutorPool store_readers_{"store-read", kStoreReadThreadCount};
   ExecutorPool chunk_writers_{"chunk-write", kChunkThreadCount};
   ExecutorPool chunk_readers_{"chunk-read", kChunkThreadCount};
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "chunk/options.h"
 #include "replication/disk_monitor.h"
@@ -13,8 +14,12 @@ namespace tetherfs::server {
 struct DiskExecutors {
   // The executors must outlive this object.
   DiskExecutors(runtime::Executor& log_executor, runtime::Executor& store_write_executor,
+                const std::vector<runtime::Executor*>& store_read_executors,
                 const chunk::Executors& chunk_executors)
       : log(log_executor), store_writer(store_write_executor) {
+    for (runtime::Executor* reader : store_read_executors) {
+      store_reads.push_back(&store_readers.emplace_back(*reader));
+    }
     for (runtime::Executor* writer : chunk_executors.writers) {
       chunks.writers.push_back(&chunk_writers.emplace_back(*writer));
     }
@@ -27,12 +32,15 @@ struct DiskExecutors {
     using enum replication::DiskRole;
     monitor.watch_executor(kLog, log);
     monitor.watch_executor(kStore, store_writer);
+    for (const auto& reader : store_readers) monitor.watch_executor(kStoreReader, reader);
     for (const auto& writer : chunk_writers) monitor.watch_executor(kChunkWriter, writer);
     for (const auto& reader : chunk_readers) monitor.watch_executor(kChunkReader, reader);
   }
 
   runtime::MonitoredExecutor log;
   runtime::MonitoredExecutor store_writer;
+  std::deque<runtime::MonitoredExecutor> store_readers;
+  std::vector<runtime::Executor*> store_reads;  // Refers to the above.
   std::deque<runtime::MonitoredExecutor> chunk_writers;
   std::deque<runtime::MonitoredExecutor> chunk_readers;
   chunk::Executors chunks;  // Refers to the two above.

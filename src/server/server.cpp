@@ -27,7 +27,8 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       chunk_disk_(runtime_.disk.open_subdirectory(kChunkDirectoryName)),
       log_(runtime_.disk, executors_.log, options.log,
            runtime_.shards.front().loop.generate_random()),
-      store_writer_(runtime_.store, executors_.store_writer, runtime_.store_sync_executor),
+      store_writer_(runtime_.store, executors_.store_writer, runtime_.store_sync_executor,
+                    executors_.store_reads),
       snapshot_limiters_(options.replication),
       stored_map_version_(cluster_map.version()),
       feature_version_(options.feature_version) {

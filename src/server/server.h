@@ -44,6 +44,7 @@ struct ServerRuntime {
   runtime::Executor& log_executor;
   runtime::Executor& store_write_executor;
   runtime::Executor& store_sync_executor;
+  std::vector<runtime::Executor*> store_read_executors;  // If empty, store_write_executor reads.
   chunk::Executors chunk_executors;
   // Returns the CPU time of the process, for ShardStatus. Must be thread-safe.
   std::function<runtime::Duration()> get_cpu_time = [] { return runtime::Duration::zero(); };
@@ -91,7 +92,7 @@ class Server final : private rpc::NotificationSender {
   ServerRuntime runtime_;
   DiskStateFile disk_state_{runtime_};
   DiskExecutors executors_{runtime_.log_executor, runtime_.store_write_executor,
-                           runtime_.chunk_executors};
+                           runtime_.store_read_executors, runtime_.chunk_executors};
   std::unique_ptr<runtime::Disk> chunk_disk_;
   storage::WriteAheadLog log_;
   storage::StoreWriter store_writer_;

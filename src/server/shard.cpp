@@ -249,6 +249,7 @@ proto::ShardStatus Shard::get_status() const {
     counters["duplicates_executed"] = duplicating_caller_->get_executed_count();
   }
   counters.merge(replicas_.get_counters().to_map());
+  counters.merge(replicas_.get_shard_store().get_counters());
   counters.merge(metadata_->get_counters());
   counters.merge(chunk_context_.counters.to_map());
   status.mutable_counters()->insert(counters.begin(), counters.end());

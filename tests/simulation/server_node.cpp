@@ -11,7 +11,7 @@ namespace tetherfs::simulation {
 
 namespace {
 
-constexpr std::size_t kExecutorCount = 6;
+constexpr std::size_t kExecutorCount = 8;
 
 }  // namespace
 
@@ -47,6 +47,7 @@ void ServerNode::ensure_running() {
       .log_executor = *executors_[0],
       .store_write_executor = *executors_[1],
       .store_sync_executor = *executors_[2],
+      .store_read_executors = {executors_[6], executors_[7]},
       .chunk_executors = {.writers = {executors_[3], executors_[4]}, .readers = {executors_[5]}},
       .old_disk_evidence = old_disk_evidence_,
       .restart_server = [this] { restart_after_rollback(); },

@@ -42,12 +42,12 @@ void ChunkTable::set_referenced_bytes(ObjectId owner, const proto::ChunkId& chun
     proto::OwnedChunk item;
     item.set_owner(to_underlying(owner));
     *item.mutable_chunk() = chunk;
-    store_.put(kGarbageRow, make_garbage_column(item), item.SerializeAsString());
+    put_record(store_, kGarbageRow, make_garbage_column(item), item);
     return;
   }
   proto::ChunkUseRecord use;
   use.set_referenced_bytes(byte_count);
-  store_.put(objects_.get_row(owner), make_use_column(chunk), use.SerializeAsString());
+  put_record(store_, objects_.get_row(owner), make_use_column(chunk), use);
 }
 
 void ChunkTable::add_reference(ObjectId owner, const proto::Extent& extent) {

@@ -15,7 +15,7 @@ class CommitTable {
   explicit CommitTable(storage::RowStore& store) : store_(store) {}
 
   void insert(const proto::CommitRecord& record) {
-    store_.put(kCommitRow, get_column(record.attempt()), record.SerializeAsString());
+    put_record(store_, kCommitRow, get_column(record.attempt()), record);
   }
 
   void erase(const proto::AttemptId& attempt) { store_.erase(kCommitRow, get_column(attempt)); }

@@ -15,8 +15,8 @@ std::uint64_t EntryTable::compute_cookie(std::string_view name) const {
 }
 
 std::optional<EntryTarget> EntryTable::find(ObjectId directory, std::string_view name) const {
-  const auto record = find_record<proto::EntryRecord>(
-      store_, objects_.get_row(directory), make_column(kEntryPrefix, {compute_cookie(name), name}));
+  const auto record =
+      find_record<proto::EntryRecord>(store_, objects_.get_row(directory), get_column(name));
   if (!record) return std::nullopt;
   return EntryTarget{ObjectId{record->target()}, static_cast<ObjectType>(record->target_type())};
 }
@@ -32,12 +32,12 @@ void EntryTable::set(Object& directory, std::string_view name, std::optional<Ent
     if (previous->is_directory()) --directory.link_count;
   }
   const storage::RowKey row = objects_.get_row(directory.id);
-  const std::string column = make_column(kEntryPrefix, {cookie, name});
+  const ColumnBuffer column(kEntryPrefix, {cookie, name});
   if (target) {
     proto::EntryRecord record;
     record.set_target(to_underlying(target->id));
     record.set_target_type(to_underlying(target->type));
-    store_.put(row, column, record.SerializeAsString());
+    put_record(store_, row, column, record);
     ++directory.size;
     if (target->is_directory()) ++directory.link_count;
   } else {
@@ -72,6 +72,18 @@ proto::ReadDirectoryReply EntryTable::list(const Object& directory, std::uint64_
     history_.restore_page(directory.id, version, after_cookie, max_entries, page);
   }
   return page;
+}
+
+std::vector<ObjectId> EntryTable::list_targets(ObjectId directory, std::string_view first_column,
+                                               std::size_t max_count) const {
+  std::vector<ObjectId> targets;
+  store_.scan_row(objects_.get_row(directory), first_column,
+                  [&](std::string_view column, std::string_view value) {
+                    if (!column.starts_with(kEntryPrefix)) return false;
+                    targets.push_back(ObjectId{parse_record<proto::EntryRecord>(value).target()});
+                    return targets.size() < max_count;
+                  });
+  return targets;
 }
 
 void decode_entry_cell(NamedColumn column, std::string_view value, proto::Entry& entry) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "metadata/state/entry_history.h"
 #include "metadata/state/object_table.h"
@@ -35,6 +36,13 @@ class EntryTable {
   }
 
   [[nodiscard]] std::uint64_t compute_cookie(std::string_view name) const;
+  [[nodiscard]] ColumnBuffer get_column(std::string_view name) const {
+    return {kEntryPrefix, {compute_cookie(name), name}};
+  }
+  // Returns the targets of up to `max_count` current entries from `first_column` on.
+  [[nodiscard]] std::vector<ObjectId> list_targets(ObjectId directory,
+                                                   std::string_view first_column,
+                                                   std::size_t max_count) const;
 
  private:
   storage::RowStore& store_;

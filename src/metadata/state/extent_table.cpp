@@ -157,8 +157,8 @@ bool ExtentTable::contains(const Object& file, const proto::ExtentRecord& expect
 }
 
 void ExtentTable::put(ObjectId file, const proto::ExtentRecord& record) {
-  store_.put(objects_.get_row(file), make_extent_column(get_end_offset(record.extent())),
-             record.SerializeAsString());
+  put_record(store_, objects_.get_row(file), make_extent_column(get_end_offset(record.extent())),
+             record);
 }
 
 void ExtentTable::erase(ObjectId file, const proto::Extent& extent) {

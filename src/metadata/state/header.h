@@ -23,7 +23,7 @@ class Header {
   void update(absl::FunctionRef<void(proto::PartitionHeader&)> change) {
     change(record_);
     require_supported_format();
-    store_.put(kHeaderRow, kRecordColumn, record_.SerializeAsString());
+    put_record(store_, kHeaderRow, kRecordColumn, record_);
   }
 
  private:

@@ -51,7 +51,7 @@ void IntentTable::load() {
 }
 
 void IntentTable::insert(Intent intent) {
-  store_.put(kIntentRow, make_column({intent.index}), intent.record.SerializeAsString());
+  put_record(store_, kIntentRow, make_column({intent.index}), intent.record);
   add_to_memory(std::move(intent));
 }
 

@@ -13,6 +13,8 @@ constexpr std::uint64_t kMaxProbesPerCommand = 1024;
 // A skip can land in a run of millions of live numbers. In a number space of the default size, a
 // failed search continues this far ahead.
 constexpr std::uint64_t kOccupiedRunStride = std::uint64_t{1} << 20;
+// A scan for the next live number costs more than a probe, so it pays only in a long free run.
+constexpr int kFreeProbesBeforeScan = 8;
 
 std::string make_link_column(const Link& link) {
   return make_column(kLinkPrefix, {to_underlying(link.directory), link.name});
@@ -51,8 +53,7 @@ Result<Object> ObjectTable::find_including_deleted(ObjectId id) const {
 
 void ObjectTable::put(const Object& object) {
   const std::uint64_t generation = (to_underlying(object.id) & kMaxSerial) >> number_bits_;
-  store_.put(get_row(object.id), kRecordColumn,
-             encode_record(object, generation).SerializeAsString());
+  put_record(store_, get_row(object.id), kRecordColumn, encode_record(object, generation));
 }
 
 Result<ObjectId> ObjectTable::allocate() {
@@ -62,11 +63,7 @@ Result<ObjectId> ObjectTable::allocate() {
 
   const std::uint64_t last_candidate = std::min(kMaxSerial, serial + kMaxProbesPerCommand);
   bool is_free = false;
-  while (!is_free && serial < last_candidate) {
-    ++serial;
-    // Generation 0 issues each number for the first time.
-    is_free = serial < number_count || !store_.get(get_row(ObjectId{serial}), kRecordColumn);
-  }
+  while (!is_free && serial < last_candidate) is_free = is_number_free(++serial);
   if (!is_free && header_->skip_time() != 0 && number_bits_ >= kDefaultObjectNumberBits) {
     serial = std::min(kMaxSerial, serial + kOccupiedRunStride);
   }
@@ -81,6 +78,26 @@ Result<ObjectId> ObjectTable::allocate() {
   const ObjectId id = make_object_id(partition_, serial);
   store_.declare_row_empty(get_row(id));
   return id;
+}
+
+// Serials only increase, so a number that was free stays free until its serial is reached.
+bool ObjectTable::is_number_free(std::uint64_t serial) {
+  const std::uint64_t number_count = std::uint64_t{1} << number_bits_;
+  // Generation 0 issues each number for the first time.
+  if (serial < std::max(number_count, free_run_end_)) return true;
+
+  const storage::RowKey row = get_row(ObjectId{serial});
+  free_probe_count_ = store_.get(row, kRecordColumn) ? 0 : free_probe_count_ + 1;
+  if (free_probe_count_ < kFreeProbesBeforeScan) return free_probe_count_ > 0;
+
+  std::uint64_t next_number = number_count;
+  store_.scan_table(row, kRecordColumn, [&](std::uint64_t number, auto /*column*/, auto /*value*/) {
+    next_number = number;
+    return false;
+  });
+  free_run_end_ = serial + (next_number - row.id);
+  free_probe_count_ = 0;
+  return true;
 }
 
 void ObjectTable::erase(ObjectId id) {

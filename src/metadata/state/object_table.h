@@ -18,6 +18,9 @@ class ObjectTable {
  public:
   ObjectTable(storage::RowStore& store, Header& header, GroupId partition, unsigned number_bits);
 
+  // Call after the content of the store was replaced.
+  void forget_free_numbers() { free_run_end_ = 0; }
+
   // Returns Error::kStale if the number of `id` is free or has another generation. Finds orphans.
   Result<Object> find(ObjectId id) const;
   // As find, but also finds an object that is deleted and not yet erased.
@@ -42,11 +45,15 @@ class ObjectTable {
   [[nodiscard]] Object parse_object(std::uint64_t number, std::string_view record_bytes) const;
 
  private:
+  bool is_number_free(std::uint64_t serial);
+
   storage::RowStore& store_;
   Header& header_;
   GroupId partition_;
   unsigned number_bits_;
   std::uint64_t recycled_count_ = 0;
+  std::uint64_t free_run_end_ = 0;  // The unissued serials below it have free numbers.
+  int free_probe_count_ = 0;        // Consecutive reads that found a free number.
 };
 
 }  // namespace tetherfs::metadata

@@ -39,6 +39,7 @@ struct PartitionState {
 
   void load() {
     header.load();
+    objects.forget_free_numbers();
     intents.load();
     file_locks.load();
   }

@@ -54,7 +54,7 @@ void SessionTable::store_reply(const proto::RequestId& id, const proto::ReplyRec
     session.emplace().set_horizon(header_->session_horizon());
   }
   raise_watermark(id.client(), *session, id.watermark());
-  store_.put(row, make_column({id.sequence()}), reply.SerializeAsString());
+  put_record(store_, row, make_column({id.sequence()}), reply);
   session->set_reply_count(session->reply_count() + 1);
   if (session->reply_count() > kMaxMutationWindow) {
     std::uint64_t oldest_sequence = 0;
@@ -67,7 +67,7 @@ void SessionTable::store_reply(const proto::RequestId& id, const proto::ReplyRec
   }
   // Also if it is far in the future: expiry must move the horizon past every executed request.
   session->set_latest_send_time(std::max(session->latest_send_time(), id.first_send_time()));
-  store_.put(row, kRecordColumn, session->SerializeAsString());
+  put_record(store_, row, kRecordColumn, *session);
 }
 
 void SessionTable::raise_watermark(std::uint64_t client, proto::SessionRecord& session,

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <initializer_list>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include <absl/container/fixed_array.h>
+
 #include "base/big_endian.h"
 #include "base/check.h"
+#include "base/limits.h"
 #include "storage/record.h"
 #include "storage/row_store.h"
 
@@ -57,13 +63,25 @@ struct NamedColumn {
   std::string_view name;
 };
 
+// Holds such a column with its prefix. A name of valid length needs no allocation.
+class ColumnBuffer {
+ public:
+  ColumnBuffer(std::string_view prefix, NamedColumn suffix)
+      : bytes_(prefix.size() + sizeof suffix.number + suffix.name.size()) {
+    const auto number =
+        std::bit_cast<std::array<char, sizeof suffix.number>>(htobe64(suffix.number));
+    char* end = std::ranges::copy(prefix, bytes_.data()).out;
+    std::ranges::copy(suffix.name, std::ranges::copy(number, end).out);
+  }
+
+  operator std::string_view() const { return {bytes_.data(), bytes_.size()}; }
+
+ private:
+  absl::FixedArray<char, 1 + sizeof(std::uint64_t) + kMaxNameBytes> bytes_;
+};
+
 [[nodiscard]] inline std::string make_column(std::string_view prefix, NamedColumn suffix) {
-  std::string column;
-  column.reserve(prefix.size() + sizeof suffix.number + suffix.name.size());
-  column += prefix;
-  append_big_endian(column, suffix.number);
-  column += suffix.name;
-  return column;
+  return std::string(ColumnBuffer(prefix, suffix));
 }
 
 [[nodiscard]] inline std::optional<NamedColumn> parse_column(std::string_view prefix,
@@ -75,5 +93,6 @@ struct NamedColumn {
 
 using storage::find_record;
 using storage::parse_record;
+using storage::put_record;
 
 }  // namespace tetherfs::metadata

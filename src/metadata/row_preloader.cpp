@@ -1,0 +1,159 @@
+#include "metadata/row_preloader.h"
+
+#include <algorithm>
+#include <optional>
+#include <string_view>
+
+#include "base/limits.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+// Cells from the first extent of a read or a write on.
+constexpr std::size_t kExtentCellCount = 2;
+
+class RowPreloader {
+ public:
+  explicit RowPreloader(const PartitionState& state) : state_(state) {}
+
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+
+  void load_request(const proto::Request& request) {
+    if (request.has_query()) return load_query(request.query());
+    if (request.has_mutation()) return load_mutation(request.mutation());
+    if (request.has_prepare()) return load_step(request.prepare().step());
+    for (const std::uint64_t id : request.read_links().objects()) load_object(id);
+  }
+
+  void load_command(const proto::PartitionCommand& command) {
+    if (command.has_mutate()) return load_mutation(command.mutate().mutation());
+    if (command.has_prepare()) return load_step(command.prepare().step());
+    for (const auto& orphan : command.collect_orphans().orphans()) load_object(orphan.object());
+    if (const auto& orphans = command.collect_orphans().orphans(); !orphans.empty()) {
+      load_cells(kOrphanRow, make_column({orphans[0].queue_index()}), orphans.size());
+    }
+    for (const auto& item : command.fence_chunks().items()) load_object(item.owner());
+  }
+
+ private:
+  bool load_cells(storage::RowKey row, std::string_view column, std::size_t cell_count) {
+    const bool is_cached = state_.store.prefetch_cells(row, column, cell_count);
+    is_complete_ &= is_cached;
+    return is_cached;
+  }
+
+  // Loads the object's record, and `cell_count` cells from `column` on. The read of an uncached row
+  // includes its record. Returns false for an object of another partition.
+  bool load_object(std::uint64_t id, std::string_view column = {}, std::size_t cell_count = 0) {
+    const storage::RowKey row = state_.objects.get_row(ObjectId{id});
+    return state_.is_local(ObjectId{id}) && load_cells(row, column, cell_count) &&
+           (column.empty() || load_cells(row, kRecordColumn, 0));
+  }
+
+  void load_content(std::uint64_t id, std::uint64_t offset) {
+    load_object(id, ColumnBuffer(kExtentPrefix, {offset + 1, {}}), kExtentCellCount);
+  }
+
+  bool load_entry(std::uint64_t directory, std::string_view name) {
+    return load_object(directory, state_.entries.get_column(name));
+  }
+
+  // Returns the target if the entry is cached and exists.
+  std::optional<std::uint64_t> find_target(std::uint64_t directory, std::string_view name) {
+    if (!load_entry(directory, name)) return std::nullopt;
+    const auto target = state_.entries.find(ObjectId{directory}, name);
+    if (!target) return std::nullopt;
+    return to_underlying(target->id);
+  }
+
+  void load_entry_and_target(std::uint64_t directory, std::string_view name) {
+    if (const auto target = find_target(directory, name)) load_object(*target);
+  }
+
+  void load_lookup(const proto::LookupRequest& lookup) {
+    std::optional<std::uint64_t> target = find_target(lookup.directory(), lookup.name());
+    for (const std::string& name : lookup.further_names()) {
+      if (target) target = find_target(*target, name);
+    }
+    if (!target || lookup.detail() == proto::LookupRequest::ENTRY) return;
+    if (lookup.detail() == proto::LookupRequest::CONTENT || lookup.prefetch_bytes() > 0) {
+      return load_content(*target, 0);
+    }
+    load_object(*target);
+  }
+
+  void load_listing(const proto::ReadDirectoryRequest& listing) {
+    const std::uint32_t entry_count = std::min(listing.max_entries(), kMaxPageEntries);
+    const ColumnBuffer first_column(kEntryPrefix, {listing.after_cookie() + 1, {}});
+    if (!load_object(listing.directory(), first_column, entry_count + 1)) return;
+    const std::uint32_t object_count =
+        listing.with_attributes() ? entry_count : std::min(entry_count, listing.prefetch_count());
+    if (object_count == 0) return;
+    for (const ObjectId target :
+         state_.entries.list_targets(ObjectId{listing.directory()}, first_column, object_count)) {
+      load_object(to_underlying(target));
+    }
+  }
+
+  void load_query(const proto::Query& query) {
+    if (query.has_lookup()) return load_lookup(query.lookup());
+    if (query.has_read()) return load_content(query.read().object(), query.read().offset());
+    if (query.has_read_symlink()) return load_content(query.read_symlink().object(), 0);
+    if (query.has_read_directory()) return load_listing(query.read_directory());
+    if (query.has_get_parent()) load_object(query.get_parent().directory());
+    if (query.has_get_xattr()) load_object(query.get_xattr().object(), kXattrPrefix, 1);
+    for (const std::uint64_t id : query.get_attributes().objects()) load_object(id);
+  }
+
+  void load_mutation(const proto::Mutation& mutation) {
+    load_cells({kSessionTable, mutation.id().client()}, kRecordColumn, 0);
+    if (mutation.has_create()) {
+      load_entry(mutation.create().directory(), mutation.create().name());
+    } else if (mutation.has_remove()) {
+      load_entry_and_target(mutation.remove().directory(), mutation.remove().name());
+    } else if (mutation.has_rename()) {
+      load_entry_and_target(mutation.rename().source_directory(), mutation.rename().source_name());
+      load_entry_and_target(mutation.rename().target_directory(), mutation.rename().target_name());
+    } else if (mutation.has_link()) {
+      load_entry(mutation.link().directory(), mutation.link().name());
+      load_object(mutation.link().object());
+    } else if (mutation.has_set_attributes()) {
+      load_object(mutation.set_attributes().object());
+    } else if (mutation.has_set_xattr()) {
+      load_object(mutation.set_xattr().object(), kXattrPrefix, 1);
+    } else if (mutation.has_set_file_lock()) {
+      load_object(mutation.set_file_lock().object(), kFileLockPrefix, 1);
+    } else if (!mutation.write().extents().empty()) {
+      load_content(mutation.write().object(), mutation.write().extents(0).offset());
+    }
+  }
+
+  void load_step(const proto::Step& step) {
+    if (step.has_inspect_entry()) {
+      load_entry(step.object(), step.inspect_entry().name());
+    } else if (step.has_set_entry()) {
+      load_entry(step.object(), step.set_entry().name());
+    } else if (!step.has_create_directory()) {
+      load_object(step.object());
+    }
+  }
+
+  const PartitionState& state_;
+  bool is_complete_ = true;
+};
+
+}  // namespace
+
+bool preload_rows(const PartitionState& state, const proto::Request& request) {
+  RowPreloader preloader(state);
+  preloader.load_request(request);
+  return preloader.is_complete();
+}
+
+bool preload_rows(const PartitionState& state, const proto::PartitionCommand& command) {
+  RowPreloader preloader(state);
+  preloader.load_command(command);
+  return preloader.is_complete();
+}
+
+}  // namespace tetherfs::metadata
