@@ -1,0 +1,5 @@
+add_executable(tetherfs_replay_benchmark main.cpp)
+target_link_libraries(tetherfs_replay_benchmark PRIVATE tetherfs_server)
+if(NOT TETHERFS_SANITIZERS)
+  target_link_libraries(tetherfs_replay_benchmark PRIVATE PkgConfig::jemalloc)
+endif()
