@@ -5,22 +5,25 @@
 #include <system_error>
 #include <utility>
 
-#include "mount/direct_mmap.h"
+#include "base/limits.h"
+#include "mount/init_flags.h"
 
 namespace tetherfs::mount {
 namespace {
 
-// After this many upcalls, the loop sends their requests and polls the network.
+// After this many upcalls or bytes, the loop sends their requests and polls the network.
 constexpr int kMaxUpcallsPerWakeUp = 64;
+constexpr std::size_t kMaxBytesPerWakeUp = kMebibyte;
+// One caller sends at most two at once: a RELEASE or FORGET, and its next call's first.
+constexpr int kMinBacklogUpcalls = 2;
 
 }  // namespace
 
-DeviceReader::DeviceReader(runtime::AsioEventLoop& loop, fuse_session& session,
-                           PageCache& page_cache, runtime::Callback on_unmount)
-    : session_(session),
-      page_cache_(page_cache),
+DeviceReader::DeviceReader(runtime::AsioEventLoop& loop, MountState& state,
+                           runtime::Callback on_unmount)
+    : state_(state),
       on_unmount_(std::move(on_unmount)),
-      device_(loop.get_io_context(), fuse_session_fd(&session)) {
+      device_(loop.get_io_context(), fuse_session_fd(&state.session)) {
   device_.non_blocking(true);
   wait_for_upcalls();
 }
@@ -36,15 +39,19 @@ void DeviceReader::wait_for_upcalls() {
 }
 
 void DeviceReader::read_upcalls() {
-  for (int count = 0; count < kMaxUpcallsPerWakeUp; ++count) {
-    const int result = fuse_session_receive_buf(&session_, &buffer_);
+  std::size_t byte_count = 0;
+  for (int count = 0; count < kMaxUpcallsPerWakeUp && byte_count < kMaxBytesPerWakeUp; ++count) {
+    const int result = fuse_session_receive_buf(&state_.session, &buffer_);
     if (result == -EAGAIN || result == -EINTR) break;
     if (result < 0) throw std::system_error(-result, std::generic_category(), "reading /dev/fuse");
     if (result == 0) return on_unmount_();
-    if (!std::exchange(has_read_init_, true) && negotiate_direct_mmap(session_, buffer_)) {
-      page_cache_.enable_direct_mmap();
+    if (!std::exchange(has_read_init_, true) && negotiate_init_flags(state_.session, buffer_)) {
+      state_.page_cache.enable_direct_mmap();
     }
-    fuse_session_process_buf(&session_, &buffer_);
+    byte_count += result;
+    state_.poller.record_upcall();
+    if (count >= kMinBacklogUpcalls) state_.replies.record_backlog();
+    fuse_session_process_buf(&state_.session, &buffer_);
   }
   wait_for_upcalls();
 }

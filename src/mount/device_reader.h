@@ -3,7 +3,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "mount/fuse.h"
-#include "mount/page_cache.h"
+#include "mount/upcall.h"
 #include "runtime/asio_event_loop.h"
 
 namespace tetherfs::mount {
@@ -13,8 +13,7 @@ namespace tetherfs::mount {
 class DeviceReader {
  public:
   // Destroy the reader after `loop` has finished.
-  DeviceReader(runtime::AsioEventLoop& loop, fuse_session& session, PageCache& page_cache,
-               runtime::Callback on_unmount);
+  DeviceReader(runtime::AsioEventLoop& loop, MountState& state, runtime::Callback on_unmount);
   DeviceReader(const DeviceReader&) = delete;
   DeviceReader& operator=(const DeviceReader&) = delete;
   ~DeviceReader();
@@ -23,8 +22,7 @@ class DeviceReader {
   void wait_for_upcalls();
   void read_upcalls();
 
-  fuse_session& session_;
-  PageCache& page_cache_;
+  MountState& state_;
   runtime::Callback on_unmount_;
   asio::posix::stream_descriptor device_;
   bool has_read_init_ = false;

@@ -34,8 +34,7 @@ fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   fuse_lowlevel_ops operations{};
   // The writeback cache stays off, because the kernel would trust its own copy of each file's size.
   operations.init = [](void* /*user_data*/, fuse_conn_info* connection) {
-    connection->want |=
-        FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS;
+    connection->want |= FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_ATOMIC_O_TRUNC;
     // It would add a GETATTR to every read(2). Opens and locks revalidate the pages instead.
     connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
     connection->max_background = kMaxBackgroundUpcalls;
@@ -123,7 +122,7 @@ void Mount::serve(const client::ClientConfig& config) {
   const auto start_shutdown = [&] {
     if (shutdown.get_task_count() == 0) shutdown.spawn(shut_down(state, loop));
   };
-  const DeviceReader reader(loop, *session_, state.page_cache, start_shutdown);
+  const DeviceReader reader(loop, state, start_shutdown);
   asio::signal_set signals(loop.get_io_context(), SIGINT, SIGTERM, SIGHUP);
   signals.async_wait([&](std::error_code /*error*/, int /*signal*/) { start_shutdown(); });
   loop.run();

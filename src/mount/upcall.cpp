@@ -14,52 +14,6 @@
 namespace tetherfs::mount {
 namespace {
 
-// Sending fails only if the file system is no longer mounted.
-struct ReplySender {
-  fuse_req_t request;
-
-  void operator()(EmptyReply /*reply*/) const { fuse_reply_err(request, 0); }
-  void operator()(InterruptedReply /*reply*/) const { fuse_reply_err(request, EINTR); }
-  void operator()(Error error) const { fuse_reply_err(request, to_errno(error)); }
-  void operator()(const fuse_entry_param& entry) const { fuse_reply_entry(request, &entry); }
-  void operator()(const Attributes& attributes) const {
-    const struct stat values = to_stat(attributes);
-    fuse_reply_attr(request, &values, /*attr_timeout=*/0);
-  }
-  void operator()(const fuse_file_info& file) const { fuse_reply_open(request, &file); }
-  void operator()(const CreateReply& reply) const {
-    fuse_reply_create(request, &reply.entry, &reply.file);
-  }
-  void operator()(const DataReply& reply) const {
-    fuse_reply_buf(request, reply.data.data(), reply.data.size());
-  }
-  void operator()(SeekReply reply) const {
-    if (reply.offset) {
-      fuse_reply_lseek(request, static_cast<off_t>(*reply.offset));
-    } else {
-      fuse_reply_err(request, ENXIO);
-    }
-  }
-  void operator()(const SymlinkReply& reply) const {
-    fuse_reply_readlink(request, reply.target.c_str());
-  }
-  void operator()(const TruncateReply& reply) const { (*this)(reply.file); }
-  void operator()(WriteReply reply) const { fuse_reply_write(request, reply.byte_count); }
-  void operator()(const XattrReply& reply) const {
-    if (reply.max_bytes == 0) {
-      fuse_reply_xattr(request, reply.data.size());
-    } else if (reply.data.size() > reply.max_bytes) {
-      fuse_reply_err(request, ERANGE);
-    } else {
-      fuse_reply_buf(request, reply.data.data(), reply.data.size());
-    }
-  }
-  void operator()(const struct flock& lock) const { fuse_reply_lock(request, &lock); }
-  void operator()(const struct statvfs& statistics) const {
-    fuse_reply_statfs(request, &statistics);
-  }
-};
-
 // For an entry, the result has only the fields that PageCache uses.
 std::optional<Attributes> find_file_attributes(const Reply& reply) {
   if (const auto* attributes = std::get_if<Attributes>(&reply)) return *attributes;
@@ -117,14 +71,11 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
   fuse_req_t request = upcall.get_request();
   absl::Cleanup answer_at_shutdown = [request] { fuse_reply_err(request, ENOTCONN); };
   if (upcall.get_state().is_stopping) co_return;
-  const std::optional<Reply> reply =
-      co_await run_until_cancelled(upcall, std::move(handler), cancel_on);
+  std::optional<Reply> reply = co_await run_until_cancelled(upcall, std::move(handler), cancel_on);
   std::move(answer_at_shutdown).Cancel();
-  if (reply) {
-    std::visit(ReplySender{request}, *reply);
-  } else {
-    fuse_reply_err(request, EINTR);
-  }
+  MountState& state = upcall.get_state();
+  state.replies.send(request, std::move(reply).value_or(InterruptedReply{}));
+  state.poller.record_reply();
 }
 
 }  // namespace

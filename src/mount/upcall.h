@@ -1,21 +1,21 @@
 #pragma once
 
 #include <fcntl.h>
-#include <sys/statvfs.h>
 
 #include <cstddef>
 #include <optional>
 #include <string>
 #include <utility>
-#include <variant>
 
 #include "client/extended_client.h"
+#include "mount/busy_poller.h"
 #include "mount/descriptor_table.h"
 #include "mount/fuse.h"
 #include "mount/kernel_locks.h"
 #include "mount/node_table.h"
 #include "mount/operand_tracker.h"
 #include "mount/permission_refresher.h"
+#include "mount/reply_writer.h"
 #include "mount/signal_watcher.h"
 #include "mount/syscall_thread.h"
 #include "mount/thread_map.h"
@@ -46,47 +46,11 @@ struct MountState {
   ThreadTracker threads{};
   OperandTracker operands{};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
+  ReplyWriter replies{};
+  BusyPoller poller{loop};
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
 };
-
-struct EmptyReply {};
-struct InterruptedReply {};
-struct CreateReply {
-  fuse_entry_param entry;
-  fuse_file_info file;
-};
-struct DataReply {
-  std::string data;
-};
-struct SeekReply {
-  std::optional<std::uint64_t> offset;  // Empty means ENXIO.
-};
-struct SymlinkReply {
-  std::string target;
-};
-// The kernel suspends the write-back of the file's pages until it has this reply.
-struct TruncateReply {
-  Attributes file;
-};
-struct WriteReply {
-  std::size_t byte_count = 0;
-};
-// The value of an extended attribute, or a list of names.
-struct XattrReply {
-  std::string data;
-  std::size_t max_bytes = 0;  // 0 asks for the size alone.
-};
-
-// The answer to an upcall.
-using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
-                           CreateReply, DataReply, SeekReply, SymlinkReply, TruncateReply,
-                           WriteReply, XattrReply, struct flock, struct statvfs, InterruptedReply>;
-
-[[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
-  if (!status) return status.error();
-  return EmptyReply{};
-}
 
 // One request from the kernel. Valid until it is answered.
 class Upcall {

@@ -1,4 +1,4 @@
-#include "mount/direct_mmap.h"
+#include "mount/init_flags.h"
 
 #include <linux/fuse.h>
 #include <sys/uio.h>
@@ -22,7 +22,7 @@ struct InitUpcall {
   fuse_init_in arguments;
 };
 
-// Not 0 from negotiate_direct_mmap until libfuse sends its reply to INIT, on the same thread.
+// Not 0 from negotiate_init_flags until libfuse sends its reply to INIT, on the same thread.
 thread_local std::uint64_t added_init_flags = 0;
 
 ssize_t read_upcall(int device, void* buffer, std::size_t size, void* /*user_data*/) {
@@ -42,7 +42,7 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*
 
 }  // namespace
 
-bool negotiate_direct_mmap(fuse_session& session, const fuse_buf& upcall) {
+bool negotiate_init_flags(fuse_session& session, const fuse_buf& upcall) {
   InitUpcall init{};
   std::memcpy(&init, upcall.mem, std::min(sizeof init, upcall.size));
   if (init.header.opcode != FUSE_INIT) return false;

@@ -7,7 +7,8 @@ namespace tetherfs::mount {
 // Call before `session` processes `upcall`, which is its first. If that is an INIT which offers
 // FUSE_DIRECT_IO_ALLOW_MMAP, makes the reply request it and returns true. The flag permits
 // MAP_SHARED on a descriptor with direct I/O. Linux has it from 6.6 on, but libfuse 3.14 does not.
-// The reply also requests FUSE_HANDLE_KILLPRIV, which libfuse 3.14 never sends.
-[[nodiscard]] bool negotiate_direct_mmap(fuse_session& session, const fuse_buf& upcall);
+// The reply also requests FUSE_HANDLE_KILLPRIV and FUSE_PARALLEL_DIROPS, which libfuse 3.14 never
+// sends.
+[[nodiscard]] bool negotiate_init_flags(fuse_session& session, const fuse_buf& upcall);
 
 }  // namespace tetherfs::mount

@@ -1,0 +1,62 @@
+#include "mount/reply.h"
+
+#include <cerrno>
+
+#include "mount/kernel_types.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// Sending fails only if the file system is no longer mounted.
+struct ReplySender {
+  fuse_req_t request;
+
+  void operator()(EmptyReply /*reply*/) const { fuse_reply_err(request, 0); }
+  void operator()(InterruptedReply /*reply*/) const { fuse_reply_err(request, EINTR); }
+  void operator()(Error error) const { fuse_reply_err(request, to_errno(error)); }
+  void operator()(const fuse_entry_param& entry) const { fuse_reply_entry(request, &entry); }
+  void operator()(const Attributes& attributes) const {
+    const struct stat values = to_stat(attributes);
+    fuse_reply_attr(request, &values, /*attr_timeout=*/0);
+  }
+  void operator()(const fuse_file_info& file) const { fuse_reply_open(request, &file); }
+  void operator()(const CreateReply& reply) const {
+    fuse_reply_create(request, &reply.entry, &reply.file);
+  }
+  void operator()(const DataReply& reply) const {
+    fuse_reply_buf(request, reply.data.data(), reply.data.size());
+  }
+  void operator()(SeekReply reply) const {
+    if (reply.offset) {
+      fuse_reply_lseek(request, static_cast<off_t>(*reply.offset));
+    } else {
+      fuse_reply_err(request, ENXIO);
+    }
+  }
+  void operator()(const SymlinkReply& reply) const {
+    fuse_reply_readlink(request, reply.target.c_str());
+  }
+  void operator()(const TruncateReply& reply) const { (*this)(reply.file); }
+  void operator()(WriteReply reply) const { fuse_reply_write(request, reply.byte_count); }
+  void operator()(const XattrReply& reply) const {
+    if (reply.max_bytes == 0) {
+      fuse_reply_xattr(request, reply.data.size());
+    } else if (reply.data.size() > reply.max_bytes) {
+      fuse_reply_err(request, ERANGE);
+    } else {
+      fuse_reply_buf(request, reply.data.data(), reply.data.size());
+    }
+  }
+  void operator()(const struct flock& lock) const { fuse_reply_lock(request, &lock); }
+  void operator()(const struct statvfs& statistics) const {
+    fuse_reply_statfs(request, &statistics);
+  }
+};
+
+}  // namespace
+
+void write_reply(fuse_req_t request, const Reply& reply) {
+  std::visit(ReplySender{request}, reply);
+}
+
+}  // namespace tetherfs::mount

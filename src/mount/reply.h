@@ -1,0 +1,58 @@
+#pragma once
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "mount/fuse.h"
+#include "tetherfs/result.h"
+#include "tetherfs/types.h"
+
+namespace tetherfs::mount {
+
+struct EmptyReply {};
+struct InterruptedReply {};
+struct CreateReply {
+  fuse_entry_param entry;
+  fuse_file_info file;
+};
+struct DataReply {
+  std::string data;
+};
+struct SeekReply {
+  std::optional<std::uint64_t> offset;  // Empty means ENXIO.
+};
+struct SymlinkReply {
+  std::string target;
+};
+// The kernel suspends the write-back of the file's pages until it has this reply.
+struct TruncateReply {
+  Attributes file;
+};
+struct WriteReply {
+  std::size_t byte_count = 0;
+};
+// The value of an extended attribute, or a list of names.
+struct XattrReply {
+  std::string data;
+  std::size_t max_bytes = 0;  // 0 asks for the size alone.
+};
+
+// The answer to an upcall.
+using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
+                           CreateReply, DataReply, SeekReply, SymlinkReply, TruncateReply,
+                           WriteReply, XattrReply, struct flock, struct statvfs, InterruptedReply>;
+
+[[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
+  if (!status) return status.error();
+  return EmptyReply{};
+}
+
+// Ends `request`. Thread-safe.
+void write_reply(fuse_req_t request, const Reply& reply);
+
+}  // namespace tetherfs::mount
