@@ -1,5 +1,7 @@
 #include "mount/device_reader.h"
 
+#include <fcntl.h>
+
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
@@ -23,20 +25,12 @@ DeviceReader::DeviceReader(runtime::AsioEventLoop& loop, MountState& state,
                            runtime::Callback on_unmount)
     : state_(state),
       on_unmount_(std::move(on_unmount)),
-      device_(loop.get_io_context(), fuse_session_fd(&state.session)) {
-  device_.non_blocking(true);
-  wait_for_upcalls();
+      device_(loop, fuse_session_fd(&state.session), {.is_readable = true},
+              [this](runtime::Readiness /*readiness*/) { read_upcalls(); }) {
+  fcntl(fuse_session_fd(&state.session), F_SETFL, O_NONBLOCK);
 }
 
-DeviceReader::~DeviceReader() {
-  device_.release();  // The session owns the descriptor.
-  std::free(buffer_.mem);
-}
-
-void DeviceReader::wait_for_upcalls() {
-  device_.async_wait(asio::posix::descriptor_base::wait_read,
-                     [this](std::error_code /*error*/) { read_upcalls(); });
-}
+DeviceReader::~DeviceReader() { std::free(buffer_.mem); }
 
 void DeviceReader::read_upcalls() {
   std::size_t byte_count = 0;
@@ -44,7 +38,10 @@ void DeviceReader::read_upcalls() {
     const int result = fuse_session_receive_buf(&state_.session, &buffer_);
     if (result == -EAGAIN || result == -EINTR) break;
     if (result < 0) throw std::system_error(-result, std::generic_category(), "reading /dev/fuse");
-    if (result == 0) return on_unmount_();
+    if (result == 0) {
+      device_.set_interest({});
+      return on_unmount_();
+    }
     if (!std::exchange(has_read_init_, true) && negotiate_init_flags(state_.session, buffer_)) {
       state_.page_cache.enable_direct_mmap();
     }
@@ -53,7 +50,6 @@ void DeviceReader::read_upcalls() {
     if (count >= kMinBacklogUpcalls) state_.replies.record_backlog();
     fuse_session_process_buf(&state_.session, &buffer_);
   }
-  wait_for_upcalls();
 }
 
 }  // namespace tetherfs::mount

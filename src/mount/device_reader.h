@@ -1,10 +1,8 @@
 #pragma once
 
-#include <asio/posix/stream_descriptor.hpp>
-
 #include "mount/fuse.h"
 #include "mount/upcall.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/descriptor_watcher.h"
 
 namespace tetherfs::mount {
 
@@ -19,12 +17,11 @@ class DeviceReader {
   ~DeviceReader();
 
  private:
-  void wait_for_upcalls();
   void read_upcalls();
 
   MountState& state_;
   runtime::Callback on_unmount_;
-  asio::posix::stream_descriptor device_;
+  runtime::DescriptorWatcher device_;
   bool has_read_init_ = false;
   fuse_buf buffer_{};  // libfuse allocates its memory with malloc.
 };

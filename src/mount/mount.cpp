@@ -8,7 +8,6 @@
 #include <string>
 #include <system_error>
 
-#include <asio/signal_set.hpp>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
@@ -18,6 +17,7 @@
 #include "mount/upcall.h"
 #include "runtime/asio_event_loop.h"
 #include "runtime/tcp_network.h"
+#include "runtime/termination_watcher.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -123,8 +123,7 @@ void Mount::serve(const client::ClientConfig& config) {
     if (shutdown.get_task_count() == 0) shutdown.spawn(shut_down(state, loop));
   };
   const DeviceReader reader(loop, state, start_shutdown);
-  asio::signal_set signals(loop.get_io_context(), SIGINT, SIGTERM, SIGHUP);
-  signals.async_wait([&](std::error_code /*error*/, int /*signal*/) { start_shutdown(); });
+  const runtime::TerminationWatcher termination(loop, start_shutdown);
   loop.run();
   state_ = nullptr;
 }

@@ -1,15 +1,16 @@
 #include "runtime/admission_queue.h"
 
+#include <cerrno>
 #include <iterator>
+#include <optional>
 #include <utility>
 
 #include <asio/post.hpp>
-#include <asio/read.hpp>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/tcp_format.h"
-#include "runtime/tcp_stream.h"
+#include "runtime/tcp_socket.h"
 #include "runtime/timer.h"
 #include "runtime/tls_session.h"
 
@@ -22,13 +23,15 @@ constexpr std::size_t kShardsPerThread = 2;
 }  // namespace
 
 struct AdmissionQueue::Candidate {
-  Candidate(AsioEventLoop& loop, Id new_id)
-      : id(new_id), socket(loop.get_io_context().get_executor()), timeout(loop) {}
+  Candidate(AsioEventLoop& loop, Id new_id, FileDescriptor descriptor)
+      : id(new_id), socket(std::move(descriptor)), timeout(loop) {}
 
   Id id;
-  TcpSocket socket;  // Closed once the candidate has been discarded.
+  FileDescriptor socket;  // Closed once the candidate has been discarded.
+  std::optional<DescriptorWatcher> watcher;
   Timer timeout;
   Preamble preamble;
+  std::size_t preamble_bytes = 0;       // Received so far.
   std::unique_ptr<TlsSession> session;  // During a step, only its thread uses this.
 };
 
@@ -42,14 +45,17 @@ AdmissionQueue::AdmissionQueue(AsioEventLoop& loop, std::vector<TcpNetwork*> sha
 
 void AdmissionQueue::add_connection(FileDescriptor descriptor) {
   const Id id = ++last_id_;
-  const auto candidate = std::make_shared<Candidate>(loop_, id);
-  std::error_code error = assign_descriptor(candidate->socket, std::move(descriptor));
-  if (error || candidate->socket.non_blocking(true, error)) return;
-
+  const auto candidate = std::make_shared<Candidate>(loop_, id, std::move(descriptor));
+  const auto on_readable = [this, &ready = *candidate](Readiness /*readiness*/) {
+    if (!(ready.session ? read_handshake_input(ready) : read_preamble(ready)))
+      return discard(ready.id);
+    start_handshake_steps();
+  };
+  candidate->watcher.emplace(loop_, candidate->socket.get(), Readiness{.is_readable = true},
+                             on_readable);
   candidates_.emplace(id, candidate);
   unstarted_ids_.insert(id);
   candidate->timeout.start_after(options_.authentication_timeout, [this, id] { discard(id); });
-  read_preamble(candidate);
   if (unstarted_ids_.size() > options_.max_pending_connections) discard(*unstarted_ids_.begin());
 }
 
@@ -58,35 +64,34 @@ void AdmissionQueue::close() {
   threads_.join();
 }
 
-void AdmissionQueue::read_preamble(const CandidatePointer& candidate) {
-  auto on_read = [this, self = shared_from_this(), candidate](std::error_code error, std::size_t) {
-    const Preamble& preamble = candidate->preamble;
-    if (error || !candidate->socket.is_open() || preamble.magic != kPreambleMagic) {
-      return discard(candidate->id);
-    }
-    if (preamble.transport_version.get() != kTransportVersion) {
-      log_refusal(*candidate, fmt::format("it has transport version {}, this server has version {}",
-                                          preamble.transport_version.get(), kTransportVersion));
-      return discard(candidate->id);
-    }
-    candidate->session = std::make_unique<TlsSession>(shards_.front()->get_tls_context(),
-                                                      TlsSession::Side::kAcceptor);
-    read_handshake_input(candidate);
-  };
-  asio::async_read(candidate->socket, asio::buffer(&candidate->preamble, sizeof(Preamble)),
-                   std::move(on_read));
+bool AdmissionQueue::read_preamble(Candidate& candidate) {
+  Preamble& preamble = candidate.preamble;
+  const auto space =
+      std::as_writable_bytes(std::span(&preamble, 1)).subspan(candidate.preamble_bytes);
+  const ssize_t byte_count = recv(candidate.socket.get(), space.data(), space.size(), 0);
+  if (byte_count <= 0) return byte_count < 0 && errno == EAGAIN;
+  candidate.preamble_bytes += byte_count;
+  if (candidate.preamble_bytes < sizeof preamble) return true;
+
+  if (preamble.magic != kPreambleMagic) return false;
+  if (preamble.transport_version.get() != kTransportVersion) {
+    log_refusal(candidate, fmt::format("it has transport version {}, this server has version {}",
+                                       preamble.transport_version.get(), kTransportVersion));
+    return false;
+  }
+  candidate.session =
+      std::make_unique<TlsSession>(shards_.front()->get_tls_context(), TlsSession::Side::kAcceptor);
+  return read_handshake_input(candidate);
 }
 
-void AdmissionQueue::read_handshake_input(const CandidatePointer& candidate) {
-  const std::span<char> space = candidate->session->prepare_input(kReadBytes);
-  candidate->socket.async_read_some(
-      asio::buffer(space.data(), space.size()),
-      [this, self = shared_from_this(), candidate](std::error_code error, std::size_t size) {
-        if (error || !candidate->socket.is_open()) return discard(candidate->id);
-        candidate->session->commit_input(size);
-        runnable_.emplace(started_ids_.contains(candidate->id), candidate->id);
-        start_handshake_steps();
-      });
+bool AdmissionQueue::read_handshake_input(Candidate& candidate) {
+  const std::span<char> space = candidate.session->prepare_input(kReadBytes);
+  const ssize_t byte_count = recv(candidate.socket.get(), space.data(), space.size(), 0);
+  if (byte_count <= 0) return byte_count < 0 && errno == EAGAIN;
+  candidate.session->commit_input(byte_count);
+  candidate.watcher->set_interest({});
+  runnable_.emplace(started_ids_.contains(candidate.id), candidate.id);
+  return true;
 }
 
 void AdmissionQueue::start_handshake_steps() {
@@ -115,15 +120,17 @@ void AdmissionQueue::finish_handshake_step(const CandidatePointer& candidate) {
   if (!session.get_refusal().empty()) log_refusal(*candidate, session.get_refusal());
 
   // The send buffer of a new socket holds all the output of a handshake.
-  std::error_code error;
-  session.consume_output(candidate->socket.write_some(asio::buffer(session.get_output()), error));
+  const std::string_view output = session.get_output();
+  session.consume_output(std::max<ssize_t>(
+      0, send(candidate->socket.get(), output.data(), output.size(), MSG_NOSIGNAL)));
   if (session.get_output().empty()) {
     if (session.get_state() == TlsSession::State::kHandshaking) {
-      return read_handshake_input(candidate);
+      return candidate->watcher->set_interest({.is_readable = true});
     }
     if (session.get_state() == TlsSession::State::kEstablished) {
+      candidate->watcher.reset();
       shards_[candidate->preamble.shard.get() % shards_.size()]->adopt_socket(
-          FileDescriptor(candidate->socket.release()), std::move(candidate->session));
+          std::move(candidate->socket), std::move(candidate->session));
     }
   }
   discard(candidate->id);
@@ -131,9 +138,7 @@ void AdmissionQueue::finish_handshake_step(const CandidatePointer& candidate) {
 
 void AdmissionQueue::log_refusal(Candidate& candidate, const std::string& cause) {
   if (!refusal_log_.try_acquire(loop_.get_monotonic_time())) return;
-  std::error_code error;
-  spdlog::warn("refused a connection from {}: {}",
-               candidate.socket.remote_endpoint(error).address().to_string(), cause);
+  spdlog::warn("refused a connection from {}: {}", get_peer_address(candidate.socket).host, cause);
 }
 
 void AdmissionQueue::discard(Id id) {
@@ -144,7 +149,8 @@ void AdmissionQueue::discard(Id id) {
   started_ids_.erase(id);
   Candidate& candidate = *node.mapped();
   candidate.timeout.cancel();
-  candidate.socket = TcpSocket(candidate.socket.get_executor());
+  candidate.watcher.reset();
+  candidate.socket = {};
 }
 
 }  // namespace tetherfs::runtime

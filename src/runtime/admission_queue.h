@@ -34,8 +34,10 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   using CandidatePointer = std::shared_ptr<Candidate>;
   using Id = std::uint64_t;  // Rises with the time of arrival.
 
-  void read_preamble(const CandidatePointer& candidate);
-  void read_handshake_input(const CandidatePointer& candidate);
+  // Each returns false if the connection must close.
+  [[nodiscard]] bool read_preamble(Candidate& candidate);
+  [[nodiscard]] bool read_handshake_input(Candidate& candidate);
+
   void start_handshake_steps();
   void finish_handshake_step(const CandidatePointer& candidate);
   void log_refusal(Candidate& candidate, const std::string& cause);

@@ -1,24 +1,24 @@
 #include "runtime/asio_event_loop.h"
 
-#include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
-#include <cstdlib>
-#include <exception>
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
 #include <utility>
 
-#include <asio/executor_work_guard.hpp>
-#include <asio/io_context.hpp>
-#include <asio/post.hpp>
-#include <asio/steady_timer.hpp>
 #include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "runtime/descriptor_watcher.h"
+#include "runtime/thread_main.h"
 
 namespace tetherfs::runtime {
 namespace {
 
-constexpr std::size_t kMaxThreadNameBytes = 15;
-
 // Callbacks that keep deferring further callbacks yield to I/O after this many batches.
-constexpr int kMaxBatchesPerDrain = 256;
+constexpr int kMaxBatchesPerIteration = 256;
 
 std::mt19937_64 create_seeded_generator() {
   std::random_device device;
@@ -26,19 +26,23 @@ std::mt19937_64 create_seeded_generator() {
   return std::mt19937_64(seed);
 }
 
+int check_creation(int result) {
+  if (result >= 0) return result;
+  throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
+}
+
 }  // namespace
 
-struct AsioEventLoop::Reactor {
-  // Only post and stop come from other threads, so the descriptors need no locks.
-  asio::io_context io_context{ASIO_CONCURRENCY_HINT_UNSAFE_IO};
-  asio::executor_work_guard<asio::io_context::executor_type> work{io_context.get_executor()};
-  // Expires no later than the earliest timer. Cancelling a timer leaves it armed, so a timer that
-  // does not fire rarely costs a system call.
-  asio::steady_timer alarm{io_context};
-};
-
 AsioEventLoop::AsioEventLoop()
-    : reactor_(std::make_unique<Reactor>()), random_(create_seeded_generator()) {
+    : epoll_(check_creation(epoll_create1(EPOLL_CLOEXEC))),
+      wake_up_event_(check_creation(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
+      alarm_(check_creation(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC))),
+      random_(create_seeded_generator()) {
+  // They are edge-triggered, so neither has to be read.
+  for (const int descriptor : {wake_up_event_.get(), alarm_.get()}) {
+    epoll_event event{.events = EPOLLIN | EPOLLET};
+    check_creation(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event));
+  }
   // Constructs spdlog's static registry now, so that it also outlives a loop with static lifetime.
   spdlog::default_logger_raw();
 }
@@ -47,45 +51,95 @@ AsioEventLoop::~AsioEventLoop() {
   stop();
   join();
   // Pending callbacks may own sockets and timers, so they are destroyed while the loop is whole.
-  std::exchange(deferred_, {});
-  std::exchange(deferred_until_idle_, {});
-  timers_.clear();
-  reactor_.reset();
+  do {
+    timers_.clear();
+    std::exchange(posted_, {});
+    std::exchange(deferred_, {});
+    std::exchange(deferred_until_idle_, {});
+  } while (!posted_.empty() || !deferred_.empty() || !deferred_until_idle_.empty());
 }
 
 void AsioEventLoop::run() {
-  try {
-    reactor_->io_context.run();
-  } catch (const std::exception& exception) {
-    spdlog::critical("stopping the process: {}", exception.what());
-    spdlog::default_logger()->flush();
-    // Other threads are running, so static destructors must not.
-    std::_Exit(EXIT_FAILURE);
-  }
+  run_or_exit([this] {
+    while (!is_stopped_) run_iteration();
+  });
 }
 
 void AsioEventLoop::start(std::string thread_name) {
   thread_ = std::thread([this, name = std::move(thread_name)] {
-    pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameBytes).c_str());
+    set_thread_name(name);
     run();
   });
 }
 
 void AsioEventLoop::stop() {
   is_stopped_ = true;
-  reactor_->io_context.stop();
+  wake_up();
 }
 
 void AsioEventLoop::join() {
   if (thread_.joinable()) thread_.join();
 }
 
-asio::io_context& AsioEventLoop::get_io_context() { return reactor_->io_context; }
+void AsioEventLoop::run_iteration(MonotonicTime deadline) {
+  poll_descriptors(prepare_to_sleep(deadline));
+  // A timer that starts from now on fires after the next poll, even if it has no delay.
+  const MonotonicTime now = get_monotonic_time();
+  {
+    const std::scoped_lock lock(post_mutex_);
+    is_sleeping_ = false;
+    received_.swap(posted_);
+  }
+  if (!pending_events_.empty() || !received_.empty()) last_input_time_ = now;
+  while (!pending_events_.empty() && !is_stopped_) {
+    const epoll_event event = pending_events_.front();
+    pending_events_ = pending_events_.subspan(1);
+    if (auto* watcher = static_cast<DescriptorWatcher*>(event.data.ptr))
+      watcher->report_events(event.events);
+  }
+  run_batch(received_);
+  while (timers_.get_next_expiry() <= now && !is_stopped_) timers_.take_next()();
+  run_deferred_callbacks();
+}
+
+bool AsioEventLoop::prepare_to_sleep(MonotonicTime deadline) {
+  if (!deferred_.empty() || !deferred_until_idle_.empty()) return false;
+  const MonotonicTime now = get_monotonic_time();
+  const MonotonicTime expiry = std::min(deadline, timers_.get_next_expiry());
+  if (expiry <= now || now < last_input_time_ + busy_poll_window_) return false;
+  if (alarm_expiry_ <= now) alarm_expiry_ = kNoDeadline;
+  if (expiry < alarm_expiry_) arm_alarm(expiry);
+  const std::scoped_lock lock(post_mutex_);
+  is_sleeping_ = posted_.empty();
+  return is_sleeping_;
+}
+
+void AsioEventLoop::poll_descriptors(bool may_sleep) {
+  const int event_count =
+      epoll_wait(epoll_.get(), events_.data(), kMaxEventsPerPoll, may_sleep ? -1 : 0);
+  check(event_count >= 0 || errno == EINTR, "epoll_wait succeeds");
+  pending_events_ = std::span(events_).first(std::max(event_count, 0));
+}
+
+void AsioEventLoop::arm_alarm(MonotonicTime expiry) {
+  alarm_expiry_ = expiry;
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(expiry);
+  const itimerspec setting{.it_value = {.tv_sec = seconds.time_since_epoch().count(),
+                                        .tv_nsec = (expiry - seconds).count()}};
+  check(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0,
+        "timerfd_settime succeeds");
+}
 
 void AsioEventLoop::post(Callback callback) {
-  // Asio interrupts epoll_wait only if the thread is blocked in it.
-  asio::post(reactor_->io_context, std::move(callback));
+  {
+    const std::scoped_lock lock(post_mutex_);
+    posted_.push_back(std::move(callback));
+    if (!std::exchange(is_sleeping_, false)) return;
+  }
+  wake_up();
 }
+
+void AsioEventLoop::wake_up() const { eventfd_write(wake_up_event_.get(), 1); }
 
 MonotonicTime AsioEventLoop::get_monotonic_time() const { return BootClock::now(); }
 
@@ -93,29 +147,17 @@ Timestamp AsioEventLoop::get_wall_time() const { return std::chrono::system_cloc
 
 std::uint64_t AsioEventLoop::generate_random() { return random_(); }
 
-void AsioEventLoop::defer(Callback callback) {
-  deferred_.push_back(std::move(callback));
-  schedule_drain();
-}
+void AsioEventLoop::defer(Callback callback) { deferred_.push_back(std::move(callback)); }
 
 void AsioEventLoop::defer_until_idle(Callback callback) {
   deferred_until_idle_.push_back(std::move(callback));
-  schedule_drain();
 }
 
-// Asio queues the drain behind the completions of the latest poll.
-void AsioEventLoop::schedule_drain() {
-  if (std::exchange(is_drain_scheduled_, true) || is_stopped_) return;
-  asio::post(reactor_->io_context, [this] { drain(); });
-}
-
-void AsioEventLoop::drain() {
+void AsioEventLoop::run_deferred_callbacks() {
   const auto has_work = [this] { return !deferred_.empty() || !deferred_until_idle_.empty(); };
-  for (int batch_count = 0; batch_count < kMaxBatchesPerDrain && has_work(); ++batch_count) {
+  for (int batch_count = 0; batch_count < kMaxBatchesPerIteration && has_work(); ++batch_count) {
     run_batch(deferred_.empty() ? deferred_until_idle_ : deferred_);
   }
-  is_drain_scheduled_ = false;
-  if (has_work()) schedule_drain();
 }
 
 void AsioEventLoop::run_batch(std::vector<Callback>& queue) {
@@ -127,28 +169,9 @@ void AsioEventLoop::run_batch(std::vector<Callback>& queue) {
 }
 
 TimerId AsioEventLoop::add_timer(MonotonicTime expiry, Callback callback) {
-  arm_alarm(expiry);
   return timers_.add(expiry, std::move(callback));
 }
 
 void AsioEventLoop::cancel_timer(TimerId id) { timers_.cancel(id); }
-
-void AsioEventLoop::arm_alarm(MonotonicTime expiry) {
-  if (expiry >= alarm_expiry_ || is_stopped_) return;
-  alarm_expiry_ = expiry;
-  const MonotonicTime now = get_monotonic_time();
-  reactor_->alarm.expires_after(std::max(expiry, now) - now);
-  reactor_->alarm.async_wait([this](std::error_code error) {
-    if (!error) run_expired_timers();
-  });
-}
-
-void AsioEventLoop::run_expired_timers() {
-  const MonotonicTime now = get_monotonic_time();
-  alarm_expiry_ = MonotonicTime::min();  // Timers that the callbacks add do not arm the alarm.
-  while (timers_.get_next_expiry() <= now && !is_stopped_) timers_.take_next()();
-  alarm_expiry_ = kNoDeadline;
-  arm_alarm(timers_.get_next_expiry());
-}
 
 }  // namespace tetherfs::runtime

@@ -1,23 +1,27 @@
 #pragma once
 
+#include <sys/epoll.h>
+
+#include <array>
 #include <atomic>
-#include <memory>
+#include <mutex>
 #include <random>
+#include <span>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "runtime/event_loop.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/timer_queue.h"
-
-namespace asio {
-class io_context;  // NOLINT(readability-identifier-naming)
-}  // namespace asio
 
 namespace tetherfs::runtime {
 
 // The real event loop. Before it runs and after it has finished, the owner's thread may call every
 // method, so objects can be built on it and destroyed without posting.
+//
+// An iteration makes one epoll_wait, and then runs the callbacks of ready descriptors, posted
+// callbacks, expired timers and deferred callbacks, in that order.
 //
 // An exception that escapes a callback is logged, and the process exits with status 1.
 class AsioEventLoop final : public EventLoop {
@@ -37,8 +41,13 @@ class AsioEventLoop final : public EventLoop {
   // Waits for the thread of start, if there is one. Must not be called on that thread.
   void join();
 
-  // For I/O objects that complete on this loop.
-  [[nodiscard]] asio::io_context& get_io_context();
+  // Runs one iteration, which waits for work until `deadline` at most. For a loop that is not
+  // running.
+  void run_iteration(MonotonicTime deadline = kNoDeadline);
+
+  // The loop polls without sleeping for `window` after its latest input. That saves the wake-up if
+  // more input follows at once, and otherwise costs `window` of CPU time.
+  void set_busy_poll_window(Duration window) { busy_poll_window_ = window; }
 
   void post(Callback callback) override;
   [[nodiscard]] MonotonicTime get_monotonic_time() const override;
@@ -50,22 +59,39 @@ class AsioEventLoop final : public EventLoop {
   void cancel_timer(TimerId id) override;
 
  private:
-  struct Reactor;
+  friend class DescriptorWatcher;
 
-  void schedule_drain();
-  void drain();
+  static constexpr std::size_t kMaxEventsPerPoll = 256;
+
+  // Returns whether the loop has no work. post then wakes it.
+  [[nodiscard]] bool prepare_to_sleep(MonotonicTime deadline);
+  void poll_descriptors(bool may_sleep);
+  void wake_up() const;
+  void run_deferred_callbacks();
   void run_batch(std::vector<Callback>& queue);
   void arm_alarm(MonotonicTime expiry);
-  void run_expired_timers();
 
-  std::unique_ptr<Reactor> reactor_;
+  FileDescriptor epoll_;
+  FileDescriptor wake_up_event_;
+  // Expires no later than the earliest timer. Cancelling a timer leaves it armed, so a timer that
+  // does not fire rarely costs a system call.
+  FileDescriptor alarm_;
+  std::array<epoll_event, kMaxEventsPerPoll> events_{};
+  std::span<epoll_event> pending_events_;
+  Duration busy_poll_window_{};
+  MonotonicTime last_input_time_;
+
+  std::mutex post_mutex_;  // Guards the next two members.
+  std::vector<Callback> posted_;
+  bool is_sleeping_ = false;
+
+  std::vector<Callback> received_;  // Taken from `posted_`.
   std::mt19937_64 random_;
   TimerQueue timers_;
   MonotonicTime alarm_expiry_ = kNoDeadline;
   std::vector<Callback> deferred_;
   std::vector<Callback> deferred_until_idle_;
   std::vector<Callback> running_batch_;
-  bool is_drain_scheduled_ = false;
   std::atomic<bool> is_stopped_ = false;
   std::thread thread_;
 };

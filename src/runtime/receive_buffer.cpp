@@ -33,10 +33,6 @@ std::span<char> ReceiveBuffer::prepare_read() {
   return {data_.get() + end_, capacity_ - end_};
 }
 
-std::size_t ReceiveBuffer::get_read_ahead_bytes() const {
-  return std::min(capacity_, kMaxReadAheadBytes);
-}
-
 std::size_t ReceiveBuffer::choose_capacity() const {
   if (capacity_ == 0) return kInitialBytes;
   if (begin_ == end_) return std::min(capacity_, kMaxIdleBufferBytes);

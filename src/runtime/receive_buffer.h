@@ -22,9 +22,6 @@ class ReceiveBuffer {
   [[nodiscard]] std::span<char> prepare_read();
   void commit_read(std::size_t byte_count) { end_ += byte_count; }
 
-  // Returns how much input is worth fetching at once, which is little unless frames are large.
-  [[nodiscard]] std::size_t get_read_ahead_bytes() const;
-
   // Returns the next frame, if it is complete.
   [[nodiscard]] std::optional<std::string_view> take_frame();
   // Bytes remain after take_frame has returned nothing.

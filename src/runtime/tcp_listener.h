@@ -7,10 +7,13 @@
 #include <string>
 #include <vector>
 
-#include "runtime/asio_event_loop.h"
+#include "runtime/descriptor_watcher.h"
 #include "runtime/tcp_network.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::runtime {
+
+class AdmissionQueue;
 
 // The bounds on connections that have not authenticated. Above a count the oldest is closed, so
 // idle connections cannot keep a new one out.
@@ -36,12 +39,18 @@ class TcpListener {
   TcpListener& operator=(const TcpListener&) = delete;
   ~TcpListener();
 
-  [[nodiscard]] std::uint16_t get_port() const;
+  [[nodiscard]] std::uint16_t get_port() const { return port_; }
 
  private:
-  class Acceptor;
+  void accept_connections();
+  void retry_later(int error_number);
 
-  std::shared_ptr<Acceptor> acceptor_;
+  FileDescriptor socket_;
+  std::uint16_t port_;
+  DescriptorWatcher watcher_;
+  Timer retry_timer_;
+  std::shared_ptr<AdmissionQueue> admission_queue_;
+  bool is_failure_logged_ = false;
 };
 
 }  // namespace tetherfs::runtime

@@ -4,32 +4,32 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include <cstring>
+#include <algorithm>
+#include <cerrno>
 #include <tuple>
 #include <utility>
 
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
-#include "runtime/tcp_address.h"
 #include "runtime/tcp_format.h"
+#include "runtime/tcp_socket.h"
 
 namespace tetherfs::runtime {
 namespace {
 
-using asio::ip::tcp;
-
 // Keepalive probes release the connections of a host that lost power.
 constexpr int kKeepaliveIdleSeconds = 300;
-constexpr std::size_t kHandshakeReadBytes = 2 * kKibibyte;
+// The capacity of a read follows the size of earlier ones, so idle connections hold little memory.
+constexpr std::size_t kMinReadBytes = 2 * kKibibyte;
+constexpr std::size_t kMaxReadBytes = 128 * kKibibyte;
+constexpr std::size_t kReadGrowthFactor = 8;
+// A connection yields to the loop's other work after this many reads that filled their buffer.
+constexpr int kMaxReadsPerEvent = 4;
 // Ciphertext of this size is still in the CPU's cache when the kernel copies it.
 constexpr std::size_t kSliceBytes = 256 * kKibibyte;
 // A connection yields to the loop's other work after this many slices.
 constexpr int kMaxSlicesPerFlush = 4;
-
-void set_socket_option(int descriptor, int level, int option, int value) {
-  ::setsockopt(descriptor, level, option, &value, sizeof value);
-}
 
 template <typename T>
 std::string_view get_bytes(const T& value) {
@@ -38,61 +38,78 @@ std::string_view get_bytes(const T& value) {
 
 }  // namespace
 
-FileDescriptor create_tcp_socket(int address_family) {
-  FileDescriptor descriptor(
-      ::socket(address_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  // Outbound sockets need it too: one may hold the port of a local server that is restarting.
-  if (descriptor.is_open()) set_socket_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-  return descriptor;
-}
-
 TcpStream::TcpStream(AsioEventLoop& loop, std::unique_ptr<TlsSession> session)
-    : loop_(loop), socket_(loop.get_io_context().get_executor()), session_(std::move(session)) {}
+    : loop_(loop), session_(std::move(session)), read_capacity_(kMinReadBytes) {}
 
 std::error_code TcpStream::connect(std::vector<SocketAddress> candidates, ShardIndex shard) {
   const Preamble preamble{.shard = WireInteger(shard)};
   session_->append_output(get_bytes(preamble));
-  return connect_to_next(std::move(candidates));
+  untried_addresses_ = std::move(candidates);
+  return connect_to_next();
 }
 
-std::error_code TcpStream::connect_to_next(std::vector<SocketAddress> candidates) {
-  std::error_code socket_error;
-  while (state_ != State::kClosed && !candidates.empty()) {
-    const SocketAddress address = std::move(candidates.front());
-    candidates.erase(candidates.begin());
-    socket_ = TcpSocket(socket_.get_executor());
-    socket_error = assign_descriptor(socket_, create_tcp_socket(address.get_data()->sa_family));
-    if (socket_error) continue;
-
-    tcp::endpoint endpoint;
-    std::memcpy(endpoint.data(), address.get_data(), address.get_size());
-    pending_address_ = address;
-    socket_.async_connect(endpoint, [self = shared_from_this(),
-                                     rest = std::move(candidates)](std::error_code error) mutable {
-      self->pending_address_.reset();
-      if (!error) return self->begin_transfer();
-      std::ignore = self->connect_to_next(std::move(rest));
-    });
-    return {};
+std::error_code TcpStream::connect_to_next() {
+  std::error_code error;
+  while (state_ != State::kClosed && !untried_addresses_.empty()) {
+    const SocketAddress address = std::move(untried_addresses_.front());
+    untried_addresses_.erase(untried_addresses_.begin());
+    FileDescriptor socket = create_tcp_socket(address);
+    if (socket.is_open() && (::connect(socket.get(), address.get_data(), address.get_size()) == 0 ||
+                             errno == EINPROGRESS)) {
+      pending_address_ = address;
+      set_socket(std::move(socket));
+      watcher_->set_interest({.is_writable = true});
+      return {};
+    }
+    error = {errno, std::generic_category()};
   }
   fail("no address of the host accepts connections");
-  return socket_error;
+  return error;
 }
 
 void TcpStream::adopt(FileDescriptor descriptor) {
-  if (const std::error_code error = assign_descriptor(socket_, std::move(descriptor))) {
-    return fail(error.message());
-  }
+  set_socket(std::move(descriptor));
   begin_transfer();
 }
 
+void TcpStream::set_socket(FileDescriptor socket) {
+  watcher_.reset();
+  socket_ = std::move(socket);
+  if (!socket_.is_open()) return;
+  watcher_.emplace(loop_, socket_.get(), Readiness(), [this](Readiness readiness) {
+    shared_from_this()->handle_readiness(readiness);
+  });
+}
+
+void TcpStream::handle_readiness(Readiness readiness) {
+  if (state_ == State::kConnecting) {
+    pending_address_.reset();
+    const bool is_connected = !get_peer_address(socket_).host.empty();
+    if (is_connected) return begin_transfer();
+    std::ignore = connect_to_next();
+    return;
+  }
+  if (readiness.is_writable) flush();
+  bool has_input = readiness.is_readable;
+  for (int read_count = 0; has_input && needs_input_ && read_count < kMaxReadsPerEvent;
+       ++read_count) {
+    has_input = read_input();
+    receive();
+    // Most pauses end before more input arrives, so the interest is withdrawn only then.
+    if (!needs_input_) return;
+  }
+  update_interest();
+}
+
+void TcpStream::update_interest() {
+  if (watcher_)
+    watcher_->set_interest({.is_readable = needs_input_, .is_writable = is_output_blocked_});
+}
+
 void TcpStream::begin_transfer() {
-  if (state_ == State::kClosed) return;
-  std::error_code error;
-  if (socket_.non_blocking(true, error)) return fail(error.message());
-  set_socket_option(socket_.native_handle(), IPPROTO_TCP, TCP_NODELAY, 1);
-  set_socket_option(socket_.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  set_socket_option(socket_.native_handle(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_socket_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
   state_ =
       session_->get_state() == TlsSession::State::kEstablished ? State::kOpen : State::kHandshaking;
   receive();
@@ -111,15 +128,14 @@ void TcpStream::schedule_receive() {
   loop_.defer([self = shared_from_this()] { self->receive(); });
 }
 
-// Makes every callback that is due, then reads if more input is acceptable.
+// Makes every callback that is due, and determines whether more input is acceptable.
 void TcpStream::receive() {
   if (state_ == State::kClosed && handler_ != nullptr) {
     return std::exchange(handler_, nullptr)->on_close();
   }
-  if (is_read_pending_) return;
   if (state_ == State::kHandshaking) advance_handshake();
-  if (state_ == State::kHandshaking) return read_input(kHandshakeReadBytes);
-  if (handler_ != nullptr && deliver_frames()) read_input(input_.get_read_ahead_bytes());
+  needs_input_ = state_ == State::kHandshaking || (handler_ != nullptr && deliver_frames());
+  if (needs_input_) update_interest();
 }
 
 // An opener performs its handshakes on the loop, because its own calls bound their number.
@@ -152,16 +168,21 @@ bool TcpStream::deliver_frames() {
   return false;
 }
 
-void TcpStream::read_input(std::size_t capacity) {
-  is_read_pending_ = true;
-  const std::span<char> space = session_->prepare_input(capacity);
-  socket_.async_read_some(asio::buffer(space.data(), space.size()),
-                          [self = shared_from_this()](std::error_code error, std::size_t size) {
-                            self->is_read_pending_ = false;
-                            if (error) return self->fail(error.message());
-                            self->session_->commit_input(size);
-                            self->receive();
-                          });
+// Returns whether the read filled its buffer, so that the socket may have more.
+bool TcpStream::read_input() {
+  if (state_ == State::kClosed) return false;
+  const std::span<char> space = session_->prepare_input(read_capacity_);
+  const ssize_t result = recv(socket_.get(), space.data(), space.size(), 0);
+  if (result == 0) fail("the peer closed it");
+  if (result < 0 && errno != EAGAIN) fail(std::generic_category().message(errno));
+  if (result <= 0) return false;
+
+  const auto byte_count = static_cast<std::size_t>(result);
+  session_->commit_input(byte_count);
+  if (byte_count == space.size()) read_capacity_ *= kReadGrowthFactor;
+  if (byte_count < space.size() / (2 * kReadGrowthFactor)) read_capacity_ /= 2;
+  read_capacity_ = std::clamp(read_capacity_, kMinReadBytes, kMaxReadBytes);
+  return byte_count == space.size();
 }
 
 void TcpStream::send_in_place(std::size_t size, FrameWriter write_frame) {
@@ -189,18 +210,18 @@ void TcpStream::flush() {
   const auto has_frames = [this] { return state_ == State::kOpen && output_.get_size() > 0; };
   for (int slice_count = 0; slice_count < kMaxSlicesPerFlush; ++slice_count) {
     if (has_frames() && session_->get_output().size() < kMaxRecordBytes) encrypt_slice();
-    std::error_code error;
-    // Asio passes MSG_NOSIGNAL, and makes no system call for an empty buffer.
-    session_->consume_output(socket_.write_some(asio::buffer(session_->get_output()), error));
-    if (error && error != asio::error::would_block) return fail(error.message());
+    if (const std::string_view output = session_->get_output(); !output.empty()) {
+      const ssize_t byte_count = send(socket_.get(), output.data(), output.size(), MSG_NOSIGNAL);
+      if (byte_count < 0 && errno != EAGAIN) return fail(std::generic_category().message(errno));
+      if (byte_count > 0) session_->consume_output(byte_count);
+    }
     if (session_->get_state() == TlsSession::State::kFailed) return fail("the TLS session failed");
     if (!session_->get_output().empty() || !has_frames()) break;
   }
 
   is_flush_pending_ = !session_->get_output().empty() || has_frames();
-  if (!is_flush_pending_) return session_->shrink_output();
-  socket_.async_wait(TcpSocket::wait_write,
-                     [self = shared_from_this()](std::error_code /*error*/) { self->flush(); });
+  if (std::exchange(is_output_blocked_, is_flush_pending_) != is_flush_pending_) update_interest();
+  if (!is_flush_pending_) session_->shrink_output();
 }
 
 Principal TcpStream::get_peer() const {
@@ -217,14 +238,14 @@ void TcpStream::fail(std::string_view cause) {
   if (state_ == State::kClosed) return;
   spdlog::debug("connection closed: {}", cause);
   state_ = State::kClosed;
-  socket_ = TcpSocket(socket_.get_executor());
+  set_socket({});
   schedule_receive();
 }
 
 void TcpStream::close() {
   state_ = State::kClosed;
   handler_ = nullptr;
-  socket_ = TcpSocket(socket_.get_executor());
+  set_socket({});
 }
 
 }  // namespace tetherfs::runtime

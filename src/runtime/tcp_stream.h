@@ -2,14 +2,13 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <system_error>
 #include <vector>
 
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
-
-#include "runtime/asio_event_loop.h"
+#include "runtime/descriptor_watcher.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/network.h"
 #include "runtime/receive_buffer.h"
@@ -18,21 +17,6 @@
 #include "runtime/tls_session.h"
 
 namespace tetherfs::runtime {
-
-using TcpSocket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
-
-// Returns a nonblocking, close-on-exec socket of `address_family`, or sets errno.
-[[nodiscard]] FileDescriptor create_tcp_socket(int address_family);
-
-// Moves `descriptor` into `socket`, which is an Asio socket or acceptor.
-template <typename Socket>
-[[nodiscard]] std::error_code assign_descriptor(Socket& socket, FileDescriptor descriptor) {
-  if (!descriptor.is_open()) return {errno, std::generic_category()};
-  std::error_code error;
-  // Asio uses the protocol argument only to build endpoints for accept and open.
-  if (!socket.assign(asio::ip::tcp::v4(), descriptor.get(), error)) descriptor.release();
-  return error;
-}
 
 // The socket and buffers of one connection. Pending operations share its ownership, so it outlives
 // the Connection that exposes it.
@@ -69,29 +53,36 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
  private:
   enum class State : std::uint8_t { kConnecting, kHandshaking, kOpen, kClosed };
 
-  std::error_code connect_to_next(std::vector<SocketAddress> candidates);
+  std::error_code connect_to_next();
+  void set_socket(FileDescriptor socket);
+  void handle_readiness(Readiness readiness);
+  void update_interest();
   void begin_transfer();
   void schedule_receive();
   void receive();
   void advance_handshake();
   [[nodiscard]] bool deliver_frames();
-  void read_input(std::size_t capacity);
+  [[nodiscard]] bool read_input();
   void encrypt_slice();
   void flush();
 
   AsioEventLoop& loop_;
-  TcpSocket socket_;
+  FileDescriptor socket_;
+  std::optional<DescriptorWatcher> watcher_;
   std::unique_ptr<TlsSession> session_;
   std::optional<SocketAddress> pending_address_;
+  std::vector<SocketAddress> untried_addresses_;
   State state_ = State::kConnecting;
   ConnectionHandler* handler_ = nullptr;
 
   ReceiveBuffer input_;
-  bool is_read_pending_ = false;
+  std::size_t read_capacity_ = 0;
+  bool needs_input_ = false;  // All earlier input has been used up, and more is acceptable.
   bool is_receive_paused_ = false;
 
   SendBuffer output_;  // Plaintext. It is encrypted as the socket accepts ciphertext.
   bool is_flush_pending_ = false;
+  bool is_output_blocked_ = false;
 };
 
 }  // namespace tetherfs::runtime

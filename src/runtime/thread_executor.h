@@ -1,9 +1,13 @@
 #pragma once
 
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
 #include <string>
-#include <utility>
+#include <thread>
+#include <vector>
 
-#include "runtime/asio_event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace tetherfs::runtime {
 
@@ -12,19 +16,22 @@ namespace tetherfs::runtime {
 class ThreadExecutor final : public Executor {
  public:
   // Starts the thread.
-  explicit ThreadExecutor(std::string thread_name) { loop_.start(std::move(thread_name)); }
+  explicit ThreadExecutor(std::string thread_name);
+  ~ThreadExecutor() override { stop(); }
 
-  void post(Callback callback) override { loop_.post(std::move(callback)); }
+  void post(Callback callback) override;
 
-  // Waits for the running callback. Others never run, and post remains safe. Destruction also
-  // stops.
-  void stop() {
-    loop_.stop();
-    loop_.join();
-  }
+  // Waits for the running callback. Others never run, and post remains safe.
+  void stop();
 
  private:
-  AsioEventLoop loop_;
+  void run_callbacks();
+
+  std::mutex mutex_;  // Guards `posted_` and changes of `is_stopped_`.
+  std::condition_variable work_available_;
+  std::vector<Callback> posted_;
+  std::atomic<bool> is_stopped_ = false;
+  std::thread thread_;
 };
 
 }  // namespace tetherfs::runtime

@@ -19,9 +19,10 @@ class Timer {
   // Replaces any pending callback. `callback` may restart or destroy the timer.
   void start_at(MonotonicTime expiry, Callback callback) {
     cancel();
-    id_ = loop_.add_timer(expiry, [this, callback = std::move(callback)]() mutable {
+    callback_ = std::move(callback);
+    id_ = loop_.add_timer(expiry, [this] {
       id_.reset();
-      callback();
+      std::exchange(callback_, nullptr)();
     });
   }
 
@@ -30,7 +31,9 @@ class Timer {
   }
 
   void cancel() {
-    if (id_) loop_.cancel_timer(*std::exchange(id_, std::nullopt));
+    if (!id_) return;
+    loop_.cancel_timer(*std::exchange(id_, std::nullopt));
+    std::exchange(callback_, nullptr);
   }
 
   [[nodiscard]] bool is_pending() const { return id_.has_value(); }
@@ -38,6 +41,7 @@ class Timer {
  private:
   EventLoop& loop_;
   std::optional<TimerId> id_;
+  Callback callback_;  // Kept here, because capturing it would cost an allocation.
 };
 
 class [[nodiscard]] SleepAwaiter : public std::suspend_always {

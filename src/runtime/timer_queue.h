@@ -1,10 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <utility>
-
-#include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+#include <vector>
 
 #include "runtime/event_loop.h"
 
@@ -24,14 +22,30 @@ class TimerQueue {
   void clear();
 
  private:
-  struct Entry {
+  struct HeapNode {
     MonotonicTime expiry;
-    Callback callback;
+    std::uint64_t sequence = 0;
+    std::uint32_t slot_index = 0;
+
+    auto operator<=>(const HeapNode&) const = default;
   };
 
-  absl::btree_set<std::pair<MonotonicTime, TimerId>> order_;
-  absl::flat_hash_map<TimerId, Entry> entries_;
-  std::uint64_t last_id_ = 0;
+  // A TimerId consists of a slot's generation and its index.
+  struct Slot {
+    Callback callback;
+    std::uint32_t generation = 1;
+    std::uint32_t heap_index = 0;
+  };
+
+  Callback remove_timer(std::uint32_t slot_index);
+  // Puts `node` into the vacant position `index`, and restores the heap's order.
+  void sift_node(std::size_t index, HeapNode node);
+  void store_node(std::size_t index, const HeapNode& node);
+
+  std::vector<HeapNode> heap_;  // A binary heap, with the earliest timer first.
+  std::vector<Slot> slots_;
+  std::vector<std::uint32_t> free_slot_indexes_;
+  std::uint64_t last_sequence_ = 0;
 };
 
 }  // namespace tetherfs::runtime

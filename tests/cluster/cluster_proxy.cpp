@@ -9,7 +9,6 @@
 #include <optional>
 #include <stdexcept>
 #include <string>
-#include <system_error>
 #include <utility>
 #include <vector>
 
@@ -20,7 +19,7 @@
 #include "runtime/tcp_address.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
-#include "runtime/tcp_stream.h"
+#include "runtime/tcp_socket.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::cluster_test {
@@ -37,18 +36,6 @@ std::string get_address_for_host(const std::string& address,
                                  std::optional<std::size_t> host_index) {
   return host_index ? replace_ip_address(address, fmt::format("127.0.1.{}", *host_index + 1))
                     : address;
-}
-
-// Keeps `tetherfs cluster start` from choosing the port of `address`, but lets a listener bind it.
-runtime::FileDescriptor reserve_port(const std::string& address) {
-  const asio::ip::tcp::endpoint endpoint(
-      asio::ip::make_address(address.substr(0, address.rfind(':'))),
-      runtime::parse_tcp_address(address)->port);
-  runtime::FileDescriptor descriptor = runtime::create_tcp_socket(endpoint.protocol().family());
-  if (bind(descriptor.get(), endpoint.data(), endpoint.size()) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot bind " + address);
-  }
-  return descriptor;
 }
 
 }  // namespace
@@ -74,7 +61,8 @@ class ClusterProxy::Port {
   int server_;
   std::optional<std::size_t> host_index_;
   std::string address_;
-  runtime::FileDescriptor reservation_ = reserve_port(address_);
+  // Keeps `tetherfs cluster start` from choosing the port, but lets a listener bind it.
+  runtime::FileDescriptor reservation_ = runtime::bind_tcp_socket(address_);
   runtime::AsioEventLoop loop_;
   std::list<runtime::TcpNetwork> inbound_networks_;  // One per shard.
   // By the role and server id of the opener.

@@ -1,4 +1,7 @@
+#include <sys/eventfd.h>
+
 #include <future>
+#include <map>
 #include <memory>
 #include <stdexcept>
 #include <thread>
@@ -9,6 +12,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/asio_event_loop.h"
+#include "runtime/descriptor_watcher.h"
 #include "runtime/thread_executor.h"
 #include "runtime/timer.h"
 #include "unit/runtime/loop_runner.h"
@@ -97,6 +101,41 @@ TEST_F(EventLoopTest, PostsOfEachThreadRunInOrder) {
   loop.post([&] { loop.stop(); });
   loop.join();
   EXPECT_THAT(next_values, testing::Each(kPostCount));
+}
+
+TEST_F(EventLoopTest, WatcherThatAnotherHandlerDestroysGetsNoPendingEvent) {
+  const std::array events{FileDescriptor(eventfd(1, EFD_CLOEXEC)),
+                          FileDescriptor(eventfd(1, EFD_CLOEXEC))};
+  std::array<std::optional<DescriptorWatcher>, 2> watchers;
+  for (int index = 0; index < 2; ++index) {
+    watchers[index].emplace(loop, events[index].get(), Readiness{.is_readable = true},
+                            [&, index](Readiness /*readiness*/) {
+                              values.push_back(index);
+                              watchers[1 - index].reset();
+                            });
+  }
+  loop.run_iteration();
+  EXPECT_EQ(values.size(), 1);
+}
+
+TEST(TimerQueueTest, RandomOperationsMatchAnOrderedMap) {
+  std::mt19937 random(1);
+  TimerQueue queue;
+  std::map<std::pair<MonotonicTime, int>, TimerId> expected;
+  int fired_step = 0;
+  for (int step = 0; step < 20000; ++step) {
+    const MonotonicTime expiry(Duration(random() % 100));
+    const auto victim = expected.lower_bound({expiry, 0});
+    if (random() % 5 < 3 || victim == expected.end()) {
+      expected[{expiry, step}] = queue.add(expiry, [&fired_step, step] { fired_step = step; });
+    } else if (random() % 2 == 0) {
+      queue.cancel(expected.extract(victim).mapped());
+    } else {
+      queue.take_next()();
+      ASSERT_EQ(fired_step, expected.begin()->first.second);
+      queue.cancel(expected.extract(expected.begin()).mapped());
+    }
+  }
 }
 
 TEST(EventLoopLifetimeTest, PendingCallbacksThatOwnTimersAreDestroyedWithTheLoop) {

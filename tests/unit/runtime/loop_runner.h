@@ -3,7 +3,6 @@
 #include <chrono>
 
 #include <absl/functional/function_ref.h>
-#include <asio/io_context.hpp>
 
 #include "runtime/asio_event_loop.h"
 
@@ -14,13 +13,14 @@ namespace tetherfs::runtime {
   const MonotonicTime deadline = loop.get_monotonic_time() + std::chrono::minutes(1);
   while (!is_done()) {
     if (loop.get_monotonic_time() > deadline) return false;
-    loop.get_io_context().run_one_for(std::chrono::milliseconds(10));
+    loop.run_iteration(loop.get_monotonic_time() + std::chrono::milliseconds(10));
   }
   return true;
 }
 
 inline void run_for(AsioEventLoop& loop, Duration duration) {
-  loop.get_io_context().run_for(duration);
+  const MonotonicTime deadline = loop.get_monotonic_time() + duration;
+  while (loop.get_monotonic_time() < deadline) loop.run_iteration(deadline);
 }
 
 }  // namespace tetherfs::runtime

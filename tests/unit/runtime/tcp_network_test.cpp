@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/write.hpp>
 #include <fmt/core.h>
@@ -101,7 +102,7 @@ class TcpNetworkTest : public testing::Test {
   }
 
   tcp::socket connect_raw_socket() {
-    tcp::socket socket(loop.get_io_context());
+    tcp::socket socket(raw_socket_context);
     socket.connect({asio::ip::address_v4::loopback(), listener->get_port()});
     socket.non_blocking(true);
     return socket;
@@ -137,6 +138,7 @@ class TcpNetworkTest : public testing::Test {
   }
 
   AsioEventLoop loop;
+  asio::io_context raw_socket_context;
   TestKeys keys;
   std::shared_ptr<TlsContext> server_key = keys.create_context(kFirstServer);
   TcpNetwork network{loop, keys.create_context()};

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include <absl/functional/any_invocable.h>
+
+#include "runtime/asio_event_loop.h"
+
+namespace tetherfs::runtime {
+
+struct Readiness {
+  bool is_readable = false;
+  bool is_writable = false;
+
+  bool operator==(const Readiness&) const = default;
+};
+
+// Calls a handler in each iteration of a loop in which a descriptor is ready. An error or a hang-up
+// counts as ready. Destroy the watcher before the descriptor is closed, and before the loop.
+class DescriptorWatcher {
+ public:
+  // May destroy the watcher.
+  using Handler = absl::AnyInvocable<void(Readiness)>;
+
+  DescriptorWatcher(AsioEventLoop& loop, int descriptor, Readiness interest, Handler handler)
+      : loop_(loop), descriptor_(descriptor), handler_(std::move(handler)) {
+    set_interest(interest);
+  }
+  DescriptorWatcher(const DescriptorWatcher&) = delete;
+  DescriptorWatcher& operator=(const DescriptorWatcher&) = delete;
+  ~DescriptorWatcher();
+
+  // Only a change costs a system call.
+  void set_interest(Readiness interest);
+
+ private:
+  friend class AsioEventLoop;
+
+  void report_events(std::uint32_t events);
+
+  AsioEventLoop& loop_;
+  int descriptor_;
+  Readiness interest_;
+  Handler handler_;
+};
+
+}  // namespace tetherfs::runtime

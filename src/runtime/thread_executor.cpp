@@ -1,0 +1,45 @@
+#include "runtime/thread_executor.h"
+
+#include <utility>
+
+#include "runtime/thread_main.h"
+
+namespace tetherfs::runtime {
+
+ThreadExecutor::ThreadExecutor(std::string thread_name)
+    : thread_([this, name = std::move(thread_name)] {
+        set_thread_name(name);
+        run_or_exit([this] { run_callbacks(); });
+      }) {}
+
+void ThreadExecutor::post(Callback callback) {
+  {
+    const std::scoped_lock lock(mutex_);
+    posted_.push_back(std::move(callback));
+  }
+  work_available_.notify_one();
+}
+
+void ThreadExecutor::stop() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopped_ = true;
+  }
+  work_available_.notify_one();
+  if (thread_.joinable()) thread_.join();
+}
+
+void ThreadExecutor::run_callbacks() {
+  for (std::vector<Callback> batch; !is_stopped_; batch.clear()) {
+    {
+      std::unique_lock lock(mutex_);
+      work_available_.wait(lock, [this] { return is_stopped_ || !posted_.empty(); });
+      if (!is_stopped_) batch.swap(posted_);
+    }
+    for (Callback& callback : batch) {
+      if (!is_stopped_) std::exchange(callback, nullptr)();
+    }
+  }
+}
+
+}  // namespace tetherfs::runtime
