@@ -14,6 +14,7 @@
 #include "metadata/command_parser.h"
 #include "metadata/row_preloader.h"
 #include "replay/effects.h"
+#include "runtime/asio_event_loop.h"
 #include "runtime/posix_disk.h"
 #include "runtime/thread_executor.h"
 #include "server/message_file.h"
