@@ -121,6 +121,7 @@ Task<Result<void>> Coordinator::prepare_steps(std::vector<proto::Step> steps) {
   if (!plan_.has_attempt() && !move_slot_.is_acquired() && is_directory_move()) {
     co_await move_slot_.acquire(priority_);
     deadline_ = term_.shard.make_deadline();
+    waiter_.set_deadline(deadline_);
   }
   if (++prepare_round_count_ > kMaxUndisturbedPrepareRounds && !plan_.locks_home_entries()) {
     hit_probe<"transaction.home_entries_locked">();

@@ -1,23 +1,55 @@
 #include "metadata/leader/file_lock_monitor.h"
 
+#include <algorithm>
 #include <chrono>
+#include <optional>
+#include <vector>
 
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
-#include "runtime/timer.h"
+#include "protocol/lock_ranges.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr int kChecksPerLease = 10;
 constexpr runtime::Duration kMaxWait = std::chrono::seconds(1);
+constexpr runtime::Duration kHandoffTimeout = std::chrono::milliseconds(20);
+
+// Some of the locks on a file that are held or about to be taken.
+class KnownLocks {
+ public:
+  struct KnownLock {
+    proto::FileLockRange range;
+    bool is_flock;
+    std::optional<std::uint64_t> holding_client;  // Its requests may be from the lock's own owner.
+  };
+
+  void add_lock(KnownLock lock) {
+    if (locks_.size() < kMaxLockCount) locks_.push_back(std::move(lock));
+  }
+
+  [[nodiscard]] bool has_conflict(const proto::TestFileLockRequest& request) const {
+    return std::ranges::any_of(locks_, [&](const KnownLock& lock) {
+      return lock.is_flock == request.owner().is_flock() &&
+             lock.holding_client != request.owner().client() &&
+             protocol::is_lock_conflict(lock.range, request.range());
+    });
+  }
+
+ private:
+  static constexpr std::size_t kMaxLockCount = 16;
+
+  std::vector<KnownLock> locks_;
+};
 
 }  // namespace
 
 void FileLockMonitor::stop() {
+  handoff_timers_.clear();
   for (const auto& [file, waiting] : waiting_requests_) waiting.wakeup.set_value(true);
 }
 
@@ -39,14 +71,14 @@ Task<Result<proto::RenewLeaseReply>> FileLockMonitor::handle_renewal(
   co_return reply;
 }
 
-bool FileLockMonitor::has_conflict(const proto::TestFileLockRequest& request) const {
-  return term_.state.file_locks
-      .find_conflict(ObjectId{request.object()}, request.owner(), request.range())
-      .has_conflict();
+proto::TestFileLockReply FileLockMonitor::find_conflict(
+    const proto::TestFileLockRequest& request) const {
+  return term_.state.file_locks.find_conflict(ObjectId{request.object()}, request.owner(),
+                                              request.range());
 }
 
 Task<void> FileLockMonitor::wait_for_release(const proto::TestFileLockRequest& request) {
-  if (!has_conflict(request)) co_return;
+  if (!find_conflict(request).has_conflict()) co_return;
   const runtime::Promise<bool> wakeup(term_.shard.loop);
   const auto position =
       waiting_requests_.emplace(ObjectId{request.object()}, WaitingRequest{&request, wakeup});
@@ -57,10 +89,25 @@ Task<void> FileLockMonitor::wait_for_release(const proto::TestFileLockRequest& r
 }
 
 void FileLockMonitor::notify_changed(ObjectId file) {
+  handoff_timers_.erase(file);
+  KnownLocks known_locks;
+  bool has_woken_request = false;
   const auto [begin, end] = waiting_requests_.equal_range(file);
   for (auto position = begin; position != end; ++position) {
-    if (!has_conflict(*position->second.request)) position->second.wakeup.set_value(true);
+    const auto& [request, wakeup] = position->second;
+    if (known_locks.has_conflict(*request)) continue;
+    const bool is_flock = request->owner().is_flock();
+    if (const auto held = find_conflict(*request); held.has_conflict()) {
+      known_locks.add_lock({held.conflict(), is_flock, held.conflict_client()});
+      continue;
+    }
+    known_locks.add_lock({request->range(), is_flock, std::nullopt});
+    wakeup.set_value(true);
+    has_woken_request = true;
   }
+  if (!has_woken_request) return;
+  runtime::Timer& timer = handoff_timers_.try_emplace(file, term_.shard.loop).first->second;
+  timer.start_after(kHandoffTimeout, [this, file] { notify_changed(file); });
 }
 
 Task<void> FileLockMonitor::expire_leases_periodically() {

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "metadata/leader/leader_term.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::metadata {
 
@@ -25,6 +26,8 @@ class FileLockMonitor {
 
   // Returns when `request` seems to have no conflict, or after about a second.
   Task<void> wait_for_release(const proto::TestFileLockRequest& request);
+  // Wakes, in order of arrival, the waiting requests that conflict with no lock and not with each
+  // other. Repeats that after a short time, in case a woken client does not take its lock.
   void notify_changed(ObjectId file);
 
  private:
@@ -33,7 +36,8 @@ class FileLockMonitor {
     runtime::Promise<bool> wakeup;
   };
 
-  [[nodiscard]] bool has_conflict(const proto::TestFileLockRequest& request) const;
+  [[nodiscard]] proto::TestFileLockReply find_conflict(
+      const proto::TestFileLockRequest& request) const;
   Task<void> expire_leases_periodically();
   Task<void> expire_lease(std::uint64_t client, LogIndex lease);
 
@@ -43,6 +47,7 @@ class FileLockMonitor {
   absl::flat_hash_map<std::uint64_t, int> missed_check_counts_;
   absl::flat_hash_set<std::uint64_t> expiring_clients_;
   std::multimap<ObjectId, WaitingRequest> waiting_requests_;
+  std::map<ObjectId, runtime::Timer> handoff_timers_;
 };
 
 }  // namespace tetherfs::metadata

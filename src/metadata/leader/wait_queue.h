@@ -64,6 +64,7 @@ class WaitQueue {
     // Succeeds at an instant when `lock` is free. Fails with Error::kConflict, with
     // Error::kUnavailable at the deadline, or with Error::kNotLeader.
     Task<Result<void>> wait_until_free(Lock lock, LockUse use);
+    void set_deadline(runtime::MonotonicTime deadline) { deadline_ = deadline; }
 
    private:
     friend class WaitQueue;

@@ -32,6 +32,15 @@ class FileLockTest : public PartitionTest {
     return send(request);
   }
 
+  const Call& start_waiting(const Range& range) {
+    proto::Request request = make_query(file_);
+    auto& test = *request.mutable_query()->mutable_test_file_lock();
+    test.set_object(to_underlying(file_));
+    *test.mutable_range() = range;
+    test.set_waits(true);
+    return start(request);
+  }
+
   std::uint64_t renew_lease(std::uint64_t client) {
     proto::Request request;
     request.mutable_renew_lease()->set_client(client);
@@ -121,18 +130,30 @@ TEST_F(FileLockTest, ExpiryReleasesAllLocksAtOnceAndErasesThemInBatches) {
 
 TEST_F(FileLockTest, WaitingTestReturnsAtTheRelease) {
   ASSERT_TRUE(set_lock(1, make_range(Range::EXCLUSIVE)));
-  proto::Request request = make_query(file_);
-  auto& test = *request.mutable_query()->mutable_test_file_lock();
-  test.set_object(to_underlying(file_));
-  *test.mutable_range() = make_range(Range::SHARED);
-  test.set_waits(true);
-  const Call& waiting = start(request);
+  const Call& waiting = start_waiting(make_range(Range::SHARED));
   run_for(std::chrono::milliseconds(100));
   EXPECT_FALSE(waiting);
 
   ASSERT_TRUE(set_lock(1, make_range(Range::UNLOCKED)));
   run_for(std::chrono::milliseconds(10));
   EXPECT_FALSE(waiting.value().value().query().test_file_lock().has_conflict());
+}
+
+TEST_F(FileLockTest, ReleaseWakesOnlyWaitersThatCanHoldTheirLocksTogether) {
+  ASSERT_TRUE(set_lock(1, make_range(Range::EXCLUSIVE)));
+  const Call& first_reader = start_waiting(make_range(Range::SHARED, 0, 9));
+  const Call& writer = start_waiting(make_range(Range::EXCLUSIVE, 0, 9));
+  const Call& second_reader = start_waiting(make_range(Range::SHARED, 0, 9));
+  const Call& disjoint_writer = start_waiting(make_range(Range::EXCLUSIVE, 10, 19));
+
+  ASSERT_TRUE(set_lock(1, make_range(Range::UNLOCKED)));
+  run_for(std::chrono::milliseconds(10));
+  EXPECT_TRUE(first_reader && second_reader && disjoint_writer);
+  EXPECT_FALSE(writer);
+
+  // Neither reader takes its lock.
+  run_for(std::chrono::milliseconds(20));
+  EXPECT_TRUE(writer);
 }
 
 TEST_F(FileLockTest, ForcedRecoveryEndsEveryLeaseAndReusesNoNumber) {
