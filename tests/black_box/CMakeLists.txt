@@ -19,6 +19,13 @@ function(add_planted_bug_test bug workload promise faults)
                      --duration-seconds 180 --servers 3 ${ARGN})
 endfunction()
 
+# The same for one scenario of the mount workload.
+function(add_planted_scenario_test bug scenario promise faults)
+  add_black_box_test(${scenario}_detects_${bug} planted --planted-bug ${bug} --promises ${scenario}
+                     --expect-violation ${promise} --faults ${faults} --duration-seconds 180
+                     --servers 3 ${ARGN})
+endfunction()
+
 add_black_box_test(short_run cluster --duration-seconds 30)
 
 if(TETHERFS_PLANTED_BUGS)
@@ -38,16 +45,14 @@ if(TETHERFS_PLANTED_BUGS)
 
   add_planted_bug_test(no-ancestor-validation mount atomic-rename none)
   add_planted_bug_test(no-stored-reply mount exactly-once discard-replies)
-  add_planted_bug_test(no-generation-check mount handle-identity none --object-number-bits 7
-                       --orphan-grace-seconds 1 --partitions 1)
+  add_planted_scenario_test(no-generation-check handle handle-identity none --object-number-bits 7
+                            --orphan-grace-seconds 1 --partitions 1)
   add_planted_bug_test(only-first-extent-stored mount publication none)
   add_planted_bug_test(open-report-ignored mount open-orphans none --orphan-grace-seconds 2)
-  add_planted_bug_test(no-lock-fence mount locks pause-mount --lock-lease-seconds 1 --mounts 2)
+  add_planted_scenario_test(no-lock-fence lock locks pause-mount --lock-lease-seconds 1 --mounts 2)
   # A lost change usually breaks the next call of its round, before the round is audited again.
   add_planted_bug_test(no-log-replay mount publication kill-all --expect-violation durability)
   foreach(scenario deep-path namespace)
-    add_black_box_test(${scenario}_detects_kernel-caches-directories planted --workload mount
-                       --planted-bug kernel-caches-directories --promises ${scenario} --servers 3
-                       --expect-violation linearizability --faults none --duration-seconds 180)
+    add_planted_scenario_test(kernel-caches-directories ${scenario} linearizability none)
   endforeach()
 endif()

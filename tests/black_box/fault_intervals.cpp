@@ -91,6 +91,20 @@ bool FaultIntervals::overlaps_fault(WallTime start, WallTime end) const {
   return has_overlapping_interval(start, end, [](const FaultInterval&) { return true; });
 }
 
+bool FaultIntervals::has_fault_begun(WallTime start, WallTime end) const {
+  return has_overlapping_interval(
+      start, end, [&](const FaultInterval& interval) { return start <= interval.start; });
+}
+
+bool FaultIntervals::may_have_lost_snapshot(WallTime start) const {
+  // A server catches up, and leads again, some seconds after its fault.
+  constexpr std::chrono::seconds kRecoveryTime{10};
+  return has_overlapping_interval(start - kRecoveryTime, get_wall_time(),
+                                  [](const FaultInterval& interval) {
+                                    return !interval.kind.empty() && interval.affects_servers;
+                                  });
+}
+
 bool FaultIntervals::was_isolated(int server, WallTime start, WallTime end) const {
   return has_overlapping_interval(start, end, [&](const FaultInterval& interval) {
     return interval.start <= start && end <= interval.end &&

@@ -24,6 +24,7 @@ struct FaultInterval {
   // These reach no majority at any instant of the interval.
   std::vector<int> isolated_servers;
   std::optional<std::size_t> killed_mount;
+  bool affects_servers = true;
 };
 
 // The faults of one run. Thread-safe.
@@ -51,6 +52,8 @@ class FaultIntervals final : public FaultLog {
   [[nodiscard]] std::map<std::string, std::uint64_t> count_by_kind() const;
 
   [[nodiscard]] bool overlaps_fault(WallTime start, WallTime end) const override;
+  [[nodiscard]] bool has_fault_begun(WallTime start, WallTime end) const override;
+  [[nodiscard]] bool may_have_lost_snapshot(WallTime start) const override;
   [[nodiscard]] bool was_isolated(int server, WallTime start, WallTime end) const override;
   [[nodiscard]] bool was_clock_far_off(WallTime start, WallTime end) const override;
   [[nodiscard]] bool was_mount_killed(std::size_t index, WallTime start,

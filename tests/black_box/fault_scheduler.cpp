@@ -31,7 +31,9 @@ void run_fault(const FaultKind& kind, Fault fault, std::chrono::milliseconds del
                                  ? fmt::format("mount {}", fault.mount_index)
                                  : fmt::format("servers {}", fault.servers);
   spdlog::info("begin {}: {}, {} ms", kind.name, target, fault.duration.count());
-  const FaultIntervals::Scope interval(fault.testbed.intervals, {.kind = std::string(kind.name)});
+  const FaultIntervals::Scope interval(
+      fault.testbed.intervals,
+      {.kind = std::string(kind.name), .affects_servers = kind.resource != Resource::kMount});
   kind.inject(fault);
   spdlog::info("end {}: {}", kind.name, target);
 }
@@ -46,12 +48,10 @@ void FaultScheduler::run_round() {
   std::vector<int> servers = draw_server_order();
   std::vector<std::future<void>> faults;
   for (const FaultKind* kind : kinds) {
-    // Some faults outlast the lock lease and the orphan grace period.
-    const bool is_long = random_() % 12 == 0;
     Fault fault{.testbed = testbed_,
                 .servers = servers,
                 .mount_index = random_() % std::max<std::size_t>(testbed_.mounts.size(), 1),
-                .duration = is_long ? draw_duration(3000, 8000) : draw_duration(100, 2500),
+                .duration = draw_fault_duration(),
                 .random = std::mt19937_64(random_())};
     faults.push_back(std::async(std::launch::async, run_fault, std::cref(*kind), std::move(fault),
                                 faults.empty() ? draw_duration(0, 0) : draw_duration(0, 800)));
@@ -98,6 +98,12 @@ std::vector<int> FaultScheduler::draw_server_order() {
     std::iter_swap(servers.begin(), std::ranges::find(servers, status[pointer].get<int>()));
   }
   return servers;
+}
+
+std::chrono::milliseconds FaultScheduler::draw_fault_duration() {
+  if (const int seconds = testbed_.options.fault_seconds) return std::chrono::seconds(seconds);
+  // Some faults outlast the lock lease and the orphan grace period.
+  return random_() % 12 == 0 ? draw_duration(3000, 8000) : draw_duration(100, 2500);
 }
 
 std::chrono::milliseconds FaultScheduler::draw_duration(int minimum_ms, int maximum_ms) {

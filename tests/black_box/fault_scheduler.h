@@ -24,6 +24,7 @@ class FaultScheduler {
   [[nodiscard]] std::vector<const FaultKind*> draw_kinds();
   void refill_queue();
   [[nodiscard]] std::vector<int> draw_server_order();
+  [[nodiscard]] std::chrono::milliseconds draw_fault_duration();
   [[nodiscard]] std::chrono::milliseconds draw_duration(int minimum_ms, int maximum_ms);
 
   Testbed& testbed_;

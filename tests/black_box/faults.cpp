@@ -216,6 +216,50 @@ void pause_mount(Fault& fault) {
   mount.send_signal(SIGCONT);
 }
 
+// Short stops hit many points of a call, and some outlast a lease.
+void freeze_mount_repeatedly(Fault& fault) {
+  const LocalMount& mount = fault.testbed.mounts[fault.mount_index];
+  for (int count = 0; count < 4; ++count) {
+    sleep_for(fault.draw_integer(1, 100) * 1ms);
+    mount.send_signal_to_all(SIGSTOP);
+    const FaultIntervals::Scope freeze(fault.testbed.intervals, {});
+    sleep_for(fault.duration / 4);
+    mount.send_signal_to_all(SIGCONT);
+  }
+}
+
+Servers get_client_host(const Fault& fault) {
+  return {LocalServers::get_host_node(fault.mount_index)};
+}
+
+void cut_off_host(Fault& fault) {
+  block_links(fault, list_two_way_links(fault.servers, get_client_host(fault)));
+}
+
+// The servers still receive the renewals of the host, which misses their recalls.
+void block_host_inbound(Fault& fault) {
+  block_links(
+      fault, list_links(fault.draw_integer(0, 1) == 0 ? fault.servers : Servers{fault.get_target()},
+                        get_client_host(fault)));
+}
+
+// A lease has ended by the time that the host receives it.
+void delay_host_inbound(Fault& fault) {
+  const int host = LocalServers::get_host_node(fault.mount_index);
+  fault.testbed.servers.begin_inbound_delay(host);
+  sleep_for(fault.duration + 1s);
+  fault.testbed.servers.end_inbound_delay(host);
+}
+
+// The target receives old acknowledgements while the others, which no longer receive its frames,
+// replace it as leader.
+void delay_inbound_and_isolate(Fault& fault) {
+  fault.testbed.servers.begin_inbound_delay(fault.get_target());
+  sleep_for(fault.draw_integer(200, 1500) * 1ms);
+  block_outbound_links(fault);
+  fault.testbed.servers.end_inbound_delay(fault.get_target());
+}
+
 constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"kill", Resource::kServer, kill_server},
     {"kill-repeatedly", Resource::kServer, kill_server_repeatedly},
@@ -235,9 +279,14 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"block-outbound", Resource::kNone, block_outbound_links},
     {"block-inbound", Resource::kNone, block_inbound_links},
     {"block-random-links", Resource::kNone, block_random_links},
+    {"delay-inbound", Resource::kServer, delay_inbound_and_isolate},
     {"discard-replies", Resource::kNone, discard_replies},
     {"kill-mount", Resource::kMount, kill_mount},
     {"pause-mount", Resource::kMount, pause_mount},
+    {"freeze-mount", Resource::kMount, freeze_mount_repeatedly},
+    {"cut-off-host", Resource::kMount, cut_off_host},
+    {"block-host-inbound", Resource::kMount, block_host_inbound},
+    {"delay-host-inbound", Resource::kMount, delay_host_inbound},
 });
 
 }  // namespace
@@ -249,7 +298,7 @@ Testbed::Testbed(const Options& test_options, FaultIntervals& fault_intervals)
       admin(options.tetherfs_binary, servers.get_cluster().get_admin_config()) {
   admin.wait_until_healthy();
   for (int index = 0; index < options.mount_count; ++index) {
-    mounts.emplace_back(options, servers.get_cluster(), index);
+    mounts.emplace_back(options, servers.get_cluster(), servers.add_client_host(), index);
   }
 }
 

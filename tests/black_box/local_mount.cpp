@@ -1,7 +1,9 @@
 #include "black_box/local_mount.h"
 
 #include <csignal>
+#include <fstream>
 #include <system_error>
+#include <utility>
 
 #include <fmt/core.h>
 
@@ -15,8 +17,8 @@ namespace fs = std::filesystem;
 LocalMount::Daemon::Daemon(const LocalMount& owner, const fs::path& path)
     : mountpoint(path),
       process(cluster_test::redirect_output(
-          cluster_test::make_tetherfs_command({"mount", "--foreground", "--timeout-seconds=80",
-                                               "--config", owner.client_config_, path}),
+          {owner.binary_, "mount", "--foreground", "--timeout-seconds=80", "--config",
+           owner.client_config_, path},
           owner.log_path_)),
       watchdog(cluster_test::start_watchdog(process.get_pid(), path, owner.watchdog_timeout_)) {}
 
@@ -28,8 +30,9 @@ LocalMount::Daemon::~Daemon() {
 }
 
 LocalMount::LocalMount(const Options& options, const cluster_test::TestCluster& cluster,
-                       std::size_t index)
-    : client_config_(cluster.get_client_config()),
+                       std::filesystem::path client_config, std::size_t index)
+    : binary_(options.mount_binary),
+      client_config_(std::move(client_config)),
       link_path_(fs::canonical(cluster.get_scratch_directory()) / fmt::format("mount-{}", index)),
       log_path_(options.output_directory / fmt::format("mount-{}.log", index)),
       watchdog_timeout_(options.get_timeout() + std::chrono::minutes(1)) {
@@ -55,6 +58,16 @@ void LocalMount::start_daemon() {
 void LocalMount::send_signal(int signal) const {
   require_running();
   kill(daemons_.back().process.get_pid(), signal);
+}
+
+void LocalMount::send_signal_to_all(int signal) const {
+  send_signal(signal);
+  std::error_code ignored;
+  const fs::path threads_path = fmt::format("/proc/{}/task", daemons_.back().process.get_pid());
+  for (const fs::path& thread_path : fs::directory_iterator(threads_path, ignored)) {
+    std::ifstream children(thread_path / "children");
+    for (pid_t child = 0; children >> child;) kill(child, signal);
+  }
 }
 
 void LocalMount::require_running() const {

@@ -16,13 +16,17 @@ namespace tetherfs::black_box {
 // running daemon throws ViolationError if that has crashed.
 class LocalMount {
  public:
-  LocalMount(const Options& options, const cluster_test::TestCluster& cluster, std::size_t index);
+  LocalMount(const Options& options, const cluster_test::TestCluster& cluster,
+             std::filesystem::path client_config, std::size_t index);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return link_path_; }
+  [[nodiscard]] const std::filesystem::path& get_client_config() const { return client_config_; }
 
   // Returns when the new daemon serves, which needs an available cluster.
   void start_daemon();
   void send_signal(int signal) const;
+  // Like send_signal, also to each process that the daemon has started.
+  void send_signal_to_all(int signal) const;
   void require_running() const;
 
  private:
@@ -36,6 +40,7 @@ class LocalMount {
     cluster_test::Process watchdog;
   };
 
+  std::filesystem::path binary_;
   std::filesystem::path client_config_;
   std::filesystem::path link_path_;
   std::filesystem::path log_path_;

@@ -14,6 +14,16 @@ namespace {
 
 namespace fs = std::filesystem;
 using cluster_test::Arguments;
+using Frame = cluster_test::ClusterProxy::Frame;
+
+constexpr std::chrono::milliseconds kMaxFrameDelay{900};
+
+// Names a client by the node of its host, if it has one.
+LocalServers::Link get_link(const Frame& frame) {
+  const int opener =
+      frame.host_index ? LocalServers::get_host_node(*frame.host_index) : frame.opener;
+  return frame.is_from_opener ? std::pair(opener, frame.server) : std::pair(frame.server, opener);
+}
 
 // Short periods make numbers recycle and replicas move within a run.
 Arguments make_format_options(const Options& options) {
@@ -118,9 +128,28 @@ void LocalServers::unblock_links(const std::vector<Link>& links) {
   update_filter();
 }
 
+void LocalServers::begin_inbound_delay(int receiver) {
+  const std::scoped_lock lock(links_mutex_);
+  delay_starts_[receiver] = std::chrono::steady_clock::now();
+  update_filter();
+}
+
+void LocalServers::end_inbound_delay(int receiver) {
+  const std::scoped_lock lock(links_mutex_);
+  delay_starts_.erase(receiver);
+  update_filter();
+}
+
 void LocalServers::update_filter() {
-  proxy_.discard_frames([links = blocked_links_](const cluster_test::ClusterProxy::Frame& frame) {
-    return links.contains({frame.get_sender(), frame.get_receiver()});
+  proxy_.discard_frames([links = blocked_links_](const Frame& frame) {
+    return links.contains({frame.get_sender(), frame.get_receiver()}) ||
+           links.contains(get_link(frame));
+  });
+  proxy_.delay_frames([starts = delay_starts_](const Frame& frame) {
+    const auto start = starts.find(get_link(frame).second);
+    if (start == starts.end() || frame.get_sender() == kClients) return std::chrono::nanoseconds();
+    return std::min<std::chrono::nanoseconds>(
+        (std::chrono::steady_clock::now() - start->second) / 2, kMaxFrameDelay);
   });
 }
 

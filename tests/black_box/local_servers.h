@@ -3,6 +3,7 @@
 #include <chrono>
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -21,7 +22,7 @@ namespace tetherfs::black_box {
 // A method that needs a running server throws ViolationError if that server has crashed.
 class LocalServers {
  public:
-  // A sender and a receiver. Either may be kClients.
+  // A sender and a receiver. Either may be kClients or the node of one client host.
   using Link = std::pair<int, int>;
   static constexpr int kClients = 0;
   // After this long, the cluster replaces the replicas of an unreachable server.
@@ -30,6 +31,12 @@ class LocalServers {
   explicit LocalServers(const Options& options);
 
   [[nodiscard]] const cluster_test::TestCluster& get_cluster() const { return cluster_; }
+
+  // Returns the client config of a new host, whose index is the number of earlier calls.
+  [[nodiscard]] std::filesystem::path add_client_host() { return proxy_.add_client_host(); }
+  [[nodiscard]] static int get_host_node(std::size_t host_index) {
+    return -1 - static_cast<int>(host_index);
+  }
 
   // Returns before the server answers.
   void start_server(int server, int core_count);
@@ -50,6 +57,10 @@ class LocalServers {
   // A link discards every frame until each block_links that named it has been undone.
   void block_links(const std::vector<Link>& links);
   void unblock_links(const std::vector<Link>& links);
+  // Frames from the servers to `receiver` arrive late, in order. The delay grows to 900 ms at half
+  // the rate of time, so that no connection is silent for long.
+  void begin_inbound_delay(int receiver);
+  void end_inbound_delay(int receiver);
 
  private:
   [[nodiscard]] std::filesystem::path get_path(int server, const char* name) const;
@@ -62,6 +73,7 @@ class LocalServers {
   std::deque<std::optional<cluster_test::Process>> processes_;  // By server id.
   std::mutex links_mutex_;
   std::multiset<Link> blocked_links_;
+  std::map<int, std::chrono::steady_clock::time_point> delay_starts_;  // By receiver.
 };
 
 }  // namespace tetherfs::black_box

@@ -4,6 +4,8 @@
 #include <cstdio>
 #include <cstdlib>
 #include <random>
+#include <ranges>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +15,7 @@
 #include <spdlog/spdlog.h>
 
 #include "black_box/faults.h"
+#include "black_box/mount/mapped_store.h"
 #include "black_box/options.h"
 #include "black_box/test_run.h"
 #include "cli/planted_bug_option.h"
@@ -52,6 +55,13 @@ void add_local_cluster_options(CLI::App& group, Options& options) {
   group.add_option("--replicas", options.replica_count)->check(CLI::IsMember({3, 5}));
   group.add_option("--partitions", options.partition_count)->check(CLI::PositiveNumber);
   group.add_option("--mounts", options.mount_count)->check(CLI::Range(2, 20));
+  group.add_option("--mount-binary", options.mount_binary, "The binary of the mount daemons")
+      ->check(CLI::ExistingFile);
+  group
+      .add_option("--fault-seconds", options.fault_seconds,
+                  "The duration of each fault (default: random)")
+      ->default_str("")
+      ->check(CLI::Range(1, 120));
   std::vector<std::string> names = {"none"};
   for (const FaultKind& kind : get_fault_kinds()) names.emplace_back(kind.name);
   options.fault_kinds = names;
@@ -79,7 +89,26 @@ void add_existing_cluster_options(CLI::App& group, Options& options) {
       ->needs(config);
 }
 
+// Removes the workloads in which options.promises selects nothing. Throws std::runtime_error for a
+// name that selects nothing in any workload, because such a run would pass without a check.
+void select_workloads(Options& options) {
+  if (options.promises.empty()) return;
+  std::set<std::string> selected_workloads;
+  for (const std::string& name : options.promises) {
+    auto workloads =
+        options.workloads | std::views::filter([&](const std::string& workload) {
+          return workload == "library" ? has_library_checker(name) : has_mount_checker(name);
+        });
+    if (workloads.empty()) {
+      throw std::runtime_error("--promises: no selected workload has the checker " + name);
+    }
+    selected_workloads.insert(workloads.begin(), workloads.end());
+  }
+  options.workloads.assign(selected_workloads.begin(), selected_workloads.end());
+}
+
 int run_test(Options& options) {
+  select_workloads(options);
   const bool is_local = options.client_config.empty();
   if (std::ranges::count(options.workloads, "mount") == 0) {
     options.mount_count = 0;
@@ -108,6 +137,9 @@ int run_test(Options& options) {
 
 int main(int argc, char** argv) try {
   namespace black_box = tetherfs::black_box;
+  if (argc > 1 && std::string_view(argv[1]) == black_box::mount::kMappedStoreCommand) {
+    return black_box::mount::run_mapped_store_command({argv + 2, argv + argc});
+  }
   CLI::App app("Checks the promises of TetherFS on real processes under faults.");
   app.option_defaults()->always_capture_default();
   black_box::Options options{.seed = std::random_device()()};

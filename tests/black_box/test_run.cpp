@@ -50,7 +50,10 @@ void TestRun::test_local_cluster() {
                 .admin = testbed.admin,
                 .advance_faults = [&] { scheduler.run_round(); },
                 .require_running = [&] { testbed.require_running(); }};
-  for (const LocalMount& mount : testbed.mounts) target.mountpoints.push_back(mount.get_path());
+  for (const LocalMount& mount : testbed.mounts) {
+    target.mountpoints.push_back(mount.get_path());
+    target.host_configs.push_back(mount.get_client_config());
+  }
   test_target(target);
 }
 
@@ -64,6 +67,7 @@ void TestRun::test_existing_cluster() {
   admin.wait_until_healthy();
   test_target({.client_config = options_.client_config,
                .mountpoints = options_.mountpoints,
+               .host_configs = std::vector(options_.mountpoints.size(), options_.client_config),
                .admin = admin,
                .advance_faults = reload_faults});
 }
@@ -80,6 +84,7 @@ void TestRun::test_target(const Target& target) {
         WorkloadContext{.client_config = target.client_config,
                         .server_count = server_count,
                         .mountpoints = target.mountpoints,
+                        .host_configs = target.host_configs,
                         .directory_name = fmt::format("{}-{}", prefix, name),
                         .seed = options_.seed,
                         .faults = intervals_,

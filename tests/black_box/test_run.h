@@ -27,6 +27,7 @@ class TestRun {
   struct Target {
     std::filesystem::path client_config;
     std::vector<std::filesystem::path> mountpoints;
+    std::vector<std::filesystem::path> host_configs;
     const AdminClient& admin;
     // Called repeatedly while the workloads run.
     std::function<void()> advance_faults;

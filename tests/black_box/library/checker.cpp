@@ -11,8 +11,6 @@ namespace tetherfs::black_box::library {
 namespace {
 
 constexpr runtime::Duration kRetryDelay = 50ms;
-// A client stamps its requests with the time that it last got from a server.
-constexpr std::chrono::seconds kClockAftermath = 60s;
 constexpr std::uint32_t kPartitionChoiceCount = 1000;
 
 }  // namespace
@@ -66,7 +64,7 @@ Task<Directory> Checker::create_directory(Directory parent, std::string name,
       parent.components.push_back({std::move(name), *created});
       co_return parent;
     }
-    if (!is_permitted_failure(created.error(), start)) {
+    if (!is_permitted_creation_failure(created.error(), start)) {
       report_violation(fmt::format("create_directory({}/{}) -> {}", parent.get_path(), name,
                                    get_message(created.error())));
     }
@@ -93,7 +91,7 @@ Task<Attributes> Checker::create_file(ObjectId directory, std::string name,
     const auto created = co_await get_client(choose_routing_client())
                              .create_file(make_unlimited_context(), directory, name, options);
     if (created) co_return created->attributes;
-    if (!is_permitted_failure(created.error(), start)) {
+    if (!is_permitted_creation_failure(created.error(), start)) {
       report_violation(fmt::format("create_file({}) -> {}", name, get_message(created.error())));
     }
     co_await runtime::sleep_for(get_loop(), kRetryDelay);
@@ -101,9 +99,12 @@ Task<Attributes> Checker::create_file(ObjectId directory, std::string name,
 }
 
 bool Checker::is_permitted_failure(Error error, WallTime start) const {
-  return error == Error::kNoSpace ||
-         (error == Error::kOutcomeUnknown &&
-          get_context().faults.was_clock_far_off(start - kClockAftermath, get_wall_time()));
+  return error == Error::kOutcomeUnknown && get_context().faults.may_have_expired_session(start);
+}
+
+bool Checker::is_permitted_creation_failure(Error error, WallTime start) const {
+  return (error == Error::kNoSpace && get_context().has_few_object_numbers()) ||
+         is_permitted_failure(error, start);
 }
 
 std::string Checker::generate_name(std::string_view prefix) {

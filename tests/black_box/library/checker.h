@@ -32,8 +32,6 @@ inline constexpr std::size_t kRoutingClientCount = 2;
 // For a call whose server may be down, and for which other clients wait.
 [[nodiscard]] inline Context make_short_context() { return {.timeout = 300ms}; }
 
-[[nodiscard]] inline WallTime get_wall_time() { return std::chrono::system_clock::now(); }
-
 // What all checkers share. They run on `loop`.
 struct Environment {
   const WorkloadContext& context;
@@ -92,9 +90,11 @@ class Checker {
   Task<Attributes> create_file(ObjectId directory, std::string name,
                                std::string content = {}) const;
 
-  // Whether a mutation that was sent at `start` without a timeout may end with `error`: if the
-  // object numbers of a partition are used up, or a wrong clock has expired the client's session.
+  // Whether a mutation that was sent at `start` without a timeout may end with `error`, because a
+  // wrong clock has expired the client's session.
   [[nodiscard]] bool is_permitted_failure(Error error, WallTime start) const;
+  // The creation of an object may also fail while the numbers of its partition are used up.
+  [[nodiscard]] bool is_permitted_creation_failure(Error error, WallTime start) const;
 
   // Returns a name that no other call returns.
   [[nodiscard]] std::string generate_name(std::string_view prefix);

@@ -3,7 +3,6 @@
 #include <condition_variable>
 #include <mutex>
 #include <set>
-#include <stdexcept>
 
 #include <fmt/format.h>
 
@@ -79,15 +78,14 @@ LibraryWorkload::LibraryWorkload(const WorkloadContext& context)
   for (std::size_t index = 0; index < kRoutingClientCount + context.server_count; ++index) {
     ClientOptions options;
     if (const int server = get_pinned_server(index); server != 0) options.pinned_server = server;
+    // By default a pinned client has no cache.
+    if (index % 2 == 0) options.cache_bytes = 16 * kMebibyte;
     environment_.clients.push_back(client::create_client(loop_, network_, config_, options));
   }
   for (const PromiseChecker& entry : kCheckers) {
     if (context.promises.empty() || std::ranges::count(context.promises, entry.promise) > 0) {
       unfinished_promises_.insert(entry.promise);
     }
-  }
-  if (unfinished_promises_.empty()) {
-    throw std::invalid_argument("--promises names no checker of the library workload");
   }
   environment_.max_think_time = kThinkTimePerChecker * std::ssize(unfinished_promises_);
 }
@@ -143,6 +141,10 @@ bool LibraryWorkload::wait_until_finished() {
 
 }  // namespace
 }  // namespace library
+
+bool has_library_checker(const std::string& name) {
+  return std::ranges::count(library::kCheckers, name, &library::PromiseChecker::promise) > 0;
+}
 
 WorkloadReport run_library_workload(const WorkloadContext& context) {
   return library::LibraryWorkload(context).run();

@@ -10,7 +10,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
-#include "black_box/library/contact_monitor.h"
+#include "black_box/contact_monitor.h"
 #include "black_box/library/promises.h"
 #include "black_box/library/transcript.h"
 #include "runtime/timer.h"
@@ -43,6 +43,19 @@ Task<Attributes> create_locked_file(Checker& checker, const std::vector<ObjectId
                              checker.generate_name("file"));
 }
 
+// Returns whether the lock was taken.
+Task<bool> acquire_lock(Checker& checker, std::size_t client_index, ObjectId file,
+                        Transcript& transcript) {
+  const WallTime start = get_wall_time();
+  const auto result = co_await transcript.record_call(
+      client_index, "lock", lock_file(checker.get_client(client_index), file));
+  if (!result && result.error() != Error::kLockLost &&
+      !checker.is_permitted_failure(result.error(), start)) {
+    transcript.report_violation(checker, "only an expired lease may fail a request for a lock");
+  }
+  co_return result.has_value();
+}
+
 class LockedCounter {
  public:
   LockedCounter(Checker& checker, const Attributes& file) : checker_(checker), file_(file) {}
@@ -52,7 +65,7 @@ class LockedCounter {
     // The file stays open, so taking the lock must drop its cached bytes.
     std::unique_ptr<File> file = client.open_file(file_, std::nullopt);
     while (checker_.is_running()) {
-      if (co_await transcript_.record_call(client_index, "lock", lock_file(client, file_.id))) {
+      if (co_await acquire_lock(checker_, client_index, file_.id, transcript_)) {
         // A File repeats the error of a lost write.
         if (!co_await increment(client_index, *file)) file = client.open_file(file_, std::nullopt);
       }
@@ -116,7 +129,7 @@ Task<void> hold_lock(Checker& checker, std::size_t client_index, ObjectId file) 
   const std::chrono::seconds lease = checker.get_context().lock_lease;
   ContactMonitor contact;
   Transcript transcript;
-  if (!co_await transcript.record_call(client_index, "lock", lock_file(client, file))) co_return;
+  if (!co_await acquire_lock(checker, client_index, file, transcript)) co_return;
   const WallTime lock_time = get_wall_time();
   while (get_wall_time() - lock_time < kHeldPeriodCount * lease) {
     if (!checker.is_running()) co_return;
@@ -172,7 +185,7 @@ Task<void> write_under_expired_lock(Checker& checker, ObjectId file) {
     resumed.wait();
     return write_text(client, file, "late");
   });
-  if (co_await transcript.record_call(0, "lock", lock_file(successor, file))) {
+  if (co_await acquire_lock(checker, 0, file, transcript)) {
     resumption.set_value();
     const auto written =
         co_await transcript.record_call(kSeparateClient, "write of the paused holder",

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/limits.h"
-#include "black_box/library/contact_monitor.h"
+#include "black_box/contact_monitor.h"
 #include "black_box/library/promises.h"
 #include "black_box/library/transcript.h"
 #include "runtime/timer.h"

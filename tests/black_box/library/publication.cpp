@@ -1,5 +1,6 @@
 // Each client writes a temporary file without a flush and renames it over its published name. The
-// other clients must always find one whole version there, and none older than the acknowledged one.
+// other clients must always find one whole version there, and none older than one that was
+// acknowledged or read.
 
 #include <algorithm>
 #include <cstring>
@@ -30,7 +31,7 @@ std::string generate_content(std::uint64_t version) {
 
 struct PublishedName {
   std::string name;
-  std::uint64_t acknowledged_version = 0;
+  std::uint64_t min_version = 0;  // The newest that was acknowledged or read.
   Transcript transcript;
 };
 
@@ -89,7 +90,7 @@ class PublicationChecker {
     if (checker_.get_random().generate_bool(0.5)) file.reset();
     if (co_await expect_success("rename",
                                 rename_with_retry(client, directory, name, published.name))) {
-      published.acknowledged_version = version;
+      published.min_version = std::max(published.min_version, version);
       checker_.add_count_since("versions", start);
     }
   }
@@ -124,7 +125,7 @@ class PublicationChecker {
 
   Task<void> read_version(std::size_t client_index, PublishedName& published) {
     const WallTime start = get_wall_time();
-    const std::uint64_t min_version = published.acknowledged_version;
+    const std::uint64_t min_version = published.min_version;
     const auto content = co_await read_content(checker_.get_client(client_index), published.name);
     // A replaced file is kept only for a client that reaches its partition within the grace period.
     if (content.has_error(Error::kStale) &&
@@ -134,7 +135,10 @@ class PublicationChecker {
     checker_.add_count_since("reads", start);
     std::uint64_t version = 0;
     if (content) std::memcpy(&version, content->data(), std::min(sizeof(version), content->size()));
-    if (content && version >= min_version && *content == generate_content(version)) co_return;
+    if (content && version >= min_version && *content == generate_content(version)) {
+      published.min_version = std::max(published.min_version, version);
+      co_return;
+    }
     published.transcript.add_line(
         client_index, start, fmt::format("read of {}", published.name),
         content ? fmt::format("{} bytes of version {}", content->size(), version)

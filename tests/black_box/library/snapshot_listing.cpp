@@ -17,8 +17,6 @@ namespace {
 // Servers keep snapshots only of directories with at least 1024 entries.
 constexpr std::size_t kEntryCount = 1100;
 constexpr std::uint32_t kPageEntryCount = 100;
-// A restarted server may lack a snapshot, and it leads again some seconds after its fault.
-constexpr std::chrono::seconds kFaultAftermath = 10s;
 
 // The entry with index I is named "I.VERSION", and each rename increments its version.
 struct EntryVersions {
@@ -58,7 +56,6 @@ class ListingChecker {
     WallTime start;
     std::vector<EntryVersions> versions_at_start;
     std::vector<std::vector<std::uint64_t>> listed_versions{kEntryCount};
-    bool is_snapshot = false;
   };
 
   Task<void> create_link(ObjectId file, std::string name) {
@@ -103,6 +100,10 @@ class ListingChecker {
                             {.max_page_entries = kPageEntryCount, .max_read_ahead_bytes = 0});
     for (bool is_last = false; !is_last;) {
       const auto page = co_await reader->read_page();
+      if (page.has_error(Error::kSnapshotLost) &&
+          checker_.get_context().faults.may_have_lost_snapshot(listing.start)) {
+        co_return checker_.add_count("lost_snapshots");
+      }
       if (!page) {
         checker_.report_violation(fmt::format("read_page -> {}", get_message(page.error())));
         co_return;
@@ -114,22 +115,15 @@ class ListingChecker {
       is_last = page->is_last;
       co_await runtime::sleep_for(checker_.get_loop(), 10ms);
     }
-    listing.is_snapshot = reader->is_snapshot();
     check_listing(listing);
   }
 
   void check_listing(const Listing& listing) {
-    checker_.add_count_since(listing.is_snapshot ? "snapshots" : "other_listings", listing.start);
-    if (!listing.is_snapshot && !checker_.get_context().faults.overlaps_fault(
-                                    listing.start - kFaultAftermath, get_wall_time())) {
-      checker_.report_violation(fmt::format("the listing at {} is no snapshot, without any fault",
-                                            format_time(listing.start)));
-    }
+    checker_.add_count_since("snapshots", listing.start);
     for (std::size_t index = 0; index < kEntryCount; ++index) {
       const std::uint64_t min_version = listing.versions_at_start[index].acknowledged;
       const std::uint64_t max_version = versions_[index].sent;
       if (min_version != max_version) {
-        if (!listing.is_snapshot) continue;
         checker_.add_count("renames_during_snapshots");
       }
       const std::vector<std::uint64_t>& listed = listing.listed_versions[index];

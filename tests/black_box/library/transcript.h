@@ -38,7 +38,9 @@ class Transcript {
     const WallTime start = get_wall_time();
     Result<T> result = co_await record_call(client_index, std::move(call), std::move(task));
     if (result) co_return result;
-    if (checker.is_permitted_failure(result.error(), start)) {
+    if (std::is_same_v<T, CreateResult>
+            ? checker.is_permitted_creation_failure(result.error(), start)
+            : checker.is_permitted_failure(result.error(), start)) {
       checker.add_count(result.has_error(Error::kNoSpace) ? "no_space" : "unknown_outcomes");
     } else {
       report_violation(checker, "the last call must succeed");

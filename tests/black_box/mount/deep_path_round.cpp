@@ -5,7 +5,6 @@
 // A path walk is one lookup per component, each of which must see a state that is no older than
 // that of the previous one, nor than the last change that was acknowledged before the call.
 
-#include <sys/fsuid.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,7 +12,6 @@
 #include <cerrno>
 #include <cstdio>
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "black_box/mount/round.h"
@@ -69,9 +67,7 @@ class DeepPathRound final : public Round {
   }
 
   void audit(MountCaller& caller) override {
-    // Modes do not restrict root, and only root can become another user.
-    const auto own_user = static_cast<uid_t>(setfsuid(kUnprivilegedUser));
-    const absl::Cleanup restore_user = [own_user] { setfsuid(own_user); };
+    const ScopedUser user(kUnprivilegedUser);  // Modes do not restrict root.
     const int version = bounds_.get_minimum();
     check_walk(caller, version);
     for (const int neighbor : {version - 1, version + 1}) {

@@ -1,8 +1,8 @@
 // Mounts keep renaming the entries of one directory while others list it with many small reads.
-// Each listing must show every entry under exactly one name, and that name must be current.
+// Each listing must show the names of one instant during the call.
 //
-// A snapshot round adds hard links until the directory has two pages. A fault may cost such a
-// listing its snapshot, and only the links, which are never renamed, are checked then.
+// A snapshot round adds hard links until the directory has several pages. If a server fault costs
+// such a listing its snapshot while entries are renamed, the listing must fail.
 
 #include <algorithm>
 #include <array>
@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kEntryCount = 24;
 constexpr std::size_t kWriterCount = 2;
+constexpr std::size_t kMaxConcurrentLinkCount = 256;
 
 struct ListingShape {
   std::size_t link_count = 0;
@@ -31,6 +32,19 @@ struct ListingShape {
 
 std::string make_name(std::size_t entry, int version) {
   return fmt::format("{}-version-{}", entry, version);
+}
+
+// Returns the entry of the rename that `writer` makes after `rename_count` others.
+std::size_t get_entry(std::size_t writer, int rename_count) {
+  return (rename_count * kWriterCount + writer) % kEntryCount;
+}
+
+// The listings show whether this succeeded.
+Task<void> create_link(Client& client, ObjectId file, ObjectId directory, std::string name) {
+  Result<Attributes> result = Error::kOutcomeUnknown;
+  while (result.has_error(Error::kOutcomeUnknown)) {
+    result = co_await client.create_link({.timeout = std::nullopt}, file, directory, name);
+  }
 }
 
 class ListingRound final : public Round {
@@ -45,38 +59,61 @@ class ListingRound final : public Round {
     const OpenObject origin = caller.open_directory(create_top_directory(caller));
     for (std::size_t entry = 0; entry < kEntryCount; ++entry) {
       const Entry target{directory, make_name(entry, 0)};
-      const bool is_moved_in = get_random().draw_one_in(2);
+      const bool is_moved_in = entry > 0 && get_random().draw_one_in(2);
       inodes_[entry] = caller.create_file(is_moved_in ? Entry{origin, target.name} : target);
       if (is_moved_in) caller.rename({origin, target.name}, target);
     }
+    create_links(get_log().get_state().get_client(caller.get_mount_index()), directory.inode);
   }
 
   void run() override {
-    create_links();
-    if (!has_all_links()) return;
     run_writers_and_readers(
         kWriterCount, [this](const Worker& worker) { rename_entries(worker); }, get_mount_count(),
         [this](const Worker& worker) {
           audit(worker.caller);
-          worker.random.sleep_up_to(shape_.max_listing_interval);
+          if (!is_only_scenario()) worker.random.sleep_up_to(shape_.max_listing_interval);
         });
   }
 
   void audit(MountCaller& caller) override {
-    if (!has_all_links()) return;
     const OpenObject directory = caller.open_directory(directory_);
-    std::array<int, kEntryCount> minimums{};
-    std::ranges::transform(bounds_, minimums.begin(), &VersionBounds::get_minimum);
-    std::array<std::vector<int>, kEntryCount> versions;
-    const WallTime start = WallTime::clock::now();
-    std::vector<DirectoryEntry> listing = caller.list(directory, shape_.buffer_bytes);
-    remove_links(listing);
-    if (shape_.link_count > 0) {
-      const bool is_exempt = get_context().faults.overlaps_fault(start, WallTime::clock::now());
-      get_log().get_state().add_count(is_exempt ? "snapshot_listings_exempt"
-                                                : "snapshot_listings_checked");
-      if (is_exempt) return;
+    const RenameCounts minimums = get_rename_counts(&VersionBounds::get_minimum);
+    const WallTime start = get_wall_time();
+    auto listing = caller.list(directory, shape_.buffer_bytes, {EIO});
+    if (!listing) return check_failed_listing(start, minimums);
+    remove_links(*listing);
+    const Versions versions = parse_versions(*listing);
+    for (std::size_t writer = 0; writer < kWriterCount; ++writer) {
+      check_version(rename_counts_[writer], minimums[writer], count_renames(versions, writer),
+                    directory_);
     }
+    if (shape_.link_count == 0) return;
+    get_log().get_state().add_count("snapshot_listings");
+    get_log().get_state().add_count("snapshot_listings_during_faults",
+                                    has_fault_since(start) ? 1 : 0);
+  }
+
+ private:
+  using RenameCounts = std::array<int, kWriterCount>;
+  using Versions = std::array<int, kEntryCount>;
+
+  [[nodiscard]] RenameCounts get_rename_counts(int (VersionBounds::*get_bound)() const) const {
+    RenameCounts counts{};
+    std::ranges::transform(rename_counts_, counts.begin(), get_bound);
+    return counts;
+  }
+
+  void check_failed_listing(WallTime start, const RenameCounts& minimums) {
+    if (shape_.link_count == 0 || !get_context().faults.may_have_lost_snapshot(start) ||
+        minimums == get_rename_counts(&VersionBounds::get_maximum)) {
+      get_log().report_violation("a listing failed although its snapshot was available",
+                                 directory_);
+    }
+    get_log().get_state().add_count("snapshot_listings_failed");
+  }
+
+  Versions parse_versions(const std::vector<DirectoryEntry>& listing) {
+    std::array<std::vector<int>, kEntryCount> listed_versions;
     for (const DirectoryEntry& listed : listing) {
       const auto entry = static_cast<std::size_t>(parse_leading_number(listed.name));
       const int version = parse_leading_number(listed.name.substr(listed.name.rfind('-') + 1));
@@ -84,37 +121,48 @@ class ListingRound final : public Round {
           listed.id != inodes_[entry]) {
         get_log().report_violation("a listing has a wrong entry: " + listed.name, directory_);
       }
-      versions[entry].push_back(version);
+      listed_versions[entry].push_back(version);
     }
+    Versions versions{};
     for (std::size_t entry = 0; entry < kEntryCount; ++entry) {
-      const std::string path = Entry{directory, make_name(entry, minimums[entry])}.get_path();
-      if (versions[entry].size() != 1) {
+      if (listed_versions[entry].size() != 1) {
         get_log().report_violation(fmt::format("a listing has entry {} with the versions [{}]",
-                                               entry, fmt::join(versions[entry], ", ")),
-                                   path);
+                                               entry, fmt::join(listed_versions[entry], ", ")),
+                                   directory_);
       }
-      check_version(bounds_[entry], minimums[entry], versions[entry].front(), path);
+      versions[entry] = listed_versions[entry].front();
     }
+    return versions;
   }
 
- private:
-  [[nodiscard]] bool has_all_links() const {
-    return std::ranges::min(next_links_) >= shape_.link_count;
+  // Returns the number of renames by `writer` that `versions` shows. They must be its first ones.
+  int count_renames(const Versions& versions, std::size_t writer) {
+    Versions expected{};
+    int count = 0;
+    while (expected[get_entry(writer, count)] < versions[get_entry(writer, count)]) {
+      ++expected[get_entry(writer, count++)];
+    }
+    for (std::size_t entry = writer; entry < kEntryCount; entry += kWriterCount) {
+      if (expected[entry] == versions[entry]) continue;
+      get_log().report_violation(
+          fmt::format("a listing has {}, but lacks an earlier rename of entry {}",
+                      make_name(entry, versions[entry]), get_entry(writer, count)),
+          directory_);
+    }
+    return count;
   }
 
-  // This may take longer than a daemon lives, so it resumes after a kill.
-  void create_links() {
-    const std::stop_token& stop = get_context().stop;
-    while (!has_all_links() && !stop.stop_requested()) {
-      run_workers(next_links_.size(), [&](const Worker& worker) {
-        const OpenObject directory = worker.caller.open_directory(directory_);
-        std::size_t& link = next_links_[worker.index];
-        for (; link < shape_.link_count && !stop.stop_requested(); link += next_links_.size()) {
-          worker.caller.link({directory, make_name(link % kEntryCount, 0)},
-                             {directory, fmt::format("link-{}", link)}, {EEXIST});
-        }
-      });
+  // A mount makes one link at a time, which would take longer than a short run.
+  void create_links(ClientThread& thread, ObjectId directory) const {
+    std::vector<std::future<void>> links;
+    links.reserve(shape_.link_count);
+    for (std::size_t index = 0; index < shape_.link_count; ++index) {
+      if (index >= kMaxConcurrentLinkCount) links[index - kMaxConcurrentLinkCount].wait();
+      links.push_back(thread.submit([=, file = inodes_[0]](Client& client) {
+        return create_link(client, file, directory, fmt::format("link-{}", index));
+      }));
     }
+    for (const std::future<void>& link : links) link.wait();
   }
 
   void remove_links(std::vector<DirectoryEntry>& listing) {
@@ -135,21 +183,20 @@ class ListingRound final : public Round {
     const OpenObject directory = worker.caller.open_directory(directory_);
     for (int count = 0; count < shape_.renames_per_writer && !get_context().stop.stop_requested();
          ++count) {
-      const std::size_t entry =
-          worker.random.draw_below(kEntryCount / kWriterCount) * kWriterCount + worker.index;
-      const int version = bounds_[entry].begin_write();
-      worker.caller.rename({directory, make_name(entry, version - 1)},
-                           {directory, make_name(entry, version)});
-      bounds_[entry].raise_minimum(version);
+      const std::size_t entry = get_entry(worker.index, count);
+      const int version = count / static_cast<int>(kEntryCount / kWriterCount);
+      rename_counts_[worker.index].begin_write();
+      worker.caller.rename({directory, make_name(entry, version)},
+                           {directory, make_name(entry, version + 1)});
+      rename_counts_[worker.index].raise_minimum(count + 1);
       worker.random.sleep_up_to(20ms);
     }
   }
 
   const ListingShape shape_;
-  std::array<std::size_t, 3> next_links_{0, 1, 2};  // By worker.
   std::string directory_;
   std::array<ObjectId, kEntryCount> inodes_{};
-  std::array<VersionBounds, kEntryCount> bounds_;
+  std::array<VersionBounds, kWriterCount> rename_counts_;
 };
 
 }  // namespace
@@ -159,8 +206,9 @@ std::unique_ptr<Round> make_listing_round(const RoundParameters& parameters) {
 }
 
 std::unique_ptr<Round> make_snapshot_round(const RoundParameters& parameters) {
-  return std::make_unique<ListingRound>(parameters,
-                                        ListingShape{kMaxPageEntries * 9 / 8, 4000, 32768, 1000ms});
+  const std::size_t link_count =
+      parameters.is_only_scenario ? kMaxPageEntries * 5 : kMaxPageEntries * 9 / 8;
+  return std::make_unique<ListingRound>(parameters, ListingShape{link_count, 4000, 32768, 1000ms});
 }
 
 }  // namespace tetherfs::black_box::mount

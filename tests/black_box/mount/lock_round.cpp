@@ -7,6 +7,7 @@
 
 #include <fmt/format.h>
 
+#include "black_box/contact_monitor.h"
 #include "black_box/mount/round.h"
 
 namespace tetherfs::black_box::mount {
@@ -31,11 +32,16 @@ class LockRound final : public Round {
 
   void run() override {
     run_workers(get_mount_count() + 1, [this](const Worker& worker) {
+      ContactMonitor contact;
       const OpenObject file = *worker.caller.open({worker.caller.get_top(), path_}, O_RDWR);
       for (int count = 0; count < kIncrementsPerWorker; ++count) {
-        if (try_increment(worker, file)) continue;
-        if (!worker.caller.may_have_been_silent(file, get_context().lock_lease)) {
-          get_log().report_violation("a lock expired without a fault", path_);
+        const WallTime start = get_wall_time();
+        const bool is_incremented = try_increment(worker, file);
+        contact.record_answer(start);
+        if (is_incremented) continue;
+        if (!has_fault_since(file.opened_at) ||
+            !contact.may_have_missed(get_context().lock_lease)) {
+          get_log().report_violation("a lock expired although its mount was in contact", path_);
         }
         return get_log().get_state().add_count("expired_locks");
       }

@@ -2,12 +2,16 @@
 
 #include <dirent.h>
 #include <linux/magic.h>
+#include <sched.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
+#include <climits>
 #include <cstdio>
 #include <cstring>
 #include <thread>
@@ -16,7 +20,6 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
 #include "black_box/mount/promises.h"
 #include "verify/history_format.h"
 
@@ -67,6 +70,18 @@ void append_entries(std::string_view buffer, std::vector<DirectoryEntry>& entrie
 
 }  // namespace
 
+Attributes to_attributes(const struct stat& values) {
+  return {.id = ObjectId{values.st_ino},
+          .type = static_cast<ObjectType>(values.st_mode >> 12),
+          .mode = values.st_mode & ALLPERMS,
+          .uid = values.st_uid,
+          .gid = values.st_gid,
+          .link_count = static_cast<std::uint32_t>(values.st_nlink),
+          .size = static_cast<std::uint64_t>(values.st_size),
+          .modification_time = Timestamp(std::chrono::seconds(values.st_mtim.tv_sec) +
+                                         std::chrono::nanoseconds(values.st_mtim.tv_nsec))};
+}
+
 MountCaller::MountCaller(CallLog& log, std::size_t mount_index, bool creates_top)
     : log_(log), mount_index_(mount_index) {
   const auto deadline = SteadyClock::now() + kRetryTimeout;
@@ -94,7 +109,7 @@ bool MountCaller::try_connect(bool creates_top) {
     top_ = *open({root, context.directory_name}, O_RDONLY | O_DIRECTORY);
     top_.path.clear();
     return true;
-  } catch (const DaemonKilled&) {
+  } catch (const OutcomeUnknown&) {
     return false;
   }
 }
@@ -107,11 +122,8 @@ bool MountCaller::may_have_been_silent(const OpenObject& file, std::chrono::seco
 }
 
 bool MountCaller::is_transient(const CallDescription& description, int error) const {
-  // A narrow number space is full until orphans are collected.
-  const bool is_narrow =
-      log_.get_state().get_context().object_number_bits < kDefaultObjectNumberBits;
-  return (error == ENOSPC && description.creates_object && is_narrow) ||
-         (error == ESTALE && expects_moved_directories_);
+  return error == ENOSPC && description.creates_object &&
+         log_.get_state().get_context().has_few_object_numbers();
 }
 
 bool MountCaller::was_killed() const {
@@ -129,7 +141,7 @@ int MountCaller::make_call(const CallDescription& description, AllowedErrors all
     const std::string result = error == 0 ? "ok" : strerrorname_np(error);
     const bool is_unknown = error != 0 && was_killed();
     log_.record_return(last_call_, is_unknown ? "unknown outcome" : result, is_unknown);
-    if (is_unknown) throw DaemonKilled();
+    if (is_unknown) throw OutcomeUnknown();
     if (error == 0 || std::ranges::count(allowed, error) > 0) return error;
     if (!is_transient(description, error) || SteadyClock::now() > deadline) {
       log_.report_violation(fmt::format("{}({}) on mount {} failed with {}", description.name,
@@ -224,14 +236,7 @@ int MountCaller::rename(const Entry& source, const Entry& target, unsigned flags
   const char* name = flags == RENAME_EXCHANGE    ? "exchange"
                      : flags == RENAME_NOREPLACE ? "rename_noreplace"
                                                  : "rename";
-  bool is_retry = false;
   return make_call(describe_mutation(name, source, target), allowed, [&] {
-    // The kernel accepts a directory's new location only from a lookup outside a rename.
-    if (std::exchange(is_retry, true)) {
-      for (const Entry* entry : {&source, &target}) {
-        faccessat(entry->directory.descriptor.get(), entry->name.c_str(), F_OK, 0);
-      }
-    }
     return renameat2(source.directory.descriptor.get(), source.name.c_str(),
                      target.directory.descriptor.get(), target.name.c_str(), flags);
   });
@@ -243,13 +248,19 @@ void MountCaller::chmod(const Entry& entry, mode_t mode) {
   });
 }
 
-std::vector<DirectoryEntry> MountCaller::list(const OpenObject& directory,
-                                              std::size_t buffer_bytes) {
+void MountCaller::chown(const Entry& entry, uid_t owner) {
+  make_call({fmt::format("chown {}", owner), {entry.get_path()}, true}, {}, [&] {
+    return fchownat(entry.directory.descriptor.get(), entry.name.c_str(), owner, -1, 0);
+  });
+}
+
+CallResult<std::vector<DirectoryEntry>> MountCaller::list(const OpenObject& directory,
+                                                          std::size_t buffer_bytes,
+                                                          AllowedErrors allowed) {
   std::vector<DirectoryEntry> entries;
-  make_call({"list", {directory.path}}, {}, [&]() -> long {
+  const int error = make_call({"list", {directory.path}}, allowed, [&]() -> long {
     const FileDescriptor stream(openat(directory.descriptor.get(), ".", O_RDONLY | O_CLOEXEC));
     if (!stream.is_open()) return -1;
-    entries.clear();
     std::vector<char> buffer(buffer_bytes);
     while (true) {
       const ssize_t size = getdents64(stream.get(), buffer.data(), buffer.size());
@@ -257,8 +268,26 @@ std::vector<DirectoryEntry> MountCaller::list(const OpenObject& directory,
       append_entries(std::string_view(buffer.data(), size), entries);
     }
   });
+  if (error != 0) return tl::unexpected(error);
   describe_result(fmt::format("{} entries", entries.size()));
   return entries;
+}
+
+OpenObject MountCaller::enter_directory(const OpenObject& directory) {
+  make_call({"fchdir", {directory.path}}, {},
+            [&] { return unshare(CLONE_FS) == 0 ? fchdir(directory.descriptor.get()) : -1; });
+  return {FileDescriptor(AT_FDCWD), directory.path, directory.inode, directory.opened_at};
+}
+
+std::string MountCaller::get_working_path() {
+  std::array<char, PATH_MAX> buffer{};
+  // Unlike getcwd(3), this never falls back to listing the ancestors.
+  make_call({"getcwd", {"."}}, {},
+            [&] { return syscall(SYS_getcwd, buffer.data(), buffer.size()); });
+  const std::string path = buffer.data();
+  const std::string prefix = log_.get_state().get_context().directory_name + "/";
+  const std::size_t offset = path.find(prefix);
+  return offset == std::string::npos ? path : path.substr(offset + prefix.size());
 }
 
 CallResult<std::string> MountCaller::read(const OpenObject& file, AllowedErrors allowed) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/fsuid.h>
 #include <sys/stat.h>
 
 #include <cstdint>
@@ -19,9 +20,9 @@
 
 namespace tetherfs::black_box::mount {
 
-// Thrown by a call that failed after its daemon was killed. A mutation may take effect at any later
-// time, or never.
-struct DaemonKilled {};
+// Thrown by a call that failed after its daemon was killed or its session expired. A mutation may
+// take effect at any later time, or never.
+struct OutcomeUnknown {};
 
 // The errno values that a call may return. Any other is a violation.
 using AllowedErrors = std::initializer_list<int>;
@@ -53,11 +54,26 @@ struct KernelHandle {
   std::string path;
 };
 
+// The result has no access time, change time or allocated bytes.
+[[nodiscard]] Attributes to_attributes(const struct stat& values);
+
+// Sets the user of this thread's file accesses until its destruction. Has no effect without root.
+class ScopedUser {
+ public:
+  explicit ScopedUser(uid_t user) : previous_user_(static_cast<uid_t>(setfsuid(user))) {}
+  ScopedUser(const ScopedUser&) = delete;
+  ScopedUser& operator=(const ScopedUser&) = delete;
+  ~ScopedUser() { setfsuid(previous_user_); }
+
+ private:
+  uid_t previous_user_;
+};
+
 enum class LockKind : std::uint8_t { kFlock, kOpenFileDescription };
 
 // Makes system calls through one daemon, and records them. All paths start at a descriptor, so that
 // no call reaches a later daemon or the directory under the mount. Methods that return an int
-// return 0 or the errno value. Each throws DaemonKilled or WorkloadAborted. Not thread-safe.
+// return 0 or the errno value. Each throws OutcomeUnknown or WorkloadAborted. Not thread-safe.
 class MountCaller {
  public:
   // Waits until mount `mount_index` is mounted. Creates the workload's directory if `creates_top`.
@@ -71,9 +87,9 @@ class MountCaller {
   [[nodiscard]] bool may_have_been_silent(const OpenObject& file,
                                           std::chrono::seconds period) const;
 
-  // docs/posix.md lets the kernel fail a call with ESTALE after another mount has given a directory
-  // a new parent. While this is set, such a call is repeated.
-  void set_expects_moved_directories(bool value) { expects_moved_directories_ = value; }
+  // Makes and records any call. `system_call` returns a negative value and sets errno on failure.
+  int make_call(const CallDescription& description, AllowedErrors allowed,
+                const std::function<long()>& system_call);
 
   // A new file has mode 0644, and must have an inode number that was not seen before.
   CallResult<OpenObject> open(const Entry& entry, int flags, AllowedErrors allowed = {});
@@ -90,8 +106,17 @@ class MountCaller {
   int rename(const Entry& source, const Entry& target, unsigned flags = 0,
              AllowedErrors allowed = {});
   void chmod(const Entry& entry, mode_t mode);
+  void chown(const Entry& entry, uid_t owner);
   // Returns the entries without "." and "..". `buffer_bytes` limits each getdents64(2).
-  std::vector<DirectoryEntry> list(const OpenObject& directory, std::size_t buffer_bytes = 32768);
+  CallResult<std::vector<DirectoryEntry>> list(const OpenObject& directory,
+                                               std::size_t buffer_bytes = 32768,
+                                               AllowedErrors allowed = {});
+
+  // Makes `directory` the working directory of this thread alone, until the thread ends. The
+  // descriptor of the result is AT_FDCWD.
+  OpenObject enter_directory(const OpenObject& directory);
+  // Returns the result of getcwd(2), relative to the workload's directory.
+  std::string get_working_path();
 
   // Reads from offset 0 to the end.
   CallResult<std::string> read(const OpenObject& file, AllowedErrors allowed = {});
@@ -107,7 +132,7 @@ class MountCaller {
   int set_lock(const OpenObject& file, LockKind kind, bool is_locked, AllowedErrors allowed = {});
 
   KernelHandle get_handle(const Entry& entry);
-  CallResult<OpenObject> open_handle(KernelHandle handle, AllowedErrors allowed);
+  CallResult<OpenObject> open_handle(KernelHandle handle, AllowedErrors allowed = {});
 
   // Replaces the result that a history shows for the last call.
   void describe_result(std::string result) { log_.set_result(last_call_, std::move(result)); }
@@ -116,9 +141,6 @@ class MountCaller {
   [[nodiscard]] bool try_connect(bool creates_top);
   [[nodiscard]] bool was_killed() const;
   [[nodiscard]] bool is_transient(const CallDescription& description, int error) const;
-  // `system_call` returns a negative value and sets errno on failure.
-  int make_call(const CallDescription& description, AllowedErrors allowed,
-                const std::function<long()>& system_call);
   CallResult<OpenObject> make_open_call(const CallDescription& description, AllowedErrors allowed,
                                         const std::function<int()>& system_call);
 
@@ -126,7 +148,6 @@ class MountCaller {
   std::size_t mount_index_;
   WallTime connected_at_;
   OpenObject top_;
-  bool expects_moved_directories_ = false;
   std::size_t last_call_ = 0;
 };
 

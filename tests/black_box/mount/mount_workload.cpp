@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <future>
 #include <thread>
 
 #include <fmt/format.h>
@@ -18,45 +19,73 @@
 namespace tetherfs::black_box::mount {
 namespace {
 
+using namespace std::chrono_literals;
+
 struct Scenario {
   std::string_view name;
   std::string_view promise;
   std::unique_ptr<Round> (*make_round)(const RoundParameters&);
   // A random kept round is retired for each new one, so some are kept much longer than others.
   std::size_t max_kept_round_count = 16;
+  // Bounds the CPU use of a scenario whose workers do not sleep, unless it runs alone.
+  std::chrono::milliseconds max_round_interval{1};
+  bool needs_root = false;
+  // Above 1 for a scenario that mostly waits. It then has four times as many if it runs alone.
+  int runner_count = 1;
 };
 
 constexpr auto kScenarios = std::to_array<Scenario>({
+    {"cache", promises::kLinearizability, make_cache_round, 4, 1ms, /*needs_root=*/true, 4},
     {"deep-path", promises::kLinearizability, make_deep_path_round},
+    {"directory-handle", promises::kHandleIdentity, make_directory_handle_round, 4, 1s,
+     /*needs_root=*/true},
+    {"directory-tree", promises::kLinearizability, make_directory_tree_round, 4, 2s},
     {"exactly-once", promises::kExactlyOnce, make_exactly_once_round},
+    {"follow", promises::kFileData, make_follow_round, 4, 3s},
     {"handle", promises::kHandleIdentity, make_handle_round},
     {"listing", promises::kAtomicRename, make_listing_round},
     {"lock", promises::kLocks, make_lock_round},
+    {"lock-release", promises::kLocks, make_lock_release_round, 0, 2s},
+    {"mapping", promises::kFileData, make_mapping_round, 4, 2s},
     {"name-race", promises::kLinearizability, make_race_round},
     {"namespace", promises::kLinearizability, make_namespace_round},
     {"orphan", promises::kOpenOrphans, make_orphan_round},
+    {"owner", promises::kLinearizability, make_owner_round, 4, 4s, /*needs_root=*/true},
     {"publish", promises::kPublication, make_publish_round},
+    {"removal", promises::kLinearizability, make_removal_round, 4, 1s},
     {"rename-race", promises::kAtomicRename, make_race_round},
     {"snapshot", promises::kSnapshotListing, make_snapshot_round, 0},
+    {"working-directory", promises::kLinearizability, make_working_directory_round, 4, 2s},
 });
 
 // Every scenario checks durability.
 bool is_selected(const Scenario& scenario, const std::vector<std::string>& selection) {
+  if (scenario.needs_root && geteuid() != 0) return false;
   return selection.empty() || std::ranges::any_of(selection, [&](std::string_view name) {
            return name == scenario.promise || name == scenario.name ||
                   name == promises::kDurability;
          });
 }
 
+std::vector<Scenario> select_scenarios(const std::vector<std::string>& selection) {
+  std::vector<Scenario> scenarios;
+  std::ranges::copy_if(kScenarios, std::back_inserter(scenarios),
+                       [&](const Scenario& scenario) { return is_selected(scenario, selection); });
+  return scenarios;
+}
+
 class ScenarioRunner {
  public:
-  ScenarioRunner(WorkloadState& state, const Scenario& scenario, std::uint64_t seed)
-      : state_(state), scenario_(scenario), random_(seed) {}
+  ScenarioRunner(WorkloadState& state, const Scenario& scenario, std::uint64_t seed,
+                 bool is_only_scenario)
+      : state_(state), scenario_(scenario), random_(seed), is_only_scenario_(is_only_scenario) {}
 
   void run() {
-    for (std::uint64_t number = 0; !state_.get_context().stop.stop_requested(); ++number) {
-      run_round(scenario_.make_round({state_, fmt::format("{}-{}", scenario_.name, number),
-                                      scenario_.promise, random_.draw_seed()}));
+    while (!state_.get_context().stop.stop_requested()) {
+      run_round(scenario_.make_round(
+          {state_, fmt::format("{}-{}", scenario_.name, state_.allocate_round_number()),
+           scenario_.promise, random_.draw_seed(), is_only_scenario_}));
+      if (!is_only_scenario_) random_.sleep_up_to(scenario_.max_round_interval);
       // The first kept round is usually old, so its object numbers are the first to be recycled.
       if (kept_rounds_.size() > 1) audit_again(kept_rounds_.front());
       if (kept_rounds_.size() > scenario_.max_kept_round_count) {
@@ -82,7 +111,7 @@ class ScenarioRunner {
                          random_.draw_below(state_.get_context().mountpoints.size()));
       (round.*phase)(caller);
       return true;
-    } catch (const DaemonKilled&) {
+    } catch (const OutcomeUnknown&) {
       return false;
     }
   }
@@ -124,6 +153,7 @@ class ScenarioRunner {
   WorkloadState& state_;
   const Scenario& scenario_;
   Random random_;
+  bool is_only_scenario_;
   std::vector<KeptRound> kept_rounds_;
 };
 
@@ -135,24 +165,35 @@ void run_until_aborted(const std::function<void()>& function) {
   }
 }
 
-void run_scenarios(WorkloadState& state) {
+void run_scenarios(WorkloadState& state, const std::vector<Scenario>& scenarios) {
+  CallLog log(state, "setup", promises::kLinearizability);
+  const MountCaller top_creator(log, 0, true);
+  Random random(state.get_context().seed);
+  std::vector<std::jthread> threads;
+  const bool is_only_scenario = scenarios.size() == 1;
+  for (const Scenario& scenario : scenarios) {
+    const int runner_count =
+        scenario.runner_count * (is_only_scenario && scenario.runner_count > 1 ? 4 : 1);
+    for (int count = 0; count < runner_count; ++count) {
+      threads.emplace_back(run_until_aborted, [=, &state, &scenario, seed = random.draw_seed()] {
+        ScenarioRunner(state, scenario, seed, is_only_scenario).run();
+      });
+    }
+  }
+}
+
+// Must run on a new thread, whose descriptor table and umask it changes.
+WorkloadReport run_workload(const WorkloadContext& context, asio::thread_pool& launcher) {
   // Otherwise each child of the test would inherit descriptors on the mounts until its exec, which
   // keeps files and locks open, and then waits for a daemon that is paused or has no servers.
   check(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0, "close_range failed");
   // The other threads of the process keep their umask.
   check(unshare(CLONE_FS) == 0, "unshare failed");
   umask(022);
-  CallLog log(state, "setup", promises::kLinearizability);
-  const MountCaller top_creator(log, 0, true);
-  Random random(state.get_context().seed);
-  std::vector<std::jthread> threads;
-  threads.reserve(kScenarios.size());
-  for (const Scenario& scenario : kScenarios) {
-    if (!is_selected(scenario, state.get_context().promises)) continue;
-    threads.emplace_back(run_until_aborted, [&state, &scenario, seed = random.draw_seed()] {
-      ScenarioRunner(state, scenario, seed).run();
-    });
-  }
+  WorkloadState state(context, launcher);
+  const std::vector<Scenario> scenarios = select_scenarios(context.promises);
+  run_until_aborted([&] { run_scenarios(state, scenarios); });
+  return state.get_report();
 }
 
 }  // namespace
@@ -160,10 +201,13 @@ void run_scenarios(WorkloadState& state) {
 
 namespace tetherfs::black_box {
 
+bool has_mount_checker(const std::string& name) { return !mount::select_scenarios({name}).empty(); }
+
 WorkloadReport run_mount_workload(const WorkloadContext& context) {
-  mount::WorkloadState state(context);
-  std::thread(mount::run_until_aborted, [&state] { mount::run_scenarios(state); }).join();
-  return state.get_report();
+  // Posting to an event loop would need a descriptor of this table.
+  asio::thread_pool launcher(1);
+  return std::async(std::launch::async, [&] { return mount::run_workload(context, launcher); })
+      .get();
 }
 
 }  // namespace tetherfs::black_box

@@ -37,16 +37,6 @@ Reply to_reply(int error_number) {
   return error_number == 0 ? Reply() : tl::unexpected(error_number);
 }
 
-Attributes to_attributes(const struct stat& values) {
-  return {.id = ObjectId{values.st_ino},
-          .type = static_cast<ObjectType>(values.st_mode >> 12),
-          .mode = values.st_mode & ALLPERMS,
-          .uid = values.st_uid,
-          .gid = values.st_gid,
-          .link_count = static_cast<std::uint32_t>(values.st_nlink),
-          .size = static_cast<std::uint64_t>(values.st_size)};
-}
-
 // Makes system calls and records them as operations of the model, whose root is the workload's
 // directory.
 class ModelCaller {
@@ -61,7 +51,7 @@ class ModelCaller {
 
   void list(const OpenObject& directory) {
     record(calls::ReadDirectory{directory.inode, 0, 1000},
-           [&]() -> Reply { return DirectoryPage{caller_.list(directory), true}; });
+           [&]() -> Reply { return DirectoryPage{*caller_.list(directory), true}; });
   }
 
   // Returns the attributes that a new file must have.
@@ -145,9 +135,7 @@ class NamespaceRound final : public Round {
     run_workers(2 * get_mount_count(), [this](const Worker& worker) {
       const Directories directories = open_directories(worker.caller);
       for (int step = 0; step < kStepsPerWorker; ++step) {
-        const bool uses_directories = worker.random.draw_one_in(3);
-        worker.caller.set_expects_moved_directories(uses_directories);
-        if (uses_directories) {
+        if (worker.random.draw_one_in(3)) {
           run_directory_step(worker, directories);
         } else {
           run_file_step(worker, directories, fmt::format("private-{}-{}", worker.index, step));

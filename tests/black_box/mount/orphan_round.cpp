@@ -6,6 +6,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "black_box/contact_monitor.h"
 #include "black_box/mount/round.h"
 
 namespace tetherfs::black_box::mount {
@@ -29,12 +30,13 @@ class OrphanRound final : public Round {
   void run() override {
     std::latch all_opened(static_cast<std::ptrdiff_t>(get_mount_count()));
     run_workers(get_mount_count(), [&](const Worker& worker) {
+      ContactMonitor contact;
       const OpenObject file = [&] {
         const absl::Cleanup arrive = [&] { all_opened.count_down(); };
         return *worker.caller.open(get_entry(worker.caller), O_RDONLY | O_DIRECT);
       }();
       all_opened.wait();
-      if (worker.index > 0) return keep_reading(worker, file);
+      if (worker.index > 0) return keep_reading(worker, file, contact);
       worker.caller.unlink(get_entry(worker.caller));
       worker.caller.rmdir({worker.caller.get_top(), directory_});
       is_removed_ = true;
@@ -52,14 +54,15 @@ class OrphanRound final : public Round {
     return {caller.get_top(), directory_ + "/file"};
   }
 
-  void keep_reading(const Worker& worker, const OpenObject& file) {
+  void keep_reading(const Worker& worker, const OpenObject& file, ContactMonitor& contact) {
     const WallTime end = file.opened_at + kGracePeriodCount * get_context().orphan_grace;
     while (WallTime::clock::now() < end && !get_context().stop.stop_requested()) {
-      worker.random.sleep_up_to(1s);
+      worker.random.sleep_up_to(300ms);
+      const WallTime start = get_wall_time();
       const auto content = worker.caller.read_possible_orphan(file);
-      if (!content) return;
-      if (*content != content_)
-        get_log().report_violation("an orphan's content changed", file.path);
+      contact.record_answer(start);
+      if (!content && contact.may_have_missed(get_context().orphan_grace)) return;
+      if (content != content_) get_log().report_violation("an orphan lost its content", file.path);
     }
   }
 

@@ -9,6 +9,7 @@ inline constexpr std::string_view kAtomicRename = "atomic-rename";
 inline constexpr std::string_view kAvailability = "availability";
 inline constexpr std::string_view kDurability = "durability";
 inline constexpr std::string_view kExactlyOnce = "exactly-once";
+inline constexpr std::string_view kFileData = "file-data";
 inline constexpr std::string_view kHandleIdentity = "handle-identity";
 inline constexpr std::string_view kLinearizability = "linearizability";
 inline constexpr std::string_view kLocks = "locks";

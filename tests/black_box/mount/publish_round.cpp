@@ -1,5 +1,6 @@
 // One mount writes temporary files and renames each over the same name, sometimes before closing
 // it. Readers on all mounts must always find that name, and read one whole, current version.
+// Some read it through a hard link, which they must always be able to create.
 
 #include <algorithm>
 #include <array>
@@ -37,14 +38,30 @@ class PublishRound final : public Round {
     run_writers_and_readers(
         1, [this](const Worker& worker) { publish_versions(worker); }, get_mount_count(),
         [this](const Worker& worker) {
-          audit(worker.caller);
+          // As on ext4, the kernel itself fails a link whose source is replaced on the same mount.
+          const bool is_on_writer_mount = worker.index == get_mount_count();
+          !is_on_writer_mount&& worker.random.draw_one_in(3) ? check_hard_link(worker)
+                                                             : audit(worker.caller);
           worker.random.sleep_up_to(10ms);
         });
   }
 
   void audit(MountCaller& caller) override {
+    check_content(caller, get_published_entry(caller), bounds_.get_minimum());
+  }
+
+ private:
+  void check_hard_link(const Worker& worker) {
+    MountCaller& caller = worker.caller;
+    const Entry link{caller.get_top(), fmt::format("{}/link-{}", staging_directory_, worker.index)};
     const int minimum = bounds_.get_minimum();
-    const OpenObject file = *caller.open(get_published_entry(caller), O_RDONLY);
+    caller.link(get_published_entry(caller), link);
+    check_content(caller, link, minimum);
+    caller.unlink(link);
+  }
+
+  void check_content(MountCaller& caller, const Entry& entry, int minimum) {
+    const OpenObject file = *caller.open(entry, O_RDONLY);
     const auto content = caller.read_possible_orphan(file);
     if (!content && bounds_.get_maximum() > minimum) return;
     if (!content) get_log().report_violation("the published file is stale", file.path);
@@ -61,7 +78,6 @@ class PublishRound final : public Round {
     check_version(bounds_, minimum, version, file.path);
   }
 
- private:
   [[nodiscard]] Entry get_published_entry(const MountCaller& caller) const {
     return {caller.get_top(), output_directory_ + "/output"};
   }

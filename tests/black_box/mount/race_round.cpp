@@ -40,7 +40,6 @@ struct RaceKind {
   std::string_view description;
   std::string_view promise;
   bool has_two_contestants = false;
-  bool moves_directories = false;
   void (*set_up)(const Operands&);
   // Opens what the attempt needs before the race starts.
   Attempt (*prepare)(const Operands&, std::size_t contestant);
@@ -110,7 +109,7 @@ Attempt prepare_crossing_move(const Operands& operands, std::size_t contestant) 
   const auto target = std::make_shared<OpenObject>(
       operands.caller.open_directory(get_child(other, "inner").get_path()));
   return [&operands, &own, target] {
-    return operands.caller.rename(own, {*target, "moved"}, 0, {EINVAL, ELOOP}) == 0;
+    return operands.caller.rename(own, {*target, "moved"}, 0, {EINVAL}) == 0;
   };
 }
 
@@ -121,17 +120,16 @@ bool shows_crossing_move(const Operands& operands, std::size_t winner) {
 }
 
 constexpr auto kRaceKinds = std::to_array<RaceKind>({
-    {"claims of a file", promises::kAtomicRename, false, false, create_first_file, prepare_claim,
+    {"claims of a file", promises::kAtomicRename, false, create_first_file, prepare_claim,
      shows_claim},
-    {"claims of a directory", promises::kAtomicRename, false, true, create_first_directory,
-     prepare_claim, shows_claim},
-    {"crossing moves", promises::kAtomicRename, true, true, create_two_subtrees,
-     prepare_crossing_move, shows_crossing_move},
-    {"exclusive creations", promises::kLinearizability, false, false, create_first_file,
-     prepare_creation, shows_creation},
-    {"unlinks", promises::kLinearizability, false, false, create_first_file, prepare_unlink,
-     shows_unlink},
-    {"a removal and an insertion", promises::kLinearizability, true, false, create_first_directory,
+    {"claims of a directory", promises::kAtomicRename, false, create_first_directory, prepare_claim,
+     shows_claim},
+    {"crossing moves", promises::kAtomicRename, true, create_two_subtrees, prepare_crossing_move,
+     shows_crossing_move},
+    {"exclusive creations", promises::kLinearizability, false, create_first_file, prepare_creation,
+     shows_creation},
+    {"unlinks", promises::kLinearizability, false, create_first_file, prepare_unlink, shows_unlink},
+    {"a removal and an insertion", promises::kLinearizability, true, create_first_directory,
      prepare_removal_or_insertion, shows_removal_or_insertion},
 });
 
@@ -185,7 +183,6 @@ class RaceRound final : public Round {
  private:
   void for_each_race(MountCaller& caller,
                      const std::function<void(const Operands&, std::size_t)>& function) const {
-    caller.set_expects_moved_directories(kind_.moves_directories);
     const OpenObject first = caller.open_directory(first_directory_);
     const OpenObject second = caller.open_directory(second_directory_);
     for (std::size_t race = 0; race < kRacesPerRound; ++race) {

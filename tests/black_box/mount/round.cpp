@@ -18,7 +18,8 @@ void remove_tree(MountCaller& caller, const Entry& entry, const std::stop_token&
   while (!stop.stop_requested() && caller.rmdir(entry, {ENOENT, ENOTEMPTY}) == ENOTEMPTY) {
     const auto directory = caller.open(entry, O_RDONLY | O_DIRECTORY, {ENOENT});
     if (!directory) return;
-    for (const DirectoryEntry& child : caller.list(*directory)) {
+    const std::vector<DirectoryEntry> children = *caller.list(*directory);
+    for (const DirectoryEntry& child : children) {
       if (stop.stop_requested()) return;
       if (child.type == ObjectType::kDirectory) {
         remove_tree(caller, {*directory, child.name}, stop);
@@ -44,10 +45,10 @@ void Random::sleep_up_to(std::chrono::microseconds limit) {
 Round::Round(const RoundParameters& parameters)
     : name_(parameters.name),
       log_(parameters.state, name_, parameters.promise),
-      random_(parameters.seed) {}
+      random_(parameters.seed),
+      is_only_scenario_(parameters.is_only_scenario) {}
 
 void Round::remove_files(MountCaller& caller) {
-  caller.set_expects_moved_directories(true);
   for (const std::string& name : top_names_) {
     remove_tree(caller, {caller.get_top(), name}, get_context().stop);
   }
@@ -76,7 +77,7 @@ void Round::run_workers(std::size_t worker_count, const WorkerFunction& function
       }
       all_connected.wait();
       function({index, *caller, random});
-    } catch (const DaemonKilled&) {
+    } catch (const OutcomeUnknown&) {
       log_.get_state().add_count("interrupted_workers");
     } catch (const WorkloadAborted&) {
       return;

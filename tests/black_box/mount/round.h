@@ -38,6 +38,7 @@ struct RoundParameters {
   std::string name;  // Unique.
   std::string_view promise;
   std::uint64_t seed = 0;
+  bool is_only_scenario = false;
 };
 
 // One thread of a round.
@@ -54,7 +55,7 @@ class Round {
   explicit Round(const RoundParameters& parameters);
   virtual ~Round() = default;
 
-  // If this throws DaemonKilled, only remove_files follows.
+  // If this throws OutcomeUnknown, only remove_files follows.
   virtual void set_up(MountCaller& caller) = 0;
   virtual void run() = 0;
   // Checks the stored state against the recorded calls. Called repeatedly, on any mount.
@@ -68,22 +69,27 @@ class Round {
   }
   [[nodiscard]] CallLog& get_log() { return log_; }
 
- protected:
-  [[nodiscard]] const WorkloadContext& get_context() const {
-    return log_.get_state().get_context();
-  }
-  [[nodiscard]] std::size_t get_mount_count() const { return get_context().mountpoints.size(); }
-  [[nodiscard]] Random& get_random() { return random_; }
-
   // Returns an unused name in the workload's directory, which remove_files will remove. The servers
   // spread directories of that level over the partitions. Thread-safe.
   [[nodiscard]] std::string make_top_name();
   // Creates a directory with such a name, and returns the name.
   std::string create_top_directory(MountCaller& caller);
 
+ protected:
+  [[nodiscard]] const WorkloadContext& get_context() const {
+    return log_.get_state().get_context();
+  }
+  [[nodiscard]] std::size_t get_mount_count() const { return get_context().mountpoints.size(); }
+  [[nodiscard]] Random& get_random() { return random_; }
+  // Returns whether the round may use the CPU time that several scenarios would have to share.
+  [[nodiscard]] bool is_only_scenario() const { return is_only_scenario_; }
+  [[nodiscard]] bool has_fault_since(WallTime start) const {
+    return get_context().faults.overlaps_fault(start, get_wall_time());
+  }
+
   using WorkerFunction = std::function<void(const Worker&)>;
-  // Runs `function` on each of `worker_count` threads, which start together. DaemonKilled ends only
-  // the thread that throws it.
+  // Runs `function` on each of `worker_count` threads, which start together. OutcomeUnknown ends
+  // only the thread that throws it.
   void run_workers(std::size_t worker_count, const WorkerFunction& function);
   // The readers repeat `read` until every writer has ended, and once more after that.
   void run_writers_and_readers(std::size_t writer_count, const WorkerFunction& write,
@@ -97,20 +103,30 @@ class Round {
   std::string name_;
   CallLog log_;
   Random random_;
+  bool is_only_scenario_;
   std::mutex mutex_;
   std::vector<std::string> top_names_;
 };
 
 // Each is described in its source file.
+std::unique_ptr<Round> make_cache_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_deep_path_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_directory_handle_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_directory_tree_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_exactly_once_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_follow_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_handle_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_listing_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_lock_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_lock_release_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_mapping_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_namespace_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_orphan_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_owner_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_publish_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_race_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_removal_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_snapshot_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_working_directory_round(const RoundParameters& parameters);
 
 }  // namespace tetherfs::black_box::mount

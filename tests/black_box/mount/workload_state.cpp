@@ -2,7 +2,14 @@
 
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 namespace tetherfs::black_box::mount {
+
+WorkloadState::WorkloadState(const WorkloadContext& context, asio::thread_pool& launcher)
+    : context_(context), launcher_(launcher) {
+  for (const std::filesystem::path& config : context.host_configs) clients_.emplace_back(config);
+}
 
 void WorkloadState::add_count(const std::string& name, std::uint64_t count) {
   const std::scoped_lock lock(mutex_);
@@ -20,7 +27,11 @@ bool WorkloadState::register_new_inode(std::uint64_t inode) {
 
 void WorkloadState::report_violation(Violation violation) {
   const std::scoped_lock lock(mutex_);
-  if (!is_aborted_.exchange(true)) report_.violations.push_back(std::move(violation));
+  if (!is_aborted_.exchange(true)) {
+    // The report is lost if a call of another thread never returns.
+    spdlog::error("{}", violation.history.substr(0, violation.history.find('\n')));
+    report_.violations.push_back(std::move(violation));
+  }
   throw WorkloadAborted();
 }
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <chrono>
 
-#include "black_box/library/checker.h"
+#include "black_box/workload.h"
 
-namespace tetherfs::black_box::library {
+namespace tetherfs::black_box {
 
 // Bounds from above how long a client was unable to reach a partition, from the calls that it
 // completed. Orphans and locks are promised only to a client that stays in contact.
@@ -27,4 +27,4 @@ class ContactMonitor {
   WallTime::duration max_gap_{};
 };
 
-}  // namespace tetherfs::black_box::library
+}  // namespace tetherfs::black_box
