@@ -299,7 +299,7 @@ inline begin_write(term_index) {
 #define MAY_PROPOSE (LEADER.recall_ticks == 0 && LEADER.earlier_lease_ticks == 0)
 #endif
 
-/* GrantTable::close_sessions */
+/* LeaseIssuer::end_leases */
 inline end_leases(term_index) {
   LEADER.has_ended_leases = true;
   clear_update(notification);

@@ -46,6 +46,10 @@ inline constexpr std::uint64_t kMaxMutationWindow = 16384;
 
 // Larger page sizes are reduced to this value.
 inline constexpr std::uint32_t kMaxPageEntries = 4096;
+// Path components after the first in one lookup.
+inline constexpr int kMaxFurtherNames = 64;
+// The content of a larger file is not prefetched.
+inline constexpr std::size_t kMaxPrefetchBytes = 256 * kKibibyte;
 // Objects per request. The client splits larger batches.
 inline constexpr std::size_t kMaxAttributeBatch = 4096;
 inline constexpr std::size_t kMaxPathBatch = 64;

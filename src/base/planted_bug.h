@@ -24,6 +24,7 @@ enum class PlantedBug : std::uint8_t {
   kNoLogReplay,
   kLogEndsAtDamage,
   kNoListingSnapshot,
+  kNoRecall,
   kOpenReportIgnored,
   kObservedTimeIgnored,
   kOnlyFirstExtentStored,

@@ -31,6 +31,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"log-ends-at-damage", PlantedBug::kLogEndsAtDamage},
       {"no-log-replay", PlantedBug::kNoLogReplay},
       {"no-listing-snapshot", PlantedBug::kNoListingSnapshot},
+      {"no-recall", PlantedBug::kNoRecall},
       {"open-report-ignored", PlantedBug::kOpenReportIgnored},
       {"observed-time-ignored", PlantedBug::kObservedTimeIgnored},
       {"only-first-extent-stored", PlantedBug::kOnlyFirstExtentStored},

@@ -69,6 +69,10 @@ class PartitionReplica final : public Partition {
 
   void on_leadership_lost() override { stop_leader(); }
 
+  runtime::MonotonicTime end_leases() override {
+    return leader_ ? leader_->end_leases() : runtime::MonotonicTime();
+  }
+
   std::string make_recovery_command(std::uint64_t epoch) const override {
     proto::PartitionCommand command;
     command.mutable_recover()->set_format_version(kPartitionFormatVersion);
@@ -114,10 +118,12 @@ class PartitionReplica final : public Partition {
 class ShardService final : public Service {
  public:
   ShardService(runtime::EventLoop& loop, rpc::Caller& caller, rpc::ChunkClient& chunk_client,
-               const proto::ClusterMap& cluster_map, const ServiceOptions& options)
+               rpc::NotificationSender& notification_sender, const proto::ClusterMap& cluster_map,
+               const ServiceOptions& options)
       : shard_{loop,
                caller,
                chunk_client,
+               notification_sender,
                cluster_map,
                options,
                HybridClock(loop, options.max_clock_skew),
@@ -161,6 +167,16 @@ class ShardService final : public Service {
             {"leases_expired", counters.leases_expired},
             {"writes_of_collected_chunks", counters.writes_of_collected_chunks},
             {"windows_compacted", counters.windows_compacted},
+            {"lease_sessions_opened", counters.lease_sessions_opened},
+            {"lease_renewals", counters.lease_renewals},
+            {"grants_issued", counters.grants_issued},
+            {"grants_withheld", counters.grants_withheld},
+            {"grants_recalled", counters.grants_recalled},
+            {"grants_evicted", counters.grants_evicted},
+            {"recall_notifications", counters.recall_notifications},
+            {"recall_acknowledgements", counters.recall_acknowledgements},
+            {"recall_waits", counters.recall_waits},
+            {"recall_timeouts", counters.recall_timeouts},
             {"chunks_released", counters.chunks_released}};
   }
 
@@ -172,9 +188,11 @@ class ShardService final : public Service {
 
 std::unique_ptr<Service> create_service(runtime::EventLoop& loop, rpc::Caller& caller,
                                         rpc::ChunkClient& chunk_client,
+                                        rpc::NotificationSender& notification_sender,
                                         const proto::ClusterMap& cluster_map,
                                         const ServiceOptions& options) {
-  return std::make_unique<ShardService>(loop, caller, chunk_client, cluster_map, options);
+  return std::make_unique<ShardService>(loop, caller, chunk_client, notification_sender,
+                                        cluster_map, options);
 }
 
 }  // namespace tetherfs::metadata

@@ -12,6 +12,7 @@
 #include "replication/replica.h"
 #include "rpc/caller.h"
 #include "rpc/chunk_client.h"
+#include "rpc/notification.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::metadata {
@@ -42,6 +43,8 @@ struct ServiceOptions {
   std::uint32_t max_locks_per_expiry = 256;
   // The directory moves that a shard coordinates at a time. Others queue by age.
   std::size_t max_directory_moves = 128;
+  // The grants of a shard, at about 50 bytes each. Its leaders have equal shares.
+  std::size_t max_grant_count = std::size_t{1} << 20;
   EntryHistoryOptions entry_history;
   // While this returns true, the partition refuses mutations that would make it grow.
   std::function<bool(GroupId)> is_out_of_space = [](GroupId) { return false; };
@@ -69,6 +72,7 @@ class Service {
 // The references must outlive the result. The owner may update `cluster_map` in place.
 [[nodiscard]] std::unique_ptr<Service> create_service(runtime::EventLoop& loop, rpc::Caller& caller,
                                                       rpc::ChunkClient& chunk_client,
+                                                      rpc::NotificationSender& notification_sender,
                                                       const proto::ClusterMap& cluster_map,
                                                       const ServiceOptions& options);
 

@@ -38,6 +38,16 @@ struct Counters {
   std::uint64_t writes_of_collected_chunks = 0;
   std::uint64_t windows_compacted = 0;
   std::uint64_t chunks_released = 0;
+  std::uint64_t lease_sessions_opened = 0;
+  std::uint64_t lease_renewals = 0;
+  std::uint64_t grants_issued = 0;
+  std::uint64_t grants_withheld = 0;
+  std::uint64_t grants_recalled = 0;
+  std::uint64_t grants_evicted = 0;
+  std::uint64_t recall_notifications = 0;
+  std::uint64_t recall_acknowledgements = 0;
+  std::uint64_t recall_waits = 0;
+  std::uint64_t recall_timeouts = 0;
 };
 
 // What the partitions of one shard share.
@@ -64,6 +74,7 @@ struct ShardContext {
   runtime::EventLoop& loop;
   rpc::Caller& caller;
   rpc::ChunkClient& chunk_client;
+  rpc::NotificationSender& notification_sender;
   const proto::ClusterMap& cluster_map;
   ServiceOptions options;
   HybridClock clock;
@@ -71,6 +82,7 @@ struct ShardContext {
   Counters counters;
   // They outlast the term and the replica of the attempt.
   runtime::TaskScope abort_deliveries;
+  std::size_t leader_count = 0;
   ReadScheduler read_scheduler{loop};
   AncestorSearch ancestor_search{loop, caller};
   MoveAdmission move_admission{loop, options.max_directory_moves};

@@ -20,4 +20,9 @@ inline constexpr runtime::Duration kReadLeaseDuration = std::chrono::millisecond
   return duration + duration / 9;
 }
 
+// Returns a time that has passed on every clock once `duration` has passed on one.
+[[nodiscard]] constexpr runtime::Duration subtract_drift_margin(runtime::Duration duration) {
+  return duration * 9 / 10;
+}
+
 }  // namespace tetherfs::replication

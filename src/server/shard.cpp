@@ -57,7 +57,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                               ? std::make_unique<DuplicatingCaller>(
                                     loop_, router_, *options.duplicate_request_delay)
                               : nullptr),
-      metadata_(metadata::create_service(loop_, get_metadata_caller(), chunk_client_, cluster_map_,
+      metadata_(metadata::create_service(loop_, get_metadata_caller(), chunk_client_,
+                                         shared.notification_sender, cluster_map_,
                                          add_space_check(options.metadata, space_tracker_))),
       chunk_context_{.loop = loop_,
                      .server = identity.endpoint.server,

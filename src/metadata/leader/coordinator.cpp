@@ -15,25 +15,26 @@ namespace {
 
 // An undisturbed rename needs at most this many: its target entry, then the object found there.
 constexpr int kMaxUndisturbedPrepareRounds = 2;
+constexpr int kMaxOutdatedRecalls = 2;
 
 constexpr runtime::Duration kMinBackoff = std::chrono::milliseconds(1);
 constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(32);
 
 }  // namespace
 
-Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry,
-                         const proto::Mutation& mutation, Priority priority,
-                         std::optional<GroupId> directory_partition)
+Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const proto::Request& request,
+                         Priority priority, std::optional<GroupId> directory_partition)
     : term_(term),
       registry_(registry),
-      mutation_(mutation),
+      mutation_(request.mutation()),
+      leases_(request.leases()),
       plan_(*command_.mutable_mutate()->mutable_plan()),
       deadline_(term.shard.make_deadline()),
       priority_(priority),
       waiter_(term.wait_queue, priority_, deadline_),
       cycle_detector_(term.shard, priority_),
       move_slot_(term.shard.move_admission) {
-  *command_.mutable_mutate()->mutable_mutation() = mutation;
+  *command_.mutable_mutate()->mutable_mutation() = mutation_;
   plan_.set_is_out_of_space(term.shard.options.is_out_of_space(term.state.partition));
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
 }
@@ -68,6 +69,10 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
       if (!status) co_return status.error();
       continue;
     }
+    if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
+      const auto status = co_await change_.wait_until_ready();
+      if (!status) co_return status.error();
+    }
 
     auto applied = co_await term_.propose(command_);
     if (!applied) co_return applied.error();
@@ -76,6 +81,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     if (outcome.reply) co_return std::move(*outcome.reply);
     hit_probe<"transaction.conflict_at_commit">();
     blocking_lock = std::move(outcome.blocking_lock);
+    if (!blocking_lock && plan_.has_recalled()) count_outdated_recall();
   }
   co_return Error::kNotLeader;
 }
@@ -89,12 +95,36 @@ void Coordinator::end_attempt() {
   prepare_round_count_ = 0;
 }
 
-Prerequisites Coordinator::find_prerequisites() const {
+Prerequisites Coordinator::find_prerequisites() {
   Execution execution(term_.state, mutation_.credentials(), plan_);
   const auto result = plan_mutation(mutation_, execution, Timestamp());
-  if (!result || !result->has_error(Error::kConflict)) return {};
-  if (term_.state.sessions.find_reply(mutation_.id())) return {};
-  return execution.take_prerequisites();
+  if (result && result->has_error(Error::kConflict) &&
+      !term_.state.sessions.find_reply(mutation_.id())) {
+    Prerequisites prerequisites = execution.take_prerequisites();
+    if (!prerequisites.are_met()) return prerequisites;
+  }
+  begin_recall(result, execution);
+  return {};
+}
+
+void Coordinator::begin_recall(const std::optional<MutationResult>& result,
+                               const Execution& execution) {
+  plan_.clear_recalled();
+  change_.begin_recall([&] {
+    proto::Plan::Recalled& recalled = *plan_.mutable_recalled();
+    if (!result) {
+      return list_changed_items(term_.state, mutation_, outdated_recall_count_ > 0, recalled);
+    }
+    if (!result->has_value()) return LeaseItems();
+    return list_changed_items(term_.state, execution.get_local_steps(), recalled);
+  });
+}
+
+// Locked entries keep their objects from the recall to the commit. A creation changes no object.
+void Coordinator::count_outdated_recall() {
+  if (++outdated_recall_count_ > kMaxOutdatedRecalls && !mutation_.has_create()) {
+    plan_.set_locks_home_entries(true);
+  }
 }
 
 bool Coordinator::is_directory_move() const {
@@ -158,6 +188,9 @@ Task<Result<void>> Coordinator::prepare_step(proto::Step step, bool is_only_lock
   *prepare.mutable_credentials() = mutation_.credentials();
   *prepare.mutable_step() = step;
   prepare.set_is_only_lock(is_only_lock);
+  for (const proto::LeaseRequest& lease : leases_) {
+    if (lease.partition() == request.group()) *request.add_leases() = lease;
+  }
 
   auto response = co_await term_.shard.caller.call(std::move(request), deadline_);
   if (response.has_error(Error::kConflict)) contended_lock_ = get_lock(step);

@@ -5,7 +5,8 @@
 
 #include "metadata/leader/attempt_registry.h"
 #include "metadata/leader/cycle_detector.h"
-#include "metadata/operations/execution.h"
+#include "metadata/leases/pending_change.h"
+#include "metadata/operations/mutations.h"
 
 namespace tetherfs::metadata {
 
@@ -16,8 +17,9 @@ namespace tetherfs::metadata {
 //   3. For a directory that changes parent, and only after its intent is durable, read the links
 //      from the new parent to the root (CycleDetector). A move that is proved to be a cycle
 //      beforehand skips 2 and 3.
-//   4. Propose the mutation with the results of 2 and 3. Applying that entry runs the operation
-//      again and is the commit point. If the state has changed so that more is needed, go to 1.
+//   4. Recall what it changes in this partition, and propose it with the results of 2 and 3.
+//      Applying that entry runs the operation again and is the commit point. If the state has
+//      changed so that more is needed, go to 1.
 //   5. Tell the participants, after the reply.
 //
 // A mutation within one partition needs step 4 alone and holds no lock. If this leader fails before
@@ -26,7 +28,7 @@ namespace tetherfs::metadata {
 class Coordinator {
  public:
   // `directory_partition` is set for a new directory that belongs in another partition.
-  Coordinator(LeaderTerm& term, AttemptRegistry& registry, const proto::Mutation& mutation,
+  Coordinator(LeaderTerm& term, AttemptRegistry& registry, const proto::Request& request,
               Priority priority, std::optional<GroupId> directory_partition);
 
   // An Error is not the mutation's answer: the client must send it again.
@@ -37,7 +39,10 @@ class Coordinator {
   Task<Result<proto::ReplyRecord>> run_attempt();
   void end_attempt();
 
-  [[nodiscard]] Prerequisites find_prerequisites() const;
+  // Begins the recall if nothing else is needed.
+  [[nodiscard]] Prerequisites find_prerequisites();
+  void begin_recall(const std::optional<MutationResult>& result, const Execution& execution);
+  void count_outdated_recall();
   [[nodiscard]] bool is_directory_move() const;
   Task<Result<void>> meet_prerequisites(Prerequisites prerequisites);
   Task<Result<void>> prepare_steps(std::vector<proto::Step> steps);
@@ -48,6 +53,7 @@ class Coordinator {
   AttemptRegistry& registry_;
   proto::PartitionCommand command_;
   const proto::Mutation& mutation_;
+  const google::protobuf::RepeatedPtrField<proto::LeaseRequest>& leases_;
   proto::Plan& plan_;  // Part of command_.
   runtime::MonotonicTime deadline_;
   Priority priority_;
@@ -59,6 +65,8 @@ class Coordinator {
   // may wait for it in order of age instead of restarting again.
   std::optional<Lock> contended_lock_;
   int prepare_round_count_ = 0;
+  PendingChange change_{term_.leases};
+  int outdated_recall_count_ = 0;
 };
 
 }  // namespace tetherfs::metadata

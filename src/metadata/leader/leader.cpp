@@ -81,9 +81,36 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
                                           proto::Response& response) {
   if (!term_.state.is_initialized()) return fail_with(Error::kUnavailable);
   placement_.count_request();
+  for (const proto::LeaseRequest& lease : request.leases()) {
+    if (GroupId{lease.partition()} != term_.state.partition) continue;
+    return handle_with_lease(lease, request, response);
+  }
+  return dispatch_request(request, response);
+}
+
+Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
+                                             const proto::Request& request,
+                                             proto::Response& response) {
+  term_.leases.apply_request(lease);
+  Result<void> status;
+  if (!request.has_update_lease()) {
+    status = co_await dispatch_request(request, response);
+  } else if (lease.renews_lease()) {
+    ++term_.shard.counters.lease_renewals;
+    // The barrier ensures a recent proof of leadership, from which the lease counts.
+    status = co_await term_.wait_for_read_barrier();
+  } else {
+    ++term_.shard.counters.recall_acknowledgements;
+  }
+  if (status) term_.leases.add_update(lease, request, response);
+  co_return status;
+}
+
+Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
+                                            proto::Response& response) {
   switch (request.body_case()) {
     case proto::Request::kMutation:
-      return handle_mutation(request.mutation(), response);
+      return handle_mutation(request, response);
     case proto::Request::kQuery:
       return handle_query(request.query(), response);
     case proto::Request::kReportOpen:
@@ -111,8 +138,9 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
   }
 }
 
-Task<Result<void>> Leader::handle_mutation(const proto::Mutation& mutation,
+Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
                                            proto::Response& response) {
+  const proto::Mutation& mutation = request.mutation();
   // A retry that ran beside its original would compete with it for the same locks.
   const std::pair key(mutation.id().client(), mutation.id().sequence());
   if (!running_mutations_.insert(key).second) {
@@ -124,7 +152,7 @@ Task<Result<void>> Leader::handle_mutation(const proto::Mutation& mutation,
   ++term_.shard.counters.mutations;
   if (mutation.has_set_file_lock()) file_lock_monitor_.renew_lease(mutation.id().client());
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
-  Coordinator coordinator(term_, attempts_, mutation, priority,
+  Coordinator coordinator(term_, attempts_, request, priority,
                           placement_.choose_partition(mutation.create()));
   auto record = co_await coordinator.run();
   if (!record) {

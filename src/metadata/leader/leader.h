@@ -22,6 +22,7 @@ class Leader {
 
   void start();
   void stop();
+  runtime::MonotonicTime end_leases() { return term_.leases.end_leases(); }
 
   void on_command_applied(const AppliedCommand& applied);
 
@@ -33,7 +34,10 @@ class Leader {
 
   Task<void> initialize_partition();
 
-  Task<Result<void>> handle_mutation(const proto::Mutation& mutation, proto::Response& response);
+  Task<Result<void>> handle_with_lease(const proto::LeaseRequest& lease,
+                                       const proto::Request& request, proto::Response& response);
+  Task<Result<void>> dispatch_request(const proto::Request& request, proto::Response& response);
+  Task<Result<void>> handle_mutation(const proto::Request& request, proto::Response& response);
   Task<Result<void>> handle_query(const proto::Query& query, proto::Response& response);
   Task<Result<void>> handle_read_links(const proto::ReadLinksRequest& request,
                                        proto::Response& response);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "metadata/leader/wait_queue.h"
+#include "metadata/leases/lease_issuer.h"
 #include "metadata/state/partition_state.h"
 #include "protocol/features.h"
 #include "runtime/task_scope.h"
@@ -19,6 +20,7 @@ class LeaderTerm {
       : shard(shard_context),
         state(partition_state),
         wait_queue(shard, state.intents),
+        leases(shard, replica, state, term),
         replica_(replica),
         term_(term),
         inherited_skip_time_(state.header->skip_time()) {}
@@ -57,12 +59,14 @@ class LeaderTerm {
   void end() {
     is_active_ = false;
     wait_queue.close();
+    leases.stop();
     background_tasks_.cancel_all();
   }
 
   ShardContext& shard;
   const PartitionState& state;
   WaitQueue wait_queue;
+  LeaseIssuer leases;
 
  private:
   // Holds until this term has applied a skip. Repeating one is harmless.

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "metadata/apply.h"
+#include "metadata/leases/pending_change.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {
@@ -17,11 +18,20 @@ Task<Result<proto::PrepareReply>> Participant::handle_prepare(
                     .takes_lock = true};
   WaitQueue::Waiter waiter(term_.wait_queue, decode(request.priority()),
                            term_.shard.make_deadline());
+  PendingChange change(term_.leases);
   while (true) {
     // A new directory has no lock until its id is allocated.
     if (!request.step().has_create_directory()) {
       const auto status = co_await waiter.wait_until_free(get_lock(request.step()), use);
       if (!status) co_return status.error();
+    }
+    // Once the intent exists, its attempt may commit without another message to this partition.
+    change.begin_recall([&] { return list_changed_items(term_.state, request.step()); });
+    if (!change.is_ready()) {
+      hit_probe<"lease.prepare_waited">();
+      const auto status = co_await change.wait_until_ready();
+      if (!status) co_return status.error();
+      continue;
     }
     auto applied = co_await term_.propose(command);
     if (!applied) co_return applied.error();

@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "metadata/operations/changed_items.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
 
@@ -60,6 +61,7 @@ MutationResult apply_create(const proto::CreateRequest& request, const LocalMuta
   if (is_device(static_cast<ObjectType>(request.type())) && !is_root(execution.get_caller())) {
     return Error::kNotPermitted;
   }
+  if (!check_entries_recalled(execution.get_plan())) return Error::kConflict;
   const auto id = state.objects.allocate();
   if (!id) return id.error();
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "metadata/operations/changed_items.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -19,7 +20,10 @@ std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Exe
 
 MutationResult run_mutation(const proto::Mutation& mutation, Execution& execution,
                             PartitionState& state, ApplyPoint point) {
-  if (auto result = plan_mutation(mutation, execution, point.time)) return std::move(*result);
+  if (auto result = plan_mutation(mutation, execution, point.time)) {
+    if (*result && !check_steps_recalled(execution)) return Error::kConflict;
+    return std::move(*result);
+  }
   const LocalMutation local{execution, state, point, mutation.id().client()};
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate:

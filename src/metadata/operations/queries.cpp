@@ -7,29 +7,6 @@
 namespace tetherfs::metadata {
 namespace {
 
-Result<void> lookup(const proto::LookupRequest& request, View& view, proto::LookupReply& reply) {
-  const PartitionState& state = view.get_state();
-  const auto directory =
-      view.read_directory_for_entry(ObjectId{request.directory()}, request.name());
-  if (!directory) return directory.error();
-  const auto target = state.entries.find(directory->id, request.name());
-  if (!target) return Error::kNotFound;
-
-  proto::Entry& entry = *reply.mutable_entry();
-  entry.set_id(to_underlying(target->id));
-  entry.set_type(to_underlying(target->type));
-  entry.set_cookie(state.entries.compute_cookie(request.name()));
-  if (request.detail() == proto::LookupRequest::ENTRY || !state.is_local(target->id)) return {};
-
-  const bool reads_content = request.detail() == proto::LookupRequest::CONTENT;
-  const auto object = reads_content ? view.read_file(target->id, Via::kHandle, kAccessRead)
-                                    : view.read_object(target->id, Via::kHandle);
-  if (!object) return object.error();
-  protocol::encode(*object, *reply.mutable_attributes());
-  if (reads_content) *reply.mutable_content() = state.extents.read(*object, 0, object->size);
-  return {};
-}
-
 Result<void> get_attributes(const proto::GetAttributesRequest& request, View& view,
                             proto::GetAttributesReply& reply) {
   for (const std::uint64_t id : request.objects()) {
@@ -77,7 +54,7 @@ Result<void> get_parent(const proto::GetParentRequest& request, View& view,
 Result<void> dispatch_query(const proto::Query& query, View& view, proto::QueryReply& reply) {
   switch (query.operation_case()) {
     case proto::Query::kLookup:
-      return lookup(query.lookup(), view, *reply.mutable_lookup());
+      return lookup_path(query.lookup(), view, *reply.mutable_lookup());
     case proto::Query::kGetAttributes:
       return get_attributes(query.get_attributes(), view, *reply.mutable_get_attributes());
     case proto::Query::kRead:

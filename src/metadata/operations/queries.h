@@ -7,6 +7,15 @@ namespace tetherfs::metadata {
 
 Result<proto::QueryReply> run_query(const proto::Query& query, View& view);
 
+// Returns whether the content of `object` may be sent to `caller` ahead of a request for it.
+[[nodiscard]] bool may_prefetch_content(const proto::Credentials& caller, const Object& object,
+                                        std::uint64_t max_bytes);
+// Fills the empty `entry`, except its name. The id stays 0 if `name` is absent.
+void read_entry(const PartitionState& state, ObjectId directory, std::string_view name,
+                proto::Entry& entry);
+
+Result<void> lookup_path(const proto::LookupRequest& request, View& view,
+                         proto::LookupReply& reply);
 Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& view,
                             proto::ReadDirectoryReply& reply);
 Result<void> get_xattr(const proto::GetXattrRequest& request, View& view,

@@ -7,6 +7,7 @@
 
 #include "base/access.h"
 #include "base/limits.h"
+#include "protocol/lease.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -28,6 +29,10 @@ class Validator {
     if (request.has_prepare()) check_local(request.prepare().step().object());
     if (request.has_inquire()) require(GroupId{request.inquire().attempt().home()} == partition_);
     for (const auto& item : request.fence_chunks().items()) check_local(item.owner());
+    require(std::cmp_less_equal(request.leases_size(), protocol::kMaxLeaseRequests));
+    for (const proto::LeaseRequest& lease : request.leases()) {
+      require(std::cmp_less_equal(lease.released_items_size(), protocol::kMaxReleasedItems));
+    }
     return status_;
   }
 
@@ -165,6 +170,8 @@ class Validator {
     check_credentials(query.credentials());
     switch (query.operation_case()) {
       case proto::Query::kLookup:
+        require(query.lookup().further_names_size() <= kMaxFurtherNames);
+        for (const std::string& name : query.lookup().further_names()) check_name(name);
         return check_entry(query.lookup());
       case proto::Query::kGetAttributes:
         require(query.get_attributes().access_mask() <=

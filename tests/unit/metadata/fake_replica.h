@@ -89,6 +89,10 @@ class FakeReplica final : public replication::Replica {
     start(*state_machine_);
   }
 
+  void set_commit_delay(runtime::Duration delay) { commit_delay_ = delay; }
+  // Lets requests run between the applications of pipelined commands.
+  void set_commit_interval(runtime::Duration interval) { commit_interval_ = interval; }
+
   const std::string& get_last_command() const { return last_command_; }
 
   GroupId get_group() const override { return group_; }
@@ -102,7 +106,9 @@ class FakeReplica final : public replication::Replica {
     if (term != term_) co_return Error::kNotLeader;
     last_command_ = command;
     const runtime::Promise<Result<std::any>> applied(loop_);
-    loop_.add_timer(loop_.get_monotonic_time() + kRoundTrip, [=, this] {
+    last_commit_time_ =
+        std::max(loop_.get_monotonic_time() + commit_delay_, last_commit_time_ + commit_interval_);
+    loop_.add_timer(last_commit_time_, [=, this] {
       if (term != term_) return applied.set_value(Error::kInterrupted);
       applied.set_value(
           Result<std::any>(tl::in_place, state_machine_->apply(++applied_index_, command)));
@@ -131,6 +137,9 @@ class FakeReplica final : public replication::Replica {
   Term term_ = 1;
   LogIndex applied_index_ = 0;
   std::string last_command_;
+  runtime::Duration commit_delay_ = kRoundTrip;
+  runtime::Duration commit_interval_{};
+  runtime::MonotonicTime last_commit_time_;
 };
 
 }  // namespace tetherfs::metadata

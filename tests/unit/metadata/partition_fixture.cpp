@@ -13,8 +13,9 @@ PartitionTest::PartitionTest(unsigned object_number_bits) {
   auto& parameters = *cluster_map_.mutable_parameters();
   parameters.set_object_number_bits(object_number_bits);
   parameters.set_orphan_grace_milliseconds(std::chrono::milliseconds(kOrphanGrace).count());
-  service_ = create_service(process_.get_loop(), *this, chunk_group_, cluster_map_,
+  service_ = create_service(process_.get_loop(), *this, chunk_group_, *this, cluster_map_,
                             {.session_timeout = kSessionTimeout,
+                             .max_grant_count = kMaxGrantCount,
                              .entry_history = {.min_entry_count = 4, .max_age = kHistoryAge}});
   for (std::uint32_t index = 0; index < kPartitionCount; ++index) {
     cluster_map_.add_partitions()->set_group(index);

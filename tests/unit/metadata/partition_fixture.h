@@ -23,17 +23,21 @@ using Reply = Result<proto::Response>;
 using Call = std::optional<Reply>;
 
 // Four partitions on one simulated event loop, with control over the requests between them.
-class PartitionTest : public testing::Test, public rpc::Caller {
+class PartitionTest : public testing::Test, public rpc::Caller, public rpc::NotificationSender {
  protected:
   static constexpr std::uint32_t kPartitionCount = 4;
   static constexpr auto kOrphanGrace = std::chrono::seconds(10);
   static constexpr auto kLockLease = std::chrono::seconds(15);
   static constexpr auto kHistoryAge = std::chrono::minutes(1);
   static constexpr auto kSessionTimeout = std::chrono::minutes(10);
+  static constexpr std::size_t kMaxGrantCount = 1024;
 
   explicit PartitionTest(unsigned object_number_bits = 32);
 
   Task<Reply> call(proto::Request request, runtime::MonotonicTime deadline) override;
+  void send_notification(rpc::ConnectionId connection, std::string payload) override {
+    on_notification_(connection, payload);
+  }
 
   // Requests, which run as `caller_`.
   proto::Request make_create(ObjectId directory, const std::string& name,
@@ -73,6 +77,7 @@ class PartitionTest : public testing::Test, public rpc::Caller {
   // A request for which this returns true is delayed until it returns false.
   std::function<bool(const proto::Request&)> is_held_ = [](const proto::Request&) { return false; };
   std::vector<proto::Request> delivered_requests_;
+  std::function<void(rpc::ConnectionId, const std::string&)> on_notification_;
 
   FakeChunkGroup chunk_group_{process_.get_loop()};
   proto::ClusterMap cluster_map_;

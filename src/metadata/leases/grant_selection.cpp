@@ -1,0 +1,228 @@
+#include "metadata/leases/grant_selection.h"
+
+#include <algorithm>
+#include <string>
+
+#include "base/limits.h"
+#include "base/probe.h"
+#include "metadata/operations/permissions.h"
+#include "metadata/operations/queries.h"
+#include "protocol/request_cost.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr std::uint64_t kMaxPrefetchBytesPerPage = 256 * kKibibyte;
+// The row of a larger directory may not be wholly cached, so a scan of it could read the disk.
+constexpr std::uint64_t kMaxEntriesForXattrScan = 1024;
+
+class GrantSelector {
+ public:
+  GrantSelector(ShardContext& shard, const PartitionState& state, const ChangeTracker& changes,
+                const proto::Request& request, proto::LeaseUpdate& update)
+      : shard_(shard),
+        state_(state),
+        changes_(changes),
+        request_(request),
+        caller_(request.has_query() ? request.query().credentials()
+                                    : request.mutation().credentials()),
+        update_(update) {
+    update.set_squashes_root(caller_.is_root_squashed());
+  }
+
+  void grant_query_items(const proto::Query& query, const proto::QueryReply& reply) {
+    if (query.has_lookup()) grant_path(query.lookup(), reply.lookup());
+    if (query.has_read_directory()) grant_page(query.read_directory(), reply.read_directory());
+    if (query.has_read()) grant_object(query.read().object());
+    if (query.has_read_symlink()) grant_object(query.read_symlink().object());
+    if (query.has_get_xattr()) grant_object(query.get_xattr().object());
+    if (query.has_get_parent()) {
+      if (const auto directory = find_object(query.get_parent().directory())) {
+        grant_permissions(*directory);
+      }
+    }
+    if (protocol::is_bulk_query(query)) return;
+    for (const std::uint64_t id : query.get_attributes().objects()) grant_object(id);
+  }
+
+  void grant_mutation_items(const proto::Mutation& mutation, const proto::MutationReply& reply) {
+    if (mutation.has_create()) {
+      grant_changed_name(mutation.create().directory(), mutation.create().name());
+      const bool is_directory = reply.attributes().type() == to_underlying(ObjectType::kDirectory);
+      const auto directory = is_directory ? find_object(reply.attributes().id()) : Error::kStale;
+      if (directory) grant_listing(*directory);
+    }
+    if (mutation.has_link())
+      grant_changed_name(mutation.link().directory(), mutation.link().name());
+    if (mutation.has_remove()) {
+      grant_changed_name(mutation.remove().directory(), mutation.remove().name());
+    }
+    if (mutation.has_rename()) {
+      grant_changed_name(mutation.rename().source_directory(), mutation.rename().source_name());
+      grant_changed_name(mutation.rename().target_directory(), mutation.rename().target_name());
+    }
+    if (mutation.has_set_attributes()) grant_object(mutation.set_attributes().object());
+    if (mutation.has_write()) grant_object(mutation.write().object());
+    if (mutation.has_set_xattr()) grant_object(mutation.set_xattr().object());
+  }
+
+ private:
+  // Fails for an object of another partition and for an orphan.
+  [[nodiscard]] Result<Object> find_object(std::uint64_t id) const {
+    if (!state_.is_local(ObjectId{id})) return Error::kStale;
+    auto object = state_.objects.find(ObjectId{id});
+    if (object && object->is_orphan()) return Error::kStale;
+    // What the client writes after a cache hit must not be older than what it read.
+    if (object) shard_.clock.observe(object->change_time);
+    return object;
+  }
+
+  // Returns null if `item` may not be granted. `lock` conflicts with the intents that change it.
+  proto::Grant* add_grant(LeaseItem item, const Lock& lock) {
+    if (changes_.is_pending(item) || state_.intents.is_locked(lock, std::nullopt)) {
+      hit_probe<"lease.grant_withheld_during_change">();
+      return nullptr;
+    }
+    if (changes_.is_busy(item, now_)) {
+      hit_probe<"lease.grant_of_busy_item_withheld">();
+      ++shard_.counters.grants_withheld;
+      return nullptr;
+    }
+    proto::Grant* grant = update_.add_grants();
+    protocol::encode(item, *grant->mutable_item());
+    return grant;
+  }
+
+  void grant_entry(ObjectId directory, const std::string& name, const proto::Entry& entry) {
+    if (auto* grant =
+            add_grant({directory, entry.cookie()}, {directory, Lock::Scope::kEntry, name})) {
+      *grant->mutable_entry() = entry;
+      grant->mutable_entry()->set_name(name);
+    }
+  }
+
+  void grant_listing(const Object& directory) {
+    if (auto* grant = add_grant({directory.id, LeaseItem::kListing}, {.object = directory.id})) {
+      grant->set_entry_version(directory.entry_version);
+    }
+  }
+
+  void grant_permissions(const Object& directory) {
+    auto* grant =
+        add_grant({directory.id, LeaseItem::kPermissions}, {directory.id, Lock::Scope::kLinks, {}});
+    if (grant == nullptr) return;
+    proto::Attributes& attributes = *grant->mutable_attributes();
+    attributes.set_id(to_underlying(directory.id));
+    attributes.set_type(to_underlying(directory.type));
+    attributes.set_mode(directory.mode);
+    attributes.set_uid(directory.uid);
+    attributes.set_gid(directory.gid);
+    if (directory.id != kRootId) encode(directory.first_link, *grant->mutable_link());
+  }
+
+  // Returns the grant on the attributes, or null.
+  proto::Grant* grant_object(const Object& object) {
+    if (object.is_directory()) grant_permissions(object);
+    const Link& link = object.first_link;
+    if (is_covered_by_its_entry(object) &&
+        changes_.is_pending({link.directory, state_.entries.compute_cookie(link.name)})) {
+      return nullptr;
+    }
+    proto::Grant* grant = add_grant({object.id, LeaseItem::kAttributes}, {.object = object.id});
+    if (grant == nullptr) return nullptr;
+    protocol::encode(object, *grant->mutable_attributes());
+    if (!object.is_directory() || object.size <= kMaxEntriesForXattrScan) {
+      grant->set_has_no_xattrs(true);
+      state_.xattrs.visit(object.id,
+                          [grant](std::string_view /*name*/, std::string_view /*value*/) {
+                            grant->set_has_no_xattrs(false);
+                          });
+    }
+    return grant;
+  }
+
+  void grant_object(std::uint64_t id) {
+    if (const auto object = find_object(id)) grant_object(*object);
+  }
+
+  void grant_path(const proto::LookupRequest& request, const proto::LookupReply& reply) {
+    std::uint64_t directory_id = request.directory();
+    for (int index = 0; index <= reply.ancestors_size(); ++index) {
+      const auto directory = find_object(directory_id);
+      if (!directory) return;
+      const proto::Entry& entry =
+          index < reply.ancestors_size() ? reply.ancestors(index) : reply.entry();
+      grant_permissions(*directory);
+      grant_entry(directory->id, index == 0 ? request.name() : request.further_names(index - 1),
+                  entry);
+      directory_id = entry.id();
+    }
+    if (reply.has_attributes()) grant_object(reply.attributes().id());
+  }
+
+  void grant_page(const proto::ReadDirectoryRequest& request,
+                  const proto::ReadDirectoryReply& page) {
+    const auto directory = find_object(request.directory());
+    if (!directory) return;
+    grant_object(*directory);
+    if (page.is_last() && page.version() == directory->entry_version) grant_listing(*directory);
+    if (!has_access(caller_, *directory, kAccessExecute)) return;
+
+    std::uint32_t remaining_count = request.prefetch_count();
+    std::uint64_t remaining_bytes = kMaxPrefetchBytesPerPage;
+    for (const proto::Entry& entry : page.entries()) {
+      if (remaining_count-- == 0) break;
+      const auto object = find_object(entry.id());
+      proto::Grant* grant = object ? grant_object(*object) : nullptr;
+      const std::uint64_t max_bytes =
+          std::min<std::uint64_t>(request.prefetch_bytes(), remaining_bytes);
+      if (grant == nullptr || !may_prefetch_content(caller_, *object, max_bytes)) continue;
+      *grant->mutable_content() = state_.extents.read(*object, 0, object->size);
+      remaining_bytes -= object->size;
+    }
+  }
+
+  // Other clients may change the same directory, so its attributes and its listing go only to a
+  // client that has shown that it uses them.
+  void grant_changed_name(std::uint64_t directory_id, const std::string& name) {
+    const auto directory = find_object(directory_id);
+    if (!directory || !has_access(caller_, *directory, kAccessExecute)) return;
+    if (std::exchange(last_directory_, directory->id) != directory->id) {
+      if (is_released({directory->id, LeaseItem::kAttributes})) grant_object(*directory);
+      if (is_released({directory->id, LeaseItem::kListing})) grant_listing(*directory);
+    }
+    proto::Entry entry;
+    read_entry(state_, directory->id, name, entry);
+    grant_entry(directory->id, name, entry);
+    if (entry.id() != 0) grant_object(entry.id());
+  }
+
+  [[nodiscard]] bool is_released(LeaseItem item) const {
+    return std::ranges::any_of(request_.leases(), [item](const proto::LeaseRequest& lease) {
+      return std::ranges::any_of(lease.released_items(), [item](const proto::LeaseItem& released) {
+        return protocol::decode(released) == item;
+      });
+    });
+  }
+
+  ShardContext& shard_;
+  const PartitionState& state_;
+  const ChangeTracker& changes_;
+  const proto::Request& request_;
+  const proto::Credentials& caller_;
+  proto::LeaseUpdate& update_;
+  const runtime::MonotonicTime now_ = shard_.loop.get_monotonic_time();
+  ObjectId last_directory_{};
+};
+
+}  // namespace
+
+void select_grants(ShardContext& shard, const PartitionState& state, const ChangeTracker& changes,
+                   const proto::Request& request, proto::Response& response) {
+  GrantSelector selector(shard, state, changes, request, *response.mutable_lease());
+  if (request.has_query()) selector.grant_query_items(request.query(), response.query());
+  if (request.has_mutation())
+    selector.grant_mutation_items(request.mutation(), response.mutation());
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "metadata/leases/change_tracker.h"
+#include "metadata/shard_context.h"
+#include "metadata/state/partition_state.h"
+
+namespace tetherfs::metadata {
+
+// Adds to response.lease.grants the current value of each item that the successful `request` has
+// read or changed and that may be granted. The state must be that from which a query was answered.
+void select_grants(ShardContext& shard, const PartitionState& state, const ChangeTracker& changes,
+                   const proto::Request& request, proto::Response& response);
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,152 @@
+#include "metadata/leases/grant_table.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+// Eviction visits this many more holders than a response adds, so a lowered budget is reached.
+constexpr std::size_t kExtraEvictionSteps = 64;
+
+}  // namespace
+
+std::size_t GrantTable::get_budget() const {
+  return std::max<std::size_t>(shard_.options.max_grant_count / shard_.leader_count, 1);
+}
+
+void GrantTable::add_grant(const LeaseSession& session, LeaseItem item) {
+  Holder& holder = holders_[{item, session.number}];
+  if (holder.is_recalled()) --recalled_count_;
+  holder = {.sequence = session.sequence};
+  ++shard_.counters.grants_issued;
+}
+
+GrantTable::Holders::iterator GrantTable::erase_holder(Holders::iterator position) {
+  if (position->second.is_recalled()) --recalled_count_;
+  return holders_.erase(position);
+}
+
+void GrantTable::apply_request(const proto::LeaseRequest& request) {
+  LeaseSession* session = sessions_.find_session(request);
+  if (session == nullptr) return;
+  if (request.closes_session()) {
+    sessions_.erase_session(*session);
+    update_all_waits();
+    return;
+  }
+  const std::uint64_t applied_sequence = std::min(request.applied_sequence(), session->sequence);
+  for (const PendingRecall& recall : sessions_.acknowledge_recalls(*session, applied_sequence)) {
+    // The item may have been granted again after this recall.
+    release_grant(*session, recall.item, recall.sequence);
+  }
+  for (const proto::LeaseItem& item : request.released_items()) {
+    release_grant(*session, protocol::decode(item), applied_sequence);
+  }
+}
+
+void GrantTable::release_grant(const LeaseSession& session, LeaseItem item,
+                               std::uint64_t max_sequence) {
+  const auto holder = holders_.find({item, session.number});
+  if (holder == holders_.end()) return;
+  if (holder->second.sequence > max_sequence) {
+    hit_probe<"lease.release_older_than_grant">();
+    return;
+  }
+  erase_holder(holder);
+  update_wait(item);
+}
+
+LeaseSession* GrantTable::recall_holder(Holders::iterator position, runtime::MonotonicTime now,
+                                        std::uint64_t& counter) {
+  auto& [key, holder] = *position;
+  LeaseSession* session = sessions_.find_session(key.second);
+  if (session == nullptr) return nullptr;
+  if (!holder.is_recalled()) {
+    holder = {sessions_.add_recall(*session, key.first, get_budget()), session->deadline};
+    ++recalled_count_;
+    ++counter;
+  }
+  return holder.recall_deadline > now ? session : nullptr;
+}
+
+LeaseItems GrantTable::recall_items(std::span<const LeaseItem> items) {
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  LeaseItems held_items;
+  std::vector<LeaseSession*> holding_sessions;
+  for (const LeaseItem item : items) {
+    const bool is_recall_in_progress = waits_.contains(item);
+    bool is_held = is_recall_in_progress;
+    auto holder = is_recall_in_progress ? holders_.end() : holders_.lower_bound({item, 0});
+    while (holder != holders_.end() && holder->first.first == item) {
+      if (LeaseSession* session = recall_holder(holder, now, shard_.counters.grants_recalled)) {
+        holding_sessions.push_back(session);
+        is_held = true;
+        ++holder;
+      } else {
+        hit_probe<"lease.recall_of_lapsed_holder">();
+        holder = erase_holder(holder);
+      }
+    }
+    if (is_held) held_items.push_back(item);
+  }
+  for (LeaseSession* session : holding_sessions) sessions_.notify_client(*session);
+  return held_items;
+}
+
+Task<void> GrantTable::wait_for_recall(LeaseItem item) {
+  const runtime::Promise<bool> wakeup(shard_.loop);
+  waits_.try_emplace(item, shard_.loop).first->second.wakeups.push_back(wakeup);
+  update_wait(item);
+  co_await wakeup.get_future();
+}
+
+void GrantTable::update_wait(LeaseItem item) {
+  const auto wait = waits_.find(item);
+  if (wait == waits_.end()) return;
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  for (auto holder = holders_.lower_bound({item, 0});
+       holder != holders_.end() && holder->first.first == item; holder = erase_holder(holder)) {
+    if (sessions_.find_session(holder->first.second) == nullptr) continue;
+    check(holder->second.is_recalled(), "an item is not granted during its recall");
+    if (holder->second.recall_deadline > now) {
+      wait->second.timer.start_at(holder->second.recall_deadline,
+                                  [this, item] { update_wait(item); });
+      return;
+    }
+    hit_probe<"lease.holder_waited_out">();
+    ++shard_.counters.recall_timeouts;
+  }
+  for (const auto& wakeup : wait->second.wakeups) wakeup.set_value(true);
+  waits_.erase(wait);
+}
+
+void GrantTable::update_all_waits() {
+  for (auto wait = waits_.begin(); wait != waits_.end();) update_wait((wait++)->first);
+}
+
+// Nobody waits for these recalls, so they send no notification and travel in later responses.
+void GrantTable::evict_grants(std::size_t new_grant_count) {
+  const std::size_t max_held_count = get_budget() - std::min(new_grant_count, get_budget());
+  const auto is_over_budget = [&] { return holders_.size() - recalled_count_ > max_held_count; };
+  if (!is_over_budget()) return;
+  hit_probe<"lease.grant_evicted">();
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  auto holder = holders_.upper_bound(eviction_cursor_);
+  for (std::size_t step_count = (2 * new_grant_count) + kExtraEvictionSteps;
+       step_count > 0 && is_over_budget(); --step_count) {
+    if (holder == holders_.end()) holder = holders_.begin();
+    eviction_cursor_ = holder->first;
+    const bool is_usable = recall_holder(holder, now, shard_.counters.grants_evicted) != nullptr;
+    holder = is_usable ? std::next(holder) : erase_holder(holder);
+  }
+}
+
+void GrantTable::clear() {
+  holders_.clear();
+  recalled_count_ = 0;
+  update_all_waits();
+}
+
+}  // namespace tetherfs::metadata

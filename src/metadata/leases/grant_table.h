@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "metadata/leases/lease_sessions.h"
+#include "metadata/operations/changed_items.h"
+#include "runtime/future.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::metadata {
+
+// Records which sessions may cache which items. A grant stays in the table until its client has
+// released it or acknowledged its recall, or until the lease that it had at the recall has ended.
+// Later leases do not matter, because the response that starts one carries the recall.
+class GrantTable {
+ public:
+  GrantTable(ShardContext& shard, LeaseSessions& sessions) : shard_(shard), sessions_(sessions) {}
+
+  // `item` is granted in the update with the session's current sequence number.
+  void add_grant(const LeaseSession& session, LeaseItem item);
+  // Applies the acknowledgement and the releases in `request`.
+  void apply_request(const proto::LeaseRequest& request);
+
+  // Recalls every grant on `items`, and returns the items that a client may still use.
+  [[nodiscard]] LeaseItems recall_items(std::span<const LeaseItem> items);
+  // Ends when no client may use `item`, or at clear. The item must not be granted meanwhile.
+  Task<void> wait_for_recall(LeaseItem item);
+
+  // Recalls a bounded number of grants, so that `new_grant_count` more fit in the leader's budget.
+  void evict_grants(std::size_t new_grant_count);
+  void clear();
+
+ private:
+  using Key = std::pair<LeaseItem, std::uint64_t>;  // With the session's number.
+
+  struct Holder {
+    std::uint64_t sequence = 0;  // Of the latest grant, or of its recall.
+    runtime::MonotonicTime recall_deadline = runtime::kNoDeadline;
+
+    [[nodiscard]] bool is_recalled() const { return recall_deadline != runtime::kNoDeadline; }
+  };
+  using Holders = absl::btree_map<Key, Holder>;
+
+  struct RecallWait {
+    explicit RecallWait(runtime::EventLoop& loop) : timer(loop) {}
+
+    runtime::Timer timer;
+    std::vector<runtime::Promise<bool>> wakeups;
+  };
+
+  [[nodiscard]] std::size_t get_budget() const;
+  // Returns the session if its client may still use the grant. Otherwise the holder can be erased.
+  LeaseSession* recall_holder(Holders::iterator position, runtime::MonotonicTime now,
+                              std::uint64_t& counter);
+  Holders::iterator erase_holder(Holders::iterator position);
+  void release_grant(const LeaseSession& session, LeaseItem item, std::uint64_t max_sequence);
+  // Ends the wait for `item`, if there is one, or sets its timer to the next holder's deadline.
+  void update_wait(LeaseItem item);
+  void update_all_waits();
+
+  ShardContext& shard_;
+  LeaseSessions& sessions_;
+  Holders holders_;
+  std::size_t recalled_count_ = 0;  // Of `holders_`.
+  Key eviction_cursor_;
+  std::map<LeaseItem, RecallWait> waits_;
+};
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "metadata/leases/change_tracker.h"
+#include "metadata/leases/grant_table.h"
+#include "metadata/state/partition_state.h"
+
+namespace tetherfs::metadata {
+
+// The leases and grants of one leader in one term. None of it is replicated: a later leader waits
+// until these leases have ended. docs/leases.md describes the protocol.
+class LeaseIssuer {
+ public:
+  LeaseIssuer(ShardContext& shard, replication::Replica& replica, const PartitionState& state,
+              Term term);
+  // Ends the term and all waits. The replica and the state are not used afterwards.
+  void stop();
+
+  // Call when a request arrives, with its element of Request.leases for this partition.
+  void apply_request(const proto::LeaseRequest& lease) { grants_.apply_request(lease); }
+  // Call when that request has succeeded, with no suspension since a query has read the state.
+  void add_update(const proto::LeaseRequest& lease, const proto::Request& request,
+                  proto::Response& response);
+
+  // See StateMachine::end_leases.
+  runtime::MonotonicTime end_leases();
+
+ private:
+  friend class PendingChange;
+
+  void add_recalls(const proto::LeaseRequest& lease, proto::Response& response);
+  void renew_lease(LeaseSession& session, proto::LeaseUpdate& update);
+  void schedule_cleanup();
+  [[nodiscard]] bool is_granting() const;
+  // Returns how long a change must still wait for the leases of earlier terms.
+  [[nodiscard]] runtime::Duration get_earlier_lease_delay();
+
+  ShardContext& shard_;
+  replication::Replica& replica_;
+  const PartitionState& state_;
+  LeaseSessions sessions_;
+  GrantTable grants_;
+  ChangeTracker changes_;
+  runtime::Timer cleanup_timer_;
+  bool have_earlier_leases_ended_ = false;
+  bool has_ended_leases_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace tetherfs::metadata

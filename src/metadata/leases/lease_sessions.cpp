@@ -1,0 +1,139 @@
+#include "metadata/leases/lease_sessions.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/probe.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr std::size_t kMaxSessionCount = 65536;
+constexpr std::size_t kMaxRecallsPerSession = 8192;
+constexpr runtime::Duration kMaxIdleTime = std::chrono::minutes(30);
+
+auto find_recall_after(const LeaseSession& session, std::uint64_t sequence) {
+  return std::ranges::upper_bound(session.recalls, sequence, {}, &PendingRecall::sequence);
+}
+
+}  // namespace
+
+// Numbers start at the time, because a term can repeat after an undetected rollback of a disk.
+LeaseSessions::LeaseSessions(ShardContext& shard, GroupId partition, Term term)
+    : shard_(shard),
+      partition_(partition),
+      term_(term),
+      last_number_(protocol::encode_time(shard.clock.get_time())) {}
+
+LeaseSession* LeaseSessions::find_session(std::uint64_t number) {
+  const auto session = sessions_.find(number);
+  return session == sessions_.end() ? nullptr : &session->second;
+}
+
+LeaseSession* LeaseSessions::find_session(const proto::LeaseRequest& request) {
+  if (request.session().term() != term_) return nullptr;
+  LeaseSession* session = find_session(request.session().number());
+  return session != nullptr && session->client == request.client() ? session : nullptr;
+}
+
+LeaseSession* LeaseSessions::open_session(std::uint64_t client) {
+  if (const auto open = open_sessions_.find(client); open != open_sessions_.end()) {
+    return open->second;
+  }
+  if (sessions_.size() >= kMaxSessionCount) return nullptr;
+  ++shard_.counters.lease_sessions_opened;
+  LeaseSession& session = sessions_[++last_number_];
+  session.number = last_number_;
+  session.client = client;
+  open_sessions_.emplace(client, &session);
+  return &session;
+}
+
+std::uint64_t LeaseSessions::add_recall(LeaseSession& session, LeaseItem item,
+                                        std::size_t max_total_count) {
+  if (session.is_closed) return session.sequence;
+  if (session.recalls.size() >= kMaxRecallsPerSession || recall_count_ >= max_total_count) {
+    hit_probe<"lease.recall_backlog_overflowed">();
+    close_session(session);
+  } else {
+    session.recalls.push_back({++session.sequence, item});
+    ++recall_count_;
+  }
+  return session.sequence;
+}
+
+std::vector<PendingRecall> LeaseSessions::acknowledge_recalls(LeaseSession& session,
+                                                              std::uint64_t sequence) {
+  session.acknowledged_sequence = std::max(session.acknowledged_sequence, sequence);
+  const auto end = find_recall_after(session, sequence);
+  std::vector<PendingRecall> acknowledged(session.recalls.cbegin(), end);
+  session.recalls.erase(session.recalls.cbegin(), end);
+  if (session.recalls.empty()) session.recalls.shrink_to_fit();
+  recall_count_ -= acknowledged.size();
+  return acknowledged;
+}
+
+void LeaseSessions::notify_client(LeaseSession& session) {
+  const std::uint64_t base_sequence =
+      std::max(session.acknowledged_sequence, session.notified_sequence);
+  const bool is_notified = session.is_closed
+                               ? base_sequence == session.sequence
+                               : find_recall_after(session, base_sequence) == session.recalls.end();
+  if (is_notified) return;
+  session.notified_sequence = session.sequence;
+  proto::LeaseUpdate update;
+  encode_update(session, base_sequence, update);
+  ++shard_.counters.recall_notifications;
+  shard_.notification_sender.send_notification(session.connection, update.SerializeAsString());
+}
+
+void LeaseSessions::encode_update(const LeaseSession& session, std::uint64_t base_sequence,
+                                  proto::LeaseUpdate& update) const {
+  update.set_partition(to_underlying(partition_));
+  update.mutable_session()->set_term(term_);
+  update.mutable_session()->set_number(session.number);
+  update.set_base_sequence(base_sequence);
+  update.set_sequence(session.sequence);
+  update.set_closes_session(session.is_closed);
+  for (auto recall = find_recall_after(session, base_sequence); recall != session.recalls.end();
+       ++recall) {
+    proto::Recall& message = *update.add_recalls();
+    message.set_sequence(recall->sequence);
+    protocol::encode(recall->item, *message.mutable_item());
+  }
+}
+
+void LeaseSessions::close_session(LeaseSession& session) {
+  if (std::exchange(session.is_closed, true)) return;
+  ++session.sequence;
+  recall_count_ -= std::exchange(session.recalls, {}).size();
+  open_sessions_.erase(session.client);
+}
+
+runtime::MonotonicTime LeaseSessions::close_all_sessions() {
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  runtime::MonotonicTime latest_deadline;
+  for (auto& [number, session] : sessions_) {
+    close_session(session);
+    if (session.deadline > now) notify_client(session);
+    latest_deadline = std::max(latest_deadline, session.deadline);
+  }
+  return latest_deadline;
+}
+
+void LeaseSessions::erase_session(LeaseSession& session) {
+  close_session(session);
+  sessions_.erase(sessions_.find(session.number));
+}
+
+void LeaseSessions::erase_unused_sessions() {
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  for (auto position = sessions_.begin(); position != sessions_.end();) {
+    LeaseSession& session = (position++)->second;
+    if (now >= (session.is_closed ? session.deadline : session.last_request_time + kMaxIdleTime)) {
+      erase_session(session);
+    }
+  }
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "metadata/shard_context.h"
+#include "protocol/lease.h"
+
+namespace tetherfs::metadata {
+
+using protocol::LeaseItem;
+
+struct PendingRecall {
+  std::uint64_t sequence = 0;
+  LeaseItem item;
+};
+
+// What a leader knows about one client that caches items of its partition.
+struct LeaseSession {
+  std::uint64_t number = 0;
+  std::uint64_t client = 0;
+  rpc::ConnectionId connection{};
+  std::uint64_t sequence = 0;  // Of the latest recall, or response with grants.
+  std::uint64_t acknowledged_sequence = 0;
+  std::uint64_t notified_sequence = 0;
+  std::vector<PendingRecall> recalls;  // Those after acknowledged_sequence, in order.
+  runtime::MonotonicTime deadline;     // From then on the client uses no grant until it renews.
+  runtime::MonotonicTime last_request_time;
+  // A closed session is never renewed, so it needs no record of its recalls.
+  bool is_closed = false;
+};
+
+// The lease sessions of one leader, and the updates that it sends to them. A session exists until
+// its client can no longer use any of its grants.
+class LeaseSessions {
+ public:
+  LeaseSessions(ShardContext& shard, GroupId partition, Term term);
+
+  [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
+  // Each returns null if there is no such session.
+  [[nodiscard]] LeaseSession* find_session(std::uint64_t number);
+  [[nodiscard]] LeaseSession* find_session(const proto::LeaseRequest& request);
+  // Returns the client's open session or a new one, or null if there are too many.
+  LeaseSession* open_session(std::uint64_t client);
+
+  // Returns the recall's sequence number. Closes the session instead if it has too many recalls, or
+  // if all sessions together have `max_total_count`.
+  std::uint64_t add_recall(LeaseSession& session, LeaseItem item, std::size_t max_total_count);
+  // Removes and returns the recalls up to `sequence`.
+  [[nodiscard]] std::vector<PendingRecall> acknowledge_recalls(LeaseSession& session,
+                                                               std::uint64_t sequence);
+  // Asks the client to acknowledge the session's recalls, unless it has been asked already.
+  void notify_client(LeaseSession& session);
+  // Sets the session, the sequence numbers and the recalls after `base_sequence`.
+  void encode_update(const LeaseSession& session, std::uint64_t base_sequence,
+                     proto::LeaseUpdate& update) const;
+
+  // Closes and notifies every session. Returns the latest deadline of those that still exist.
+  runtime::MonotonicTime close_all_sessions();
+  // Requires that the client has dropped the session's grants, or that its lease has ended.
+  void erase_session(LeaseSession& session);
+  void erase_unused_sessions();
+
+ private:
+  void close_session(LeaseSession& session);
+
+  ShardContext& shard_;
+  const GroupId partition_;
+  const Term term_;
+  std::uint64_t last_number_;
+  std::map<std::uint64_t, LeaseSession> sessions_;                   // By number.
+  absl::flat_hash_map<std::uint64_t, LeaseSession*> open_sessions_;  // By client.
+  std::size_t recall_count_ = 0;
+};
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,93 @@
+#include "metadata/operations/changed_items.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/probe.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+bool changes_links(const proto::Step& step) {
+  return step.has_add_link() || step.has_move_link() || step.has_remove_link();
+}
+
+LeaseItems list_entry_items(const PartitionState& state, ObjectId directory,
+                            std::string_view name) {
+  return {{directory, state.entries.compute_cookie(name)},
+          {directory, LeaseItem::kListing},
+          {directory, LeaseItem::kAttributes}};
+}
+
+LeaseItems list_object_items(std::uint64_t id, bool changes_permissions) {
+  LeaseItems items{LeaseItem{ObjectId{id}, LeaseItem::kAttributes}};
+  if (changes_permissions) items.push_back({ObjectId{id}, LeaseItem::kPermissions});
+  return items;
+}
+
+}  // namespace
+
+LeaseItems list_changed_items(const PartitionState& state, const proto::Step& step) {
+  if (changes_links(step)) return list_object_items(step.object(), true);
+  if (!step.has_set_entry()) return {};
+  return list_entry_items(state, ObjectId{step.object()}, step.set_entry().name());
+}
+
+LeaseItems list_changed_items(const PartitionState& state, std::span<const proto::Step> local_steps,
+                              proto::Plan::Recalled& recalled) {
+  recalled.Clear();
+  recalled.set_includes_entries(!local_steps.empty());
+  LeaseItems items;
+  for (const proto::Step& step : local_steps) {
+    if (changes_links(step)) recalled.add_objects(step.object());
+    absl::c_copy(list_changed_items(state, step), std::back_inserter(items));
+  }
+  return items;
+}
+
+LeaseItems list_changed_items(const PartitionState& state, const proto::Mutation& mutation,
+                              bool is_repeated, proto::Plan::Recalled& recalled) {
+  switch (mutation.operation_case()) {
+    case proto::Mutation::kCreate: {
+      const ObjectId directory{mutation.create().directory()};
+      if (!is_repeated && state.entries.find(directory, mutation.create().name())) return {};
+      recalled.set_includes_entries(true);
+      return list_entry_items(state, directory, mutation.create().name());
+    }
+    case proto::Mutation::kSetAttributes: {
+      const proto::SetAttributesRequest& request = mutation.set_attributes();
+      return list_object_items(request.object(),
+                               request.has_mode() || request.has_uid() || request.has_gid());
+    }
+    case proto::Mutation::kWrite:
+      return list_object_items(mutation.write().object(), false);
+    case proto::Mutation::kSetXattr:
+      return list_object_items(mutation.set_xattr().object(), false);
+    case proto::Mutation::kSetFileLock:
+      return {};
+    default:
+      abort_process("the items that a mutation changes are not defined");
+  }
+}
+
+Result<void> check_entries_recalled(const proto::Plan& plan) {
+  if (!plan.has_recalled() || plan.recalled().includes_entries()) return {};
+  hit_probe<"lease.command_would_change_unrecalled_entry">();
+  return Error::kConflict;
+}
+
+Result<void> check_steps_recalled(const Execution& execution) {
+  const proto::Plan& plan = execution.get_plan();
+  if (!plan.has_recalled() || execution.get_local_steps().empty()) return {};
+  for (const proto::Step& step : execution.get_local_steps()) {
+    if (!changes_links(step) || absl::c_linear_search(plan.recalled().objects(), step.object())) {
+      continue;
+    }
+    const auto object = execution.get_state().objects.find(ObjectId{step.object()});
+    if (object && is_covered_by_its_entry(*object)) continue;
+    hit_probe<"lease.command_would_change_unrecalled_object">();
+    return Error::kConflict;
+  }
+  return check_entries_recalled(plan);
+}
+
+}  // namespace tetherfs::metadata

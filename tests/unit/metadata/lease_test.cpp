@@ -1,0 +1,308 @@
+#include <random>
+
+#include "metadata/state/tables.h"
+#include "protocol/partition.pb.h"
+#include "unit/metadata/lease_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST_F(LeaseTest, CreationRecallsAnAbsentNameAndKeepsThePermissions) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  EXPECT_EQ(reader_.get_grant(make_entry_item(kRootId, "f")).entry().id(), 0);
+  EXPECT_LT(measure_latency(make_create(kRootId, "f")), kMaxUndelayedLatency);
+  EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "f")));
+  EXPECT_TRUE(reader_.has_grant({kRootId, LeaseItem::kPermissions}));
+  EXPECT_EQ(get_counter("recall_acknowledgements"), 1);
+}
+
+TEST_F(LeaseTest, FrozenHolderIsWaitedOutOnceBeforeTheProposal) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"g"})));
+  reader_.is_frozen = true;
+  const Call& first_creation = start(make_create(kRootId, "f"));
+  const Call& second_creation = start(make_create(kRootId, "f"));
+  run_for(reader_.sessions[kRootPartition].expiry - get_time());
+  EXPECT_TRUE(lookup(kRootId, "f").has_error(Error::kNotFound));
+  run_for(60ms);
+  EXPECT_TRUE(first_creation && second_creation);
+  EXPECT_LT(measure_latency(make_create(kRootId, "g")), kMaxUndelayedLatency);
+  EXPECT_EQ(get_counter("recall_timeouts"), 1);
+}
+
+TEST_F(LeaseTest, RenewalCarriesALostRecallAndDoesNotDelayTheWriter) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  proto::Request renewal = make_renewal(kRootPartition);
+  reader_.add_lease_request(kRootPartition, renewal).set_renews_lease(true);
+  reader_.is_frozen = true;
+  const Call& creation = start(make_create(kRootId, "f"));
+  for (int count = 0; count < 5; ++count, run_for(100ms)) {
+    EXPECT_EQ(send(renewal)->lease().recalls_size(), 1);
+  }
+  EXPECT_TRUE(creation);
+}
+
+TEST_F(LeaseTest, IdleHolderDelaysNobodyAndResumesInOneRequest) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"g"})));
+  run_for(1min);
+  EXPECT_LT(measure_latency(make_create(kRootId, "f")), kMaxUndelayedLatency);
+  EXPECT_EQ(reader_.notification_count, 0);
+  ASSERT_TRUE(send_as(reader_, make_renewal(kRootPartition)));
+  EXPECT_TRUE(reader_.has_grant(make_entry_item(kRootId, "g")));
+  EXPECT_EQ(check_usable_grants(), 2);
+}
+
+TEST_F(LeaseTest, WriterThatReleasesItsGrantsIsNotRecalledInAnyPartition) {
+  const ObjectId directory = create(make_mkdir(kRootId, "d", 1));
+  const ObjectId file{send_as(writer_, make_create(kRootId, "f"))->mutation().attributes().id()};
+  EXPECT_TRUE(writer_.has_grant({file}));
+  EXPECT_FALSE(writer_.has_grant({kRootId}));
+  ASSERT_TRUE(send_as(writer_, make_walk(directory, {"g"})));
+  ASSERT_TRUE(
+      send_as(writer_, make_rename(kRootId, "f", directory, "g"),
+              {make_entry_item(kRootId, "f"), make_entry_item(directory, "g"), {file}, {kRootId}}));
+  EXPECT_EQ(writer_.notification_count, 0);
+  EXPECT_EQ(writer_.get_grant(make_entry_item(kRootId, "f")).entry().id(), 0);
+  EXPECT_EQ(writer_.get_grant({kRootId}).attributes().size(), 1);
+}
+
+TEST_F(LeaseTest, LateReleaseDoesNotEndANewerGrant) {
+  ASSERT_TRUE(send_as(reader_, make_stat(kRootId)));
+  ASSERT_TRUE(send_as(reader_, make_renewal(kRootPartition), {{kRootId}}));
+  const proto::Request release = delivered_requests_.back();
+  ASSERT_TRUE(send_as(reader_, make_stat(kRootId)));
+  ASSERT_TRUE(send(release));
+  create(make_create(kRootId, "f"));
+  EXPECT_FALSE(reader_.has_grant({kRootId}));
+}
+
+TEST_F(LeaseTest, AcknowledgedRecallDoesNotEndANewerGrant) {
+  ASSERT_TRUE(send_as(reader_, make_stat(kRootId)));
+  run_for(1s);
+  create(make_create(kRootId, "f"));
+  ASSERT_TRUE(send_as(reader_, make_stat(kRootId)));
+  ASSERT_TRUE(send_as(reader_, make_renewal(kRootPartition)));
+  create(make_create(kRootId, "g"));
+  EXPECT_FALSE(reader_.has_grant({kRootId}));
+}
+
+TEST_F(LeaseTest, FailingMutationRecallsNothing) {
+  const ObjectId directory = create(make_mkdir(kRootId, "d", 0));
+  create(make_create(directory, "f"));
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"d"})));
+  EXPECT_TRUE(send(make_mkdir(kRootId, "d", 0)).has_error(Error::kExists));
+  EXPECT_TRUE(send(make_mkdir(kRootId, "d", 1)).has_error(Error::kExists));
+  EXPECT_TRUE(send(make_remove(kRootId, "d", true)).has_error(Error::kNotEmpty));
+  EXPECT_EQ(reader_.notification_count, 0);
+}
+
+// The second rename is planned while "b" is absent, and applied when "b" is a directory.
+TEST_F(LeaseTest, PipelinedCommandIsRepeatedIfItWouldChangeAnUnrecalledItem) {
+  create(make_mkdir(kRootId, "a", 0));
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"c"})));
+  const Call& first_rename = start(make_rename(kRootId, "a", kRootId, "b"));
+  EXPECT_TRUE(send(make_rename(kRootId, "b", kRootId, "c")));
+  EXPECT_TRUE(wait_for(first_rename));
+  EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "c")));
+}
+
+TEST_F(LeaseTest, RenamesOfFilesOntoOneNameStayPipelined) {
+  constexpr int kFileCount = 100;
+  for (int index = 0; index < kFileCount; ++index)
+    create(make_create(kRootId, std::to_string(index)));
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"target"})));
+  const LogIndex start_index = replicas_[0].get_applied_index();
+  std::vector<const Call*> renames;
+  renames.reserve(kFileCount);
+  for (int index = 0; index < kFileCount; ++index) {
+    renames.push_back(&start(make_rename(kRootId, std::to_string(index), kRootId, "target")));
+  }
+  for (const Call* rename : renames) EXPECT_TRUE(wait_for(*rename));
+  EXPECT_EQ(replicas_[0].get_applied_index() - start_index, kFileCount);
+}
+
+TEST_F(LeaseTest, ParticipantRecallsAtPrepareAndGrantsNothingUntilItResolves) {
+  const ObjectId directory = create(make_mkdir(kRootId, "d", 1));
+  const ObjectId parent = create(make_mkdir(kRootId, "p", 2));
+  ASSERT_TRUE(send_as(reader_, make_walk(directory, {"x"})));
+  is_held_ = [](const proto::Request& request) {
+    return request.has_resolve() || request.has_inquire();
+  };
+  ASSERT_TRUE(send(make_rename(kRootId, "d", parent, "d")));
+  ASSERT_TRUE(send_as(reader_, make_walk(directory, {"x"})));
+  EXPECT_FALSE(reader_.has_grant({directory, LeaseItem::kPermissions}));
+  is_held_ = [](const proto::Request& /*request*/) { return false; };
+  ASSERT_TRUE(send_as(reader_, make_stat(directory)));
+  EXPECT_EQ(ObjectId{reader_.get_grant({directory, LeaseItem::kPermissions}).link().directory()},
+            parent);
+}
+
+TEST_F(LeaseTest, PolledDirectoryThatKeepsChangingIsNotGranted) {
+  for (int index = 0; index < 20; ++index, run_for(200ms)) {
+    ASSERT_TRUE(send_as(reader_, make_listing(kRootId)));
+    create(make_create(kRootId, std::to_string(index)));
+  }
+  EXPECT_EQ(reader_.notification_count, 2);
+  EXPECT_TRUE(reader_.has_grant({kRootId, LeaseItem::kPermissions}));
+  run_for(1s);
+  ASSERT_TRUE(send_as(reader_, make_listing(kRootId)));
+  EXPECT_TRUE(reader_.has_grant({kRootId, LeaseItem::kListing}));
+}
+
+TEST_F(LeaseTest, NewLeaderReadsAtOnceAndChangesAfterEarlierLeases) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  fail_over(0);
+  EXPECT_LT(measure_latency(make_stat(kRootId)), kMaxUndelayedLatency);
+  create(make_create(kRootId, "f"));
+  EXPECT_EQ(check_usable_grants(), 0);
+}
+
+TEST_F(LeaseTest, TransferWaitsOnlyForSessionsThatHaveNotClosed) {
+  ASSERT_TRUE(send_as(writer_, make_stat(kRootId)));
+  writer_.is_frozen = true;
+  run_for(200ms);
+  ASSERT_TRUE(send_as(reader_, make_stat(kRootId)));
+  const runtime::MonotonicTime reader_expiry = reader_.sessions[kRootPartition].expiry;
+  EXPECT_GT(partitions_[0]->end_leases(), reader_expiry);
+  run_for(kMaxUndelayedLatency);
+  EXPECT_LT(partitions_[0]->end_leases(), reader_expiry);
+  EXPECT_GT(partitions_[0]->end_leases(), writer_.sessions[kRootPartition].expiry);
+  EXPECT_FALSE(send_as(reader_, make_stat(kRootId))->has_lease());
+  EXPECT_FALSE(reader_.has_grant({kRootId}));
+  create(make_create(kRootId, "f"));
+  EXPECT_EQ(check_usable_grants(), 0);
+}
+
+TEST_F(LeaseTest, ClosedSessionDelaysNobody) {
+  ASSERT_TRUE(send_as(reader_, make_stat(kRootId)));
+  proto::Request closing = make_renewal(kRootPartition);
+  reader_.add_lease_request(kRootPartition, closing).set_closes_session(true);
+  reader_.is_frozen = true;
+  const Call& creation = start(make_create(kRootId, "f"));
+  ASSERT_TRUE(send(closing));
+  run_for(kMaxUndelayedLatency);
+  EXPECT_TRUE(creation);
+}
+
+TEST_F(LeaseTest, EvictionRecallsAndBoundsTheGrants) {
+  for (std::size_t index = 0; index < 2 * kMaxGrantCount; ++index) {
+    ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {std::to_string(index)})));
+    ASSERT_LE(reader_.sessions[kRootPartition].grants.size(), kMaxGrantCount / kPartitionCount + 2);
+  }
+  EXPECT_EQ(reader_.notification_count, 0);
+  EXPECT_EQ(get_counter("lease_sessions_opened"), 1);
+}
+
+TEST_F(LeaseTest, ForgottenSessionLosesItsGrants) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  run_for(31min);
+  create(make_create(kRootId, "f"));
+  EXPECT_FALSE(parse_record<proto::PartitionCommand>(replicas_[0].get_last_command())
+                   .mutate()
+                   .plan()
+                   .has_recalled());
+  ASSERT_TRUE(send_as(reader_, make_renewal(kRootPartition)));
+  EXPECT_EQ(check_usable_grants(), 0);
+}
+
+TEST_F(LeaseTest, FirstSessionGetsNoGrantOnAnItemOfAnEarlierProposal) {
+  run_for(1s);
+  replicas_[0].set_commit_delay(10ms);
+  const Call& creation = start(make_create(kRootId, "f"));
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  ASSERT_FALSE(creation);
+  EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "f")));
+}
+
+TEST_F(LeaseTest, GrantsNothingUntilTheFeatureIsActiveOrAfterLeasesAreTurnedOff) {
+  cluster_map_.set_feature_version(2);
+  EXPECT_FALSE(send_as(reader_, make_stat(kRootId))->has_lease());
+  cluster_map_.set_feature_version(3);
+  EXPECT_TRUE(send_as(reader_, make_stat(kRootId))->has_lease());
+  cluster_map_.set_are_leases_disabled(true);
+  create(make_create(kRootId, "f"));
+  EXPECT_FALSE(reader_.has_grant({kRootId}));
+  ASSERT_TRUE(send_as(reader_, make_stat(kRootId)));
+  EXPECT_EQ(check_usable_grants(), 0);
+}
+
+class RandomLeaseTest : public LeaseTest {
+ protected:
+  std::string choose_name() { return std::to_string(random_() % 4); }
+  ObjectId choose_directory() { return directories_[random_() % directories_.size()]; }
+  // Returns one of the most recently seen objects.
+  ObjectId choose_object() {
+    return objects_[objects_.size() - 1 - (random_() % std::min<std::size_t>(objects_.size(), 8))];
+  }
+
+  proto::Request make_random_mutation() {
+    const ObjectId directory = choose_directory();
+    const std::string name = choose_name();
+    switch (random_() % 8) {
+      case 0:
+        return make_create(directory, name);
+      case 1:
+        return make_mkdir(directory, name, random_() % 2);
+      case 2:
+        return make_link(choose_object(), directory, name);
+      case 3:
+        return make_chmod(choose_object(), random_() % 0777);
+      case 4:
+      case 5:
+        return make_remove(directory, name, random_() % 2 == 0);
+      default:
+        return make_rename(directory, name, choose_directory(), choose_name(),
+                           static_cast<RenameMode>(random_() % 3));
+    }
+  }
+
+  proto::Request make_random_query() {
+    const auto kind = random_() % 4;
+    if (kind == 0) return make_listing(choose_directory());
+    return kind == 1 ? make_stat(choose_object()) : make_walk(choose_directory(), {choose_name()});
+  }
+
+  // Starts a burst of mutations, and reads until they have ended. Returns the grants checked.
+  int run_round() {
+    std::vector<const Call*> mutations;
+    for (auto count = 1 + (random_() % 12); count > 0; --count) {
+      mutations.push_back(&start_as(choose_holder(), make_random_mutation(), {{choose_object()}}));
+    }
+    int grant_count = 0;
+    for (const Call* mutation : mutations) {
+      for (; !*mutation && !HasFailure(); run_for(500us)) {
+        start_as(choose_holder(), make_random_query());
+        grant_count += check_usable_grants();
+      }
+      if (*mutation && **mutation && (**mutation)->mutation().has_attributes()) {
+        objects_.push_back(ObjectId{(**mutation)->mutation().attributes().id()});
+      }
+    }
+    return grant_count;
+  }
+
+  LeaseHolder& choose_holder() { return holders_[random_() % holders_.size()]; }
+
+  std::mt19937 random_{7};
+  std::vector<ObjectId> directories_{kRootId, create(make_mkdir(kRootId, "other", 1))};
+  std::vector<ObjectId> objects_ = directories_;
+};
+
+TEST_F(RandomLeaseTest, NoUsableGrantIsEverStale) {
+  int grant_count = 0;
+  for (int round = 0; round < 300 && !HasFailure(); ++round) {
+    reader_.is_frozen = random_() % 50 == 0;
+    if (random_() % 50 == 0) fail_over(random_() % 2);
+    replicas_[random_() % 2].set_commit_interval(random_() % 3 * 1ms);
+    grant_count += run_round();
+    run_for(random_() % 2 * 1s);
+  }
+  EXPECT_GT(grant_count, 100'000);
+  EXPECT_GT(get_counter("recall_waits"), 100);
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata
