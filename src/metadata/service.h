@@ -45,6 +45,10 @@ struct ServiceOptions {
   std::size_t max_directory_moves = 128;
   // The grants of a shard, at about 50 bytes each. Its leaders have equal shares.
   std::size_t max_grant_count = std::size_t{1} << 20;
+  // New directories up to this depth are spread over all partitions: /project and /project/run.
+  // More balances a few large projects, but turns most mkdir calls and renames into transactions.
+  // See journal/partitioning.md.
+  std::uint32_t directory_spread_depth = 2;
   EntryHistoryOptions entry_history;
   // While this returns true, the partition refuses mutations that would make it grow.
   std::function<bool(GroupId)> is_out_of_space = [](GroupId) { return false; };

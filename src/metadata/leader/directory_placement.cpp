@@ -6,9 +6,6 @@
 namespace tetherfs::metadata {
 namespace {
 
-// Directories up to this depth are spread: /project and /project/run.
-constexpr std::uint32_t kMaxSpreadDepth = 2;
-
 // A partition spills when a measure exceeds twice the sample's by more than its margin.
 constexpr std::uint64_t kObjectCountMargin = 50'000;
 constexpr std::uint64_t kRequestRateMargin = 20'000;
@@ -39,7 +36,8 @@ GroupId DirectoryPlacement::apply_policy(const proto::CreateRequest& request) {
     return GroupId{request.partition() % term_.shard.cluster_map.partitions_size()};
   }
   const auto parent = term_.state.objects.find(ObjectId{request.directory()});
-  if (parent && parent->depth < kMaxSpreadDepth) return get_next_partition();
+  if (parent && parent->depth < term_.shard.options.directory_spread_depth)
+    return get_next_partition();
 
   const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
   const proto::GetLoadReply load = measure_load();
