@@ -24,12 +24,16 @@ void ClientNode::restart() {
     config.servers.push_back({ServerId{server.id()}, server.address()});
   }
   Random& random = simulation_.get_random();
-  ClientOptions options;
+  // The second size forces evictions.
+  ClientOptions options{.cache_bytes = random.choose_value<std::size_t>(
+                            {0, 4 * kKibibyte, kMebibyte, kMebibyte, kMebibyte, kMebibyte})};
   if (random.generate_bool(0.35)) options.pinned_server = random.choose_element(map.servers()).id();
 
   pinned_server_ = ServerId{options.pinned_server.value_or(0)};
 
-  Process& process = process_.emplace(simulation_, fmt::format("client-{}", index_));
+  const double clock_rate = 1 + configuration_.max_clock_drift * random.generate_between(-1, 1);
+  Process& process = process_.emplace(simulation_, fmt::format("client-{}", index_),
+                                      ProcessOptions{.clock_rate = clock_rate});
   spdlog::info("{} starts with pinned server {}", process.get_address(),
                options.pinned_server.value_or(0));
   client_ = client::create_client(process.get_loop(), process.get_network(), config, options);

@@ -61,6 +61,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"scrub", [this](ServerNode& /*target*/) { membership_.start_scrubs(); }},
       {"slow_writer", bind_own(&FaultInjector::suspend_writer)},
       {"slow_lock_holder", bind_own(&FaultInjector::suspend_lock_holder)},
+      {"silent_cache_holder", bind_own(&FaultInjector::silence_cache_holder)},
       {"drain", bind_membership(&MembershipFaults::drain_server)},
       {"removal_of_live_server", bind_membership(&MembershipFaults::remove_live_server)},
       {"removal_of_dead_server", bind_membership(&MembershipFaults::remove_dead_server)},
@@ -299,6 +300,29 @@ void FaultInjector::suspend_lock_holder(ServerNode& /*target*/) {
   }
 }
 
+// One client keeps reading an entry, and cannot receive the recall for another client's change. It
+// may be frozen with a reply in flight, and the server that granted the entry may fail.
+void FaultInjector::silence_cache_holder(ServerNode& target) {
+  const std::vector<EntryHint> entries = workload_.get_hints().list_entries(std::nullopt);
+  if (entries.empty()) return;
+  const EntryHint entry = random_.choose_element(entries);
+  const std::size_t index = random_.generate_below(clients_.size());
+  ClientNode& reader = clients_[index];
+  ClientNode& writer = clients_[(index + 1) % clients_.size()];
+  reader.start_background_task(
+      [this, &reader, entry] { return workload_.poll_entry(reader.get_session(), entry); });
+  simulation_.run_for(random_.choose_value<Duration>({100us, 300us, 50ms}));
+  const bool is_frozen = random_.generate_bool(0.6);
+  if (is_frozen) reader.get_process().pause();
+  simulation_.run_for(20ms);
+  isolate_client(reader, 1s);
+  if (random_.generate_bool(0.3)) kill_server(target);
+  writer.start_background_task(
+      [this, &writer, entry] { return workload_.change_entry(writer.get_session(), entry); });
+  simulation_.run_for(random_.generate_duration({400ms, 700ms}));
+  if (is_frozen) reader.get_process().resume();
+}
+
 void FaultInjector::suspend_client(ClientNode& client, Duration duration) {
   const std::string& address = client.get_process().get_address();
   if (random_.generate_bool(0.6)) {
@@ -306,6 +330,11 @@ void FaultInjector::suspend_client(ClientNode& client, Duration duration) {
     return schedule_recovery("pause of " + address, duration,
                              [&client] { client.get_process().resume(); });
   }
+  isolate_client(client, duration);
+}
+
+void FaultInjector::isolate_client(ClientNode& client, Duration duration) {
+  const std::string& address = client.get_process().get_address();
   std::vector<std::string> servers;
   for (const ServerNode& node : cluster_.get_nodes()) servers.push_back(node.get_address());
   network_.partition_hosts({address}, servers);

@@ -58,9 +58,11 @@ class FaultInjector {
   void roll_back_disk(ServerNode& target);
   void suspend_writer(ServerNode& target);
   void suspend_lock_holder(ServerNode& target);
+  void silence_cache_holder(ServerNode& target);
 
   // Pauses `client` or cuts it off.
   void suspend_client(ClientNode& client, Duration duration);
+  void isolate_client(ClientNode& client, Duration duration);
   void crash_and_restart(ServerNode& target, CrashKind kind);
   void schedule_recovery(std::string description, Callback recover);
   void schedule_recovery(std::string description, Duration delay, Callback recover);

@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "base/probe.h"
+#include "runtime/timer.h"
 #include "runtime/when_all.h"
 #include "simulation/discard_result.h"
 
@@ -71,6 +72,26 @@ Workload::Workload(Random& random, const Configuration& configuration)
 
 Task<void> Workload::run_scenario(Session session) {
   return (this->*random_.choose_element(scenarios_))(session);
+}
+
+Task<void> Workload::poll_entry(Session session, EntryHint entry) {
+  const std::uint64_t hit_count = session.client.get_counters().hit_count;
+  for (int count = 0; count < 20; ++count) {
+    const Context context = generate_context();
+    co_await discard_result(session.client.lookup(context, entry.key.directory, entry.key.name));
+    co_await runtime::sleep_for(session.loop, std::chrono::milliseconds(25));
+  }
+  if (session.client.get_counters().hit_count > hit_count) hit_probe<"simulator.cache_polled">();
+}
+
+Task<void> Workload::change_entry(Session session, EntryHint entry) {
+  if (random_.generate_bool(0.5)) {
+    co_return co_await rename_entry(session, entry.key, hints_.choose_any_key(),
+                                    RenameMode::kReplace);
+  }
+  const AttributeChanges changes{.mode = choose_mode()};
+  co_await discard_result(
+      session.client.set_attributes(generate_context(), entry.id, changes, Via::kHandle));
 }
 
 Task<void> Workload::create_random_file(Session session) {

@@ -30,6 +30,11 @@ class Workload {
   // Writes more than a partition stores inline, and reads it back.
   Task<void> write_chunk(Session session);
 
+  // The first keeps reading an entry and its object for longer than a lease. The second renames the
+  // entry or changes the object.
+  Task<void> poll_entry(Session session, EntryHint entry);
+  Task<void> change_entry(Session session, EntryHint entry);
+
   // From now on every operation retries until it has a result.
   void disable_timeouts() { options_.short_timeout_probability = 0; }
   [[nodiscard]] const TreeHints& get_hints() const { return hints_; }
