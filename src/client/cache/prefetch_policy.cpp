@@ -1,5 +1,7 @@
 #include "client/cache/prefetch_policy.h"
 
+#include <utility>
+
 #include "base/limits.h"
 
 namespace tetherfs::client {
@@ -45,7 +47,9 @@ PrefetchPolicy::Prefetch PrefetchPolicy::record_lookup_miss(CacheView& view, Obj
   const std::uint64_t threshold = lookups_.is_listed
                                       ? 1 + entry_count / kEntriesPerMissAfterListing
                                       : kMinMissCount + entry_count / kEntriesPerMiss;
-  if (lookups_.miss_count != threshold) return std::nullopt;
+  if (lookups_.miss_count < threshold || std::exchange(lookups_.is_prefetched, true)) {
+    return std::nullopt;
+  }
   return make_prefetch({directory, protocol::kMinCookie}, kMaxPageEntries);
 }
 

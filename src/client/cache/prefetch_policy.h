@@ -32,6 +32,7 @@ class PrefetchPolicy {
     ObjectId directory{};
     std::uint64_t miss_count = 0;
     bool is_listed = false;
+    bool is_prefetched = false;
 
     void add_miss(ObjectId missed_directory);
   };

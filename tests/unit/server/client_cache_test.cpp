@@ -19,7 +19,17 @@ struct ClientHost {
       : process(cluster.get_simulation(), address),
         client(client::create_client(process.get_loop(), process.get_network(),
                                      {.servers = {{ServerId{1}, SimulatedCluster::get_address(1)}}},
-                                     options)) {}
+                                     options)) {
+    // The first request to a server may reach another shard and be forwarded, and then gets no
+    // grant.
+    for (const GroupId partition : {GroupId{0}, GroupId{1}}) {
+      const ObjectId unused_id = make_object_id(partition, kMaxSerial);
+      for (int count = 0; count < 2; ++count) {
+        EXPECT_FALSE(cluster.get_simulation().run_task(client->get_parent({}, unused_id)));
+      }
+    }
+    take_request_count();
+  }
 
   client::ExtendedClient* operator->() const { return client.get(); }
 
@@ -40,7 +50,6 @@ class ClientCacheTest : public testing::Test {
   static constexpr const char* kPath = "/top/middle/leaf/file";
 
   ClientCacheTest() {
-    run_for(5s);
     top_ = create_directory(kRootId, "top");
     leaf_ = create_directory(create_directory(top_, "middle"), "leaf");
     file_ = create_file("file");
@@ -76,7 +85,11 @@ class ClientCacheTest : public testing::Test {
     return names;
   }
 
-  SimulatedCluster cluster_;
+  struct SettledCluster : SimulatedCluster {
+    SettledCluster() { get_simulation().run_for(5s); }
+  };
+
+  SettledCluster cluster_;
   ClientHost writer_{cluster_, "writer:1"};
   ClientHost reader_{cluster_, "reader:1"};
   ObjectId top_{};
@@ -150,9 +163,12 @@ TEST_F(ClientCacheTest, EveryHitChecksTheCallersPermissions) {
 TEST_F(ClientCacheTest, HitsSquashRootIfTheKeyDoes) {
   ASSERT_TRUE(run(writer_->set_attributes({}, file_, {.mode = 0600, .uid = 1000}, Via::kHandle)));
   cluster_.get_simulation().get_network().set_principal(
-      "reader:1", {.role = runtime::Role::kClient, .squashes_root = true});
-  EXPECT_TRUE(run(reader_->read_file(kUser, leaf_, "file")));
-  EXPECT_TRUE(run(reader_->read_file({}, leaf_, "file")).has_error(Error::kAccessDenied));
+      "guest:1", {.role = runtime::Role::kClient, .squashes_root = true});
+  const ClientHost guest(cluster_, "guest:1");
+  EXPECT_TRUE(run(guest->read_file(kUser, leaf_, "file")));
+  EXPECT_TRUE(run(guest->read_file({}, leaf_, "file")).has_error(Error::kAccessDenied));
+  EXPECT_TRUE(run(guest->read_file(kUser, leaf_, "file")));
+  EXPECT_EQ(guest->get_counters().hit_count, 1);
 }
 
 TEST_F(ClientCacheTest, IdleClientSendsNothingAndResumesWithOneRequestPerPartition) {
@@ -213,6 +229,7 @@ TEST_F(ClientCacheTest, NewLeaderInheritsNoGrant) {
 TEST_F(ClientCacheTest, OwnMutationsKeepTheCacheAndNeedNoRecall) {
   const ObjectId directory = create_directory(leaf_, "own");
   writer_.take_request_count();
+  const std::uint64_t recall_count = writer_->get_counters().recall_count;
   EXPECT_TRUE(run(writer_->lookup({}, directory, "a")).has_error(Error::kNotFound));
   const ObjectId file =
       run(writer_->create_file({}, directory, "a", {.content = "data"})).value().attributes.id;
@@ -220,11 +237,12 @@ TEST_F(ClientCacheTest, OwnMutationsKeepTheCacheAndNeedNoRecall) {
   set_mode(file, 0600);
   ASSERT_TRUE(run(writer_->create_link({}, file, directory, "b")));
   ASSERT_TRUE(run(writer_->rename({}, directory, "a", directory, "c", RenameMode::kReplace)));
+  EXPECT_EQ(run(writer_->lookup({}, directory, "c")).value().mode, 0600);
   ASSERT_TRUE(run(writer_->unlink({}, directory, "b")));
   EXPECT_THAT(list_names(writer_, directory), UnorderedElementsAre("c"));
-  EXPECT_EQ(run(writer_->lookup({}, directory, "c")).value().mode, 0600);
   EXPECT_EQ(run(writer_->get_attributes({}, directory, Via::kHandle)).value().size, 1);
   EXPECT_EQ(writer_.take_request_count(), 5);
+  EXPECT_EQ(writer_->get_counters().recall_count, recall_count);
 }
 
 TEST_F(ClientCacheTest, VisitOfEachListedFileIsPrefetched) {
