@@ -21,6 +21,9 @@ void DirtyRanges::write(std::uint64_t offset, std::string_view data) {
     const std::string_view part =
         next == ranges_.end() ? data : data.substr(0, next->first - offset);
     std::string& bytes = range->second;
+    // Spares a stream the copies of repeated growth. Untouched pages use no memory.
+    if (ranges_.size() == 1 && bytes.size() + part.size() >= kMaxChunkBytes / 8)
+      bytes.reserve(kMaxChunkBytes);
     byte_count_ -= bytes.size();
     bytes.replace(offset - range->first, part.size(), part);
     byte_count_ += bytes.size();

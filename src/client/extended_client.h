@@ -19,6 +19,15 @@ struct EntryOperand {
   std::optional<ObjectId> required_object{};
 };
 
+// Identifies the bytes of a file up to its first hole or inline extent. A chunk is immutable and
+// never returns to a file, so equal hashes at two times mean that those bytes did not change
+// between.
+struct ChunkFingerprint {
+  Timestamp change_time;
+  std::uint64_t end_offset = 0;
+  std::uint64_t hash = 0;
+};
+
 // Adds the operations that only the mount needs. They are not part of the public API.
 class ExtendedClient : public Client {
  public:
@@ -32,6 +41,9 @@ class ExtendedClient : public Client {
   // Updates the change time of `object`. For its owner or root, also clears setuid and setgid as a
   // change of the owner does.
   virtual Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) = 0;
+
+  // Fails with Error::kWouldBlock if `file` changes during the call.
+  virtual Task<Result<ChunkFingerprint>> read_chunk_fingerprint(Context context, ObjectId file) = 0;
 };
 
 }  // namespace tetherfs::client

@@ -22,8 +22,8 @@ namespace {
 class ClusterClient final : public ExtendedClient {
  public:
   ClusterClient(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
-                const ClientOptions& options)
-      : session_(loop, network, config, options) {}
+                const ClientOptions& options, const ChunkClientDecorator& decorate_chunks)
+      : session_(loop, network, config, options, decorate_chunks) {}
 
   Task<Result<DirectoryEntry>> lookup_entry(Context context, ObjectId directory,
                                             std::string name) override {
@@ -160,6 +160,9 @@ class ClusterClient final : public ExtendedClient {
     co_return co_await files_.mutate(
         call, file, client::write(session_, call, target, offset.value_or(0), std::move(data)));
   }
+  Task<Result<ChunkFingerprint>> read_chunk_fingerprint(Context context, ObjectId file) override {
+    return content_.read_chunk_fingerprint(start_call(context), file);
+  }
   Task<Result<std::string>> read_symlink(Context context, ObjectId symlink) override {
     return client::read_symlink(session_, start_call(context), symlink);
   }
@@ -254,8 +257,9 @@ class ClusterClient final : public ExtendedClient {
 
 std::unique_ptr<ExtendedClient> create_client(runtime::EventLoop& loop, runtime::Network& network,
                                               const ClientConfig& config,
-                                              const ClientOptions& options) {
-  return std::make_unique<ClusterClient>(loop, network, config, options);
+                                              const ClientOptions& options,
+                                              const ChunkClientDecorator& decorate_chunks) {
+  return std::make_unique<ClusterClient>(loop, network, config, options, decorate_chunks);
 }
 
 }  // namespace tetherfs::client

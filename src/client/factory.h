@@ -4,6 +4,7 @@
 
 #include "client/config.h"
 #include "client/extended_client.h"
+#include "client/session.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 #include "tetherfs/client_options.h"
@@ -15,9 +16,8 @@ namespace tetherfs::client {
 // `loop` and `network` must outlive the client, and the client must outlive its Tasks.
 //
 // Throws SetupError if options.pinned_server is not in config.servers.
-[[nodiscard]] std::unique_ptr<ExtendedClient> create_client(runtime::EventLoop& loop,
-                                                            runtime::Network& network,
-                                                            const ClientConfig& config,
-                                                            const ClientOptions& options = {});
+[[nodiscard]] std::unique_ptr<ExtendedClient> create_client(
+    runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
+    const ClientOptions& options = {}, const ChunkClientDecorator& decorate_chunks = {});
 
 }  // namespace tetherfs::client

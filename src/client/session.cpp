@@ -43,7 +43,7 @@ rpc::RouterOptions make_router_options(const ClientConfig& config, const ClientO
 }  // namespace
 
 Session::Session(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
-                 const ClientOptions& options)
+                 const ClientOptions& options, const ChunkClientDecorator& decorate_chunks)
     : loop_(loop),
       file_system_(config.file_system),
       client_id_(loop.generate_random()),
@@ -52,7 +52,8 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
               make_router_options(config, options)),
       leases_(loop, pool_, router_, client_id_,
               options.cache_bytes.value_or(options.pinned_server ? 0 : config.cache_bytes)),
-      chunks_(loop, network, {.file_system_id = to_underlying(config.file_system)}, router_) {}
+      chunks_(loop, network, {.file_system_id = to_underlying(config.file_system)}, router_),
+      decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr) {}
 
 Call Session::start_call(Context context) const {
   Call call{.credentials = std::move(context.credentials)};

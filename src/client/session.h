@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 
 #include "client/cache/cache_view.h"
 #include "client/cache/lease_client.h"
@@ -25,13 +27,16 @@ struct Call {
   runtime::MonotonicTime deadline = runtime::kNoDeadline;
 };
 
+// Returns a ChunkClient that a session uses instead of its own, which is the argument.
+using ChunkClientDecorator = std::function<std::unique_ptr<rpc::ChunkClient>(rpc::ChunkClient&)>;
+
 // One client's identity and connections. It sends single requests. A failover only empties part of
 // its cache, and nothing has to be rebuilt.
 class Session {
  public:
   // Throws SetupError if options.pinned_server is not in config.servers.
   Session(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
-          const ClientOptions& options);
+          const ClientOptions& options, const ChunkClientDecorator& decorate_chunks = {});
 
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] FileSystemId get_file_system() const { return file_system_; }
@@ -58,7 +63,9 @@ class Session {
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const;
   [[nodiscard]] bool is_feature_active(protocol::Feature feature) const;
   // Its calls require a successful load_cluster_map.
-  [[nodiscard]] rpc::ChunkClient& get_chunk_client() { return chunks_; }
+  [[nodiscard]] rpc::ChunkClient& get_chunk_client() {
+    return decorated_chunks_ ? *decorated_chunks_ : chunks_;
+  }
   // Returns the epoch until a server has replied.
   [[nodiscard]] Timestamp estimate_server_time() const {
     return router_.estimate_server_time().value_or(Timestamp{});
@@ -89,6 +96,7 @@ class Session {
   PrefetchPolicy prefetch_policy_;
   ClientCounters counters_;  // Without those of `leases_`.
   rpc::ClusterChunkClient chunks_;
+  std::unique_ptr<rpc::ChunkClient> decorated_chunks_;
   RequestSequencer sequencer_;
   std::size_t listing_byte_count_ = 0;
   bool is_fetching_map_ = false;

@@ -12,6 +12,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/factory.h"
+#include "client/threaded_chunk_client.h"
 #include "mount/device_reader.h"
 #include "mount/operations.h"
 #include "mount/upcall.h"
@@ -115,7 +116,10 @@ Mount::~Mount() { fuse_session_unmount(session_.get()); }
 void Mount::serve(const client::ClientConfig& config) {
   runtime::AsioEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
-  const auto client = client::create_client(loop, network, config);
+  const auto client =
+      client::create_client(loop, network, config, {}, [&](rpc::ChunkClient& local_client) {
+        return std::make_unique<client::ThreadedChunkClient>(loop, config, local_client);
+      });
   MountState state{loop, *client, *session_, path_};
   state_ = &state;
   runtime::TaskScope shutdown;

@@ -37,7 +37,7 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const
       uses_direct_io_(should_use_direct_io(file, flags, page_cache.has_direct_mmap())),
       uses_page_cache_(!uses_direct_io_ || (flags & O_ACCMODE) == O_RDWR) {
   // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
-  keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.has_version(id_, file.change_time) &&
+  keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.get_versions().has_version(file) &&
                  (uses_direct_io_ || !is_writable_);
   if (uses_page_cache_) page_cache_.add_descriptor(file, is_writable_, keeps_pages_);
   file_ = client_.open_file(
@@ -45,15 +45,11 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const
                           .is_writable = is_writable_ && uses_page_cache_,
                           .refresh = [&client, &page_cache,
                                       id = id_] { return refresh_size(client, page_cache, id); }});
-  if (is_writable_) {
-    // A write that is lost leaves its bytes in the pages and does not move the change time.
-    page_cache_.clear_version(id_);
-  } else if (!NodeTable::is_alias(node)) {
-    unconfirmed_version_ = file.change_time;
-  }
+  if (!keeps_pages_ && !NodeTable::is_alias(node)) unconfirmed_version_ = file;
 }
 
 OpenFile::~OpenFile() {
+  if (has_written_) page_cache_.get_versions().clear_version(id_);
   if (uses_page_cache_) page_cache_.remove_descriptor(id_, is_writable_);
 }
 
@@ -77,6 +73,10 @@ Task<Result<std::string>> OpenFile::read(Context context, std::uint64_t offset,
 
 Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t offset,
                                    std::string data, fuse_file_info request) {
+  // A write that is lost may leave its bytes in the pages, and does not move the change time.
+  has_written_ = true;
+  unconfirmed_version_.reset();
+  page_cache_.get_versions().clear_version(id_);
   writers_.add(request.writepage ? 0 : thread);
   if (request.writepage) return write_back_pages(std::move(context), offset, std::move(data));
   if (uses_direct_io_) return write_directly(std::move(context), offset, std::move(data), request);
@@ -149,7 +149,7 @@ Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::s
 
 void OpenFile::confirm_version() {
   if (const auto version = std::exchange(unconfirmed_version_, std::nullopt)) {
-    page_cache_.set_version(id_, *version);
+    page_cache_.get_versions().set_version(*version);
   }
 }
 

@@ -55,9 +55,10 @@ class OpenFile {
   const bool uses_direct_io_;
   const bool uses_page_cache_;  // For reads and writes, or only for mappings.
   bool keeps_pages_ = false;
+  bool has_written_ = false;
   bool has_been_closed_ = false;
-  // The change time at the open, until an upcall proves that the kernel has dropped older pages.
-  std::optional<Timestamp> unconfirmed_version_;
+  // The file at the open, until an upcall proves that the kernel has dropped older pages.
+  std::optional<Attributes> unconfirmed_version_;
   WriterSet writers_;
   std::unique_ptr<File> file_;
 };

@@ -41,6 +41,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   if (state.threads.record_open(upcall.get_thread(), id, is_orphan)) co_return Error::kStale;
   object = co_await apply_truncate_flag(upcall, *object, flags);
   if (!object) co_return object.error();
+  if (object->type == ObjectType::kFile) co_await state.page_cache.revalidate(*object);
   co_return add_descriptor(upcall, node, *object, flags);
 }
 

@@ -7,7 +7,6 @@
 namespace tetherfs::mount {
 namespace {
 
-constexpr std::size_t kMaxVersionCount = 100'000;
 // Per file. The thread that read least recently is forgotten.
 constexpr std::size_t kMaxReaderThreadCount = 256;
 
@@ -37,14 +36,12 @@ void PageCache::remove_descriptor(ObjectId file, bool is_writable) {
   erase_if_unused(file);
 }
 
-void PageCache::set_version(ObjectId file, Timestamp change_time) {
-  if (versions_.size() == kMaxVersionCount) versions_.clear();
-  versions_[file] = change_time;
-}
-
-bool PageCache::has_version(ObjectId file, Timestamp change_time) const {
-  const auto version = versions_.find(file);
-  return version != versions_.end() && version->second == change_time;
+Task<void> PageCache::revalidate(Attributes file) {
+  const auto fingerprint = co_await versions_.compare_chunks(file);
+  if (!fingerprint) co_return;
+  files_.try_emplace(file.id, CachedFile{.padding_offset = file.size});
+  co_await start_eviction(file.id, {.offset = fingerprint->end_offset});
+  versions_.advance_version(file.id, *fingerprint);
 }
 
 void PageCache::start_read(ObjectId file) {
@@ -92,7 +89,7 @@ void PageCache::record_reader(ObjectId file, pid_t thread) {
 bool PageCache::try_prepare_attributes(const Attributes& file) {
   if (file.type != ObjectType::kFile) return true;
   // An OPEN with older attributes must not keep the pages once this reply has raised the size.
-  if (!has_version(file.id, file.change_time)) clear_version(file.id);
+  versions_.clear_version_if_resized(file);
   return try_set_size(file.id, file.size, SizeSource::kAttributes);
 }
 

@@ -9,13 +9,13 @@
 #include <tuple>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "client/notifier.h"
 #include "mount/node_table.h"
 #include "mount/page_baselines.h"
 #include "mount/page_evictor.h"
+#include "mount/page_versions.h"
 #include "tetherfs/task.h"
 #include "tetherfs/types.h"
 
@@ -27,8 +27,9 @@ namespace tetherfs::mount {
 // the handlers of those must not await any Task of this class.
 class PageCache {
  public:
-  PageCache(runtime::EventLoop& loop, fuse_session& session, const NodeTable& nodes)
-      : loop_(loop), nodes_(nodes), evictor_(loop, session) {}
+  PageCache(runtime::EventLoop& loop, client::ExtendedClient& client, fuse_session& session,
+            const NodeTable& nodes)
+      : loop_(loop), nodes_(nodes), versions_(client), evictor_(loop, session) {}
 
   // With direct mmap, the kernel permits MAP_SHARED on a descriptor with direct I/O.
   void enable_direct_mmap() { has_direct_mmap_ = true; }
@@ -42,11 +43,9 @@ class PageCache {
 
   // Versions
 
-  // Records that no page of the primary node of `file` is older than `change_time`. The record may
-  // be forgotten.
-  void set_version(ObjectId file, Timestamp change_time);
-  void clear_version(ObjectId file) { versions_.erase(file); }
-  [[nodiscard]] bool has_version(ObjectId file, Timestamp change_time) const;
+  [[nodiscard]] PageVersions& get_versions() { return versions_; }
+  // Await this during an open. Makes `file` the version of its pages if only metadata has changed.
+  Task<void> revalidate(Attributes file);
 
   // Page content. Each requires a descriptor of `file`.
 
@@ -117,7 +116,7 @@ class PageCache {
   const NodeTable& nodes_;
   bool has_direct_mmap_ = false;
   absl::node_hash_map<ObjectId, CachedFile> files_;
-  absl::flat_hash_map<ObjectId, Timestamp> versions_;
+  PageVersions versions_;
   std::size_t baseline_bytes_ = 0;
   bool is_evicting_baselines_ = false;
   std::uint64_t eviction_count_ = 0;

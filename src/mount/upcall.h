@@ -39,7 +39,7 @@ struct MountState {
   Reconnector reconnector{loop, client, nodes, syscall_threads};
   ThreadMap<CallState> calls{};
   runtime::MonotonicTime next_ancestor_check_time{};  // Set when check_path times out.
-  PageCache page_cache{loop, session, nodes};
+  PageCache page_cache{loop, client, session, nodes};
   DescriptorTable descriptors{client};
   KernelLocks locks{loop, client};
   WalIndexGuard wal_indexes{loop, client, page_cache};

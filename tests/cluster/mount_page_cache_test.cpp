@@ -8,6 +8,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "base/limits.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
@@ -29,6 +30,16 @@ std::string follow_file(const fs::path& path, std::size_t read_bytes, std::size_
     content.append(buffer, 0, byte_count);
   }
   return content;
+}
+
+// Opens `path`, and returns whether the kernel then has any page of its first MiB.
+bool has_cached_page(const fs::path& path) {
+  void* mapping =
+      mmap(nullptr, kMebibyte, PROT_READ, MAP_SHARED, open_file(path, O_RDONLY).get(), 0);
+  std::vector<unsigned char> page_flags(kMebibyte / getpagesize());
+  EXPECT_EQ(get_errno(mincore(mapping, kMebibyte, page_flags.data())), 0);
+  munmap(mapping, kMebibyte);
+  return std::ranges::count(page_flags, 1) > 0;
 }
 
 class MountPageCacheTest : public MountTest {
@@ -98,6 +109,24 @@ TEST_F(MountPageCacheTest, LockGivesSendfileAndAppendFlagTheCurrentSize) {
   ASSERT_EQ(get_errno(flock(reader.get(), LOCK_SH)), 0);
   EXPECT_EQ(sendfile(open_file(a / "copy", O_WRONLY | O_CREAT).get(), reader.get(), nullptr, 9), 4);
   EXPECT_EQ(read_content(a / "copy"), "abcd");
+}
+
+TEST_F(MountPageCacheTest, PagesSurviveChangesOfMetadataButNotOfData) {
+  std::string content = make_random_bytes(5 * kMebibyte, 1);
+  write_text_file(a / "f", content);
+  ASSERT_TRUE(compare_bytes(read_content(b / "f"), content));
+  ASSERT_EQ(try_open(b / "f", O_RDWR), 0);
+  EXPECT_TRUE(has_cached_page(b / "f"));
+  fs::create_hard_link(a / "f", a / "link");
+  fs::permissions(a / "f", fs::perms::owner_all);
+  fs::rename(a / "f", a / "renamed");
+  EXPECT_TRUE(has_cached_page(b / "renamed"));
+
+  const auto modification_time = fs::last_write_time(a / "link");
+  ASSERT_EQ(try_write(open_file(a / "link", O_WRONLY), std::string(kMebibyte, 'x')), 0);
+  fs::last_write_time(a / "link", modification_time);
+  EXPECT_TRUE(
+      compare_bytes(read_content(b / "renamed"), content.replace(0, kMebibyte, kMebibyte, 'x')));
 }
 
 TEST_F(MountPageCacheTest, MsyncKeepsAnAdjacentByteFromAnotherMount) {
