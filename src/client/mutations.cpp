@@ -136,6 +136,9 @@ Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, Rena
   request.set_mode(to_underlying(mode));
   if (source.expected_object) request.set_expected_source(to_underlying(*source.expected_object));
   if (target.expected_object) request.set_expected_target(to_underlying(*target.expected_object));
+  if (source.expected_change_time) {
+    request.set_source_change_time(protocol::encode_time(*source.expected_change_time));
+  }
   request.set_required_target(to_underlying(target.required_object.value_or(ObjectId{})));
   co_return co_await mutate_directory(session, call, source.directory, std::move(mutation));
 }

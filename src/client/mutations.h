@@ -26,6 +26,7 @@ Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry,
 struct RenamedEntry : EntryOperand {
   // The rename fails with Error::kWouldBlock if the entry exists and names another object.
   std::optional<ObjectId> expected_object{};
+  std::optional<Timestamp> expected_change_time{};  // Only for the source, as in RenameRequest.
 };
 Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, RenamedEntry target,
                           RenameMode mode);

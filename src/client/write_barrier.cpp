@@ -8,6 +8,8 @@
 
 #include "client/listings.h"
 #include "client/lookups.h"
+#include "client/queries.h"
+#include "client/run_concurrently.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::client {
@@ -74,9 +76,34 @@ Task<Result<void>> flush_directory(Session& session, FileTable& files, const Cal
   co_return co_await find_lost_write(session, call, directory, lost_writes);
 }
 
-// Sets `moved.expected_object` to the object that was flushed.
+// Flushes only the files in `directory`, and returns the change time at which it had those. Returns
+// nothing if it has subdirectories, whose entries no condition of a rename covers, or many entries.
+Task<Result<std::optional<Timestamp>>> flush_leaf_directory(Session& session, FileTable& files,
+                                                            const Call& call, ObjectId directory) {
+  const std::optional<Timestamp> no_time;
+  if (!session.is_feature_active(protocol::Feature::kConditionalWrite)) co_return no_time;
+  const auto attributes = co_await get_attributes(session, call, directory, Via::kHandle);
+  if (!attributes || attributes->link_count != 2 || attributes->size > kMaxPageEntries) {
+    co_return no_time;
+  }
+  const auto page = co_await read_directory(session, call, directory, 0, kMaxPageEntries);
+  if (!page || !page->is_last) co_return no_time;
+  std::vector<Task<Result<void>>> flushes;
+  for (const DirectoryEntry& entry : page->entries) {
+    if (files.get_unflushed_files().contains(entry.id)) {
+      flushes.push_back(files.flush_for_publication(call, entry.id));
+    }
+  }
+  const auto flushed = co_await run_concurrently(session.get_loop(), std::move(flushes));
+  if (!flushed) co_return flushed.error();
+  co_return std::optional(attributes->change_time);
+}
+
+// Sets `moved.expected_object` to the object that was flushed. With `may_expect_change_time`, it
+// may set `moved.expected_change_time` instead of flushing unrelated files.
 Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& call,
-                               RenamedEntry& moved) {
+                               RenamedEntry& moved, bool may_expect_change_time) {
+  moved.expected_change_time.reset();
   moved.expected_object.reset();
   if (files.get_unflushed_files().empty()) co_return {};
   const auto entry = co_await lookup_entry(session, call, moved.directory, moved.name);
@@ -90,6 +117,12 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
   if (entry->type != ObjectType::kDirectory) {
     co_return co_await files.flush_for_publication(call, entry->id);
   }
+  if (may_expect_change_time) {
+    const auto change_time = co_await flush_leaf_directory(session, files, call, entry->id);
+    if (!change_time) co_return change_time.error();
+    moved.expected_change_time = *change_time;
+    if (moved.expected_change_time) co_return {};
+  }
   co_return co_await flush_directory(session, files, call, entry->id);
 }
 
@@ -97,14 +130,15 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
 
 Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
                                     RenamedEntry source, RenamedEntry target, RenameMode mode) {
-  while (true) {
-    auto status = co_await flush_entry(session, files, call, source);
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    auto status = co_await flush_entry(session, files, call, source, is_first_attempt);
     if (status && mode == RenameMode::kExchange) {
-      status = co_await flush_entry(session, files, call, target);
+      status = co_await flush_entry(session, files, call, target, /*may_expect_change_time=*/false);
     }
     if (!status) co_return status;
     status = co_await rename(session, call, source, target, mode);
-    if (!status.has_error(Error::kWouldBlock) || target.required_object) co_return status;
+    if (!status.has_error(Error::kWouldBlock)) co_return status;
+    if (target.required_object && !source.expected_change_time) co_return status;
   }
 }
 

@@ -17,7 +17,7 @@ enum class Feature : std::uint32_t {
   // RemoveRequest.required_object, RenameRequest.required_target and
   // SetAttributesRequest.clears_privilege_bits.
   kMountConditions = 3,
-  kConditionalWrite = 3,  // WriteRequest.expected_change_time.
+  kConditionalWrite = 3,  // The change times in WriteRequest and RenameRequest.
 };
 
 // The range of ClusterMap.feature_version that this release supports.

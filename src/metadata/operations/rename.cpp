@@ -7,9 +7,12 @@ namespace {
 class LinkMove {
  public:
   LinkMove(Execution& execution, const proto::EntryState& entry, const Link& old_link,
-           const Link& new_link)
+           const Link& new_link, std::optional<std::int64_t> expected_change_time = std::nullopt)
       : execution_(execution) {
     proto::Step step = make_move_link_step(entry, old_link, new_link);
+    if (expected_change_time) {
+      step.mutable_move_link()->set_expected_change_time(*expected_change_time);
+    }
     const EntryTarget moved = *get_target(entry);
     if (moved.is_directory() && old_link.directory != new_link.directory) {
       // The intent is the mark that concurrent ancestor validations must see.
@@ -67,7 +70,9 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
 
   // Both steps run before either result is used, so that they are prepared in one round.
   const auto target_step = execution.run_step(make_set_entry_step(target, moved));
-  const LinkMove move(execution, *source_entry, source, target);
+  const LinkMove move(execution, *source_entry, source, target,
+                      request.has_source_change_time() ? std::optional(request.source_change_time())
+                                                       : std::nullopt);
   if (!target_step) return target_step.error();
   const proto::EntryState& target_entry = target_step->entry();
   const auto displaced = get_target(target_entry);

@@ -66,6 +66,10 @@ Result<proto::StepResult> check_move_link(View& view, const proto::Step& step) {
   const auto& move = step.move_link();
   const auto object = read_linked_object(view, step, move.old_link(), move.requires_owner());
   if (!object) return object.error();
+  if (move.has_expected_change_time() &&
+      move.expected_change_time() != protocol::encode_time(object->change_time)) {
+    return Error::kWouldBlock;
+  }
   const bool changes_dot_dot =
       object->is_directory() && move.old_link().directory() != move.new_link().directory();
   if (changes_dot_dot && !has_access(view.get_caller(), *object, kAccessWrite)) {

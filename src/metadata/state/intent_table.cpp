@@ -32,6 +32,7 @@ Lock get_lock(const proto::Step& step) {
       return {object, Lock::Scope::kEntry, step.set_entry().name()};
     case proto::Step::kAddLink:
     case proto::Step::kMoveLink:
+      if (step.move_link().has_expected_change_time()) break;
       return {object, Lock::Scope::kLinks, {}};
     case proto::Step::kCreateDirectory:
     case proto::Step::kRemoveLink:

@@ -125,6 +125,7 @@ class BufferedFileTest : public ClientTest {
     attributes.set_id(id);
     attributes.set_type(to_underlying(ObjectType::kFile));
     attributes.set_size(file_size);
+    attributes.set_link_count(2);
     attributes.set_change_time(std::ssize(mutations));
     return attributes;
   }
@@ -351,6 +352,23 @@ TEST_F(BufferedFileTest, DirectoryRenameFollowsASlowFlushOutsideTheDirectory) {
   simulation.run_for(10s);
   EXPECT_TRUE(background_result && background_result->has_value());
   EXPECT_THAT(list_write_flags(), ElementsAre(true, false));
+}
+
+TEST_F(BufferedFileTest, LeafDirectoryRenameWaitsForOtherFilesOnlyIfTheDirectoryChanges) {
+  feature_version = protocol::kMaxFeatureVersion;
+  ASSERT_TRUE(write(*open_file(kOther)));
+  ASSERT_TRUE(write(*file));
+  EXPECT_TRUE(rename(kInside, "nested"));
+  ASSERT_THAT(list_write_flags(), ElementsAre(true, false));
+  EXPECT_EQ(ObjectId{mutations[0].write().object()}, kFile);
+  EXPECT_TRUE(mutations[1].rename().has_source_change_time());
+
+  answer = [serve = answer](const proto::Request& request) {
+    const bool is_conditional = request.mutation().rename().has_source_change_time();
+    return is_conditional ? make_error(Error::kWouldBlock) : serve(request);
+  };
+  EXPECT_TRUE(rename(kRootId, "empty"));
+  EXPECT_THAT(list_write_flags(), ElementsAre(true, false, true, false));
 }
 
 TEST_F(BufferedFileTest, UnavailableFileDelaysNoRenameOfAnotherFile) {

@@ -62,6 +62,23 @@ TEST_F(OperationsTest, RenameRefusesAnEntryThatNamesAnUnexpectedObject) {
   EXPECT_EQ(lookup(kRootId, "source").value(), target);
 }
 
+TEST_F(OperationsTest, RenameRefusesADirectoryWithAnotherChangeTime) {
+  for (const int partition : {0, 1}) {
+    const ObjectId directory = create(make_mkdir(kRootId, "directory", partition));
+    const auto rename = [&](Timestamp change_time) {
+      proto::Request request =
+          make_rename(kRootId, "directory", kRootId, std::to_string(partition));
+      request.mutable_mutation()->mutable_rename()->set_source_change_time(
+          change_time.time_since_epoch().count());
+      return send(std::move(request));
+    };
+    const Timestamp old_change_time = get_attributes(directory)->change_time;
+    create(make_create(directory, "file"));
+    EXPECT_TRUE(rename(old_change_time).has_error(Error::kWouldBlock));
+    EXPECT_TRUE(rename(get_attributes(directory)->change_time));
+  }
+}
+
 TEST_F(OperationsTest, RemovalRequiresItsObjectOnceTheFeatureIsActive) {
   const ObjectId first = create(make_mkdir(kRootId, "first", 1));
   const ObjectId second = create(make_mkdir(kRootId, "second", 2));
