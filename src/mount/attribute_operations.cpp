@@ -26,16 +26,42 @@ Attributes keep_inode_linked(const Upcall& upcall, fuse_ino_t node, Attributes o
   return orphan;
 }
 
-// The kernel passes a descriptor when it needs only the size, for a read or a seek. Any other
-// GETATTR may be a stat, whose times must not change again when buffered writes commit.
-Task<Reply> get_attributes(Upcall upcall, fuse_ino_t node, bool has_descriptor) {
-  const ObjectId object = upcall.get_state().nodes.get_object(node);
+// The kernel sends this before each step of a path walk, so its dentries must be current by the
+// reply.
+Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  state.entry_timeouts.record_progress(thread);
   if (DentryWalker* walker = upcall.find_walker()) {
-    const auto attributes = co_await walker->answer_get_attributes(object);
+    const auto attributes = co_await walker->answer_get_attributes(state.nodes.get_object(node));
     co_return attributes ? Reply(*attributes) : attributes.error();
   }
+  state.threads.record_get_attributes(thread);
   const auto path_status = co_await check_path(upcall, node);
   if (!path_status) co_return path_status.error();
+  if (!state.entry_timeouts.try_validate_children(node)) {
+    co_await state.entry_timeouts.validate_children(node);
+  }
+  const auto attributes = co_await state.directory_attributes.get_attributes(thread, node);
+  if (!attributes) co_return attributes.error();
+  const struct stat values = to_stat(*attributes);
+  if (!state.permissions.record_reply(thread, node, values)) {
+    co_await state.permissions.wait_for_refresh(thread, node, values);
+  }
+  if (state.attribute_timeouts.try_start_timeout(*attributes) && is_path_cached(state, node) &&
+      state.entry_timeouts.try_validate_children(node)) {
+    co_return CacheableReply{*attributes, kKernelCacheTimeout};
+  }
+  co_return *attributes;
+}
+
+// The kernel passes a descriptor when it needs only the size, for a read or a seek. Any other
+// GETATTR may be a stat, whose times must not change again when buffered writes commit.
+Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descriptor) {
+  const ObjectId object = upcall.get_state().nodes.get_object(node);
+  if (upcall.get_call().record_get_attributes(node) == CallState::Phase::kRestart) {
+    co_return Error::kStale;
+  }
   upcall.get_state().threads.record_get_attributes(upcall.get_thread());
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
   Client& client = upcall.get_client();
@@ -102,7 +128,10 @@ Task<Reply> get_file_system_statistics(Upcall upcall) {
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    Upcall::serve(request, get_attributes, node, file != nullptr);
+    if (Upcall(request).get_state().nodes.is_connected_directory(node)) {
+      return Upcall::serve(request, get_directory_attributes, node);
+    }
+    Upcall::serve(request, get_file_attributes, node, file != nullptr);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields,
                           fuse_file_info* file) {

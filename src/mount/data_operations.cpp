@@ -90,6 +90,7 @@ Task<Reply> seek_file(Upcall upcall, std::uint64_t descriptor, std::uint64_t off
 }
 
 Task<Reply> read_symlink(Upcall upcall, ObjectId symlink) {
+  upcall.get_state().directory_attributes.record_symlink(upcall.get_thread());
   auto target =
       co_await upcall.get_client().read_symlink(upcall.get_context_without_groups(), symlink);
   if (!target) co_return target.error();

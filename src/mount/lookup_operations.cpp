@@ -3,6 +3,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "client/cache/cache_view.h"
 #include "mount/operations.h"
 #include "mount/tree/path_check.h"
 #include "mount/upcall.h"
@@ -89,13 +90,28 @@ std::optional<fuse_ino_t> find_node_to_move(const Upcall& upcall, const NodeEntr
   return nodes.front();
 }
 
+Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& entry) {
+  MountState& state = upcall.get_state();
+  const ObjectId directory = get_directory(upcall, entry);
+  const Context context = upcall.get_permitted_context(directory, kAccessExecute);
+  if (const auto target = client::CacheView(state.client.get_cache(), context.credentials)
+                              .find_entry(directory, entry.name)) {
+    if (const auto busy_directory = state.directory_attributes.find_permissions(target->value.id)) {
+      co_return *busy_directory;
+    }
+  }
+  const auto object = co_await state.client.lookup(context, directory, entry.name);
+  if (!object.has_error(Error::kAccessDenied)) co_return object;
+  // The directory may just have got another group of the caller.
+  co_return co_await state.client.lookup(upcall.get_context(), directory, entry.name);
+}
+
 Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   for (int remaining_count = kMaxPreparationCount;;) {
     const ObservationId observation = dentries.start_observation();
-    const auto object = co_await state.client.lookup(upcall.get_context(),
-                                                     get_directory(upcall, entry), entry.name);
+    const auto object = co_await lookup_object(upcall, entry);
     const bool needs_alias = state.operands.record_lookup(upcall.get_thread(), entry, object);
     if (!object) co_return object.error();
     if (needs_alias) {
@@ -124,6 +140,7 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry) {
 Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
+  state.entry_timeouts.record_progress(upcall.get_thread());
   if (!upcall.get_call().start_lookup(entry)) co_return Error::kStale;
   // getcwd(2) fails in a directory that was looked up under its old name, until it has its new one.
   if (const fuse_ino_t invalidated_node = upcall.get_call().take_invalidated_node()) {
@@ -131,7 +148,7 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
     co_await state.reconnector.reconnect_node(invalidated_node, Reconnector::kShortLockTimeout);
   }
   const std::optional<fuse_ino_t> cached_node = dentries.find_hashed_node(entry);
-  const auto reply = co_await resolve_entry(upcall, entry);
+  auto reply = co_await resolve_entry(upcall, entry);
   const ObjectId object{reply ? reply->attr.st_ino : 0};
   const bool is_directory = reply && S_ISDIR(reply->attr.st_mode);
   if (!is_directory) dentries.unhash_entry(entry);
@@ -140,6 +157,10 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   if (!reply) co_return to_entry_error(reply.error());
   if (upcall.get_thread() != kUnknownThread) {
     state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
+  }
+  if (cached_node == reply->ino &&
+      state.entry_timeouts.try_start_timeout(upcall.get_thread(), reply->ino)) {
+    reply->entry_timeout = std::chrono::duration<double>(kKernelCacheTimeout).count();
   }
   co_return *reply;
 }

@@ -104,7 +104,9 @@ fs::path validate_mountpoint(const fs::path& mountpoint) {
 }
 
 Mount::Mount(const fs::path& path, const MountOptions& options)
-    : path_(path), session_(create_session(&state_, options), fuse_session_destroy) {
+    : path_(path),
+      cache_level_(options.cache_level),
+      session_(create_session(&state_, options), fuse_session_destroy) {
   // libfuse prints the cause.
   if (fuse_session_mount(session_.get(), path.c_str()) != 0) {
     throw SetupError(fmt::format("cannot mount on {}", path.string()));
@@ -120,7 +122,7 @@ void Mount::serve(const client::ClientConfig& config) {
       client::create_client(loop, network, config, {}, [&](rpc::ChunkClient& local_client) {
         return std::make_unique<client::ThreadedChunkClient>(loop, config, local_client);
       });
-  MountState state{loop, *client, *session_, path_};
+  MountState state{loop, *client, *session_, path_, cache_level_};
   state_ = &state;
   runtime::TaskScope shutdown;
   const auto start_shutdown = [&] {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/config.h"
+#include "mount/cache/kernel_cache_level.h"
 
 struct fuse_session;
 
@@ -16,6 +17,7 @@ struct MountOptions {
   // lookup per entry only once the kernel may cache entries. With zero timeouts it only adds a
   // request per upcall, so it is off. See journal/listings.md.
   bool uses_readdirplus = false;
+  KernelCacheLevel cache_level = KernelCacheLevel::kNames;
 };
 
 // Returns the absolute path of `mountpoint`. Throws SetupError if it is no directory or if FUSE is
@@ -41,6 +43,7 @@ class Mount {
 
  private:
   std::filesystem::path path_;
+  KernelCacheLevel cache_level_;
   MountState* state_ = nullptr;  // Set during serve. Its address is the session's user data.
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;
 };

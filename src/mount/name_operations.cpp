@@ -4,7 +4,7 @@
 
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
-#include "mount/tree/path_check.h"
+#include "mount/tree/rename.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -97,11 +97,12 @@ Task<Reply> create_link(Upcall upcall, ObjectId object, ObjectId directory, std:
 client::EntryOperand start_removal(const Upcall& upcall, const NodeEntry& entry) {
   MountState& state = upcall.get_state();
   std::optional<ObjectId> cached_directory;
-  if (const auto node = state.nodes.get_directories().find_node(entry)) {
-    cached_directory = state.nodes.get_object(*node);
-  }
-  return {get_directory(upcall, entry), entry.name,
-          state.operands.start_removal(upcall.get_thread(), entry, cached_directory)};
+  const auto node = state.nodes.get_directories().find_node(entry);
+  if (node) cached_directory = state.nodes.get_object(*node);
+  const auto directory = state.operands.start_removal(upcall.get_thread(), entry, cached_directory);
+  // The thread's last lookup of a name with a timeout may belong to an earlier system call.
+  const bool has_timeout = node && state.entry_timeouts.has_timeout(*node);
+  return {get_directory(upcall, entry), entry.name, has_timeout ? cached_directory : directory};
 }
 
 Error to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error error) {
@@ -119,6 +120,7 @@ Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
   const auto status = co_await removal;
   if (!status) co_return to_removal_error(upcall, entry, status.error());
   upcall.get_state().nodes.record_removal(entry);
+  upcall.get_state().entry_timeouts.record_removal(upcall.get_thread(), entry);
   co_return EmptyReply{};
 }
 
@@ -134,12 +136,11 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
     co_return make_empty_reply(walker->answer_rename());
   const auto mode = to_rename_mode(flags);
   if (!mode) co_return mode.error();
-  const client::EntryOperand source_operand{get_directory(upcall, source), source.name};
-  client::EntryOperand target_operand = start_removal(upcall, target);
-  if (*mode != RenameMode::kReplace) target_operand.required_object.reset();
-  const auto status = co_await upcall.get_client().rename_entry(
-      upcall.get_context(), source_operand, target_operand, *mode);
-  record_rename_result(upcall, source, target, *mode, status);
+  RenameOperand source_operand{source, {get_directory(upcall, source), source.name}};
+  RenameOperand target_operand{target, start_removal(upcall, target)};
+  if (*mode != RenameMode::kReplace) target_operand.operand.required_object.reset();
+  const auto status = co_await rename_and_move_dentries(upcall, std::move(source_operand),
+                                                        std::move(target_operand), *mode);
   if (!status) co_return to_removal_error(upcall, target, status.error());
   upcall.get_state().nodes.record_rename(source, target, *mode == RenameMode::kExchange);
   co_return EmptyReply{};

@@ -46,6 +46,9 @@ class NodeTable {
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
   // This table reports removals and forgotten nodes to it.
   [[nodiscard]] DentryTable& get_directories() { return directories_; }
+  [[nodiscard]] bool is_connected_directory(fuse_ino_t node) {
+    return node == FUSE_ROOT_ID || directories_.find(node) != nullptr;
+  }
 
   // Returns the node id for a reply that `entry` names `object`, or nothing if that needs a new
   // alias.

@@ -34,7 +34,12 @@ Task<Result<Attributes>> apply_truncate_flag(const Upcall& upcall, Attributes ob
 Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
-  auto object = co_await state.client.check_access(upcall.get_context(), id, to_access_mask(flags));
+  const std::uint32_t access_mask = to_access_mask(flags);
+  auto object = co_await state.client.check_access(upcall.get_permitted_context(id, access_mask),
+                                                   id, access_mask);
+  if (object.has_error(Error::kAccessDenied)) {
+    object = co_await state.client.check_access(upcall.get_context(), id, access_mask);
+  }
   if (!object) co_return object.error();
   // An object that is open on this mount can be opened again through /proc/PID/fd.
   const bool is_orphan = object->link_count == 0 && !state.descriptors.is_open(id);

@@ -16,6 +16,11 @@ namespace tetherfs::mount {
 
 struct EmptyReply {};
 struct InterruptedReply {};
+// Attributes that the kernel may use until `timeout` ends.
+struct CacheableReply {
+  Attributes directory;
+  std::chrono::duration<double> timeout{};
+};
 struct CreateReply {
   fuse_entry_param entry;
   fuse_file_info file;
@@ -43,9 +48,10 @@ struct XattrReply {
 };
 
 // The answer to an upcall.
-using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
-                           CreateReply, DataReply, SeekReply, SymlinkReply, TruncateReply,
-                           WriteReply, XattrReply, struct flock, struct statvfs, InterruptedReply>;
+using Reply =
+    std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info, CreateReply,
+                 DataReply, SeekReply, SymlinkReply, TruncateReply, WriteReply, XattrReply,
+                 struct flock, struct statvfs, InterruptedReply, CacheableReply>;
 
 [[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
   if (!status) return status.error();

@@ -1,5 +1,8 @@
 #include "mount/thread_progress.h"
 
+#include <unistd.h>
+
+#include <filesystem>
 #include <fstream>
 #include <string>
 
@@ -28,11 +31,20 @@ std::optional<std::uint64_t> read_cpu_time_if_runnable(pid_t thread) {
 
 }  // namespace
 
-ThreadProgress::ThreadProgress(pid_t thread)
-    : thread_(thread), initial_cpu_time_(read_cpu_time_if_runnable(thread)) {}
+bool has_own_proc_file_system() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+}
+
+ThreadProgress::ThreadProgress(pid_t thread, std::chrono::nanoseconds min_cpu_time)
+    : thread_(thread),
+      min_cpu_time_(min_cpu_time.count()),
+      initial_cpu_time_(read_cpu_time_if_runnable(thread)) {}
 
 bool ThreadProgress::has_progressed() const {
-  return !initial_cpu_time_ || read_cpu_time_if_runnable(thread_) != initial_cpu_time_;
+  if (!initial_cpu_time_) return true;
+  const auto cpu_time = read_cpu_time_if_runnable(thread_);
+  return !cpu_time || *cpu_time - *initial_cpu_time_ >= min_cpu_time_;
 }
 
 }  // namespace tetherfs::mount

@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/limits.h"
+#include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
 #include "runtime/future.h"
 
@@ -74,7 +75,14 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
   std::optional<Reply> reply = co_await run_until_cancelled(upcall, std::move(handler), cancel_on);
   std::move(answer_at_shutdown).Cancel();
   MountState& state = upcall.get_state();
-  state.replies.send(request, std::move(reply).value_or(InterruptedReply{}));
+  if (!reply) reply = InterruptedReply{};
+  // The kernel's timeouts can be tracked only if their replies do not wait in a queue.
+  if (state.entry_timeouts.record_reply(upcall.get_thread()) ||
+      std::holds_alternative<CacheableReply>(*reply)) {
+    write_reply(request, *reply);
+  } else {
+    state.replies.send(request, std::move(*reply));
+  }
   state.poller.record_reply();
 }
 
@@ -94,6 +102,22 @@ Context Upcall::get_context() const {
 Context Upcall::get_context_without_groups() const {
   const fuse_ctx& caller = *fuse_req_ctx(request_);
   return {.credentials = {.uid = caller.uid, .gid = caller.gid}, .timeout = std::nullopt};
+}
+
+Context Upcall::get_permitted_context(ObjectId object, std::uint32_t access_mask) const {
+  Context context = get_context_without_groups();
+  if (context.credentials.uid == 0) return context;
+  const auto add_group = [&](const auto& permissions) {
+    constexpr unsigned kGroupShift = 3;
+    if ((permissions.mode >> kGroupShift & access_mask) == access_mask) {
+      context.credentials.supplementary_groups = {permissions.gid};
+    }
+    return context;
+  };
+  client::CacheView view(get_client().get_cache(), context.credentials);
+  if (const auto directory = view.find_permissions(object)) return add_group(*directory->value);
+  if (const auto file = view.find_attributes(object)) return add_group(file->value);
+  return get_context();
 }
 
 fuse_entry_param Upcall::make_entry(const Attributes& attributes,

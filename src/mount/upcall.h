@@ -9,6 +9,10 @@
 
 #include "client/extended_client.h"
 #include "mount/busy_poller.h"
+#include "mount/cache/attribute_timeouts.h"
+#include "mount/cache/directory_attributes.h"
+#include "mount/cache/entry_timeouts.h"
+#include "mount/cache/kernel_cache_level.h"
 #include "mount/descriptor_table.h"
 #include "mount/fuse.h"
 #include "mount/kernel_locks.h"
@@ -34,9 +38,14 @@ struct MountState {
   client::ExtendedClient& client;
   fuse_session& session;
   std::filesystem::path mountpoint{};
+  KernelCacheLevel cache_level = KernelCacheLevel::kNone;
   SyscallThreadPool syscall_threads{loop, mountpoint};
   NodeTable nodes{loop.generate_random()};
-  Reconnector reconnector{loop, client, nodes, syscall_threads};
+  EntryTimeouts entry_timeouts{loop, client, nodes, cache_level != KernelCacheLevel::kNone};
+  AttributeTimeouts attribute_timeouts{loop, client.get_cache(), session, nodes,
+                                       cache_level == KernelCacheLevel::kAttributes};
+  DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
+  Reconnector reconnector{loop, client, nodes, entry_timeouts, syscall_threads};
   ThreadMap<CallState> calls{};
   runtime::MonotonicTime next_ancestor_check_time{};  // Set when check_path times out.
   PageCache page_cache{loop, client, session, nodes};
@@ -87,6 +96,10 @@ class Upcall {
   [[nodiscard]] Context get_context() const;
   // For operations that check no permission. It saves reading the caller's groups from /proc.
   [[nodiscard]] Context get_context_without_groups() const;
+
+  // For an access that the kernel has just permitted. That implies the membership of the object's
+  // group if the access needs it, so /proc is read only if the permissions are not cached.
+  [[nodiscard]] Context get_permitted_context(ObjectId object, std::uint32_t access_mask) const;
 
   // Without `node`, the entry has the primary node id.
   [[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes,

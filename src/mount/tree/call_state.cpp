@@ -14,12 +14,16 @@ CallState::Phase CallState::record_get_attributes(fuse_ino_t node) {
     return source_lookup_ ? Phase::kUnderRenameLock : Phase::kUnderDirectoryLock;
   }
   locked_nodes_.clear();
-  if (std::exchange(has_visited_outdated_parent_, false)) return Phase::kRestart;
+  if (std::exchange(has_visited_outdated_parent_, false)) {
+    is_repeating_walk_ = true;
+    return Phase::kRestart;
+  }
   return was_after_lookup && lookup_.directory == node ? Phase::kAfterLookup : Phase::kUnlocked;
 }
 
 bool CallState::start_lookup(const NodeEntry& entry) {
   outdated_parent_ = 0;
+  is_repeating_walk_ = false;
   // Stays set, because the kernel repeats a revalidation that fails.
   is_restarting_ = has_visited_outdated_parent_;
   if (!is_after_lookup_ || lookup_.entry != entry) {

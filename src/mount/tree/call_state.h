@@ -31,6 +31,8 @@ class CallState {
   };
 
   [[nodiscard]] Phase record_get_attributes(fuse_ino_t node);
+  // True from kRestart until the repeated call first looks up a name, so it cannot have a lock yet.
+  [[nodiscard]] bool is_repeating_walk() const { return is_repeating_walk_; }
   // Call if that GETATTR is answered although the directory has left the dentry `parent`.
   void record_outdated_parent(fuse_ino_t parent) { outdated_parent_ = parent; }
 
@@ -60,6 +62,7 @@ class CallState {
   fuse_ino_t outdated_parent_ = 0;
   bool has_visited_outdated_parent_ = false;
   bool is_restarting_ = false;
+  bool is_repeating_walk_ = false;
 };
 
 }  // namespace tetherfs::mount

@@ -49,6 +49,7 @@ struct Dentry {
   ObservationId confirmed_by{};
   // Before this time it must not take `entry` from another node of its object.
   runtime::MonotonicTime next_takeover_time{};
+  runtime::MonotonicTime last_lookup_time{};
 };
 
 // The daemon's model of the kernel's directory dentries. The root has no record.

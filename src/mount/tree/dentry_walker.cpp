@@ -30,11 +30,13 @@ SyscallThread::Function make_open_function(int directory, std::string name) {
 
 }  // namespace
 
-DentryWalker::DentryWalker(Client& client, NodeTable& nodes, SyscallThreadPool& threads,
-                           SyscallThreadPool::Handle thread, client::Notifier& move_finished)
+DentryWalker::DentryWalker(Client& client, NodeTable& nodes, EntryTimeouts& timeouts,
+                           SyscallThreadPool& threads, SyscallThreadPool::Handle thread,
+                           client::Notifier& move_finished)
     : client_(client),
       nodes_(nodes),
       dentries_(nodes.get_directories()),
+      timeouts_(timeouts),
       threads_(threads),
       thread_(std::move(thread)),
       move_finished_(move_finished) {}
@@ -44,9 +46,17 @@ bool DentryWalker::is_waiting_for_lock() const {
 }
 
 Task<int> DentryWalker::move_by_lookup(DentryMove move) {
+  // A timeout must not move with the dentry, and one at the target would prevent the lookup.
+  const Dentry* dentry = dentries_.find(move.node);
+  const fuse_ino_t moved_node = dentry != nullptr && dentry->entry != move.target ? move.node : 0;
+  const auto suspension = timeouts_.suspend_timeouts(moved_node);
+  co_await timeouts_.wait_for_expiry(moved_node);
+  if (const auto replaced = dentries_.find_node(move.target); replaced && replaced != move.node) {
+    co_await timeouts_.wait_for_expiry(*replaced);
+  }
   // A caller applies a reply only when it next runs, and would then move the dentry back. A lookup
   // of the old entry waits for that caller.
-  const Dentry* dentry = dentries_.find(move.node);
+  dentry = dentries_.find(move.node);
   if (dentry != nullptr && dentry->entry.parent != move.target.parent) {
     co_await open_node(move.node);
   }
@@ -164,6 +174,8 @@ Task<int> DentryWalker::open_child(DentryMove move) {
   const int result = co_await run_script(std::move(script), std::move(open));
   if (result < 0) co_return -result;
   descriptor_ = result;
+  // The kernel sends no lookup for a name with a timeout.
+  if (dentries_.find_hashed_node(move.target) != move.node) co_return EINTR;
   open_node_ = move.node;
   co_return 0;
 }
@@ -220,8 +232,7 @@ Task<int> DentryWalker::run_script(Script script, SyscallThread::Function functi
   }
   if (move) move_finished_.notify_all();
   // If the upcalls arrive with another thread id, a rename would reach the servers.
-  const bool is_unrecognized = !script.has_answered && (result >= 0 || result == -ESTALE);
-  co_return is_unrecognized ? -ENODEV : result;
+  co_return !script.has_answered && result == -ESTALE ? -ENODEV : result;
 }
 
 }  // namespace tetherfs::mount

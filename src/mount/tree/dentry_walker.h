@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/notifier.h"
+#include "mount/cache/entry_timeouts.h"
 #include "mount/node_table.h"
 #include "mount/syscall_thread.h"
 #include "tetherfs/client.h"
@@ -31,8 +32,9 @@ class DentryWalker {
   };
 
   // Notifies `move_finished` whenever it resets a Dentry::mover.
-  DentryWalker(Client& client, NodeTable& nodes, SyscallThreadPool& threads,
-               SyscallThreadPool::Handle thread, client::Notifier& move_finished);
+  DentryWalker(Client& client, NodeTable& nodes, EntryTimeouts& timeouts,
+               SyscallThreadPool& threads, SyscallThreadPool::Handle thread,
+               client::Notifier& move_finished);
 
   [[nodiscard]] pid_t get_thread() const { return thread_->get_id(); }
   [[nodiscard]] bool is_waiting_for_lock() const;
@@ -81,6 +83,7 @@ class DentryWalker {
   Client& client_;
   NodeTable& nodes_;
   DentryTable& dentries_;
+  EntryTimeouts& timeouts_;
   SyscallThreadPool& threads_;
   SyscallThreadPool::Handle thread_;
   client::Notifier& move_finished_;

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "client/cache/cache_view.h"
+#include "mount/cache/system_call.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::mount {
@@ -16,7 +18,9 @@ using Phase = CallState::Phase;
 constexpr std::chrono::milliseconds kAncestorTimeout{1000};
 constexpr std::chrono::seconds kAncestorRetryInterval{10};
 constexpr std::size_t kMaxCheckedDepth = 64;
-constexpr std::chrono::milliseconds kUnknownThreadLockTimeout{500};
+// Not unlimited, because the kernel does not repeat every call.
+constexpr std::chrono::seconds kRepeatedWalkLockTimeout{60};
+constexpr std::chrono::milliseconds kUnknownPhaseLockTimeout{500};
 // Two nodes of one directory that are both in use take its entry from each other.
 constexpr std::chrono::milliseconds kTakeoverInterval{100};
 
@@ -61,7 +65,7 @@ Task<bool> is_path_outdated(MountState& state, fuse_ino_t node) {
     dentry.next_takeover_time = now + kTakeoverInterval;
     co_return true;
   }
-  if (now < state.next_ancestor_check_time) co_return false;
+  if (now < state.next_ancestor_check_time || is_path_cached(state, node)) co_return false;
   std::vector<fuse_ino_t> path = dentries.list_path(node);
   path.resize(std::min(path.size(), kMaxCheckedDepth));
   const auto status = co_await check_entries(state, std::move(path));
@@ -71,8 +75,13 @@ Task<bool> is_path_outdated(MountState& state, fuse_ino_t node) {
   co_return status.has_error(Error::kNotFound);
 }
 
-runtime::Duration get_lock_timeout(bool is_known_thread, Phase phase) {
-  if (!is_known_thread) return kUnknownThreadLockTimeout;
+runtime::Duration get_lock_timeout(const Upcall& upcall, bool is_phase_known, Phase phase) {
+  if (upcall.get_thread() != kUnknownThread && has_own_proc_file_system() &&
+      read_system_call(upcall.get_thread()).is_lock_free) {
+    return runtime::Duration::max();
+  }
+  if (upcall.get_call().is_repeating_walk()) return kRepeatedWalkLockTimeout;
+  if (!is_phase_known) return kUnknownPhaseLockTimeout;
   const bool may_hold_lock =
       phase == Phase::kUnderDirectoryLock || phase == Phase::kUnderRenameLock;
   return may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
@@ -80,13 +89,32 @@ runtime::Duration get_lock_timeout(bool is_known_thread, Phase phase) {
 
 }  // namespace
 
+bool is_path_cached(MountState& state, fuse_ino_t node) {
+  DentryTable& dentries = state.nodes.get_directories();
+  const Credentials root;
+  client::CacheView view(state.client.get_cache(), root);
+  for (std::size_t depth = 0; depth < kMaxCheckedDepth && node != FUSE_ROOT_ID; ++depth) {
+    const Dentry* dentry = dentries.find(node);
+    if (dentry == nullptr || !dentry->is_hashed || dentry->mover != nullptr) return false;
+    const auto link = view.find_permissions(dentry->object);
+    node = dentry->entry.parent;
+    if (!link || link->value->parent != state.nodes.get_object(node) ||
+        link->value->name != dentry->entry.name) {
+      return false;
+    }
+  }
+  return true;
+}
+
 Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   if (state.syscall_threads.contains(upcall.get_thread())) co_return Result<void>();
-  const bool is_known_thread = upcall.get_thread() != kUnknownThread;
+  // CallState needs all GETATTRs of one thread.
+  const bool is_phase_known =
+      upcall.get_thread() != kUnknownThread && !state.attribute_timeouts.is_enabled();
   Phase phase = upcall.get_call().record_get_attributes(node);
-  if (!is_known_thread) phase = Phase::kUnlocked;
+  if (!is_phase_known) phase = Phase::kUnlocked;
   if (phase == Phase::kRestart) co_return Error::kStale;
   Dentry* dentry = dentries.find(node);
   if (dentry == nullptr || dentry->is_private) co_return Result<void>();
@@ -100,14 +128,19 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
     dentry->confirmed_by = std::max(dentry->confirmed_by, observation);
     if (phase == Phase::kAfterLookup || phase == Phase::kUnderRenameLock) co_return Result<void>();
     const bool is_outdated = co_await is_path_outdated(state, node);
-    if (!is_outdated) co_return Result<void>();
+    const bool may_hold_lock = phase != Phase::kUnlocked;
+    if (is_outdated) {
+      co_await state.reconnector.reconnect_node(
+          node, may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout);
+    }
+    co_return Result<void>();
   }
-  co_await state.reconnector.reconnect_node(node, get_lock_timeout(is_known_thread, phase));
+  co_await state.reconnector.reconnect_node(node, get_lock_timeout(upcall, is_phase_known, phase));
   dentry = dentries.find(node);
   if (dentry->confirmed_by >= observation) co_return Result<void>();
   // The caller may hold the lock that the move needs. Its next upcall shows whether it follows
   // "..".
-  if (!is_known_thread) co_return Error::kStale;
+  if (!is_phase_known) co_return Error::kStale;
   upcall.get_call().record_outdated_parent(dentry->entry.parent);
   co_return Result<void>();
 }
@@ -118,26 +151,6 @@ Task<bool> is_outdated_ancestor(MountState& state, fuse_ino_t ancestor, fuse_ino
   if (end == path.end()) co_return false;
   path.erase(end, path.end());
   co_return !co_await check_entries(state, std::move(path));
-}
-
-void record_rename_result(const Upcall& upcall, const NodeEntry& source, const NodeEntry& target,
-                          RenameMode mode, const Result<void>& status) {
-  DentryTable& dentries = upcall.get_state().nodes.get_directories();
-  // The kernel moves the dentries that it looked up, whatever other threads have found since.
-  const auto find_node = [&](const NodeEntry& entry) {
-    return upcall.get_call().find_result(entry).value_or(dentries.find_node(entry).value_or(0));
-  };
-  const auto move_node = [&](fuse_ino_t node, const NodeEntry& entry) {
-    if (const Dentry* dentry = dentries.find(node)) dentries.attach(node, dentry->object, entry);
-  };
-  const fuse_ino_t source_node = find_node(source);
-  const fuse_ino_t target_node = find_node(target);
-  upcall.get_call().finish_call();
-  if (!status && to_entry_error(status.error()) != Error::kNotFound) return;
-  dentries.unhash_entry(source);
-  dentries.unhash_entry(target);
-  if (status) move_node(source_node, target);
-  if (status && mode == RenameMode::kExchange) move_node(target_node, source);
 }
 
 }  // namespace tetherfs::mount

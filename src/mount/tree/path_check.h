@@ -10,11 +10,10 @@ namespace tetherfs::mount {
 // Error::kStale if the kernel must repeat the system call.
 Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node);
 
+// Returns whether the client's cache confirms the dentries of `node` and its ancestors.
+[[nodiscard]] bool is_path_cached(MountState& state, fuse_ino_t node);
+
 // Returns whether the kernel has `ancestor` above `node`, and the servers do not.
 Task<bool> is_outdated_ancestor(MountState& state, fuse_ino_t ancestor, fuse_ino_t node);
-
-// Call before each reply to RENAME.
-void record_rename_result(const Upcall& upcall, const NodeEntry& source, const NodeEntry& target,
-                          RenameMode mode, const Result<void>& status);
 
 }  // namespace tetherfs::mount

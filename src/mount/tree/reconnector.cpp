@@ -68,11 +68,12 @@ bool is_transient(int error) {
 }  // namespace
 
 Reconnector::Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
-                         SyscallThreadPool& threads)
+                         EntryTimeouts& timeouts, SyscallThreadPool& threads)
     : loop_(loop),
       client_(client),
       nodes_(nodes),
       dentries_(nodes.get_directories()),
+      timeouts_(timeouts),
       threads_(threads) {}
 
 DentryWalker* Reconnector::find_walker(pid_t thread) const {
@@ -143,7 +144,7 @@ Task<void> Reconnector::run_job(JobPointer job, Attempt attempt) {
   for (int count = 0; count < kMaxAttemptCount && !job->is_cancelled; ++count) {
     if (auto thread = threads_.try_acquire()) {
       DentryWalker& walker =
-          job->walker.emplace(client_, nodes_, threads_, std::move(thread), progress_);
+          job->walker.emplace(client_, nodes_, timeouts_, threads_, std::move(thread), progress_);
       walkers_[walker.get_thread()] = &walker;
       error = co_await attempt(walker);
       co_await walker.close_descriptors();

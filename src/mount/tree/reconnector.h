@@ -24,7 +24,7 @@ class Reconnector {
   static constexpr std::chrono::milliseconds kShortLockTimeout{10};
   static constexpr std::chrono::milliseconds kLongLockTimeout{1000};
 
-  Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
+  Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes, EntryTimeouts& timeouts,
               SyscallThreadPool& threads);
 
   // Returns the walker that must answer the upcalls of `thread`, or null for any other caller.
@@ -65,6 +65,7 @@ class Reconnector {
   Client& client_;
   NodeTable& nodes_;
   DentryTable& dentries_;
+  EntryTimeouts& timeouts_;
   SyscallThreadPool& threads_;
   client::Notifier progress_{loop_};
   absl::flat_hash_map<pid_t, DentryWalker*> walkers_;

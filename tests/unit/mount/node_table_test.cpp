@@ -82,5 +82,16 @@ TEST_F(NodeTableTest, RenameUnderAnotherInodeOfTheDirectoryEndsNoPin) {
   EXPECT_NE(look_up({directory, "claimed"}), kFileNode);
 }
 
+TEST_F(NodeTableTest, AnotherMountResolvesTheFirstAliasesOfADirectory) {
+  const NodeTable other_table(/*alias_seed=*/1);
+  for (int count = 0; count < 10; ++count) {
+    const fuse_ino_t node = table.add_directory_node(kDirectory);
+    table.get_directories().attach(node, kDirectory, {FUSE_ROOT_ID, std::to_string(count)});
+    EXPECT_EQ(table.get_object(node), kDirectory);
+    EXPECT_EQ(NodeTable::is_portable(node), count < 8);
+    EXPECT_EQ(other_table.get_object(node) == kDirectory, count < 8);
+  }
+}
+
 }  // namespace
 }  // namespace tetherfs::mount

@@ -1,0 +1,87 @@
+# The kernel's dentry tree after another client moves a directory
+
+Sources read: `fs/{namei,dcache,fhandle,stat}.c`, `fs/exportfs/expfs.c` and `fs/fuse/{dir,inode,readdir,dev}.c` of
+Linux 6.12, and the lookup half of a later `fs/fuse/dir.c`. Experiments ran on Linux 7.3, on a loaded machine.
+
+## The problem
+
+The kernel has one dentry per directory inode, and trusts its parent pointer.
+
+| Code | Decides without the daemon | Wrong answer in 1e70493 |
+| --- | --- | --- |
+| `follow_dotdot` | `..` is `d_parent` | `rename("tmp", "../output")` published into the old parent |
+| `getcwd` | The chain of names; `ENOENT` if the dentry is unhashed | The old path, or `ENOENT` after a lookup of the old name |
+| `d_splice_alias` | `ELOOP` if the found dentry is above its new parent | For an existing entry |
+| `__d_unalias` | Moves the dentry only if `trylock` gets the rename lock and the old parent's lock | `ESTALE` in 5 to 8% of trials beside creates or renames |
+| `lock_rename` | `EINVAL` if the source is above the target's parent | For a valid rename |
+| `reconnect_one` | Asks for the parent, lists it, looks the name up | `ESTALE` for 15 to 30% of handles during renames |
+
+FUSE has no notification that moves a dentry. Only a caller's lookup or rename does.
+
+## The daemon as a caller
+
+A thread of the daemon makes those calls on the mount, and `DentryWalker` answers its upcalls from the daemon's model of the
+tree, without changing anything on the servers. A lookup moves the dentry if the locks are free. Otherwise a `rename` from the
+old entry to the new one waits for them.
+
+- The thread has its own descriptor table. A thread that waits for a FUSE reply cannot be killed, so with a shared table a
+  killed daemon would never close the device.
+- It opens the mountpoint for each job, because a descriptor that it kept would make `umount` fail. It checks the device
+  number and uses `RESOLVE_NO_XDEV`, so its `rename` cannot reach another file system.
+- Its replies carry real attributes, because other callers' permissions are checked against the same inode.
+- Each move carries the start of the observation that justifies it, and is refused if a later one has confirmed the parent.
+  Otherwise a slow lookup could move a dentry back under a caller that is about to follow `..`.
+
+| Upcall that is held | Until |
+| --- | --- |
+| `GETATTR` of a directory, which precedes `..` | Its dentry and those above it have their present entries |
+| `LOOKUP` that finds a directory with a dentry elsewhere | That dentry has the new parent. `__d_unalias` takes no lock within one parent |
+| The repeated `LOOKUP` of the old name | The unhashed dentry has its new name |
+| `LOOKUP` of `..` for a handle | The dentry is connected. `reconnect_one` then accepts not finding the name |
+
+In the second case the dentry passes through the name `.tetherfs-moving-NODE`, because a second lookup of the real name would
+wait for the held one. In the last the reply is the root: the kernel lists that directory for nothing, and the true parent may
+be huge or removed meanwhile.
+
+## When the held caller has the lock
+
+A held `LOOKUP` has its directory's lock, and a `GETATTR` may come from `may_delete` under the rename lock. The move then waits
+for the caller and the caller for the move. The daemon samples its thread's state and counts only the time in `D`, so a slow
+server or a busy processor causes no timeout.
+
+- A `LOOKUP` first makes the kernel unhash the old dentry, which takes no lock and frees the node unless it is in use. Otherwise
+  it returns another node id. Such an alias used to be meaningless to other mounts, and `name_to_handle_at` exposes it. A
+  directory's first seven aliases now contain its id below a marker bit, in the partition bits that a cluster does not use.
+- A `GETATTR` is answered, since a caller under a lock has finished its walk. FUSE does not mark the end of a system call, so
+  that is a guess. If the thread's next upcalls are not those of a mutation and reach the old parent, it gets `ESTALE`, and the
+  kernel repeats the call without locks. A review found that `open("..", O_PATH)` has no next upcall, so a call that
+  `/proc/TID/syscall` shows to hold no lock now waits without a limit.
+- If a rename's source is above the other parent only in the kernel's tree, its lookup returns an alias and the servers decide.
+
+## Options that were weighed from the source and not built
+
+| Option | Fault |
+| --- | --- |
+| Always an alias | Two processes in one directory get two inodes, and only one dentry can have the name |
+| Rely on the kernel's retry after `ESTALE` | `open` retries once, however many components have moved |
+| `notify_inval_entry` for the old name | Takes the old parent's lock exclusively, and moves nothing |
+| Recognize a rename by `/proc/TID/syscall`, as 1e70493 did | Misses io_uring, and the locks of other threads |
+
+## Wrong guesses
+
+| Guess | What happened |
+| --- | --- |
+| A held lookup leaves its directory open to other lookups | libfuse 3.14 drops `FUSE_PARALLEL_DIROPS`, so they share a mutex. `getcwd` gave `ENOENT` until the daemon set the flag itself |
+| The daemon's lookup reports `ESTALE` when a lock is busy | The kernel repeats it first, and the daemon refused the repetition as a concurrent move. The blocking rename never ran: 40 moves beside saturated locks took about 100 s and some failed. They now take 4 s |
+| Names and parents can be read separately | The black-box test saw `getcwd` return the new parent with the old name. Each link is now confirmed |
+
+## What the daemon cannot fix
+
+- `getcwd` and `/proc/PID/fd` read only dentries, so they show the old path until some call reveals the move. The kernel calls
+  `d_invalidate` directly after a failed revalidation, before its next upcall, so another thread can see `ENOENT` or the
+  temporary name during that call.
+- `d_invalidate` also calls `detach_mounts` for every mountpoint below the dentry. The only replies that avoid it are the old
+  node, which is a wrong answer, and `EINTR` or `ENOMEM`, which fail the call. So a lookup of the old name detaches bind mounts
+  inside a renamed directory.
+- A caller outside the daemon's PID namespace has no thread id, so the guess above cannot be checked. Its `GETATTR` gets `ESTALE`
+  after 500 ms of lock waits: an error and not a wrong parent.

@@ -1,0 +1,132 @@
+#include "mount/cache/directory_attributes.h"
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include <fstream>
+#include <memory>
+#include <ranges>
+#include <utility>
+
+#include "client/cache/cache_view.h"
+#include "mount/cache/system_call.h"
+#include "mount/thread_progress.h"
+#include "mount/thread_tracker.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// After this time the servers are asked again, because they may now grant the attributes.
+constexpr std::chrono::milliseconds kMaxSampleAge{250};
+constexpr std::size_t kMaxSampleCount = 4096;
+constexpr const char* kMountTablePath = "/proc/self/mounts";
+
+}  // namespace
+
+DirectoryAttributes::DirectoryAttributes(runtime::EventLoop& loop, client::ExtendedClient& client,
+                                         NodeTable& nodes, SyscallThreadPool& threads,
+                                         std::filesystem::path mountpoint)
+    : loop_(loop),
+      client_(client),
+      nodes_(nodes),
+      threads_(threads),
+      mountpoint_(std::move(mountpoint)),
+      can_inspect_threads_(has_own_proc_file_system()),
+      mount_table_(open(kMountTablePath, O_RDONLY | O_CLOEXEC)) {}
+
+Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread, fuse_ino_t node) {
+  const ObjectId directory = nodes_.get_object(node);
+  if (const auto hit = client::CacheView(client_.get_cache(), {}).find_attributes(directory)) {
+    co_return hit->value;
+  }
+  if (const auto permissions = find_permissions(directory)) {
+    const bool is_sufficient = co_await is_permission_check(thread, node);
+    if (is_sufficient) co_return *permissions;
+  }
+  co_return co_await fetch_attributes(directory);
+}
+
+std::optional<Attributes> DirectoryAttributes::find_permissions(ObjectId directory) {
+  const auto sample = samples_.find(directory);
+  if (sample == samples_.end()) return std::nullopt;
+  const Credentials root;
+  client::CacheView view(client_.get_cache(), root);
+  if (loop_.get_monotonic_time() - sample->second.time > kMaxSampleAge ||
+      view.find_attributes(directory)) {
+    samples_.erase(sample);
+    return std::nullopt;
+  }
+  const auto permissions = view.find_permissions(directory);
+  if (!permissions) return std::nullopt;
+  Attributes attributes = sample->second.attributes;
+  attributes.mode = permissions->value->mode;
+  attributes.uid = permissions->value->uid;
+  attributes.gid = permissions->value->gid;
+  return attributes;
+}
+
+Task<Result<Attributes>> DirectoryAttributes::fetch_attributes(ObjectId directory) {
+  const auto [waiters, is_first] = waiters_.try_emplace(directory);
+  const auto promise = waiters->second.emplace_back(loop_);
+  if (is_first) tasks_.spawn(send_requests(directory));
+  co_return co_await promise.get_future();
+}
+
+Task<void> DirectoryAttributes::send_requests(ObjectId directory) {
+  const Context context{.timeout = std::nullopt};
+  while (!waiters_.at(directory).empty()) {
+    const Waiters waiters = std::exchange(waiters_.at(directory), {});
+    const auto attributes = co_await client_.get_attributes(context, directory, Via::kDescriptor);
+    if (samples_.size() == kMaxSampleCount) samples_.clear();
+    if (attributes) samples_[directory] = {*attributes, loop_.get_monotonic_time()};
+    for (const auto& waiter : waiters) waiter.set_value(attributes);
+  }
+  waiters_.erase(directory);
+}
+
+Task<bool> DirectoryAttributes::is_permission_check(pid_t thread, fuse_ino_t node) {
+  if (!can_inspect_threads_ || thread == kUnknownThread || threads_.contains(thread)) {
+    co_return false;
+  }
+  const SystemCall call = read_system_call(thread);
+  if (!call.may_return_attributes) co_return true;
+  // A stat(2) of a path below the directory, unless a link or another mount leads back to it.
+  if (call.stat_path_address == 0 || has_submounts()) co_return false;
+  const SyscallThreadPool::Handle reader = threads_.try_acquire();
+  if (!reader) co_return false;
+  const auto path = std::make_shared<std::string>();
+  SyscallThread::Function read_path = [=] {
+    *path = read_path_argument(thread, call.stat_path_address).value_or("");
+    return 0;
+  };
+  co_await reader->run(std::move(read_path));
+  if (!is_path_below(*path, get_path(node))) co_return false;
+  SymlinkUse& symlink_use = symlink_uses_[thread];
+  if (std::exchange(symlink_use.is_new, false)) symlink_use.path = *path;
+  co_return symlink_use.path != *path;
+}
+
+std::string DirectoryAttributes::get_path(fuse_ino_t node) {
+  DentryTable& dentries = nodes_.get_directories();
+  std::string path = mountpoint_;
+  const std::vector<fuse_ino_t> nodes = dentries.list_path(node);
+  for (const fuse_ino_t ancestor : std::views::reverse(nodes)) {
+    path += '/' + dentries.find(ancestor)->entry.name;
+  }
+  return path;
+}
+
+bool DirectoryAttributes::has_submounts() {
+  pollfd change{.fd = mount_table_.get(), .events = POLLPRI};
+  if (poll(&change, 1, /*timeout=*/0) != 0 || !has_submounts_) {
+    std::string table;
+    std::getline(std::ifstream(kMountTablePath), table, '\0');
+    // The table escapes some characters. The mountpoint itself is then not found either.
+    const std::string field = ' ' + mountpoint_.string();
+    has_submounts_ = table.find(field + '/') != std::string::npos ||
+                     table.find(field + ' ') == std::string::npos;
+  }
+  return *has_submounts_;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tetherfs::mount {
+
+// What the kernel may use without asking the daemon. journal/kernel-cache.md compares them.
+enum class KernelCacheLevel : std::uint8_t {
+  // Two upcalls per path component. Choose it if other clients keep renaming directories that are
+  // in use here, because no call then waits for a name to expire.
+  kNone,
+  // One upcall per component, and no outdated answer. See EntryTimeouts.
+  kNames,
+  // No upcall for an unchanging directory. It is off by default because an answer can be outdated
+  // after the daemon was stopped. Choose it for trees that no other client changes. See
+  // AttributeTimeouts.
+  kAttributes,
+};
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,123 @@
+#include "mount/cache/system_call.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdlib>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "runtime/file_descriptor.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// The file says "running" until the caller has gone to sleep.
+constexpr int kMaxReadCount = 4;
+
+constexpr auto kCallsWithoutAttributes = std::to_array<long>({
+#ifdef SYS_open
+    SYS_open,      SYS_creat,      SYS_access,    SYS_mkdir,      SYS_rmdir,
+    SYS_rename,    SYS_link,       SYS_unlink,    SYS_symlink,    SYS_readlink,
+    SYS_chmod,     SYS_chown,      SYS_lchown,
+#endif
+    SYS_openat,    SYS_openat2,    SYS_faccessat, SYS_faccessat2, SYS_mkdirat,
+    SYS_mknodat,   SYS_renameat,   SYS_renameat2, SYS_linkat,     SYS_unlinkat,
+    SYS_symlinkat, SYS_readlinkat, SYS_fchmodat,  SYS_fchownat,   SYS_utimensat,
+    SYS_truncate,  SYS_chdir,      SYS_getxattr,  SYS_lgetxattr,
+});
+
+// Returns the index of the path among the arguments of a call of the stat(2) family.
+std::optional<int> find_stat_path_index(long number) {
+#ifdef SYS_stat
+  if (number == SYS_stat || number == SYS_lstat) return 0;
+#endif
+  return number == SYS_newfstatat || number == SYS_statx ? std::optional(1) : std::nullopt;
+}
+
+using Arguments = std::array<std::uintptr_t, 3>;
+
+bool is_lock_free(long number, const Arguments& arguments) {
+#ifdef SYS_open
+  if (number == SYS_open) return (arguments[1] & O_CREAT) == 0;
+#endif
+  if (number == SYS_openat) return (arguments[2] & O_CREAT) == 0;
+  return number == SYS_name_to_handle_at || number == SYS_chdir || number == SYS_fstat;
+}
+
+// Returns the mount id and the inode number. The first differs between mount namespaces.
+std::optional<std::pair<std::uint64_t, std::uint64_t>> identify_directory(const std::string& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_MNT_ID, &status) != 0 ||
+      (status.stx_mask & STATX_MNT_ID) == 0) {
+    return std::nullopt;
+  }
+  return std::pair(status.stx_mnt_id, status.stx_ino);
+}
+
+runtime::FileDescriptor open_proc_file(pid_t thread, std::string_view name) {
+  return runtime::FileDescriptor(
+      open(fmt::format("/proc/{}/{}", thread, name).c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+std::string read_bytes(const runtime::FileDescriptor& file, std::size_t max_bytes, off_t offset) {
+  std::string bytes(max_bytes, '\0');
+  bytes.resize(std::max<ssize_t>(pread(file.get(), bytes.data(), max_bytes, offset), 0));
+  return bytes;
+}
+
+}  // namespace
+
+SystemCall parse_system_call(const std::string& line) {
+  char* end = nullptr;
+  const long number = std::strtol(line.c_str(), &end, /*base=*/10);
+  if (end == line.c_str()) return {};
+  Arguments arguments{};
+  for (std::uintptr_t& argument : arguments) argument = std::strtoull(end, &end, /*base=*/16);
+  const auto path_index = find_stat_path_index(number);
+  return {.may_return_attributes = !absl::c_linear_search(kCallsWithoutAttributes, number),
+          .is_lock_free = path_index || is_lock_free(number, arguments),
+          .stat_path_address = path_index ? arguments.at(*path_index) : 0};
+}
+
+// The read takes the lock that execve(2) holds while it replaces the process. By then the other
+// threads have exited, and that call checks no directory, so a waiting caller cannot be affected.
+SystemCall read_system_call(pid_t thread) {
+  constexpr std::size_t kMaxLineBytes = 256;
+  const runtime::FileDescriptor file = open_proc_file(thread, "syscall");
+  for (int count = 0; count < kMaxReadCount; ++count) {
+    const std::string line = read_bytes(file, kMaxLineBytes, /*offset=*/0);
+    if (!line.starts_with("running")) return parse_system_call(line);
+  }
+  return {};
+}
+
+std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address) {
+  const auto root = identify_directory(fmt::format("/proc/{}/root", thread));
+  if (!root || root != identify_directory("/")) return std::nullopt;
+  const std::string bytes =
+      read_bytes(open_proc_file(thread, "mem"), PATH_MAX, static_cast<off_t>(address));
+  const std::size_t length = bytes.find('\0');
+  return length != std::string::npos ? std::optional(bytes.substr(0, length)) : std::nullopt;
+}
+
+bool is_path_below(std::string_view path, std::string_view directory) {
+  if (!path.starts_with(directory) || !path.substr(directory.size()).starts_with('/')) return false;
+  bool has_name = false;
+  const std::string suffix(path.substr(directory.size()));
+  for (const auto component : absl::StrSplit(suffix, '/', absl::SkipEmpty())) {
+    if (component == "." || component == "..") return false;
+    has_name = true;
+  }
+  return has_name;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+// Inspects the system call of a thread that waits for the reply to a GETATTR of a directory.
+namespace tetherfs::mount {
+
+struct SystemCall {
+  // False only for a known call that returns neither times, nor sizes, nor link counts.
+  bool may_return_attributes = true;
+  // True only for a known call that holds no directory lock while it checks a permission.
+  bool is_lock_free = false;
+  std::uintptr_t stat_path_address = 0;  // 0 unless the call is a stat(2) of a path.
+};
+
+// `line` is the content of /proc/TID/syscall.
+[[nodiscard]] SystemCall parse_system_call(const std::string& line);
+// Never blocks. Returns an unknown call if the daemon may not trace `thread`.
+[[nodiscard]] SystemCall read_system_call(pid_t thread);
+
+// Returns the string at `address`, if absolute paths mean to `thread` what they mean to the daemon.
+// May wait for a page fault on the mount, so call it on a SyscallThread.
+[[nodiscard]] std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address);
+
+// Returns whether `path` consists of `directory` and then only of names, at least one.
+[[nodiscard]] bool is_path_below(std::string_view path, std::string_view directory);
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,62 @@
+#include "mount/tree/rename.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// The kernel moves the dentry that it looked up, whatever other threads have found since. Returns 0
+// unless that is a directory.
+fuse_ino_t find_operand_node(const Upcall& upcall, const NodeEntry& entry) {
+  const DentryTable& dentries = upcall.get_state().nodes.get_directories();
+  return upcall.get_call().find_result(entry).value_or(dentries.find_node(entry).value_or(0));
+}
+
+void move_dentry(MountState& state, fuse_ino_t node, const NodeEntry& entry) {
+  DentryTable& dentries = state.nodes.get_directories();
+  const Dentry* dentry = dentries.find(node);
+  if (dentry == nullptr) return;
+  dentries.attach(node, dentry->object, entry);
+  if (state.entry_timeouts.has_timeout(node)) state.entry_timeouts.record_move(node);
+}
+
+// A dentry takes its timeout to its new name. Until that ends, the servers must therefore move the
+// same directory, and not one that another client has put in its place.
+Task<Result<void>> send_rename(Upcall upcall, fuse_ino_t source_node, client::EntryOperand source,
+                               client::EntryOperand target, RenameMode mode) {
+  MountState& state = upcall.get_state();
+  if (state.entry_timeouts.has_timeout(source_node)) {
+    client::EntryOperand cached_source = source;
+    cached_source.required_object = state.nodes.get_object(source_node);
+    const auto status =
+        co_await state.client.rename_entry(upcall.get_context(), cached_source, target, mode);
+    if (!status.has_error(Error::kWouldBlock)) co_return status;
+    co_await state.entry_timeouts.wait_for_expiry(source_node);
+  }
+  co_return co_await state.client.rename_entry(upcall.get_context(), source, target, mode);
+}
+
+}  // namespace
+
+Task<Result<void>> rename_and_move_dentries(Upcall upcall, RenameOperand source,
+                                            RenameOperand target, RenameMode mode) {
+  MountState& state = upcall.get_state();
+  EntryTimeouts& timeouts = state.entry_timeouts;
+  const fuse_ino_t source_node = find_operand_node(upcall, source.entry);
+  const fuse_ino_t target_node = find_operand_node(upcall, target.entry);
+  upcall.get_call().finish_call();
+  const auto source_suspension = timeouts.suspend_timeouts(source_node);
+  const auto target_suspension = timeouts.suspend_timeouts(target_node);
+  if (mode == RenameMode::kExchange) co_await timeouts.wait_for_expiry(target_node);
+  const auto status = co_await send_rename(upcall, source_node, std::move(source.operand),
+                                           std::move(target.operand), mode);
+  // After ENOENT the kernel invalidates both entries.
+  if (!status && to_entry_error(status.error()) != Error::kNotFound) co_return status;
+  for (const NodeEntry* entry : {&source.entry, &target.entry}) {
+    state.nodes.get_directories().unhash_entry(*entry);
+    timeouts.record_removal(upcall.get_thread(), *entry);
+  }
+  if (status) move_dentry(state, source_node, target.entry);
+  if (status && mode == RenameMode::kExchange) move_dentry(state, target_node, source.entry);
+  co_return status;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,38 @@
+#include "mount/cache/system_call.h"
+
+#include <sys/syscall.h>
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+namespace tetherfs::mount {
+namespace {
+
+SystemCall parse_call(long number) {
+  return parse_system_call(
+      fmt::format("{} 0xffffff9c 0x1234 0x0 0x0 0x0 0x0 0x7f00 0x7f01", number));
+}
+
+TEST(SystemCallTest, OnlyListedCallsReturnNoAttributes) {
+  EXPECT_FALSE(parse_call(SYS_openat).may_return_attributes);
+  EXPECT_TRUE(parse_call(SYS_fstat).may_return_attributes);
+  EXPECT_TRUE(parse_call(SYS_io_uring_enter).may_return_attributes);
+  for (const char* line : {"", "running", "-1 0x7f00 0x7f01"}) {
+    EXPECT_TRUE(parse_system_call(line).may_return_attributes);
+  }
+}
+
+TEST(SystemCallTest, OnlyAStatHasAPathAddress) {
+  EXPECT_EQ(parse_call(SYS_statx).stat_path_address, 0x1234);
+  EXPECT_EQ(parse_call(SYS_fstat).stat_path_address, 0);
+}
+
+TEST(SystemCallTest, PathBelowADirectoryCannotNameIt) {
+  EXPECT_TRUE(is_path_below("/mnt/d/x//y/", "/mnt/d"));
+  for (const char* path : {"/mnt/d", "/mnt/d//", "/mnt/d/.", "/mnt/d/x/..", "/mnt/dd/x", "d/x"}) {
+    EXPECT_FALSE(is_path_below(path, "/mnt/d")) << path;
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::mount
