@@ -23,14 +23,34 @@ constexpr int kChecksPerSilenceTimeout = 4;
 constexpr std::size_t kCongestedQueueBytes = 256 * kKibibyte;
 // Each attempt to connect costs a server that is at its capacity a handshake.
 constexpr runtime::Duration kFullServerDelay = std::chrono::seconds(2);
+// A call is late after waiting for the reciprocal of this of its timeout.
+constexpr int kTimeoutPerWaitingTime = 8;
+// For Request.follows_response.
+constexpr runtime::Duration kMaxThinkTime = std::chrono::microseconds(300);
+// An endpoint gets a connection once its calls are this many ahead of one per interval.
+constexpr int kMaxRelayedBurst = 16;
+constexpr runtime::Duration kMinRelayedCallInterval = std::chrono::seconds(1);
+
+// Other clients wait for these, or a lease depends on them.
+bool is_urgent(const proto::Request& request) {
+  return request.has_update_lease() || request.has_renew_lease();
+}
 
 }  // namespace
 
 // Lives in the frame of Channel::call.
 struct Channel::PendingCall {
-  Channel* channel;  // Null once the call is not in calls_.
-  std::uint64_t id;
+  void move_to(CallMap* new_map, std::uint64_t new_key) {
+    if (map != nullptr) map->erase(key);
+    map = new_map;
+    key = new_key;
+    if (map != nullptr) map->emplace_hint(map->end(), key, this);
+  }
+
+  CallMap* map = nullptr;  // Null once the call has finished or the channel is destroyed.
+  std::uint64_t key = 0;
   proto::Request& request;
+  MonotonicTime start_time;
   MonotonicTime deadline;
   runtime::Promise<Result<proto::Response>> result;
   runtime::Timer deadline_timer;
@@ -47,7 +67,9 @@ Channel::Channel(ConnectionPool& pool, Endpoint endpoint)
                [this] { check_connection(); }) {}
 
 Channel::~Channel() {
-  while (!calls_.empty()) unregister_call(*calls_.begin()->second);
+  for (CallMap* calls : {&sent_calls_, &late_calls_, &waiting_calls_}) {
+    while (!calls->empty()) unregister_call(*calls->begin()->second);
+  }
 }
 
 bool Channel::connect() {
@@ -56,6 +78,7 @@ bool Channel::connect() {
   if (now < reconnect_time_) return false;
   connection_ = pool_.network_.connect(server_.address, endpoint_.shard);
   connection_->start(*this);
+  connect_time_ = now;
   proto::Envelope hello = make_hello(pool_.identity_, endpoint_.server);
   hello.mutable_hello()->set_accepts_notifications(pool_.notification_handler_ != nullptr);
   send_envelope(*connection_, hello);
@@ -66,41 +89,43 @@ bool Channel::connect() {
 Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTime deadline) {
   if (!connect()) co_return refusal_.empty() ? Error::kUnavailable : Error::kIncompatible;
   const MonotonicTime now = loop_.get_monotonic_time();
-  if (server_.is_unresponsive && !monitor_.is_started()) {
-    // Another shard went silent. If this one is alive, its pong ends the suspicion.
+  const bool is_suspected = server_.is_unresponsive || now < server_.suspicion_end_time;
+  if (is_suspected && !monitor_.is_started()) {
+    // Another connection went silent. If this one is alive, its pong ends the suspicion.
     send_ping();
     monitor_.start(now);
   }
-  if (is_unresponsive_ || server_.is_unresponsive || is_queue_full() || now >= deadline)
+  if (is_unresponsive_ || is_suspected || is_queue_full() || now >= deadline)
     co_return Error::kUnavailable;
 
-  PendingCall call{.channel = this,
-                   .id = ++last_call_id_,
-                   .request = request,
+  request.set_follows_response(!pool_.identity_.endpoint &&
+                               now < pool_.response_time_ + kMaxThinkTime);
+  PendingCall call{.request = request,
+                   .start_time = now,
                    .deadline = deadline,
                    .result = runtime::Promise<Result<proto::Response>>(loop_),
                    .deadline_timer = runtime::Timer(loop_)};
-  calls_.emplace_hint(calls_.end(), call.id, &call);
-  const absl::Cleanup unregister_on_cancel = [&call] {
-    if (call.channel != nullptr) call.channel->unregister_call(call);
-  };
-
+  const absl::Cleanup unregister_on_cancel = [&call] { call.move_to(nullptr, 0); };
   monitor_.start(now);
-  watch_deadline(call, now);
-  // A request waits for the handshake, so that a failure to connect proves it undelivered.
-  if (is_established_) transmit(call, now);
+  submit_call(call);
   co_return co_await call.result.get_future();
 }
 
 bool Channel::send_peer_batch(std::string_view payload) {
   check(payload.size() <= kMaxPeerBatchBytes, "payload size is at most kMaxPeerBatchBytes");
   if (!connect() || is_queue_full()) return false;
-  proto::Envelope envelope;
-  envelope.set_peer_batch(payload.data(), payload.size());
-  send_envelope(*connection_, envelope);
+  rpc::send_peer_batch(*connection_, payload);
   // Without pings, a connection that was cut off would wait for TCP's growing retransmit timeout.
   monitor_.start(loop_.get_monotonic_time());
   return true;
+}
+
+void Channel::record_relayed_call() {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  relay_budget_time_ = std::max(relay_budget_time_, now) + kMinRelayedCallInterval;
+  if (relay_budget_time_ <= now + kMaxRelayedBurst * kMinRelayedCallInterval) return;
+  relay_budget_time_ = now;
+  connect();
 }
 
 void Channel::watch_connection() {
@@ -113,10 +138,50 @@ std::size_t Channel::get_queued_bytes() const {
 
 bool Channel::is_queue_full() const { return get_queued_bytes() > pool_.options_.max_queued_bytes; }
 
-// While the queue is full, the transmission is left to a later check_connection.
+// A request waits for the handshake, so that a failure to connect proves it undelivered.
+void Channel::submit_call(PendingCall& call) {
+  if (is_established_ && (is_urgent(call.request) || (!has_waiting_calls() && !is_window_full()))) {
+    watch_deadline(call, call.start_time);
+    return send_call(call, call.start_time);
+  }
+  call.move_to(&waiting_calls_, ++arrival_count_);
+  if (call.deadline != runtime::kNoDeadline) {
+    call.deadline_timer.start_at(call.deadline, [this, &call] { fail_call(call); });
+  }
+  send_waiting_calls(call.start_time);
+}
+
+void Channel::send_waiting_calls(MonotonicTime now) {
+  while (is_established_ && has_waiting_calls() && !is_queue_full()) {
+    if (is_window_full()) {
+      if (window_->start_probe(last_call_id_, now)) send_ping();
+      return;
+    }
+    send_call(choose_waiting_call(now), now);
+  }
+}
+
+// In a queue that only grows, the order of arrival would send every call just before its deadline.
+Channel::PendingCall& Channel::choose_waiting_call(MonotonicTime now) {
+  while (!waiting_calls_.empty()) {
+    PendingCall& call = *waiting_calls_.begin()->second;
+    if (now - call.start_time <= (call.deadline - call.start_time) / kTimeoutPerWaitingTime) {
+      return call;
+    }
+    call.move_to(&late_calls_, call.key);
+  }
+  return *late_calls_.rbegin()->second;
+}
+
+void Channel::send_call(PendingCall& call, MonotonicTime now) {
+  if (now >= call.deadline) return fail_call(call);
+  call.move_to(&sent_calls_, ++last_call_id_);
+  transmit(call, now);
+}
+
 void Channel::transmit(PendingCall& call, MonotonicTime now) {
-  if (is_queue_full()) return;
-  call.request.set_call_id(call.id);
+  call.request.set_call_id(call.key);
+  call.request.set_deadline_milliseconds(server_clock_.encode_deadline(call.deadline));
   if (!send_request(*connection_, call.request)) return finish_call(call, Error::kInvalidArgument);
   call.transmit_time = now;
 }
@@ -133,9 +198,8 @@ void Channel::finish_call(PendingCall& call, Result<proto::Response> result) {
 }
 
 void Channel::unregister_call(PendingCall& call) {
-  calls_.erase(call.id);
+  call.move_to(nullptr, 0);
   call.deadline_timer.cancel();
-  call.channel = nullptr;
 }
 
 void Channel::fail_call(PendingCall& call) {
@@ -143,13 +207,19 @@ void Channel::fail_call(PendingCall& call) {
 }
 
 void Channel::fail_all_calls() {
-  while (!calls_.empty()) fail_call(*calls_.begin()->second);
+  for (CallMap* calls : {&sent_calls_, &late_calls_, &waiting_calls_}) {
+    while (!calls->empty()) fail_call(*calls->begin()->second);
+  }
 }
 
 void Channel::on_frame(std::string_view frame) {
   monitor_.record_input();
   is_unresponsive_ = false;
+  const MonotonicTime now = loop_.get_monotonic_time();
+  has_input_since_idle_check_ = true;
   server_.is_unresponsive = false;
+  server_.suspicion_end_time = MonotonicTime::min();
+  server_.input_time = now;
 
   proto::Envelope envelope;
   const bool is_parsed = parse_envelope(frame, envelope);
@@ -165,13 +235,21 @@ void Channel::on_frame(std::string_view frame) {
                  to_underlying(endpoint_.server));
     return on_close();
   }
-  if (envelope.has_response()) {
-    const auto entry = calls_.find(envelope.response().call_id());
-    if (entry != calls_.end()) finish_call(*entry->second, std::move(*envelope.mutable_response()));
+  if (window_) {
+    window_->record_read(std::max(envelope.response().call_id(), envelope.pong().call_id()), now);
   }
-  if (calls_.empty()) monitor_.stop();
+  if (envelope.has_response()) handle_response(*envelope.mutable_response(), now);
+  send_waiting_calls(now);
+  if (!has_calls()) monitor_.stop();
   if (envelope.has_notification())
     pool_.notification_handler_(endpoint_.server, envelope.notification());
+}
+
+void Channel::handle_response(proto::Response& response, MonotonicTime now) {
+  server_clock_ = {response.clock_milliseconds(), now};
+  pool_.response_time_ = now;
+  const auto entry = sent_calls_.find(response.call_id());
+  if (entry != sent_calls_.end()) finish_call(*entry->second, std::move(response));
 }
 
 void Channel::complete_handshake(const proto::HelloReply& reply) {
@@ -183,8 +261,17 @@ void Channel::complete_handshake(const proto::HelloReply& reply) {
   refusal_.clear();
   reconnect_backoff_.reset();
   server_.shard_count = reply.shard_count();
-  service_calls();
-  if (calls_.empty()) monitor_.stop();
+  server_.relays_requests = reply.relays_requests();
+  const MonotonicTime now = loop_.get_monotonic_time();
+  server_clock_ = {reply.clock_milliseconds(), now};
+  window_.reset();
+  if (!pool_.identity_.endpoint && reply.clock_milliseconds() != 0) {
+    // TCP, TLS and the hello have each taken a round trip.
+    window_.emplace(last_call_id_, (now - connect_time_) / 3);
+  }
+  if (pool_.options_.idle_timeout) schedule_idle_check();
+  send_waiting_calls(now);
+  if (!has_calls()) monitor_.stop();
   if (pool_.connect_handler_) pool_.connect_handler_(endpoint_);
 }
 
@@ -193,7 +280,9 @@ void Channel::handle_refusal(const std::string& refusal) {
     spdlog::error("cannot use server {} at {}: {}", to_underlying(endpoint_.server),
                   server_.address, refusal);
   }
-  while (!calls_.empty()) finish_call(*calls_.begin()->second, Error::kIncompatible);
+  while (!waiting_calls_.empty()) {
+    finish_call(*waiting_calls_.begin()->second, Error::kIncompatible);
+  }
   refusal_ = refusal;
   close_connection();
 }
@@ -221,6 +310,7 @@ void Channel::close_connection() {
   fail_all_calls();
   connection_.reset();
   is_established_ = false;
+  idle_timer_.cancel();
   monitor_.stop();
   reconnect_time_ = loop_.get_monotonic_time() + reconnect_backoff_.draw_delay(loop_);
   if (pool_.close_handler_) pool_.close_handler_(endpoint_);
@@ -235,33 +325,44 @@ void Channel::check_connection() {
     server_.is_unresponsive = true;
     fail_all_calls();
   }
+  if (is_unresponsive_) server_.silence_time = loop_.get_monotonic_time();
   if (silence >= pool_.options_.close_timeout) {
     hit_probe<"rpc.silent_connection_closed">();
     return on_close();
   }
-  if (is_established_ && silence > runtime::Duration()) send_ping();
+  if (is_established_ && (silence > runtime::Duration() || is_window_full())) send_ping();
   service_calls();
+}
+
+void Channel::schedule_idle_check() {
+  has_input_since_idle_check_ = false;
+  idle_timer_.start_after(*pool_.options_.idle_timeout, [this] {
+    if (has_input_since_idle_check_ || has_calls()) return schedule_idle_check();
+    close_connection();
+    reconnect_time_ = MonotonicTime::min();
+  });
 }
 
 void Channel::send_ping() {
   proto::Envelope envelope;
-  envelope.mutable_ping();
+  envelope.mutable_ping()->set_call_id(last_call_id_);
   send_envelope(*connection_, envelope);
 }
 
-// Transmits in the order of call ids, because the server executes only ids that rise.
+// Retransmits in the order of call ids, because the server executes only ids that rise.
 void Channel::service_calls() {
   const MonotonicTime now = loop_.get_monotonic_time();
   // transmit may erase the entry, which invalidates iterators.
-  for (auto entry = calls_.begin(); entry != calls_.end();) {
+  for (auto entry = sent_calls_.begin(); entry != sent_calls_.end();) {
     const auto [call_id, call] = *entry;
     watch_deadline(*call, now);
-    const bool is_due =
-        !call->transmit_time || (now - *call->transmit_time >= pool_.options_.retransmit_interval &&
-                                 get_queued_bytes() < kCongestedQueueBytes);
-    if (is_established_ && is_due) transmit(*call, now);
-    entry = calls_.upper_bound(call_id);
+    if (now - *call->transmit_time >= pool_.options_.retransmit_interval &&
+        get_queued_bytes() < kCongestedQueueBytes) {
+      transmit(*call, now);
+    }
+    entry = sent_calls_.upper_bound(call_id);
   }
+  send_waiting_calls(now);
 }
 
 }  // namespace tetherfs::rpc

@@ -9,7 +9,9 @@
 
 #include "rpc/backoff.h"
 #include "rpc/connection_pool.h"
+#include "rpc/send_window.h"
 #include "rpc/silence_monitor.h"
+#include "rpc/wire_clock.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::rpc {
@@ -27,12 +29,26 @@ class Channel final : private runtime::ConnectionHandler {
   bool send_peer_batch(std::string_view payload);
   [[nodiscard]] std::size_t get_queued_bytes() const;
   void watch_connection();
+  [[nodiscard]] bool is_established() const { return is_established_; }
+  // Counts a call for this endpoint that another channel carries, and connects if they are
+  // frequent.
+  void record_relayed_call();
   void fail_all_calls();
 
  private:
   struct PendingCall;
+  using CallMap = absl::btree_map<std::uint64_t, PendingCall*>;
 
   [[nodiscard]] bool is_queue_full() const;
+  [[nodiscard]] bool has_waiting_calls() const {
+    return !waiting_calls_.empty() || !late_calls_.empty();
+  }
+  [[nodiscard]] bool has_calls() const { return !sent_calls_.empty() || has_waiting_calls(); }
+  [[nodiscard]] bool is_window_full() const { return window_ && window_->is_full(last_call_id_); }
+  void submit_call(PendingCall& call);
+  void send_waiting_calls(runtime::MonotonicTime now);
+  [[nodiscard]] PendingCall& choose_waiting_call(runtime::MonotonicTime now);
+  void send_call(PendingCall& call, runtime::MonotonicTime now);
   void transmit(PendingCall& call, runtime::MonotonicTime now);
   void watch_deadline(PendingCall& call, runtime::MonotonicTime now);
   void finish_call(PendingCall& call, Result<proto::Response> result);
@@ -42,11 +58,13 @@ class Channel final : private runtime::ConnectionHandler {
   void on_frame(std::string_view frame) override;
   void on_partial_frame() override { monitor_.record_input(); }
   void on_close() override;
+  void handle_response(proto::Response& response, runtime::MonotonicTime now);
   void complete_handshake(const proto::HelloReply& reply);
   void handle_refusal(const std::string& refusal);
   void handle_full_server(const std::string& refusal);
   void close_connection();
   void check_connection();
+  void schedule_idle_check();
   void send_ping();
   void service_calls();
 
@@ -64,9 +82,22 @@ class Channel final : private runtime::ConnectionHandler {
   Backoff reconnect_backoff_;
   runtime::MonotonicTime reconnect_time_ = runtime::MonotonicTime::min();
   SilenceMonitor monitor_;
+  runtime::MonotonicTime connect_time_;
+  ServerClock server_clock_;
+  std::optional<SendWindow> window_;  // Only for a client, and a server that echoes pings.
+  runtime::Timer idle_timer_{loop_};
+  bool has_input_since_idle_check_ = false;
+  // The relayed calls so far would end at this time if they came at the highest rate that is
+  // relayed.
+  runtime::MonotonicTime relay_budget_time_ = runtime::MonotonicTime::min();
 
   std::uint64_t last_call_id_ = 0;
-  absl::btree_map<std::uint64_t, PendingCall*> calls_;
+  CallMap sent_calls_;  // By call id.
+  // Calls that wait for the handshake, the window or the queue, by their order of arrival. A call
+  // that has waited for much of its timeout is late, and yields to the others.
+  std::uint64_t arrival_count_ = 0;
+  CallMap waiting_calls_;
+  CallMap late_calls_;
 };
 
 }  // namespace tetherfs::rpc

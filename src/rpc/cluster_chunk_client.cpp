@@ -223,6 +223,7 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
                                                                proto::Request& request,
                                                                MonotonicTime deadline) {
   std::ignore = update_cluster_map();
+  if (router_.is_server_silent(server)) pool_.suspect_server(server);
   deadline = std::min(deadline, loop_.get_monotonic_time() + kAttemptTimeout);
   const GroupId group{request.group()};
   const Endpoint endpoint = pool_.get_endpoint(server, group);

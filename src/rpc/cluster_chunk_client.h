@@ -19,7 +19,8 @@ namespace tetherfs::rpc {
 inline constexpr PoolOptions kBulkPoolOptions{.silence_timeout = std::chrono::milliseconds(600),
                                               .close_timeout = std::chrono::seconds(3),
                                               .retransmit_interval = std::chrono::seconds(10),
-                                              .max_queued_bytes = 64 * kMebibyte};
+                                              .max_queued_bytes = 64 * kMebibyte,
+                                              .idle_timeout = kIdleTimeout};
 
 // The ChunkClient of a client or of a server's shard. It has connections of its own, so that no
 // other message waits behind a chunk, and it goes straight to the replicas even if `router` is

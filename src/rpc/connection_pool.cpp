@@ -9,13 +9,21 @@
 namespace tetherfs::rpc {
 namespace {
 
+constexpr runtime::Duration kSuspicionDuration = std::chrono::seconds(2);
+// Input of this age outweighs a report of silence, whose sender may be the one that is cut off.
+constexpr runtime::Duration kMaxInputAge = std::chrono::milliseconds(200);
+
 Task<Result<proto::Response>> fail_as_unavailable() { co_return Error::kUnavailable; }
 
 }  // namespace
 
 ConnectionPool::ConnectionPool(runtime::EventLoop& loop, runtime::Network& network,
                                Identity identity, PoolOptions options)
-    : loop_(loop), network_(network), identity_(identity), options_(options) {}
+    : loop_(loop), network_(network), identity_(identity), options_(options) {
+  constexpr ShardIndex kShardLimit = 1U << 16;
+  if (options_.shares_connections)
+    shared_shard_ = kShardLimit + loop_.generate_random() % kShardLimit;
+}
 
 ConnectionPool::~ConnectionPool() = default;
 
@@ -59,7 +67,7 @@ void ConnectionPool::connect(Endpoint endpoint) {
 
 Task<Result<proto::Response>> ConnectionPool::call(Endpoint endpoint, proto::Request& request,
                                                    runtime::MonotonicTime deadline) {
-  Channel* channel = find_or_create_channel(endpoint);
+  Channel* channel = choose_channel(endpoint);
   return channel != nullptr ? channel->call(request, deadline) : fail_as_unavailable();
 }
 
@@ -74,6 +82,27 @@ void ConnectionPool::watch_connection(Endpoint endpoint) {
   if (entry != channels_.end()) entry->second->watch_connection();
 }
 
+bool ConnectionPool::is_server_silent(ServerId server) const {
+  const auto entry = servers_.find(server);
+  return entry != servers_.end() && entry->second.is_unresponsive &&
+         loop_.get_monotonic_time() < entry->second.silence_time + kSuspicionDuration;
+}
+
+std::vector<ServerId> ConnectionPool::list_silent_servers() const {
+  std::vector<ServerId> silent_servers;
+  for (const auto& [id, server] : servers_) {
+    if (server.is_unresponsive && is_server_silent(id)) silent_servers.push_back(id);
+  }
+  return silent_servers;
+}
+
+void ConnectionPool::suspect_server(ServerId server) {
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  const auto entry = servers_.find(server);
+  if (entry == servers_.end() || now < entry->second.input_time + kMaxInputAge) return;
+  entry->second.suspicion_end_time = now + kSuspicionDuration;
+}
+
 std::size_t ConnectionPool::get_queued_bytes(Endpoint endpoint) const {
   const auto entry = channels_.find(endpoint);
   return entry != channels_.end() ? entry->second->get_queued_bytes() : 0;
@@ -85,6 +114,17 @@ void ConnectionPool::set_connect_handler(EndpointHandler handler) {
 
 void ConnectionPool::set_close_handler(EndpointHandler handler) {
   close_handler_ = std::move(handler);
+}
+
+Channel* ConnectionPool::choose_channel(Endpoint endpoint) {
+  Channel* direct = find_or_create_channel(endpoint);
+  if (!options_.shares_connections || direct == nullptr || direct->is_established()) return direct;
+  const Server& server = servers_.at(endpoint.server);
+  if (server.shard_count && shared_shard_ % *server.shard_count != endpoint.shard) {
+    if (!server.relays_requests) return direct;
+    direct->record_relayed_call();
+  }
+  return find_or_create_channel({endpoint.server, shared_shard_});
 }
 
 Channel* ConnectionPool::find_or_create_channel(Endpoint endpoint) {

@@ -40,7 +40,17 @@ struct PoolOptions {
   runtime::Duration max_reconnect_delay = std::chrono::milliseconds(100);
   // Nothing is sent on a connection that has more than this queued.
   std::size_t max_queued_bytes = 32 * kMebibyte;
+  // A connection closes once it has had no call and no input for one to two times this long.
+  std::optional<runtime::Duration> idle_timeout;
+  // A call may go to another shard of its server, which relays it. The pool then has one connection
+  // per server, and one to each shard that it calls often.
+  bool shares_connections = false;
 };
+
+inline constexpr runtime::Duration kIdleTimeout = std::chrono::minutes(1);
+// For a client's requests to partitions.
+inline constexpr PoolOptions kClientPoolOptions{.idle_timeout = kIdleTimeout,
+                                                .shares_connections = true};
 
 class Channel;
 
@@ -94,6 +104,13 @@ class ConnectionPool {
   // nothing without a connection.
   void watch_connection(Endpoint endpoint);
 
+  // Whether a connection of this pool has found `server` silent within the last seconds.
+  [[nodiscard]] bool is_server_silent(ServerId server) const;
+  [[nodiscard]] std::vector<ServerId> list_silent_servers() const;
+  // Another pool has found `server` silent. Unless it has just sent a frame, calls to it fail at
+  // once for some seconds, or until it answers the ping that they send instead.
+  void suspect_server(ServerId server);
+
   // Returns the bytes for `endpoint` that the kernel has not accepted yet.
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint endpoint) const;
 
@@ -116,17 +133,26 @@ class ConnectionPool {
     std::optional<std::uint32_t> shard_count;
     // A shard has gone silent, and no shard has sent a frame since.
     bool is_unresponsive = false;
+    runtime::MonotonicTime silence_time = runtime::MonotonicTime::min();  // Its latest observation.
+    runtime::MonotonicTime suspicion_end_time = runtime::MonotonicTime::min();
+    runtime::MonotonicTime input_time = runtime::MonotonicTime::min();
+    bool relays_requests = false;
     runtime::LogThrottle capacity_log;
   };
 
   void remove_server(ServerId server);
   // Returns null if the server has no address.
   Channel* find_or_create_channel(Endpoint endpoint);
+  Channel* choose_channel(Endpoint endpoint);
 
   runtime::EventLoop& loop_;
   runtime::Network& network_;
   Identity identity_;
   PoolOptions options_;
+  // The shard of the shared connections. It is random and above every index, because each server
+  // takes it modulo its shard count.
+  ShardIndex shared_shard_ = 0;
+  runtime::MonotonicTime response_time_ = runtime::MonotonicTime::min();  // Of the latest response.
   EndpointHandler connect_handler_;
   EndpointHandler close_handler_;
   NotificationHandler notification_handler_;

@@ -40,6 +40,7 @@ proto::Envelope make_hello_reply(const ServerIdentity& identity, const runtime::
   proto::HelloReply& reply = *envelope.mutable_hello_reply();
   reply.set_server(to_underlying(identity.endpoint.server));
   reply.set_shard_count(identity.shard_count);
+  reply.set_relays_requests(true);
   reply.set_protocol_version(std::min(hello.max_protocol_version(), kMaxProtocolVersion));
   if (reply.protocol_version() < std::max(hello.min_protocol_version(), kMinProtocolVersion)) {
     reply.set_refusal(

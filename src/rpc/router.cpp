@@ -121,6 +121,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
   // Shared with local handlers, which may outlive this call.
   const auto request = std::make_shared<proto::Request>(std::move(message));
   Backoff backoff(options_.min_backoff, options_.max_backoff);
+  Backoff overload_backoff(options_.max_backoff, options_.max_overload_backoff);
   Error failure = Error::kUnavailable;
 
   for (MonotonicTime now; (now = loop_.get_monotonic_time()) < deadline;) {
@@ -146,8 +147,10 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
       break;
     }
     if (options_.load_seeds && !route.round.is_overloaded) request_map_refresh();
+    const runtime::Duration delay =
+        (route.round.is_overloaded ? overload_backoff : backoff).draw_delay(loop_);
     route.round = {};
-    co_await runtime::sleep_for(loop_, std::min(backoff.draw_delay(loop_), deadline - now));
+    co_await runtime::sleep_for(loop_, std::min(delay, deadline - now));
   }
   co_return route.may_be_applied && request->has_mutation() ? Error::kOutcomeUnknown : failure;
 }
@@ -232,6 +235,8 @@ void Router::learn_from_response(const Route& route, std::optional<ServerId> ser
                                  const proto::Response& response) {
   observe_time(Timestamp(runtime::Duration(response.time())));
   if (server && !response.has_cluster_map()) observe_map_version(*server, response.map_version());
+  for (const std::uint32_t silent : response.silent_servers())
+    pool_.suspect_server(ServerId{silent});
   if (route.target != Route::Target::kLeader) return;
   if (response.leader_hint() != 0) {
     set_cached_leader(route.group, ServerId{response.leader_hint()});

@@ -38,6 +38,8 @@ struct RouterOptions {
   // The delay between rounds of attempts doubles from the first to the second value, with jitter.
   runtime::Duration min_backoff = std::chrono::milliseconds(1);
   runtime::Duration max_backoff = std::chrono::milliseconds(25);
+  // After Error::kOverloaded it doubles from max_backoff to this.
+  runtime::Duration max_overload_backoff = std::chrono::milliseconds(400);
 
   // For a long-lived client: returns the servers of its current config, which are asked when no
   // server of the map answers. If this is set, the Router also asks for a newer map after each
@@ -98,6 +100,10 @@ class Router final : public Caller {
   // Returns the server that last answered for `group` or was last named as its leader.
   [[nodiscard]] std::optional<ServerId> get_cached_leader(GroupId group) const;
   void set_cached_leader(GroupId group, ServerId leader);
+
+  [[nodiscard]] bool is_server_silent(ServerId server) const {
+    return pool_.is_server_silent(server);
+  }
 
   // call offers each attempt to `handler` first. Its Tasks run in `scope`, to completion like those
   // of remote requests, even if the caller is cancelled or its deadline passes.

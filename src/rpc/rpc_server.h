@@ -13,6 +13,7 @@
 #include "base/limits.h"
 #include "protocol/rpc.pb.h"
 #include "rpc/endpoint.h"
+#include "rpc/load_monitor.h"
 #include "rpc/notification.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
@@ -37,6 +38,9 @@ class InboundHandler {
 
   // For Response.map_version.
   [[nodiscard]] virtual std::uint64_t get_map_version() const { return 0; }
+
+  // For Response.silent_servers.
+  [[nodiscard]] virtual std::vector<ServerId> list_silent_servers() const { return {}; }
 
   // The handler receives no peer batch from a removed server, and no request but GetClusterMap.
   [[nodiscard]] virtual bool is_server_removed(ServerId /*server*/) const { return false; }
@@ -67,6 +71,8 @@ struct RpcServerOptions {
   // A connection that is paused or receives a large frame cannot read pings, so it sends a pong at
   // this interval.
   runtime::Duration paused_pong_interval = std::chrono::milliseconds(25);
+  // Under a steady load that latency does not limit, the loop polls at most once in this time.
+  runtime::Duration batching_interval = std::chrono::microseconds(500);
 };
 
 class Session;
@@ -108,6 +114,7 @@ class RpcServer {
   ServerIdentity identity_;
   InboundHandler& handler_;
   RpcServerOptions options_;
+  LoadMonitor load_monitor_{loop_, options_.batching_interval};
   std::string last_logged_refusal_;
   std::uint64_t last_session_id_ = 0;
   // Sums over the sessions, which maintain them. Buffers drain without notice, so the last may be

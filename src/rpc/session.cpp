@@ -9,6 +9,7 @@
 #include "rpc/authorization.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
+#include "rpc/wire_clock.h"
 
 namespace tetherfs::rpc {
 namespace {
@@ -22,6 +23,7 @@ constexpr std::size_t kBulkQueryBytes = 256 * kKibibyte;
 constexpr std::size_t kSmallRequestBytes = 2 * kKibibyte;
 // Replaces max_queued_bytes for clients while the shard's buffers are more than half full.
 constexpr std::size_t kMaxQueuedBytesUnderPressure = 64 * kKibibyte;
+constexpr runtime::Duration kSilenceReportInterval = std::chrono::milliseconds(500);
 
 // The sender may hold locks for which the connection's active requests wait, so a refusal could
 // deadlock. The requests that the sender has admitted bound the number of these.
@@ -53,7 +55,7 @@ Session::Session(RpcServer& server, std::uint64_t id,
 void Session::on_frame(std::string_view frame) {
   // The sender closes a refused connection once it has read the cause.
   if (state_ == State::kRefused) return;
-  const runtime::MonotonicTime start_time = server_.loop_.get_monotonic_time();
+  frame_time_ = server_.loop_.get_monotonic_time();
   if (!process_frame(frame)) {
     spdlog::warn("closing a connection from {}: malformed message",
                  sender_ ? fmt::format("server {}", to_underlying(sender_->server)) : "a client");
@@ -62,7 +64,7 @@ void Session::on_frame(std::string_view frame) {
   bytes_since_pong_ += frame.size();
   if (bytes_since_pong_ >= kBytesPerPong) send_pong();
   is_waiting_for_turn_ =
-      !sender_ && server_.charge_time_slice(id_, server_.loop_.get_monotonic_time() - start_time);
+      !sender_ && server_.charge_time_slice(id_, server_.loop_.get_monotonic_time() - frame_time_);
   update_backpressure();
 }
 
@@ -106,6 +108,9 @@ void Session::close() {
 }
 
 bool Session::process_frame(std::string_view frame) {
+  if (const std::optional<std::string_view> payload = find_peer_batch(frame); payload && sender_) {
+    return is_peer_removed() || server_.handler_.handle_peer_batch(*sender_, *payload);
+  }
   proto::Envelope envelope;
   if (!parse_envelope(frame, envelope)) return false;
   if (state_ == State::kAwaitingHello) {
@@ -116,11 +121,8 @@ bool Session::process_frame(std::string_view frame) {
     case proto::Envelope::kRequest:
       admit_request(*envelope.mutable_request(), frame.size());
       return true;
-    case proto::Envelope::kPeerBatch:
-      if (is_peer_removed()) return true;
-      return sender_ && server_.handler_.handle_peer_batch(*sender_, envelope.peer_batch());
     case proto::Envelope::kPing:
-      send_pong();
+      send_pong(envelope.ping().call_id());
       return true;
     case proto::Envelope::kHello:  // A duplicated frame.
       return true;
@@ -136,6 +138,7 @@ bool Session::is_peer_removed() const {
 
 void Session::answer_hello(const proto::Hello& hello) {
   proto::Envelope reply = make_hello_reply(server_.identity_, peer_, hello);
+  reply.mutable_hello_reply()->set_clock_milliseconds(encode_clock(frame_time_));
   if (std::string shortage = connection_->get_refusal(); !shortage.empty()) {
     reply.mutable_hello_reply()->set_refusal(std::move(shortage));
     reply.mutable_hello_reply()->set_is_at_capacity(true);
@@ -170,6 +173,11 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   if (is_peer_removed() && !request.has_get_cluster_map()) {
     return send_error(call_id, Error::kNotLeader);
   }
+  LoadMonitor& load = server_.load_monitor_;
+  if (!sender_) load.record_client_request(request, frame_time_);
+  if (load.should_refuse(request, server_.get_active_request_count(), frame_time_)) {
+    return send_error(call_id, Error::kOverloaded);
+  }
   request.set_connection_id(accepts_notifications_ ? id_ : 0);
   if (peer_.squashes_root) squash_root(request);
   const bool is_bulk = request.has_scan() || protocol::is_bulk_query(request.query());
@@ -189,7 +197,12 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   server.active_request_bytes_ += shard_bytes;
   const std::size_t wait_count = is_lock_wait(request) ? 1 : 0;
   session->lock_wait_count_ += wait_count;
+  const runtime::MonotonicTime start_time = session->frame_time_;
   proto::Response response = co_await server.handler_.handle_request(request);
+  const runtime::MonotonicTime now = server.loop_.get_monotonic_time();
+  if (request.has_mutation() && response.error() == 0) {
+    server.load_monitor_.record_mutation(start_time, now);
+  }
   session->lock_wait_count_ -= wait_count;
   server.active_request_bytes_ -= shard_bytes;
   session->active_request_bytes_ -= charged_bytes;
@@ -197,16 +210,24 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   if (session->active_call_ids_.empty()) --server.busy_session_count_;
 
   if (!session->connection_) co_return;
-  session->send_result(request.call_id(), response);
+  session->send_result(request.call_id(), response, now);
   session->update_backpressure();
 }
 
-void Session::send_result(std::uint64_t call_id, proto::Response& response) {
+void Session::send_result(std::uint64_t call_id, proto::Response& response,
+                          runtime::MonotonicTime now) {
   if (connection_->get_queued_bytes() > server_.options_.max_queued_bytes_while_paused) {
     return send_error(call_id, Error::kInterrupted);
   }
   response.set_call_id(call_id);
   response.set_map_version(server_.handler_.get_map_version());
+  response.set_clock_milliseconds(encode_clock(now));
+  if (!sender_ && now >= next_silence_report_time_) {
+    next_silence_report_time_ = now + kSilenceReportInterval;
+    for (const ServerId silent_server : server_.handler_.list_silent_servers()) {
+      response.add_silent_servers(to_underlying(silent_server));
+    }
+  }
   if (!send_response(*connection_, response)) {
     spdlog::error("a response of {} bytes does not fit in a frame", response.ByteSizeLong());
     send_error(call_id, Error::kInvalidArgument);
@@ -217,13 +238,15 @@ void Session::send_error(std::uint64_t call_id, Error error) {
   proto::Envelope envelope;
   envelope.mutable_response()->set_call_id(call_id);
   envelope.mutable_response()->set_error(to_underlying(error));
+  envelope.mutable_response()->set_clock_milliseconds(
+      encode_clock(server_.loop_.get_monotonic_time()));
   send_envelope(*connection_, envelope);
 }
 
-void Session::send_pong() {
+void Session::send_pong(std::uint64_t call_id) {
   bytes_since_pong_ = 0;
   proto::Envelope envelope;
-  envelope.mutable_pong();
+  envelope.mutable_pong()->set_call_id(call_id);
   send_envelope(*connection_, envelope);
 }
 

@@ -41,9 +41,9 @@ class Session final : public std::enable_shared_from_this<Session>,
   void admit_request(proto::Request& request, std::size_t frame_bytes);
   static Task<void> run_request(std::shared_ptr<Session> session, proto::Request request,
                                 std::size_t charged_bytes);
-  void send_result(std::uint64_t call_id, proto::Response& response);
+  void send_result(std::uint64_t call_id, proto::Response& response, runtime::MonotonicTime now);
   void send_error(std::uint64_t call_id, Error error);
-  void send_pong();
+  void send_pong(std::uint64_t call_id = 0);
 
   [[nodiscard]] bool has_capacity_for(const proto::Request& request,
                                       std::size_t charged_bytes) const;
@@ -64,6 +64,8 @@ class Session final : public std::enable_shared_from_this<Session>,
 
   std::size_t bytes_since_pong_ = 0;
   runtime::MonotonicTime next_progress_pong_time_ = runtime::MonotonicTime::min();
+  runtime::MonotonicTime next_silence_report_time_ = runtime::MonotonicTime::min();
+  runtime::MonotonicTime frame_time_;  // When the latest frame was delivered.
   std::uint64_t highest_call_id_ = 0;
   absl::flat_hash_set<std::uint64_t> active_call_ids_;
   std::size_t active_request_bytes_ = 0;

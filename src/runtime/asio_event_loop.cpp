@@ -82,6 +82,9 @@ void AsioEventLoop::join() {
 }
 
 void AsioEventLoop::run_iteration(MonotonicTime deadline) {
+  if (last_input_time_ < pacing_end_time_) {
+    std::this_thread::sleep_for(last_input_time_ + pacing_interval_ - get_monotonic_time());
+  }
   poll_descriptors(prepare_to_sleep(deadline));
   // A timer that starts from now on fires after the next poll, even if it has no delay.
   const MonotonicTime now = get_monotonic_time();
@@ -151,6 +154,11 @@ void AsioEventLoop::defer(Callback callback) { deferred_.push_back(std::move(cal
 
 void AsioEventLoop::defer_until_idle(Callback callback) {
   deferred_until_idle_.push_back(std::move(callback));
+}
+
+void AsioEventLoop::pace_iterations(Duration interval, MonotonicTime end_time) {
+  pacing_interval_ = interval;
+  pacing_end_time_ = end_time;
 }
 
 void AsioEventLoop::run_deferred_callbacks() {

@@ -55,6 +55,7 @@ class AsioEventLoop final : public EventLoop {
   [[nodiscard]] std::uint64_t generate_random() override;
   void defer(Callback callback) override;
   void defer_until_idle(Callback callback) override;
+  void pace_iterations(Duration interval, MonotonicTime end_time) override;
   TimerId add_timer(MonotonicTime expiry, Callback callback) override;
   void cancel_timer(TimerId id) override;
 
@@ -80,6 +81,8 @@ class AsioEventLoop final : public EventLoop {
   std::span<epoll_event> pending_events_;
   Duration busy_poll_window_{};
   MonotonicTime last_input_time_;
+  Duration pacing_interval_{};
+  MonotonicTime pacing_end_time_;
 
   std::mutex post_mutex_;  // Guards the next two members.
   std::vector<Callback> posted_;

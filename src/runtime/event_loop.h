@@ -46,6 +46,10 @@ class EventLoop : public Executor {
   // processed, before the loop polls again. Batches are flushed here.
   virtual void defer_until_idle(Callback callback) = 0;
 
+  // A hint: until `end_time`, poll at most once per `interval`, so that more input shares a
+  // wake-up.
+  virtual void pace_iterations(Duration /*interval*/, MonotonicTime /*end_time*/) {}
+
   // Prefer Timer, which cancels on destruction.
   virtual TimerId add_timer(MonotonicTime expiry, Callback callback) = 0;
   // Does nothing if the timer has fired.

@@ -86,9 +86,10 @@ class TcpNetwork::TcpConnection final : public Connection {
 };
 
 std::unique_ptr<Connection> TcpNetwork::connect(const std::string& address, ShardIndex shard) {
-  auto connection = std::make_unique<TcpConnection>(
-      *this, std::make_unique<TlsSession>(tls_context_, TlsSession::Side::kOpener),
-      ConnectionPermit(budget_, /*is_client=*/false));
+  auto session = std::make_unique<TlsSession>(tls_context_, TlsSession::Side::kOpener);
+  session->set_server_address(address);
+  auto connection = std::make_unique<TcpConnection>(*this, std::move(session),
+                                                    ConnectionPermit(budget_, /*is_client=*/false));
   connection->connect(address, shard);
   return connection;
 }

@@ -24,8 +24,6 @@ constexpr int kKeepaliveIdleSeconds = 300;
 constexpr std::size_t kMinReadBytes = 2 * kKibibyte;
 constexpr std::size_t kMaxReadBytes = 128 * kKibibyte;
 constexpr std::size_t kReadGrowthFactor = 8;
-// A connection yields to the loop's other work after this many reads that filled their buffer.
-constexpr int kMaxReadsPerEvent = 4;
 // Ciphertext of this size is still in the CPU's cache when the kernel copies it.
 constexpr std::size_t kSliceBytes = 256 * kKibibyte;
 // A connection yields to the loop's other work after this many slices.
@@ -90,9 +88,7 @@ void TcpStream::handle_readiness(Readiness readiness) {
     return;
   }
   if (readiness.is_writable) flush();
-  bool has_input = readiness.is_readable;
-  for (int read_count = 0; has_input && needs_input_ && read_count < kMaxReadsPerEvent;
-       ++read_count) {
+  for (bool has_input = readiness.is_readable; has_input && needs_input_;) {
     has_input = read_input();
     receive();
     // Most pauses end before more input arrives, so the interest is withdrawn only then.
@@ -168,7 +164,7 @@ bool TcpStream::deliver_frames() {
   return false;
 }
 
-// Returns whether the read filled its buffer, so that the socket may have more.
+// Returns whether to read again at once. After kMaxReadBytes, the loop's other work comes first.
 bool TcpStream::read_input() {
   if (state_ == State::kClosed) return false;
   const std::span<char> space = session_->prepare_input(read_capacity_);
@@ -182,7 +178,7 @@ bool TcpStream::read_input() {
   if (byte_count == space.size()) read_capacity_ *= kReadGrowthFactor;
   if (byte_count < space.size() / (2 * kReadGrowthFactor)) read_capacity_ /= 2;
   read_capacity_ = std::clamp(read_capacity_, kMinReadBytes, kMaxReadBytes);
-  return byte_count == space.size();
+  return byte_count == space.size() && byte_count < kMaxReadBytes;
 }
 
 void TcpStream::send_in_place(std::size_t size, FrameWriter write_frame) {

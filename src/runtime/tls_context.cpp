@@ -15,19 +15,28 @@
 namespace tetherfs::runtime {
 namespace {
 
+constexpr int kMaxSessionCount = 16384;
+// OpenSSL resumes a session with a verified peer only if some context is set.
+constexpr unsigned char kSessionIdContext = 1;
+
 std::shared_ptr<SSL_CTX> create_configuration(const Key& key) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   check(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
             SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
-            SSL_CTX_set_num_tickets(context, 0) == 1 &&
+            SSL_CTX_set_num_tickets(context, 1) == 1 &&
+            SSL_CTX_set_session_id_context(context, &kSessionIdContext, 1) == 1 &&
             SSL_CTX_use_certificate(context, key.certificate.get_native_handle()) == 1 &&
             SSL_CTX_use_PrivateKey(context, key.private_key.get()) == 1,
         "OpenSSL supports TLS 1.3 with AES-128-GCM and X25519");
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // A ticket names a session in the acceptor's memory, so a revocation can remove it.
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_BOTH);
+  SSL_CTX_sess_set_cache_size(context, kMaxSessionCount);
+  SSL_CTX_sess_set_new_cb(context, TlsSession::store_session);
   SSL_CTX_set_max_cert_list(context, kMaxHandshakeBytes);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, TlsSession::verify_peer, nullptr);
@@ -52,6 +61,7 @@ TlsContext::FileVersion TlsContext::get_file_version() const {
 void TlsContext::adopt_key(const Key& key) {
   configuration_ = create_configuration(key);
   file_authorities_ = key.authorities;
+  sessions_by_address_.clear();
 }
 
 std::shared_ptr<SSL_CTX> TlsContext::get_current_configuration() {
@@ -97,13 +107,30 @@ bool TlsContext::is_revoked(const Certificate& certificate) const {
          revoked_keys_.contains(certificate.get_issuer_id());
 }
 
+void TlsContext::store_session(const std::string& address, const SSL_CTX* configuration,
+                               std::shared_ptr<SSL_SESSION> session) {
+  const std::scoped_lock lock(mutex_);
+  if (configuration == configuration_.get()) sessions_by_address_[address] = std::move(session);
+}
+
+std::shared_ptr<SSL_SESSION> TlsContext::find_session(const std::string& address) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = sessions_by_address_.find(address);
+  return entry != sessions_by_address_.end() ? entry->second : nullptr;
+}
+
 void TlsContext::add_trust_policy(const TrustPolicy& policy) {
   const std::scoped_lock lock(mutex_);
   for (const std::string& pem : policy.authorities) {
     const auto [entry, is_new] = policy_authorities_by_pem_.try_emplace(pem);
     if (is_new) entry->second = Certificate::parse_pem(pem);
   }
+  const std::size_t revoked_count = revoked_keys_.size();
   revoked_keys_.insert(policy.revoked_keys.begin(), policy.revoked_keys.end());
+  if (revoked_keys_.size() == revoked_count) return;
+  // A resumed session is checked too, but only a full handshake tells the peer the cause.
+  sessions_by_address_.clear();
+  SSL_CTX_flush_sessions(configuration_.get(), /*tm=*/0);
 }
 
 std::size_t TlsContext::get_revoked_count() const {

@@ -13,6 +13,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <openssl/ssl.h>
 
 #include "runtime/key.h"
 
@@ -39,6 +40,12 @@ class TlsContext {
   [[nodiscard]] Verdict verify_certificate(const Certificate& certificate) const;
   [[nodiscard]] bool is_revoked(const Certificate& certificate) const;
 
+  // The sessions that openers may resume, by the server's address. A session is dropped when the
+  // own key changes or any key is revoked. `configuration` is that of the connection.
+  void store_session(const std::string& address, const SSL_CTX* configuration,
+                     std::shared_ptr<SSL_SESSION> session);
+  [[nodiscard]] std::shared_ptr<SSL_SESSION> find_session(const std::string& address) const;
+
   void add_trust_policy(const TrustPolicy& policy);
   [[nodiscard]] std::size_t get_revoked_count() const;
 
@@ -59,6 +66,7 @@ class TlsContext {
   std::shared_ptr<SSL_CTX> configuration_;
   std::vector<Certificate> file_authorities_;
   absl::flat_hash_map<std::string, std::vector<Certificate>> policy_authorities_by_pem_;
+  absl::flat_hash_map<std::string, std::shared_ptr<SSL_SESSION>> sessions_by_address_;
   absl::flat_hash_set<KeyId> revoked_keys_;
 };
 

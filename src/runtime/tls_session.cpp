@@ -30,6 +30,11 @@ std::string describe_alert(int reason, const std::filesystem::path& key_path) {
   }
 }
 
+// A connection modifies its session, and connections on several threads resume the same one.
+std::shared_ptr<SSL_SESSION> copy_session(const SSL_SESSION& session) {
+  return {SSL_SESSION_dup(&session), SSL_SESSION_free};
+}
+
 }  // namespace
 
 TlsSession::TlsSession(std::shared_ptr<TlsContext> context, Side side,
@@ -39,7 +44,11 @@ TlsSession::TlsSession(std::shared_ptr<TlsContext> context, Side side,
       ssl_(nullptr, SSL_free),
       records_per_traffic_key_(records_per_traffic_key) {}
 
-TlsSession::~TlsSession() = default;
+// Frames have lengths, so connections end without close_notify. OpenSSL would forget their
+// sessions.
+TlsSession::~TlsSession() {
+  if (state_ == State::kEstablished) SSL_set_shutdown(ssl_.get(), SSL_SENT_SHUTDOWN);
+}
 
 // A memory BIO would add a copy in each direction and never release its buffer.
 const BIO_METHOD* TlsSession::get_bio_method() {
@@ -79,7 +88,21 @@ void TlsSession::create_ssl() {
   SSL_set_bio(ssl_.get(), bio, bio);
   SSL_set_app_data(ssl_.get(), this);
   (side_ == Side::kOpener ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+  if (const std::shared_ptr<SSL_SESSION> stored = context_->find_session(server_address_)) {
+    SSL_set_session(ssl_.get(), copy_session(*stored).get());
+  }
 }
+
+int TlsSession::store_session(SSL* ssl, SSL_SESSION* session) {
+  const auto& self = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+  if (!self.server_address_.empty()) {
+    self.context_->store_session(self.server_address_, SSL_get_SSL_CTX(ssl),
+                                 copy_session(*session));
+  }
+  return 0;  // No reference to `session` is kept.
+}
+
+bool TlsSession::is_resumed() const { return ssl_ && SSL_session_reused(ssl_.get()) == 1; }
 
 std::span<char> TlsSession::prepare_input(std::size_t capacity) {
   check(input_.empty(), "earlier TLS input has been used up");
@@ -109,6 +132,11 @@ void TlsSession::advance_handshake() {
   if (result != 1) {
     handle_error(result);
     if (handshake_bytes_ > kMaxHandshakeBytes) state_ = State::kFailed;
+    return;
+  }
+  // A resumption skips verify_peer.
+  if (is_resumed() && check_certificate(*SSL_get0_peer_certificate(ssl_.get())) != X509_V_OK) {
+    state_ = State::kFailed;
     return;
   }
   check(peer_.has_value(), "a handshake verifies the peer's certificate");

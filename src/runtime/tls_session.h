@@ -37,6 +37,10 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
+  // For an opener, before its handshake. It may then resume the latest session with `address`.
+  void set_server_address(std::string address) { server_address_ = std::move(address); }
+  [[nodiscard]] bool is_resumed() const;
+
   [[nodiscard]] State get_state() const { return state_; }
   // Present once the peer's key has been verified. The peer of an opener is always a server.
   [[nodiscard]] const std::optional<Certificate>& get_peer() const { return peer_; }
@@ -67,6 +71,8 @@ class TlsSession {
 
   // OpenSSL's callback for the certificate of a peer.
   static int verify_peer(X509_STORE_CTX* store, void* unused);
+  // OpenSSL's callback for a session that can be resumed.
+  static int store_session(SSL* ssl, SSL_SESSION* session);
 
  private:
   static const BIO_METHOD* get_bio_method();
@@ -84,6 +90,7 @@ class TlsSession {
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::optional<Certificate> peer_;
   std::string refusal_;
+  std::string server_address_;
 
   std::unique_ptr<char[]> input_buffer_;
   std::size_t input_capacity_ = 0;

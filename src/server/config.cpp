@@ -17,6 +17,7 @@ constexpr std::size_t kDefaultCacheMebibytes = 1024;
 constexpr std::size_t kMaxMebibytes = std::size_t{1} << 24;
 constexpr std::size_t kSegmentsPerLogBudget = 8;
 constexpr std::uint32_t kMaxSpreadDepth = 1000;
+constexpr int kMaxBatchingMicroseconds = 5000;
 constexpr int kMaxDuplicateDelayMilliseconds = 1000;
 constexpr std::chrono::seconds kMaxScrubPeriod = std::chrono::years(10);
 
@@ -62,10 +63,10 @@ void load_scrub_options(const ConfigTable& table, ServerOptions& options) {
 
 ServerConfig load_server_config(const std::filesystem::path& path) {
   const ConfigTable table = ConfigTable::load(
-      path,
-      {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
-       "cache_mebibytes", "wal_mebibytes", "scrub_period_seconds", "scrub_mebibytes_per_second",
-       "log_level", "feature_version", "directory_spread_depth", "test_duplicate_delay_ms"});
+      path, {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
+             "cache_mebibytes", "wal_mebibytes", "scrub_period_seconds",
+             "scrub_mebibytes_per_second", "log_level", "feature_version", "directory_spread_depth",
+             "batching_microseconds", "test_duplicate_delay_ms"});
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
@@ -89,6 +90,10 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   std::uint32_t& spread_depth = config.options.metadata.directory_spread_depth;
   spread_depth =
       table.get_integer<std::uint32_t>("directory_spread_depth", 0, kMaxSpreadDepth, spread_depth);
+  runtime::Duration& batching_interval = config.options.rpc_server.batching_interval;
+  batching_interval = std::chrono::microseconds(
+      table.get_integer<std::int64_t>("batching_microseconds", 0, kMaxBatchingMicroseconds,
+                                      batching_interval / std::chrono::microseconds(1)));
   load_budgets(table, config);
   load_scrub_options(table, config.options);
   return config;

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "rpc/wire_clock.h"
 
 namespace tetherfs::server {
 namespace {
@@ -89,10 +90,6 @@ Task<proto::Response> Dispatcher::redirect_request(const proto::Request& request
   } else if (!request.no_forward()) {
     target = router_.get_cached_leader(group);
     if (!target) target = protocol::list_hosts(map, placement).front();
-  } else if (protocol::has_replica_on(placement, self) &&
-             get_shard(group, identity_.shard_count) != identity_.endpoint.shard) {
-    hit_probe<"server.request_forwarded_to_own_shard">();
-    target = self;  // The sender did not know this server's shard count.
   }
   if (!target) co_return make_error_response(Error::kNotLeader);
   co_return co_await forward_request(request, *target);
@@ -102,12 +99,12 @@ Task<proto::Response> Dispatcher::forward_request(proto::Request request, Server
   ++forwarded_count_;
   const ServerId self = identity_.endpoint.server;
   const GroupId group{request.group()};
-  const rpc::Endpoint endpoint = target == self
-                                     ? rpc::Endpoint{self, get_shard(group, identity_.shard_count)}
-                                     : pool_.get_endpoint(target, group);
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  const runtime::Duration timeout =
+      std::min(forward_timeout_, rpc::get_remaining_time(request, now));
   request.set_no_forward(true);
   Result<proto::Response> response =
-      co_await pool_.call(endpoint, request, loop_.get_monotonic_time() + forward_timeout_);
+      co_await pool_.call(pool_.get_endpoint(target, group), request, now + timeout);
   if (!response) {
     hit_probe<"server.forward_failed">();
     skip_replica(group, target);

@@ -35,8 +35,15 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
   validate_feature_version(cluster_map, feature_version_);
   disk_state_.begin_boot(log_);
   const SharedServices shared{
-      log_,        store_writer_, *chunk_disk_, snapshot_limiters_,
-      disk_state_, executors_,    *this,        std::bind_front(&Server::adopt_cluster_map, this)};
+      log_,
+      store_writer_,
+      *chunk_disk_,
+      snapshot_limiters_,
+      disk_state_,
+      executors_,
+      *this,
+      [this](ShardIndex shard) -> rpc::ShardRelay& { return shards_[shard]->get_relay(); },
+      std::bind_front(&Server::adopt_cluster_map, this)};
   const auto shared_map = std::make_shared<const proto::ClusterMap>(cluster_map);
   const auto shard_count = static_cast<std::uint32_t>(runtime_.shards.size());
   for (ShardIndex shard = 0; shard < shard_count; ++shard) {

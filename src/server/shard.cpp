@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/error_table.h"
+#include "base/probe.h"
 #include "chunk/group_removal.h"
 #include "control/control_group.h"
 #include "protocol/cluster_map.h"
@@ -76,6 +77,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                 shared.snapshot_limiters, shared.disk_state, options.replication,
                 std::bind_front(&Shard::create_state_machine, this)),
       replica_manager_(replicas_, *this, cluster_map_),
+      relay_(loop_, *this, shared.find_relay, options.pool.silence_timeout),
       rpc_server_(loop_, runtime.shards[identity.endpoint.shard].network, identity, *this,
                   options.rpc_server) {
   shared.executors.add_to_monitor(replicas_.get_context().disk_monitor);
@@ -178,7 +180,10 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
     default:
       break;
   }
-  return dispatcher_.dispatch_request(request);
+  const ShardIndex shard = get_shard(GroupId{request.group()}, identity_.shard_count);
+  if (shard == identity_.endpoint.shard) return dispatcher_.dispatch_request(request);
+  hit_probe<"server.request_forwarded_to_own_shard">();
+  return relay_.relay_request(shard, request);
 }
 
 Task<proto::Response> Shard::start_scrub(GroupId group) {
@@ -245,7 +250,9 @@ proto::ShardStatus Shard::get_status() const {
   }
 
   std::map<std::string, std::uint64_t> counters = {
-      {"requests", request_count_}, {"requests_forwarded", dispatcher_.get_forwarded_count()}};
+      {"requests", request_count_ - relay_.get_relayed_count()},
+      {"requests_relayed", relay_.get_relayed_count()},
+      {"requests_forwarded", dispatcher_.get_forwarded_count()}};
   if (duplicating_caller_) {
     counters["duplicates_executed"] = duplicating_caller_->get_executed_count();
   }

@@ -17,6 +17,7 @@
 #include "rpc/connection_pool.h"
 #include "rpc/router.h"
 #include "rpc/rpc_server.h"
+#include "rpc/shard_relay.h"
 #include "runtime/task_scope.h"
 #include "server/dispatcher.h"
 #include "server/duplicating_caller.h"
@@ -37,6 +38,7 @@ struct SharedServices {
   DiskStateFile& disk_state;
   const DiskExecutors& executors;
   rpc::NotificationSender& notification_sender;
+  rpc::ShardRelay::RelayFinder find_relay;
   // Stores a map that a shard has learned and passes it to every shard, if it is the newest.
   std::function<void(rpc::SharedClusterMap)> adopt_cluster_map;
 };
@@ -53,11 +55,15 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   Task<proto::Response> handle_request(proto::Request& request) override;
   [[nodiscard]] bool handle_peer_batch(rpc::Endpoint sender, std::string_view payload) override;
   [[nodiscard]] bool is_server_removed(ServerId server) const override;
+  [[nodiscard]] std::vector<ServerId> list_silent_servers() const override {
+    return pool_.list_silent_servers();
+  }
   [[nodiscard]] std::uint64_t get_map_version() const override { return cluster_map_.version(); }
 
   // `cluster_map` is durable, and newer than that of the previous call.
   void set_cluster_map(rpc::SharedClusterMap cluster_map);
 
+  [[nodiscard]] rpc::ShardRelay& get_relay() { return relay_; }
   [[nodiscard]] rpc::RpcServer& get_rpc_server() { return rpc_server_; }
   [[nodiscard]] proto::ShardStatus get_status() const;
   [[nodiscard]] storage::GroupStore& get_store(GroupId group);
@@ -99,6 +105,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   replication::ReplicaManager replica_manager_;
   runtime::TaskScope tasks_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.
+  rpc::ShardRelay relay_;
   rpc::RpcServer rpc_server_;
 };
 

@@ -73,6 +73,70 @@ TEST_F(TlsSessionTest, DataSurvivesChangesOfTheTrafficKey) {
   EXPECT_EQ(sizes[3], sizes[1]);
 }
 
+class TlsResumptionTest : public TlsSessionTest {
+ protected:
+  // Replaces `client` and `server`, and lets the server answer the first message.
+  void start_handshake() {
+    client.emplace(client_key, Side::kOpener).set_server_address("server:1");
+    server.emplace(server_key, Side::kAcceptor);
+    client->advance_handshake();
+    transfer_output(*client, *server);
+    server->advance_handshake();
+  }
+
+  void finish_handshake() {
+    transfer_output(*server, *client);
+    client->advance_handshake();
+    transfer_output(*client, *server);
+    server->advance_handshake();
+    transfer_output(*server, *client);
+    EXPECT_EQ(decrypt_all(*client), "");
+  }
+
+  void reconnect() {
+    start_handshake();
+    finish_handshake();
+  }
+
+  void revoke_client_key() {
+    server_key->add_trust_policy(
+        {.revoked_keys = {load_key_file(client_key->get_key_path()).certificate.get_id()}});
+  }
+
+  std::shared_ptr<TlsContext> client_key = keys.create_context({.squashes_root = true});
+  std::optional<TlsSession> client;
+  std::optional<TlsSession> server;
+};
+
+TEST_F(TlsResumptionTest, ResumedSessionKeepsBothIdentities) {
+  for (int round = 0; round < 3; ++round) {
+    reconnect();
+    ASSERT_EQ(server->get_state(), State::kEstablished);
+    EXPECT_EQ(server->is_resumed(), round > 0);
+    EXPECT_TRUE(server->get_peer()->get_subject().principal.squashes_root);
+    EXPECT_EQ(client->get_peer()->get_subject().principal, kFirstServer);
+  }
+}
+
+TEST_F(TlsResumptionTest, RevokedKeyCannotResumeAndLearnsTheCause) {
+  reconnect();
+  revoke_client_key();
+  reconnect();
+  EXPECT_EQ(server->get_state(), State::kFailed);
+  EXPECT_THAT(client->get_refusal(), HasSubstr("has been revoked"));
+}
+
+TEST_F(TlsResumptionTest, RevocationDuringAResumptionFailsIt) {
+  reconnect();
+  start_handshake();
+  ASSERT_TRUE(server->is_resumed());
+  revoke_client_key();
+  finish_handshake();
+  EXPECT_EQ(server->get_state(), State::kFailed);
+  reconnect();
+  EXPECT_THAT(client->get_refusal(), HasSubstr("has been revoked"));
+}
+
 TEST_F(TlsSessionTest, ClientKeyCannotSignKeys) {
   const Key client = load_key_file(keys.issue_key({}));
   Key signed_by_client = generate_key(client, {.role = Role::kAdmin});

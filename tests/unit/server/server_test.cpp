@@ -146,8 +146,10 @@ TEST_F(ServerTest, EveryShardAnswersAndNamesTheLeader) {
       EXPECT_EQ(ServerId{response.leader_hint()}, ServerId{id} == kLeader ? ServerId{} : kLeader);
     }
   }
-  EXPECT_EQ(get_machine(kNonMember).server->get_shard_status(0).counters().at("requests_forwarded"),
-            1);
+  const Server& non_member = *get_machine(kNonMember).server;
+  EXPECT_EQ(non_member.get_shard_status(0).counters().at("requests_forwarded"), kShardCount);
+  EXPECT_EQ(non_member.get_shard_status(1).counters().at("requests_forwarded"), 0);
+  EXPECT_EQ(non_member.get_shard_status(1).counters().at("requests_relayed"), 1);
 }
 
 TEST_F(ServerTest, NoForwardRequestStaysWithinTheServer) {

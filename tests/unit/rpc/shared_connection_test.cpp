@@ -1,0 +1,83 @@
+#include "rpc/shard_relay.h"
+#include "unit/rpc/simulated_rpc.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kShardCount = 8;
+
+class SharedConnectionTest : public SimulatedRpcTest {
+ protected:
+  SharedConnectionTest() {
+    start_server(1, {.shard_count = kShardCount});
+    reset_pool({kFileSystemId, {}}, kClientPoolOptions);
+  }
+
+  void call_each_shard(int round_count, runtime::Duration interval) {
+    proto::Request request;
+    for (int round = 0; round < round_count; ++round) {
+      for (ShardIndex shard = 0; shard < kShardCount; ++shard) {
+        ASSERT_THAT(simulation.run_task(pool->call({ServerId{1}, shard}, request, make_deadline())),
+                    succeeds());
+      }
+      simulation.run_for(interval);
+    }
+  }
+
+  [[nodiscard]] std::size_t count_connections() const {
+    std::size_t connection_count = 0;
+    for (const RpcServer& shard : servers.at(1).shards)
+      connection_count += shard.get_connection_count();
+    return connection_count;
+  }
+};
+
+TEST_F(SharedConnectionTest, ConnectionsFollowTheRateOfCalls) {
+  call_each_shard(100, 2s);
+  EXPECT_EQ(count_connections(), 1);
+  call_each_shard(100, 10ms);
+  EXPECT_EQ(count_connections(), kShardCount);
+  simulation.run_for(2 * kIdleTimeout + 1s);
+  EXPECT_EQ(count_connections(), 0);
+  call_each_shard(1, 0s);
+  EXPECT_EQ(count_connections(), 1);
+}
+
+TEST_F(SharedConnectionTest, NoCallWaitsForAServerThatWasReportedSilent) {
+  call_each_shard(1, 1s);
+  servers.at(1).process.pause();
+  pool->suspect_server(ServerId{1});
+  start_call();
+  EXPECT_EQ(wait_for_calls(), 0ms);
+  simulation.run_for(300ms);
+  EXPECT_THAT(pool->list_silent_servers(), testing::ElementsAre(ServerId{1}));
+
+  servers.at(1).process.resume();
+  simulation.run_for(1ms);
+  pool->suspect_server(ServerId{1});
+  EXPECT_THAT(call_once(), succeeds());
+}
+
+// The shards are two processes here, so that one can be paused alone.
+TEST_F(SharedConnectionTest, RelayFailsCallsToAStuckShardButNotSlowOnes) {
+  TestServer& server = servers.at(1);
+  ScriptedHandler& handler = server.handlers.front();
+  ShardRelay target(server.process.get_loop(), handler, nullptr, 200ms);
+  ShardRelay source(
+      loop, handler, [&](ShardIndex /*shard*/) -> ShardRelay& { return target; }, 200ms);
+  const auto get_error = [&] { return simulation.run_task(source.relay_request(1, {})).error(); };
+  handler.delay = 10s;
+  EXPECT_EQ(get_error(), 0);
+  server.process.pause();
+  EXPECT_EQ(get_error(), to_underlying(Error::kInterrupted));
+  EXPECT_EQ(get_error(), to_underlying(Error::kUnavailable));
+  server.process.resume();
+  simulation.run_for(1ms);
+  EXPECT_EQ(get_error(), 0);
+  EXPECT_EQ(handler.requests.size(), 3);
+}
+
+}  // namespace
+}  // namespace tetherfs::rpc
