@@ -34,10 +34,11 @@ time_stat() {
 }
 
 run_workload() {
-  "$tetherfs" bench "$@" --config "$config" "${mounts[@]/#/--mount=}" --seconds "$seconds" --json |
+  "$tetherfs" bench "$@" --config "$config" "${mounts[@]/#/--mount=}" --seconds "$seconds" --json 2>"$scratch/log" |
     perl -MJSON::PP -0777 -sne '
       my $result = decode_json($_);
-      printf " %s: %.0f/s, p99 %.1f ms;", $name, @$result{qw(ops_per_s p99_ms)}' -- -name="$1 x$3"
+      printf " %s: %.0f/s, p99 %.1f ms;", $name, @$result{qw(ops_per_s p99_ms)}' -- -name="$1 x$3" ||
+    { cat "$scratch/log" >&2 && false; }
 }
 
 trap clean_up EXIT

@@ -47,7 +47,6 @@ struct MountState {
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
   Reconnector reconnector{loop, client, nodes, entry_timeouts, syscall_threads};
   ThreadMap<CallState> calls{};
-  runtime::MonotonicTime next_ancestor_check_time{};  // Set when check_path times out.
   PageCache page_cache{loop, client, session, nodes};
   DescriptorTable descriptors{client};
   KernelLocks locks{loop, client};

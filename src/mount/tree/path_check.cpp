@@ -14,9 +14,6 @@ namespace {
 
 using Phase = CallState::Phase;
 
-// Names and ancestors affect only getcwd(2), so their partitions must not block a call for long.
-constexpr std::chrono::milliseconds kAncestorTimeout{1000};
-constexpr std::chrono::seconds kAncestorRetryInterval{10};
 constexpr std::size_t kMaxCheckedDepth = 64;
 // Not unlimited, because the kernel does not repeat every call.
 constexpr std::chrono::seconds kRepeatedWalkLockTimeout{60};
@@ -30,10 +27,9 @@ Task<Result<void>> check_entry(MountState& state, fuse_ino_t node) {
   if (dentry == nullptr) co_return Result<void>();
   const ObjectId object = dentry->object;
   const ObjectId directory = state.nodes.get_object(dentry->entry.parent);
-  const Context context{.timeout = kAncestorTimeout};
+  const Context context{.timeout = std::nullopt};
   const auto entry = co_await state.client.lookup_entry(context, directory, dentry->entry.name);
   bool is_current = entry && entry->id == object;
-  if (entry.has_error(Error::kUnavailable)) co_return Error::kUnavailable;
   if (entry.has_error(Error::kAccessDenied)) {
     const auto parent = co_await state.client.get_parent(context, object);
     is_current = parent && *parent == directory;
@@ -65,14 +61,9 @@ Task<bool> is_path_outdated(MountState& state, fuse_ino_t node) {
     dentry.next_takeover_time = now + kTakeoverInterval;
     co_return true;
   }
-  if (now < state.next_ancestor_check_time || is_path_cached(state, node)) co_return false;
   std::vector<fuse_ino_t> path = dentries.list_path(node);
   path.resize(std::min(path.size(), kMaxCheckedDepth));
-  const auto status = co_await check_entries(state, std::move(path));
-  if (status.has_error(Error::kUnavailable)) {
-    state.next_ancestor_check_time = now + kAncestorRetryInterval;
-  }
-  co_return status.has_error(Error::kNotFound);
+  co_return !co_await check_entries(state, std::move(path));
 }
 
 runtime::Duration get_lock_timeout(const Upcall& upcall, bool is_phase_known, Phase phase) {
@@ -120,6 +111,10 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   if (dentry == nullptr || dentry->is_private) co_return Result<void>();
 
   const ObservationId observation = dentries.start_observation();
+  if (is_path_cached(state, node)) {
+    dentry->confirmed_by = observation;
+    co_return Result<void>();
+  }
   const auto parent =
       co_await state.client.get_parent(upcall.get_context_without_groups(), dentry->object);
   dentry = dentries.find(node);
