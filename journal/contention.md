@@ -44,3 +44,19 @@ of the earlier ones.
 With 200,000 locks in one partition of an idle 4-core machine, the longest stall of other clients fell from 2,091 ms to 28 ms, and
 leader changes from 53 to 1 (one run each). An orderly exit had the same kind of fault: `release_all_locks` started all unlocks at
 once and did not finish in 30 s. It now sends 256 at a time to each partition.
+
+## A thousand waiters for one file lock
+
+A release woke every waiter, and each then logged an attempt. The leader now wakes, in order of arrival, only waiters that can hold
+their locks together. It reserves nothing, so a waiter that has gone away costs 20 ms, after which the next one is woken. Granting
+the lock in the releasing command would save two round trips, but needs a replicated queue and a way to cancel; it was not built.
+
+`bench lock-handoff`, handoffs/s, one run on each of three idle 8-core machines:
+
+| | 10 clients | 1,000 clients | Ratio |
+| --- | --- | --- | --- |
+| 1e70493 | 296; 801; 562 | 13; 21; 13 | 2 to 5% |
+| Chosen | 144; 735; 593 | 98; 614; 542 | 68%; 84%; 91% |
+
+On the first machine the rate with 10 clients halved. A likely reason is that the former holder used to win its own lock back: the
+longest wait fell from 2.6 s to 0.6 s.

@@ -33,6 +33,31 @@ A rule that spills every Nth directory of a long run was considered and dropped 
 Most directories are leaves, so it would mostly move leaves, which adds transactions and moves no
 load.
 
+### Spread or kept with the parent
+
+Both sides are one setting, `directory_spread_depth`. A depth of 1,000 spreads every directory. Each figure is one run with
+client caching on, at commit 33894bd.
+
+10 servers on 4-core virtual machines with a round trip of 2 ms, and 600 clients (192 for `publish`):
+
+| Depth | `mix --paths`, closed loop | The same at 45,000/s offered | Cores per server at that rate | `publish`, files/s |
+| --- | --- | --- | --- | --- |
+| 2 (chosen) | 100,100/s, 102 µs | Kept up, 182 µs | 0.4 to 1.2 | 2,600 |
+| 5 | 41,900/s, 300 µs | 39,400/s, 311 µs | 1.0 to 1.5 | 2,910 |
+| 1,000 | The preload missed the start time | 22,700/s, 488 µs | 1.0 to 1.3 | 3,230 |
+
+3 servers of one event loop and 256 clients on one 8-core machine, for three machines:
+
+| Depth | `mix --paths`, thousands/s | Renames across partitions | `publish`, files/s |
+| --- | --- | --- | --- |
+| 2 (chosen) | 43; 92; 42 | 0% | 2,390; 4,740; 2,340 |
+| 5 | 31; 50; 28 | 54% | 2,720; 4,260; 2,880 |
+| 1,000 | 27; 32; 18 | 58% | 3,160; 3,820; 2,970 |
+
+We expected spreading to win on separate machines, where 12 projects load 10 servers unevenly. It does even out the load, but
+above the level of the busiest server without it: half of the renames become transactions, a cold path needs a request per
+partition, and replication batches are emptier. `publish` gains up to a quarter, because its renames cross partitions either way.
+
 ## Threads
 
 A server is a set of shards that share nothing but the log and the store. Group g is on shard

@@ -1,6 +1,7 @@
 #include "bench/merged_report.h"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <fstream>
 #include <map>
@@ -15,6 +16,11 @@ namespace tetherfs::bench {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+// Fields that a process has divided by its own operations. The last one covers all processes.
+constexpr std::array kClientRatios = {"requests_per_op", "renewals_per_op",
+                                      "recall_acknowledgements_per_op", "cache_hit_share"};
+constexpr const char* kServerRatio = "server_cpu_us_per_op";
 
 runtime::Duration from_milliseconds(double milliseconds) {
   return std::chrono::round<runtime::Duration>(
@@ -56,11 +62,14 @@ class ReportMerger {
     statistics_.timeline_interval = statistics.timeline_interval;
     statistics_.merge(statistics);
     client_count_ += report.at("clients").get<std::uint64_t>();
-    // Each process divides what the servers did for all processes by its own operations.
-    for (const char* key : {"server_cpu_us_per_op", "requests_per_op"}) {
-      if (!report.contains(key)) continue;
-      const double total = report.at(key).get<double>() * report.at("operations").get<double>();
-      server_totals_[key] = std::max(server_totals_[key], total);
+    const auto get_total = [&](const char* key) {
+      return report.at(key).get<double>() * report.at("operations").get<double>();
+    };
+    for (const char* key : kClientRatios) {
+      if (report.contains(key)) totals_[key] += get_total(key);
+    }
+    if (report.contains(kServerRatio)) {
+      totals_[kServerRatio] = std::max(totals_[kServerRatio], get_total(kServerRatio));
     }
   }
 
@@ -69,7 +78,7 @@ class ReportMerger {
                    {"processes", directories_.size()},
                    {"clients", client_count_}};
     report.update(format_statistics(statistics_));
-    for (const auto& [key, total] : server_totals_) {
+    for (const auto& [key, total] : totals_) {
       report[key] = total / static_cast<double>(statistics_.operation_count);
     }
     return report;
@@ -80,7 +89,7 @@ class ReportMerger {
   std::set<std::string> directories_;
   Statistics statistics_;
   std::uint64_t client_count_ = 0;
-  std::map<std::string, double> server_totals_;
+  std::map<std::string, double> totals_;  // The dividends of the ratios.
 };
 
 }  // namespace
