@@ -3,14 +3,12 @@
 #include <optional>
 #include <utility>
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
 #include "base/probe.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
-#include "runtime/future.h"
 
 namespace tetherfs::rpc {
 namespace {
@@ -19,43 +17,13 @@ using runtime::MonotonicTime;
 
 // Each check that finds silence sends a ping, so one lost frame does not fail the calls.
 constexpr int kChecksPerSilenceTimeout = 4;
-// Above this a request is late because the link is busy, and sending it again would add to that.
-constexpr std::size_t kCongestedQueueBytes = 256 * kKibibyte;
 // Each attempt to connect costs a server that is at its capacity a handshake.
 constexpr runtime::Duration kFullServerDelay = std::chrono::seconds(2);
-// A call is late after waiting for the reciprocal of this of its timeout.
-constexpr int kTimeoutPerWaitingTime = 8;
-// For Request.follows_response.
-constexpr runtime::Duration kMaxThinkTime = std::chrono::microseconds(300);
 // An endpoint gets a connection once its calls are this many ahead of one per interval.
 constexpr int kMaxRelayedBurst = 16;
 constexpr runtime::Duration kMinRelayedCallInterval = std::chrono::seconds(1);
 
-// Other clients wait for these, or a lease depends on them.
-bool is_urgent(const proto::Request& request) {
-  return request.has_update_lease() || request.has_renew_lease();
-}
-
 }  // namespace
-
-// Lives in the frame of Channel::call.
-struct Channel::PendingCall {
-  void move_to(CallMap* new_map, std::uint64_t new_key) {
-    if (map != nullptr) map->erase(key);
-    map = new_map;
-    key = new_key;
-    if (map != nullptr) map->emplace_hint(map->end(), key, this);
-  }
-
-  CallMap* map = nullptr;  // Null once the call has finished or the channel is destroyed.
-  std::uint64_t key = 0;
-  proto::Request& request;
-  MonotonicTime start_time;
-  MonotonicTime deadline;
-  runtime::Promise<Result<proto::Response>> result;
-  runtime::Timer deadline_timer;
-  std::optional<MonotonicTime> transmit_time;
-};
 
 Channel::Channel(ConnectionPool& pool, Endpoint endpoint)
     : pool_(pool),
@@ -65,12 +33,6 @@ Channel::Channel(ConnectionPool& pool, Endpoint endpoint)
       reconnect_backoff_(pool.options_.min_reconnect_delay, pool.options_.max_reconnect_delay),
       monitor_(loop_, pool.options_.silence_timeout / kChecksPerSilenceTimeout,
                [this] { check_connection(); }) {}
-
-Channel::~Channel() {
-  for (CallMap* calls : {&sent_calls_, &late_calls_, &waiting_calls_}) {
-    while (!calls->empty()) unregister_call(*calls->begin()->second);
-  }
-}
 
 bool Channel::connect() {
   if (connection_) return true;
@@ -84,31 +46,6 @@ bool Channel::connect() {
   send_envelope(*connection_, hello);
   monitor_.start(now);
   return true;
-}
-
-Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTime deadline) {
-  if (!connect()) co_return refusal_.empty() ? Error::kUnavailable : Error::kIncompatible;
-  const MonotonicTime now = loop_.get_monotonic_time();
-  const bool is_suspected = server_.is_unresponsive || now < server_.suspicion_end_time;
-  if (is_suspected && !monitor_.is_started()) {
-    // Another connection went silent. If this one is alive, its pong ends the suspicion.
-    send_ping();
-    monitor_.start(now);
-  }
-  if (is_unresponsive_ || is_suspected || is_queue_full() || now >= deadline)
-    co_return Error::kUnavailable;
-
-  request.set_follows_response(!pool_.identity_.endpoint &&
-                               now < pool_.response_time_ + kMaxThinkTime);
-  PendingCall call{.request = request,
-                   .start_time = now,
-                   .deadline = deadline,
-                   .result = runtime::Promise<Result<proto::Response>>(loop_),
-                   .deadline_timer = runtime::Timer(loop_)};
-  const absl::Cleanup unregister_on_cancel = [&call] { call.move_to(nullptr, 0); };
-  monitor_.start(now);
-  submit_call(call);
-  co_return co_await call.result.get_future();
 }
 
 bool Channel::send_peer_batch(std::string_view payload) {
@@ -137,80 +74,6 @@ std::size_t Channel::get_queued_bytes() const {
 }
 
 bool Channel::is_queue_full() const { return get_queued_bytes() > pool_.options_.max_queued_bytes; }
-
-// A request waits for the handshake, so that a failure to connect proves it undelivered.
-void Channel::submit_call(PendingCall& call) {
-  if (is_established_ && (is_urgent(call.request) || (!has_waiting_calls() && !is_window_full()))) {
-    watch_deadline(call, call.start_time);
-    return send_call(call, call.start_time);
-  }
-  call.move_to(&waiting_calls_, ++arrival_count_);
-  if (call.deadline != runtime::kNoDeadline) {
-    call.deadline_timer.start_at(call.deadline, [this, &call] { fail_call(call); });
-  }
-  send_waiting_calls(call.start_time);
-}
-
-void Channel::send_waiting_calls(MonotonicTime now) {
-  while (is_established_ && has_waiting_calls() && !is_queue_full()) {
-    if (is_window_full()) {
-      if (window_->start_probe(last_call_id_, now)) send_ping();
-      return;
-    }
-    send_call(choose_waiting_call(now), now);
-  }
-}
-
-// In a queue that only grows, the order of arrival would send every call just before its deadline.
-Channel::PendingCall& Channel::choose_waiting_call(MonotonicTime now) {
-  while (!waiting_calls_.empty()) {
-    PendingCall& call = *waiting_calls_.begin()->second;
-    if (now - call.start_time <= (call.deadline - call.start_time) / kTimeoutPerWaitingTime) {
-      return call;
-    }
-    call.move_to(&late_calls_, call.key);
-  }
-  return *late_calls_.rbegin()->second;
-}
-
-void Channel::send_call(PendingCall& call, MonotonicTime now) {
-  if (now >= call.deadline) return fail_call(call);
-  call.move_to(&sent_calls_, ++last_call_id_);
-  transmit(call, now);
-}
-
-void Channel::transmit(PendingCall& call, MonotonicTime now) {
-  call.request.set_call_id(call.key);
-  call.request.set_deadline_milliseconds(server_clock_.encode_deadline(call.deadline));
-  if (!send_request(*connection_, call.request)) return finish_call(call, Error::kInvalidArgument);
-  call.transmit_time = now;
-}
-
-// Most calls finish long before their deadline, so a call gets a timer only when that is near.
-void Channel::watch_deadline(PendingCall& call, MonotonicTime now) {
-  if (call.deadline > now + 2 * monitor_.get_interval() || call.deadline_timer.is_pending()) return;
-  call.deadline_timer.start_at(call.deadline, [this, &call] { fail_call(call); });
-}
-
-void Channel::finish_call(PendingCall& call, Result<proto::Response> result) {
-  unregister_call(call);
-  call.result.set_value(std::move(result));
-}
-
-void Channel::unregister_call(PendingCall& call) {
-  call.move_to(nullptr, 0);
-  call.deadline_timer.cancel();
-}
-
-void Channel::fail_call(PendingCall& call) {
-  finish_call(call, call.transmit_time ? Error::kInterrupted : Error::kUnavailable);
-}
-
-void Channel::fail_all_calls() {
-  for (CallMap* calls : {&sent_calls_, &late_calls_, &waiting_calls_}) {
-    while (!calls->empty()) fail_call(*calls->begin()->second);
-  }
-}
 
 void Channel::on_frame(std::string_view frame) {
   monitor_.record_input();
@@ -243,13 +106,6 @@ void Channel::on_frame(std::string_view frame) {
   if (!has_calls()) monitor_.stop();
   if (envelope.has_notification())
     pool_.notification_handler_(endpoint_.server, envelope.notification());
-}
-
-void Channel::handle_response(proto::Response& response, MonotonicTime now) {
-  server_clock_ = {response.clock_milliseconds(), now};
-  pool_.response_time_ = now;
-  const auto entry = sent_calls_.find(response.call_id());
-  if (entry != sent_calls_.end()) finish_call(*entry->second, std::move(response));
 }
 
 void Channel::complete_handshake(const proto::HelloReply& reply) {
@@ -347,22 +203,6 @@ void Channel::send_ping() {
   proto::Envelope envelope;
   envelope.mutable_ping()->set_call_id(last_call_id_);
   send_envelope(*connection_, envelope);
-}
-
-// Retransmits in the order of call ids, because the server executes only ids that rise.
-void Channel::service_calls() {
-  const MonotonicTime now = loop_.get_monotonic_time();
-  // transmit may erase the entry, which invalidates iterators.
-  for (auto entry = sent_calls_.begin(); entry != sent_calls_.end();) {
-    const auto [call_id, call] = *entry;
-    watch_deadline(*call, now);
-    if (now - *call->transmit_time >= pool_.options_.retransmit_interval &&
-        get_queued_bytes() < kCongestedQueueBytes) {
-      transmit(*call, now);
-    }
-    entry = sent_calls_.upper_bound(call_id);
-  }
-  send_waiting_calls(now);
 }
 
 }  // namespace tetherfs::rpc

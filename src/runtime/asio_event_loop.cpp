@@ -109,7 +109,7 @@ bool AsioEventLoop::prepare_to_sleep(MonotonicTime deadline) {
   if (!deferred_.empty() || !deferred_until_idle_.empty()) return false;
   const MonotonicTime now = get_monotonic_time();
   const MonotonicTime expiry = std::min(deadline, timers_.get_next_expiry());
-  if (expiry <= now || now < last_input_time_ + busy_poll_window_) return false;
+  if (expiry <= now) return false;
   if (alarm_expiry_ <= now) alarm_expiry_ = kNoDeadline;
   if (expiry < alarm_expiry_) arm_alarm(expiry);
   const std::scoped_lock lock(post_mutex_);

@@ -45,10 +45,6 @@ class AsioEventLoop final : public EventLoop {
   // running.
   void run_iteration(MonotonicTime deadline = kNoDeadline);
 
-  // The loop polls without sleeping for `window` after its latest input. That saves the wake-up if
-  // more input follows at once, and otherwise costs `window` of CPU time.
-  void set_busy_poll_window(Duration window) { busy_poll_window_ = window; }
-
   void post(Callback callback) override;
   [[nodiscard]] MonotonicTime get_monotonic_time() const override;
   [[nodiscard]] Timestamp get_wall_time() const override;
@@ -79,7 +75,6 @@ class AsioEventLoop final : public EventLoop {
   FileDescriptor alarm_;
   std::array<epoll_event, kMaxEventsPerPoll> events_{};
   std::span<epoll_event> pending_events_;
-  Duration busy_poll_window_{};
   MonotonicTime last_input_time_;
   Duration pacing_interval_{};
   MonotonicTime pacing_end_time_;
