@@ -26,6 +26,10 @@ request is needed to fetch one. A kernel that copied first would give an early e
 an evicted page. Only a read that passes the old end can, and each sends a `GETATTR` first. The daemon records those threads and
 raises the size once each has slept or used CPU time. This race was not reproduced, because the test kernel does not preempt.
 
+The black-box test then found the opposite case: during `ftruncate` from 2 bytes to 1, a reader on the same mount got `a\0`. The
+kernel ignores a short `READ` while `FUSE_I_SIZE_UNSTABLE` is set. Such a `READ` now waits until the truncating thread has run after
+its reply (`ReaderSeesNoPaddingDuringALocalTruncation`).
+
 What remains, by reading:
 
 - A truncating `SETATTR` suspends write-back, so an eviction before its reply could deadlock. If it extends a file to which another

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "base/limits.h"
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
@@ -97,6 +99,11 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
   const ObjectId object = upcall.get_state().nodes.get_object(node);
   // Via::kDescriptor would skip the write permission that truncate(2) requires.
   const Via via = changes.size && !has_descriptor ? Via::kHandle : Via::kDescriptor;
+  TruncationTracker& truncations = upcall.get_state().truncations;
+  if (changes.size) truncations.start_truncation(object);
+  const absl::Cleanup finish_truncation = [&, thread = upcall.get_thread()] {
+    if (changes.size) truncations.finish_truncation(object, thread);
+  };
   Task<Result<Attributes>> mutation =
       changes == AttributeChanges{}
           ? upcall.get_client().clear_privilege_bits(upcall.get_context(), object)

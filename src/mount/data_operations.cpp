@@ -29,6 +29,10 @@ Task<Reply> read_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
   auto data = co_await get_open_file(upcall, file.fh)
                   .read(upcall.get_context_without_groups(), offset, length, file);
   if (!data) co_return data.error();
+  if (data->size() < length && OpenFile::is_page_read(file)) {
+    co_await upcall.get_state().truncations.wait_for_truncations(
+        get_open_file(upcall, file.fh).get_id());
+  }
   co_return DataReply{std::move(*data)};
 }
 

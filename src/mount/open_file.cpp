@@ -61,8 +61,7 @@ void OpenFile::set_cache_flags(fuse_file_info& reply) const {
 Task<Result<std::string>> OpenFile::read(Context context, std::uint64_t offset,
                                          std::uint32_t length, fuse_file_info request) {
   confirm_version();
-  // Only a READ into a process's own buffer names a lock owner.
-  if (request.lock_owner == 0) co_return co_await fill_pages(std::move(context), offset, length);
+  if (is_page_read(request)) co_return co_await fill_pages(std::move(context), offset, length);
   if ((request.flags & O_DIRECT) == 0) {
     co_return co_await file_->read(std::move(context), offset, length);
   }

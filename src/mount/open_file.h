@@ -25,6 +25,12 @@ class OpenFile {
   // Sets the caching flags of the reply to OPEN or CREATE.
   void set_cache_flags(fuse_file_info& reply) const;
 
+  // Only a READ into a process's own buffer names a lock owner.
+  [[nodiscard]] static bool is_page_read(const fuse_file_info& request) {
+    return request.lock_owner == 0;
+  }
+
+  [[nodiscard]] ObjectId get_id() const { return id_; }
   [[nodiscard]] File& get_file() const { return *file_; }
   [[nodiscard]] bool was_opened_with_setgid() const { return was_opened_with_setgid_; }
 

@@ -76,9 +76,11 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
   std::move(answer_at_shutdown).Cancel();
   MountState& state = upcall.get_state();
   if (!reply) reply = InterruptedReply{};
-  // The kernel's timeouts can be tracked only if their replies do not wait in a queue.
+  // The kernel's timeouts and truncations can be tracked only if their replies do not wait in a
+  // queue.
   if (state.entry_timeouts.record_reply(upcall.get_thread()) ||
-      std::holds_alternative<CacheableReply>(*reply)) {
+      std::holds_alternative<CacheableReply>(*reply) ||
+      std::holds_alternative<TruncateReply>(*reply)) {
     write_reply(request, *reply);
   } else {
     state.replies.send(request, std::move(*reply));

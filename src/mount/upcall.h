@@ -26,6 +26,7 @@
 #include "mount/thread_tracker.h"
 #include "mount/tree/call_state.h"
 #include "mount/tree/reconnector.h"
+#include "mount/truncation_tracker.h"
 #include "mount/wal_index_guard.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
@@ -48,6 +49,7 @@ struct MountState {
   Reconnector reconnector{loop, client, nodes, entry_timeouts, syscall_threads};
   ThreadMap<CallState> calls{};
   PageCache page_cache{loop, client, session, nodes};
+  TruncationTracker truncations{loop};
   DescriptorTable descriptors{client};
   KernelLocks locks{loop, client};
   WalIndexGuard wal_indexes{loop, client, page_cache};
