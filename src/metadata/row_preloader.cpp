@@ -19,6 +19,8 @@ class RowPreloader {
   [[nodiscard]] bool is_complete() const { return is_complete_; }
 
   void load_request(const proto::Request& request) {
+    // A grant says whether the object has extended attributes, which follow its record.
+    if (!request.leases().empty()) record_cell_count_ = 2;
     if (request.has_query()) return load_query(request.query());
     if (request.has_mutation()) return load_mutation(request.mutation());
     if (request.has_prepare()) return load_step(request.prepare().step());
@@ -46,8 +48,9 @@ class RowPreloader {
   // includes its record. Returns false for an object of another partition.
   bool load_object(std::uint64_t id, std::string_view column = {}, std::size_t cell_count = 0) {
     const storage::RowKey row = state_.objects.get_row(ObjectId{id});
-    return state_.is_local(ObjectId{id}) && load_cells(row, column, cell_count) &&
-           (column.empty() || load_cells(row, kRecordColumn, 0));
+    return state_.is_local(ObjectId{id}) &&
+           (column.empty() || load_cells(row, column, cell_count)) &&
+           load_cells(row, kRecordColumn, record_cell_count_);
   }
 
   void load_content(std::uint64_t id, std::uint64_t offset) {
@@ -140,6 +143,7 @@ class RowPreloader {
 
   const PartitionState& state_;
   bool is_complete_ = true;
+  std::size_t record_cell_count_ = 0;  // The cells to load from an object's record on.
 };
 
 }  // namespace
