@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
 #include <ctime>
 #include <deque>
@@ -73,12 +74,25 @@ std::shared_ptr<runtime::TlsContext> load_key(const ServerConfig& config) {
                                runtime::describe_principal(context->get_principal())));
 }
 
-// Replaces the process image, on any thread. For the data this is a crash, but the pid remains, so
-// the server needs no supervisor.
-[[noreturn]] void restart_process(const ServerConfig& config) {
-  spdlog::warn("restarting to recover from the other servers");
+// Replaces the process image and keeps the pid. Returns only after an error.
+void execute_server(const ServerConfig& config) {
   execl("/proc/self/exe", program_invocation_name, "server", "--config", config.path.c_str(),
         nullptr);
+}
+
+// Huge pages save up to a sixth of the CPU time: see journal/page-cache.md. Each arena then takes
+// megabytes, so their number is limited. jemalloc reads its options only when a process starts.
+void restart_with_huge_pages(const ServerConfig& config) {
+  constexpr const char* kVariable = "MALLOC_CONF";
+  if (std::getenv(kVariable) != nullptr) return;
+  setenv(kVariable, fmt::format("thp:always,narenas:{}", 2 * config.shard_count + 4).c_str(), 1);
+  execute_server(config);
+}
+
+// Callable on any thread. For the data this is a crash, but the server needs no supervisor.
+[[noreturn]] void restart_process(const ServerConfig& config) {
+  spdlog::warn("restarting to recover from the other servers");
+  execute_server(config);
   abort_process("cannot restart the server: " + std::generic_category().message(errno));
 }
 
@@ -199,13 +213,14 @@ class Threads {
 }  // namespace
 
 void run_daemon(const ServerConfig& config) {
+  restart_with_huge_pages(config);
   configure_logging(config.log_level);
   const DescriptorBudget descriptors =
       divide_descriptors(runtime::raise_descriptor_limit(), config.shard_count);
   std::signal(SIGPIPE, SIG_IGN);
   const sigset_t termination_signals = block_termination_signals();
 
-  prctl(PR_SET_NAME, program_invocation_short_name);  // It is "exe" after restart_process.
+  prctl(PR_SET_NAME, program_invocation_short_name);  // It is "exe" after execute_server.
 
   DataDirectory directory(config.data_directory, get_backup_path(config.path), config.file_system,
                           config.server);
