@@ -1,85 +1,72 @@
-# The page cache: padding, whole-page write-back and shared memory
+# A cache of packed pages that hold their own changes
 
-Sources read: `fs/fuse/{file,inode,dir}.c`, `fs/splice.c` and `mm/filemap.c` of Linux 6.12, and a later `fs/fuse/file.c`.
-Experiments ran on Linux 7.3 with `preempt=none` and three local servers, on a loaded machine.
+Unless noted, figures are for `bench mix --clients 256` by handle on 3 servers of one event loop, on a 32-core AMD EPYC VM. CPU is
+summed over the servers.
 
-## Followers of an appended file read NUL bytes
+## Problem
 
-`FollowersOnAnotherMountReadExactlyTheAppendedBytes` failed for all three readers within the first 6 KB.
+In a profile of 134 µs per operation on a loaded machine, applying entries took 27 µs, the leader's reads 8 µs and the store's write
+thread 12 µs. Nearly all of it was waiting for memory. A read followed five pointers, a write also searched a `std::map` of changes,
+and every megabyte of changes went through RocksDB's skip list. A cache miss blocked the loop.
 
-A short `READ` leaves the last page padded with zeros. `fuse_change_attributes` stores the new size, releases the inode's spin
-lock, and only then drops the pages. A reader in between copies the padding. A local write or `fallocate` beyond the end raises
-the size and drops nothing, so there the zeros stayed, without any race (`LocalGrowthDoesNotHideARemoteAppend`).
+## Design
 
-| Option | Result |
-| --- | --- |
-| Direct I/O for `O_RDONLY` | Not built. Exact, but nothing is cached, and every `mmap` of such a descriptor drops the file's pages |
-| Fill the page with `FUSE_NOTIFY_STORE` | Not built. It also raises the size before it copies |
-| Evict before the reply | Not enough, by the source. The eviction advances `attr_version`, so the kernel ignores the reply and the reader gets an early end of file |
-| Evict, then raise the size with a `FUSE_NOTIFY_STORE` (chosen) | No wrong byte in the tests, or in 16,000 operations of the black-box scenario |
-
-The store names one byte at an unreadable address. The size is raised and the copy fails, so no page can get a wrong byte, and no
-request is needed to fetch one. A kernel that copied first would give an early end of file, which
-`OpenReaderSeesTheWritesOfItsOwnMountAndTheGrowthOfAnother` would report.
-
-`filemap_read` takes its pages before it reads the size, so a reader that is preempted between the two would copy the padding of
-an evicted page. Only a read that passes the old end can, and each sends a `GETATTR` first. The daemon records those threads and
-raises the size once each has slept or used CPU time. This race was not reproduced, because the test kernel does not preempt.
-
-The black-box test then found the opposite case: during `ftruncate` from 2 bytes to 1, a reader on the same mount got `a\0`. The
-kernel ignores a short `READ` while `FUSE_I_SIZE_UNSTABLE` is set. Such a `READ` now waits until the truncating thread has run after
-its reply (`ReaderSeesNoPaddingDuringALocalTruncation`).
-
-What remains, by reading:
-
-- A truncating `SETATTR` suspends write-back, so an eviction before its reply could deadlock. If it extends a file to which another
-  mount has appended, the kernel's own window stays open. A remote truncation that crosses a `READ` and a `stat` has a similar one.
-- Readers in another PID namespace are not waited for. A starved reader delays its file's growth and occupies one of 8 threads.
-
-## `msync` erased another host's bytes
-
-The kernel writes back whole pages. The daemon now keeps the bytes with which it filled each page while the file has an `O_RDWR`
-descriptor, and writes the differences. `mmap` of a descriptor with direct I/O drops all pages, so no earlier page is mapped. This
-also replaced the code that copied concurrent `write`s over written-back pages.
-
-Each run of changed bytes was first an extent. That is exact, but an array of small integers has a run in every element:
-
-| `msync` of a new file, MB/s, one run each | Random bytes | 32-bit integers below 256 |
+| Question | Choice | Alternative, not built |
 | --- | --- | --- |
-| Whole pages (wrong) | 120 | 153 |
-| An extent per run | 15 | 0.4 |
-| Read, merge, and write if the change time is unchanged (chosen) | 75 | 78 |
+| Unit of caching | A page: every cell of a row within a column range, in one allocation. It also answers for absent names | A hash table of cells, which needs a second structure for listings |
+| Where changes live | In the page, as a state per cell. The page is pinned until its flush is visible, so a miss reads RocksDB alone | |
+| When to flush | At 8 MiB of changed pages per group, or when the log must be compacted | Ingesting table files: one file and sync per group and flush |
+| Misses | A separate function lists the rows of a request or command, and the caller waits while other threads read them | Running the operation and aborting it at a miss: that finds one miss per run, and a batch has 4,096 handles |
 
-Filling short gaps from the baseline, or merging without the condition, would erase bytes again. A block with up to 32 runs is
-still stored as extents, as is any block before feature version 3 is active or after 100 conflicts. A hash per page instead of a
-copy was rejected: it cannot tell whose bytes changed once two hosts have written the page. A page whose copy was dropped for
-memory although the kernel could not evict it is written whole.
+Correctness never depends on that list. A row that it omits, or that is evicted again, is read with a blocking call. A background
+read can be overtaken by a change, its flush and its eviction, so its result is dropped if a later flush has become visible.
 
-## SQLite in WAL mode lost rows
+Serials now skip with the time, so a new number may have been used before, and each create would read the store on every replica.
+After 8 free probes, one scan finds the end of the free run.
 
-Two mounts that committed 600 rows each ended with 1,197. With `synchronous=OFF` the first test passed on the faulty code, because
-one writer kept the lock until it had finished.
+## Results
 
-Writing only changed bytes does not repair it. The locks are on `-shm`, while the frames are buffered in `-wal`. And a write-back
-can store the index header before the hash table that it describes, which readers on the other host use without the writer's lock.
+Medians and ranges of three 5 s runs with 500,000 files on an otherwise idle machine, at commits 8699e41 and f744729:
 
-| Option, none but the last built | Fault |
+| | µs per operation | Operations/s | p99, ms | Peak memory of a server, MiB |
+| --- | --- | --- | --- | --- |
+| Before | 123 (111 to 131) | 34,700 | 28 | 383 |
+| Pages and background reads | 81 (79 to 88) | 42,100 | 24 | 308 |
+| And `MALLOC_CONF=thp:always` | 67 (59 to 70) | 52,100 | 19 | 453 |
+| Before, `cache_mebibytes = 12` | 155 (135 to 176) | 25,700 | 40 | 160 |
+| After, `cache_mebibytes = 12`, no huge pages | 140 (139 to 148) | 40,300 | 23 | 161 |
+
+With pages alone, on the loaded machine, the three parts of the first profile fell from 48 to 20 µs. With the small cache, 1% of
+the loads still blocked the loop (637 of 64,277), and a background load cost 50 to 80 µs, nearly all in RocksDB and its wake-up.
+The memory beyond the budget was not attributed. RocksDB's write buffers, cached log entries and the history of listings lie
+outside it. A store of a million files took 49 bytes per file.
+
+A server now sets that option itself, and limits jemalloc to a few arenas, each of which takes megabytes of huge pages. The limit
+cut the extra memory from 141 to 31 MiB. It was measured only once, on a machine loaded three times over, where huge pages saved 5%
+without the limit and 2% with it.
+
+## What did not help
+
+These ran on the loaded machine, where runs vary by 15%. None is on main.
+
+| Change | Result |
 | --- | --- |
-| Coherent mappings | FUSE reports neither `mmap` nor the first store to a page |
-| Refuse faults on a second host | The only error is `SIGBUS`, and it breaks programs that map disjoint parts or use locks correctly |
-| Refuse SQLite's lock on byte 128 of `NAME-shm` beside `NAME` (chosen) | Specific to SQLite |
+| A chained table with linear hashing instead of Abseil's, for two dependent reads instead of four | 9.8 µs per replayed entry, before and after |
+| Linking Protocol Buffers statically, and prefetching a page's slots | 9.0 µs in the replay, and no difference in a cluster. The `__tls_get_addr` calls that suggested the first were not in the apply path |
+| Insertion hints for the memtable | 1.4 µs per entry on the write thread, before and after |
+| A prefix filter for the memtable | Its search took 27% of a load, against 22% in another run without it |
+| Huge pages only for the event loops, through a jemalloc arena of their own | A third of the memory became huge pages, with no gain |
 
-That lock now needs an exclusive lock of the whole mount. The mount stores the log before it releases that, and drops the
-database's pages after it takes it. It locks the log too, or a mount whose locks had expired could still write frames.
+## Why the records keep their format
 
-## Calls on which the daemon cannot act
+The plan was a fixed layout for records and fewer cells per entry. After the change above, parsing and encoding object and entry
+records is under a tenth of applying an entry, and the stored replies are 13 to 17%, about half of it one miss on the client's row.
+The estimated gain is about 1 µs per operation. A new layout would have to wait for a replicated switch, so that digests agree
+and a server can still go back, and both layouts would be read for ever. It was not built. The unchanged format was checked with
+the released binary: snapshots in both directions, equal digests, and a downgrade.
 
-| Call | Source |
-| --- | --- |
-| `RWF_APPEND` | `generic_write_checks` sets the position to `i_size`, and `fuse_write_flags` passes on only the flags of the descriptor and those for syncing. The upcall equals that of a `pwrite` at this offset |
-| `sendfile`, `splice` | `fuse_splice_read` calls `filemap_splice_read`, without the `fuse_update_attributes` of `fuse_cache_read_iter` |
-| Locks on directories | `fuse_dir_operations` has neither `lock` nor `flock`, so the kernel locks locally |
-| `syncfs` | `fuse_sync_fs` returns unless `fc->sync_fs` is set, as for virtiofs. A later kernel adds the opt-in `FUSE_HAS_SYNCFS`. The `INIT` of 7.3 does not offer it, so it could not be tested and is not used |
+## Tests
 
-The daemon can act at a lock, and now raises the kernel's size there. `RWF_APPEND` and `sendfile` under a lock are therefore right
-(`LockGivesSendfileAndAppendFlagTheCurrentSize`). It costs one query per lock.
+The model test now also starts background loads. Six defects were planted, one at a time, and each failed a test: keeping an
+overtaken load, unpinning a page one flush early, not clipping a loaded page, replacing a cached page by a loaded one, merging a
+pinned page, and omitting flushing rows from a table scan. Only a scripted test catches the first.

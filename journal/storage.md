@@ -66,6 +66,8 @@ recovery share one set of rules.
 
 ## Changes beside the cache, not in it
 
+[page-cache.md](page-cache.md) replaced this design. Commit 1e70493 has it.
+
 The usual write-back cache marks cells dirty in place. A flush must then copy them on the event loop
 to get a consistent cut, pin them until the write is visible, and find them inside a row of millions.
 That design was not built. Here a change goes both to the cache and to a small ordered `ChangeSet`.
