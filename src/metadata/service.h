@@ -43,7 +43,7 @@ struct ServiceOptions {
   std::uint32_t max_locks_per_expiry = 256;
   // The directory moves that a shard coordinates at a time. Others queue by age.
   std::size_t max_directory_moves = 128;
-  // The grants of a shard, at about 50 bytes each. Its leaders have equal shares.
+  // The grants of a shard, at about 50 bytes each. The leader with the most loses some first.
   std::size_t max_grant_count = std::size_t{1} << 20;
   // New directories up to this depth are spread over all partitions: /project and /project/run.
   // More balances a few large projects, but turns most mkdir calls and renames into transactions.

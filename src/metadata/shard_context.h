@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <vector>
 
 #include "metadata/ancestor_search.h"
 #include "metadata/hybrid_clock.h"
@@ -50,6 +51,15 @@ struct Counters {
   std::uint64_t recall_timeouts = 0;
 };
 
+class GrantTable;
+
+// What the leaders of one shard use of ServiceOptions::max_grant_count.
+struct LeaseUsage {
+  std::vector<GrantTable*> tables;
+  std::size_t grant_count = 0;   // Without those that have been recalled.
+  std::size_t recall_count = 0;  // Without those that have been acknowledged.
+};
+
 // What the partitions of one shard share.
 struct ShardContext {
   [[nodiscard]] runtime::MonotonicTime make_deadline() const {
@@ -82,7 +92,7 @@ struct ShardContext {
   Counters counters;
   // They outlast the term and the replica of the attempt.
   runtime::TaskScope abort_deliveries;
-  std::size_t leader_count = 0;
+  LeaseUsage lease_usage{};
   ReadScheduler read_scheduler{loop};
   AncestorSearch ancestor_search{loop, caller};
   MoveAdmission move_admission{loop, options.max_directory_moves};

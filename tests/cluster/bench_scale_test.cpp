@@ -117,6 +117,12 @@ TEST(RenameOverTest, EveryRenameSucceedsThroughAKill) {
   EXPECT_EQ(report.at("cross_partition_rename_share"), 1);
 }
 
+TEST(RecallTest, NoClientSeesAReplacedModeThroughAKill) {
+  const auto report = run_workload(TestCluster(), {"recall", "--rate=200", "--seconds=4"}, 1);
+
+  EXPECT_GE(report.at("changes"), 1);
+}
+
 TEST(LockHandoffTest, LockStaysExclusiveThroughAKill) {
   const auto report = run_workload(
       TestCluster(), {"lock-handoff", "--in-flight=20", "--operations=200", "--seconds=60"}, 1);

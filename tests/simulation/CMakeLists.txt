@@ -34,7 +34,7 @@ if(TETHERFS_SANITIZERS)
 else()
   # The other probes include some that only a long run is certain to hit.
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200 --require-coverage
-                      --coverage-prefix simulator. chunk.damage_detected chunk.fetched
+                      --coverage-prefix simulator. lease. chunk.damage_detected chunk.fetched
                       chunk.unreferenced_chunk_collected metadata.lease_expired
                       metadata.window_compacted metadata.write_of_collected_chunk
                       replication.replica_deleted)
@@ -49,7 +49,7 @@ if(TETHERFS_PLANTED_BUGS)
   foreach(bug no-ancestor-validation read-ignores-intent no-stored-reply no-generation-check
               acknowledge-before-sync no-chunk-fence no-lock-fence
               chunk-acknowledged-before-sync vote-after-data-loss pre-vote-counts-as-vote
-              read-lease-never-expires lease-counted-from-reply)
+              read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait)
     add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 400
                         --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)

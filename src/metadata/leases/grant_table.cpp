@@ -5,26 +5,24 @@
 #include "base/probe.h"
 
 namespace tetherfs::metadata {
-namespace {
 
-// Eviction visits this many more holders than a response adds, so a lowered budget is reached.
-constexpr std::size_t kExtraEvictionSteps = 64;
-
-}  // namespace
-
-std::size_t GrantTable::get_budget() const {
-  return std::max<std::size_t>(shard_.options.max_grant_count / shard_.leader_count, 1);
+void GrantTable::set_grant_count(std::size_t grant_count) {
+  LeaseUsage& usage = shard_.lease_usage;
+  if (grant_count_ == 0) usage.tables.push_back(this);
+  if (grant_count == 0) std::erase(usage.tables, this);
+  usage.grant_count += grant_count;
+  usage.grant_count -= std::exchange(grant_count_, grant_count);
 }
 
 void GrantTable::add_grant(const LeaseSession& session, LeaseItem item) {
-  Holder& holder = holders_[{item, session.number}];
-  if (holder.is_recalled()) --recalled_count_;
-  holder = {.sequence = session.sequence};
+  const auto [holder, is_new] = holders_.try_emplace({item, session.number});
+  if (is_new || holder->second.is_recalled()) set_grant_count(grant_count_ + 1);
+  holder->second = {.sequence = session.sequence};
   ++shard_.counters.grants_issued;
 }
 
 GrantTable::Holders::iterator GrantTable::erase_holder(Holders::iterator position) {
-  if (position->second.is_recalled()) --recalled_count_;
+  if (!position->second.is_recalled()) set_grant_count(grant_count_ - 1);
   return holders_.erase(position);
 }
 
@@ -64,8 +62,8 @@ LeaseSession* GrantTable::recall_holder(Holders::iterator position, runtime::Mon
   LeaseSession* session = sessions_.find_session(key.second);
   if (session == nullptr) return nullptr;
   if (!holder.is_recalled()) {
-    holder = {sessions_.add_recall(*session, key.first, get_budget()), session->deadline};
-    ++recalled_count_;
+    holder = {sessions_.add_recall(*session, key.first), session->deadline};
+    set_grant_count(grant_count_ - 1);
     ++counter;
   }
   return holder.recall_deadline > now ? session : nullptr;
@@ -126,16 +124,20 @@ void GrantTable::update_all_waits() {
   for (auto wait = waits_.begin(); wait != waits_.end();) update_wait((wait++)->first);
 }
 
-// Nobody waits for these recalls, so they send no notification and travel in later responses.
 void GrantTable::evict_grants(std::size_t new_grant_count) {
-  const std::size_t max_held_count = get_budget() - std::min(new_grant_count, get_budget());
-  const auto is_over_budget = [&] { return holders_.size() - recalled_count_ > max_held_count; };
-  if (!is_over_budget()) return;
+  const LeaseUsage& usage = shard_.lease_usage;
+  const std::size_t total_count = usage.grant_count + new_grant_count;
+  if (total_count <= shard_.options.max_grant_count || usage.tables.empty()) return;
   hit_probe<"lease.grant_evicted">();
+  std::ranges::max(usage.tables, {}, &GrantTable::grant_count_)
+      ->recall_next_grants(total_count - shard_.options.max_grant_count);
+}
+
+// Nobody waits for these recalls, so they send no notification and travel in later responses.
+void GrantTable::recall_next_grants(std::size_t max_count) {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   auto holder = holders_.upper_bound(eviction_cursor_);
-  for (std::size_t step_count = (2 * new_grant_count) + kExtraEvictionSteps;
-       step_count > 0 && is_over_budget(); --step_count) {
+  for (std::size_t count = 0; count < max_count && grant_count_ > 0; ++count) {
     if (holder == holders_.end()) holder = holders_.begin();
     eviction_cursor_ = holder->first;
     const bool is_usable = recall_holder(holder, now, shard_.counters.grants_evicted) != nullptr;
@@ -145,7 +147,7 @@ void GrantTable::evict_grants(std::size_t new_grant_count) {
 
 void GrantTable::clear() {
   holders_.clear();
-  recalled_count_ = 0;
+  set_grant_count(0);
   update_all_waits();
 }
 

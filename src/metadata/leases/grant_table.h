@@ -33,8 +33,10 @@ class GrantTable {
   // Ends when no client may use `item`, or at clear. The item must not be granted meanwhile.
   Task<void> wait_for_recall(LeaseItem item);
 
-  // Recalls a bounded number of grants, so that `new_grant_count` more fit in the leader's budget.
+  // Recalls a bounded number of grants, so that `new_grant_count` more fit in the shard's budget.
+  // They are those of its largest table.
   void evict_grants(std::size_t new_grant_count);
+  // Must be called before the table is destroyed.
   void clear();
 
  private:
@@ -55,7 +57,8 @@ class GrantTable {
     std::vector<runtime::Promise<bool>> wakeups;
   };
 
-  [[nodiscard]] std::size_t get_budget() const;
+  void set_grant_count(std::size_t grant_count);
+  void recall_next_grants(std::size_t max_count);
   // Returns the session if its client may still use the grant. Otherwise the holder can be erased.
   LeaseSession* recall_holder(Holders::iterator position, runtime::MonotonicTime now,
                               std::uint64_t& counter);
@@ -68,7 +71,7 @@ class GrantTable {
   ShardContext& shard_;
   LeaseSessions& sessions_;
   Holders holders_;
-  std::size_t recalled_count_ = 0;  // Of `holders_`.
+  std::size_t grant_count_ = 0;  // The holders that are not recalled.
   Key eviction_cursor_;
   std::map<LeaseItem, RecallWait> waits_;
 };

@@ -23,13 +23,11 @@ LeaseIssuer::LeaseIssuer(ShardContext& shard, replication::Replica& replica,
       state_(state),
       sessions_(shard, state.partition, term),
       grants_(shard, sessions_),
-      cleanup_timer_(shard.loop) {
-  ++shard.leader_count;
-}
+      cleanup_timer_(shard.loop) {}
 
 void LeaseIssuer::stop() {
   is_stopped_ = true;
-  --shard_.leader_count;
+  sessions_.clear();
   cleanup_timer_.cancel();
   grants_.clear();
 }

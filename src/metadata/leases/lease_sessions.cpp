@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kMaxSessionCount = 65536;
 constexpr std::size_t kMaxRecallsPerSession = 8192;
+// The recalls of idle sessions must not close those that acknowledge theirs.
+constexpr std::size_t kReservedRecallsPerSession = 8;
 constexpr runtime::Duration kMaxIdleTime = std::chrono::minutes(30);
 
 auto find_recall_after(const LeaseSession& session, std::uint64_t sequence) {
@@ -49,15 +51,16 @@ LeaseSession* LeaseSessions::open_session(std::uint64_t client) {
   return &session;
 }
 
-std::uint64_t LeaseSessions::add_recall(LeaseSession& session, LeaseItem item,
-                                        std::size_t max_total_count) {
+std::uint64_t LeaseSessions::add_recall(LeaseSession& session, LeaseItem item) {
   if (session.is_closed) return session.sequence;
-  if (session.recalls.size() >= kMaxRecallsPerSession || recall_count_ >= max_total_count) {
+  const bool is_shard_full = shard_.lease_usage.recall_count >= shard_.options.max_grant_count;
+  if (session.recalls.size() >=
+      (is_shard_full ? kReservedRecallsPerSession : kMaxRecallsPerSession)) {
     hit_probe<"lease.recall_backlog_overflowed">();
     close_session(session);
   } else {
     session.recalls.push_back({++session.sequence, item});
-    ++recall_count_;
+    ++shard_.lease_usage.recall_count;
   }
   return session.sequence;
 }
@@ -69,7 +72,7 @@ std::vector<PendingRecall> LeaseSessions::acknowledge_recalls(LeaseSession& sess
   std::vector<PendingRecall> acknowledged(session.recalls.cbegin(), end);
   session.recalls.erase(session.recalls.cbegin(), end);
   if (session.recalls.empty()) session.recalls.shrink_to_fit();
-  recall_count_ -= acknowledged.size();
+  shard_.lease_usage.recall_count -= acknowledged.size();
   return acknowledged;
 }
 
@@ -106,7 +109,7 @@ void LeaseSessions::encode_update(const LeaseSession& session, std::uint64_t bas
 void LeaseSessions::close_session(LeaseSession& session) {
   if (std::exchange(session.is_closed, true)) return;
   ++session.sequence;
-  recall_count_ -= std::exchange(session.recalls, {}).size();
+  shard_.lease_usage.recall_count -= std::exchange(session.recalls, {}).size();
   open_sessions_.erase(session.client);
 }
 
@@ -134,6 +137,10 @@ void LeaseSessions::erase_unused_sessions() {
       erase_session(session);
     }
   }
+}
+
+void LeaseSessions::clear() {
+  while (!sessions_.empty()) erase_session(sessions_.begin()->second);
 }
 
 }  // namespace tetherfs::metadata

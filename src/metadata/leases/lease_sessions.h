@@ -47,9 +47,8 @@ class LeaseSessions {
   // Returns the client's open session or a new one, or null if there are too many.
   LeaseSession* open_session(std::uint64_t client);
 
-  // Returns the recall's sequence number. Closes the session instead if it has too many recalls, or
-  // if all sessions together have `max_total_count`.
-  std::uint64_t add_recall(LeaseSession& session, LeaseItem item, std::size_t max_total_count);
+  // Returns the recall's sequence number. Closes the session instead if it has too many recalls.
+  std::uint64_t add_recall(LeaseSession& session, LeaseItem item);
   // Removes and returns the recalls up to `sequence`.
   [[nodiscard]] std::vector<PendingRecall> acknowledge_recalls(LeaseSession& session,
                                                                std::uint64_t sequence);
@@ -64,6 +63,7 @@ class LeaseSessions {
   // Requires that the client has dropped the session's grants, or that its lease has ended.
   void erase_session(LeaseSession& session);
   void erase_unused_sessions();
+  void clear();
 
  private:
   void close_session(LeaseSession& session);
@@ -74,7 +74,6 @@ class LeaseSessions {
   std::uint64_t last_number_;
   std::map<std::uint64_t, LeaseSession> sessions_;                   // By number.
   absl::flat_hash_map<std::uint64_t, LeaseSession*> open_sessions_;  // By client.
-  std::size_t recall_count_ = 0;
 };
 
 }  // namespace tetherfs::metadata

@@ -190,10 +190,23 @@ TEST_F(LeaseTest, ClosedSessionDelaysNobody) {
 TEST_F(LeaseTest, EvictionRecallsAndBoundsTheGrants) {
   for (std::size_t index = 0; index < 2 * kMaxGrantCount; ++index) {
     ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {std::to_string(index)})));
-    ASSERT_LE(reader_.sessions[kRootPartition].grants.size(), kMaxGrantCount / kPartitionCount + 2);
+    ASSERT_LE(reader_.sessions[kRootPartition].grants.size(), kMaxGrantCount + 2);
   }
   EXPECT_EQ(reader_.notification_count, 0);
   EXPECT_EQ(get_counter("lease_sessions_opened"), 1);
+}
+
+TEST_F(LeaseTest, PartitionsShareTheBudgetByDemand) {
+  const ObjectId directory = create(make_mkdir(kRootId, "d", 1));
+  const auto look_up_names = [this](ObjectId parent, std::size_t name_count) {
+    for (std::size_t index = 0; index < name_count; ++index) {
+      ASSERT_TRUE(send_as(reader_, make_walk(parent, {std::to_string(index)})));
+    }
+  };
+  look_up_names(kRootId, kMaxGrantCount - 2);
+  EXPECT_EQ(get_counter("grants_evicted"), 0);
+  look_up_names(directory, kMaxGrantCount / 3);
+  EXPECT_EQ(reader_.sessions[GroupId{1}].grants.size(), (kMaxGrantCount / 3) + 1);
 }
 
 TEST_F(LeaseTest, ForgottenSessionLosesItsGrants) {
