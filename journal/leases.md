@@ -70,6 +70,7 @@ leader for a second.
 | --- | --- | --- |
 | Equal shares of the budget suit the leaders of an event loop | With 80 leaders per loop, one project's partition had 13,000 grants while the others had none. `mix --paths` with 25 clients took 1.63 requests per operation | One budget, and the largest table evicts: 1.22 |
 | An acknowledgement can release an item up to the acknowledged sequence number, as a release does | One response can carry the recall of an item and a new grant of it. Its acknowledgement then erased the new grant, and the next change recalled nothing | It releases only up to the recall's own number |
+| Only mutations and transactions change attributes | Found in review: background trimming after a truncation lowers `allocated_bytes` | A file with dead extents gets no grant |
 
 The model had the second rule right and the code did not. Forty simulator seeds passed with that bug. The random unit test,
 which compares every usable grant with the store twice per millisecond, found it in 11 ms.

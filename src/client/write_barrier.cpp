@@ -5,6 +5,7 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/listings.h"
 #include "client/lookups.h"
@@ -22,9 +23,12 @@ using LostWrites = absl::btree_map<ObjectId, Error>;
 Task<Result<void>> find_lost_write(Session& session, const Call& call, ObjectId root,
                                    const LostWrites& lost_writes) {
   std::vector<ObjectId> directories{root};
+  // Listings of different instants can form a cycle.
+  absl::flat_hash_set<ObjectId> listed_directories;
   while (!directories.empty()) {
     const ObjectId directory = directories.back();
     directories.pop_back();
+    if (!listed_directories.insert(directory).second) continue;
     // The caller may rename a directory that it may not list.
     Context root_context{.timeout = std::nullopt};
     if (call.deadline != runtime::kNoDeadline) {

@@ -102,6 +102,7 @@ Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
   } else {
     ++term_.shard.counters.recall_acknowledgements;
   }
+  // Grants cover the values in a query's reply, so nothing may suspend between its read and this.
   if (status) term_.leases.add_update(lease, request, response);
   co_return status;
 }

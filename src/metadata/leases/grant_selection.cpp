@@ -123,6 +123,8 @@ class GrantSelector {
   // Returns the grant on the attributes, or null.
   proto::Grant* grant_object(const Object& object) {
     if (object.is_directory()) grant_permissions(object);
+    // Trimming lowers allocated_bytes in the background, without a recall.
+    if (object.has_dead_extents) return nullptr;
     const Link& link = object.first_link;
     if (is_covered_by_its_entry(object) &&
         changes_.is_pending({link.directory, state_.entries.compute_cookie(link.name)})) {

@@ -124,13 +124,13 @@ void GrantTable::update_all_waits() {
   for (auto wait = waits_.begin(); wait != waits_.end();) update_wait((wait++)->first);
 }
 
-void GrantTable::evict_grants(std::size_t new_grant_count) {
-  const LeaseUsage& usage = shard_.lease_usage;
+void GrantTable::evict_grants(ShardContext& shard, std::size_t new_grant_count) {
+  const LeaseUsage& usage = shard.lease_usage;
   const std::size_t total_count = usage.grant_count + new_grant_count;
-  if (total_count <= shard_.options.max_grant_count || usage.tables.empty()) return;
+  if (total_count <= shard.options.max_grant_count || usage.tables.empty()) return;
   hit_probe<"lease.grant_evicted">();
   std::ranges::max(usage.tables, {}, &GrantTable::grant_count_)
-      ->recall_next_grants(total_count - shard_.options.max_grant_count);
+      ->recall_next_grants(total_count - shard.options.max_grant_count);
 }
 
 // Nobody waits for these recalls, so they send no notification and travel in later responses.

@@ -35,7 +35,7 @@ class GrantTable {
 
   // Recalls a bounded number of grants, so that `new_grant_count` more fit in the shard's budget.
   // They are those of its largest table.
-  void evict_grants(std::size_t new_grant_count);
+  static void evict_grants(ShardContext& shard, std::size_t new_grant_count);
   // Must be called before the table is destroyed.
   void clear();
 

@@ -46,7 +46,7 @@ void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Requ
   if (lease.accepts_grants()) select_grants(shard_, state_, changes_, request, response);
   proto::LeaseUpdate& update = *response.mutable_lease();
   // This may close the client's session, so it comes first.
-  grants_.evict_grants(update.grants_size());
+  GrantTable::evict_grants(shard_, update.grants_size());
   LeaseSession* session = sessions_.open_session(lease.client());
   if (session == nullptr) return response.clear_lease();
 

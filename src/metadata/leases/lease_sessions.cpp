@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMaxSessionCount = 65536;
 constexpr std::size_t kMaxRecallsPerSession = 8192;
 // The recalls of idle sessions must not close those that acknowledge theirs.
-constexpr std::size_t kReservedRecallsPerSession = 8;
+constexpr std::size_t kReservedRecallsPerSession = 4;
 constexpr runtime::Duration kMaxIdleTime = std::chrono::minutes(30);
 
 auto find_recall_after(const LeaseSession& session, std::uint64_t sequence) {

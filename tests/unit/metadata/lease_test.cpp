@@ -1,5 +1,7 @@
 #include <random>
 
+#include "base/limits.h"
+#include "metadata/state/extent_table.h"
 #include "metadata/state/tables.h"
 #include "protocol/partition.pb.h"
 #include "unit/metadata/lease_fixture.h"
@@ -207,6 +209,40 @@ TEST_F(LeaseTest, PartitionsShareTheBudgetByDemand) {
   EXPECT_EQ(get_counter("grants_evicted"), 0);
   look_up_names(directory, kMaxGrantCount / 3);
   EXPECT_EQ(reader_.sessions[GroupId{1}].grants.size(), (kMaxGrantCount / 3) + 1);
+}
+
+TEST_F(LeaseTest, SessionWithTooManyRecallsIsClosedAndWaitedOut) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  reader_.is_frozen = true;
+  for (std::size_t index = 0; index < 3 * kMaxGrantCount; ++index) {
+    proto::Request request = make_walk(kRootId, {std::to_string(index)});
+    reader_.add_lease_request(kRootPartition, request).set_accepts_grants(true);
+    start(std::move(request));
+  }
+  run_for(kMaxUndelayedLatency);
+  EXPECT_GT(get_counter("lease_sessions_opened"), 1);
+  create(make_create(kRootId, "f"));
+  EXPECT_EQ(check_usable_grants(), 0);
+}
+
+TEST_F(LeaseTest, FileIsNotGrantedWhileItsDeadExtentsAreTrimmed) {
+  const ObjectId file = create(make_create(kRootId, "f"));
+  for (std::uint64_t index = 0; index < 2 * kMaxTrimmedCells; ++index) {
+    proto::Request request = make_mutation(file);
+    proto::WriteRequest& write = *request.mutable_mutation()->mutable_write();
+    write.set_object(to_underlying(file));
+    write.add_extents()->set_offset(index * kMebibyte);
+    write.mutable_extents(0)->set_length(1);
+    write.mutable_extents(0)->set_data("x");
+    ASSERT_TRUE(send(std::move(request)));
+  }
+  proto::Request truncation = make_chmod(file, 0644);
+  truncation.mutable_mutation()->mutable_set_attributes()->set_size(0);
+  ASSERT_GT(send_as(reader_, truncation)->mutation().attributes().allocated_bytes(), 0);
+  run_for(5s);
+  ASSERT_EQ(get_attributes(file)->allocated_bytes, 0);
+  ASSERT_TRUE(send_as(reader_, make_renewal(kRootPartition)));
+  EXPECT_EQ(check_usable_grants(), 0);
 }
 
 TEST_F(LeaseTest, ForgottenSessionLosesItsGrants) {
