@@ -316,7 +316,10 @@ void FaultInjector::silence_cache_holder(ServerNode& target) {
   if (is_frozen) reader.get_process().pause();
   simulation_.run_for(20ms);
   isolate_client(reader, 1s);
+  ServerNode* leader = cluster_.find_leader(get_partition(entry.key.directory));
   if (random_.generate_bool(0.3)) kill_server(target);
+  // A running reader uses the rest of its lease while the next leader receives the change.
+  if (leader != nullptr && !is_frozen && random_.generate_bool(0.7)) kill_server(*leader);
   writer.start_background_task(
       [this, &writer, entry] { return workload_.change_entry(writer.get_session(), entry); });
   simulation_.run_for(random_.generate_duration({400ms, 700ms}));
