@@ -108,6 +108,10 @@ void select_workloads(Options& options) {
 }
 
 int run_test(Options& options) {
+  if (geteuid() != 0 && std::ranges::any_of(options.promises, is_privileged_scenario)) {
+    fmt::print(stderr, "--promises names a scenario that needs root.\n");
+    return kExitSkipped;
+  }
   select_workloads(options);
   const bool is_local = options.client_config.empty();
   if (std::ranges::count(options.workloads, "mount") == 0) {

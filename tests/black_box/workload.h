@@ -86,6 +86,8 @@ struct WorkloadReport {
 // Return whether `name` in WorkloadContext::promises selects a checker of that workload.
 [[nodiscard]] bool has_library_checker(const std::string& name);
 [[nodiscard]] bool has_mount_checker(const std::string& name);
+// Returns whether `name` is a scenario of the mount workload that runs only as root.
+[[nodiscard]] bool is_privileged_scenario(const std::string& name);
 
 // Each workload records and checks calls until `context.stop`, in bounded memory, then verifies
 // that every acknowledged change is still present. It returns at once after a violation.

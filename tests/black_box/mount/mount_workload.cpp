@@ -203,6 +203,12 @@ namespace tetherfs::black_box {
 
 bool has_mount_checker(const std::string& name) { return !mount::select_scenarios({name}).empty(); }
 
+bool is_privileged_scenario(const std::string& name) {
+  return std::ranges::any_of(mount::kScenarios, [&](const mount::Scenario& scenario) {
+    return scenario.name == name && scenario.needs_root;
+  });
+}
+
 WorkloadReport run_mount_workload(const WorkloadContext& context) {
   // Posting to an event loop would need a descriptor of this table.
   asio::thread_pool launcher(1);

@@ -82,7 +82,9 @@ class LibraryAccess final : public PathAccess {
 
   void rename_entry(const Path& source, const Path& target, RenameMode mode) override {
     const auto [directory, name] = resolve_entry(target);
-    change_entry("rename", source, &Client::rename, directory, name, mode);
+    const ResolvedEntry moved = resolve_entry(source);
+    run_mutation("rename to", target, kRootUser, &Client::rename, moved.directory, moved.name,
+                 directory, name, mode);
   }
 
   void set_attributes(const Path& path, const AttributeChanges& changes) override {
