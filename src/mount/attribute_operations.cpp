@@ -28,6 +28,14 @@ Attributes keep_inode_linked(const Upcall& upcall, fuse_ino_t node, Attributes o
   return orphan;
 }
 
+// Answers the GETATTR of TruncationTracker::lower_kernel_size.
+Reply lower_size(const Upcall& upcall, Attributes file, std::uint64_t max_size) {
+  if (file.size > max_size) return Error::kWouldBlock;
+  file.link_count = std::max(file.link_count, 1U);  // See keep_inode_linked.
+  upcall.get_state().page_cache.record_truncation(file);
+  return TruncateReply{file};
+}
+
 // The kernel sends this before each step of a path walk, so its dentries must be current by the
 // reply.
 Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
@@ -84,6 +92,9 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   const struct stat values = to_stat(*attributes);
   if (!permissions.record_reply(upcall.get_thread(), node, values)) {
     co_await permissions.wait_for_refresh(upcall.get_thread(), node, values);
+  }
+  if (const auto limit = upcall.get_state().truncations.find_size_limit(upcall.get_thread())) {
+    co_return lower_size(upcall, *attributes, *limit);
   }
   if (attributes->link_count == 0 && attributes->type != ObjectType::kDirectory) {
     co_return keep_inode_linked(upcall, node, *attributes, has_descriptor);

@@ -12,6 +12,9 @@
 namespace tetherfs::mount {
 namespace {
 
+// Each further attempt needs a change of the size during the one before.
+constexpr int kMaxReadAttempts = 1000;
+
 OpenFile& get_open_file(const Upcall& upcall, std::uint64_t descriptor) {
   return upcall.get_state().descriptors.get_open_file(descriptor);
 }
@@ -23,17 +26,30 @@ Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
              : upcall.get_context_without_groups();
 }
 
-Task<Reply> read_file(Upcall upcall, fuse_file_info file, std::uint64_t offset,
+// Waits until the kernel's size is at most `end_offset`. Returns false if the file has grown
+// beyond.
+Task<bool> confirm_end_of_file(MountState& state, fuse_ino_t node, std::uint64_t end_offset) {
+  const ObjectId id = state.nodes.get_object(node);
+  co_await state.truncations.wait_for_truncations(id);
+  if (!state.page_cache.may_have_larger_size(id, end_offset)) co_return true;
+  const int error = co_await state.truncations.lower_kernel_size(node, end_offset);
+  if (error == 0) state.page_cache.record_lowered_size(id, end_offset);
+  co_return error != EAGAIN;
+}
+
+Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
                       std::uint32_t length) {
   const KernelLocks::ReadGuard read_guard(upcall.get_state().locks, file.fh);
-  auto data = co_await get_open_file(upcall, file.fh)
-                  .read(upcall.get_context_without_groups(), offset, length, file);
-  if (!data) co_return data.error();
-  if (data->size() < length && OpenFile::is_page_read(file)) {
-    co_await upcall.get_state().truncations.wait_for_truncations(
-        get_open_file(upcall, file.fh).get_id());
+  OpenFile& open_file = get_open_file(upcall, file.fh);
+  for (int attempt = 1;; ++attempt) {
+    auto data = co_await open_file.read(upcall.get_context_without_groups(), offset, length, file);
+    if (!data) co_return data.error();
+    if (data->size() == length || !OpenFile::is_page_read(file) ||
+        co_await confirm_end_of_file(upcall.get_state(), node, offset + data->size())) {
+      co_return DataReply{std::move(*data)};
+    }
+    if (attempt == kMaxReadAttempts) co_return Error::kUnavailable;
   }
-  co_return DataReply{std::move(*data)};
 }
 
 Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
@@ -104,9 +120,9 @@ Task<Reply> read_symlink(Upcall upcall, ObjectId symlink) {
 }  // namespace
 
 void add_data_operations(fuse_lowlevel_ops& operations) {
-  operations.read = [](fuse_req_t request, fuse_ino_t, std::size_t size, off_t offset,
+  operations.read = [](fuse_req_t request, fuse_ino_t node, std::size_t size, off_t offset,
                        fuse_file_info* file) {
-    Upcall::serve(request, read_file, *file, offset, size);
+    Upcall::serve(request, read_file, node, *file, offset, size);
   };
   operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, std::size_t size,
                         off_t offset, fuse_file_info* file) {

@@ -1,12 +1,14 @@
 #include "mount/page_cache.h"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 #include <utility>
 
 namespace tetherfs::mount {
 namespace {
 
+constexpr std::size_t kSizesPerGeneration = 16384;
 // Per file. The thread that read least recently is forgotten.
 constexpr std::size_t kMaxReaderThreadCount = 256;
 
@@ -47,6 +49,9 @@ Task<void> PageCache::revalidate(Attributes file) {
 void PageCache::start_read(ObjectId file) {
   CachedFile& cached = files_.at(file);
   cached.may_have_pages = cached.may_have_padding = true;
+  // A running growth eviction waits for earlier READs, but may raise the size during this one.
+  if (cached.is_growing)
+    record_size(file, cached.growth_size ? cached.growth_size->load() : cached.padding_offset);
 }
 
 void PageCache::finish_read(ObjectId file, std::uint64_t offset, std::size_t length,
@@ -103,11 +108,34 @@ Task<void> PageCache::prepare_growth(ObjectId file, std::uint64_t end_offset) {
   }
 }
 
+void PageCache::record_truncation(const Attributes& file) {
+  std::ignore = try_prepare_attributes(file);
+  const CachedFile* cached = find_file(file.id);
+  if (cached != nullptr && cached->growth_size && *cached->growth_size > file.size) {
+    *cached->growth_size = file.size;
+  }
+}
+
+bool PageCache::may_have_larger_size(ObjectId file, std::uint64_t size) const {
+  return std::ranges::any_of(std::array{&new_sizes_, &old_sizes_}, [=](const auto* sizes) {
+    const auto entry = sizes->find(file);
+    return entry != sizes->end() && entry->second > size;
+  });
+}
+
+void PageCache::record_lowered_size(ObjectId file, std::uint64_t size) {
+  if (files_.at(file).is_growing) return;
+  old_sizes_.erase(file);
+  if (const auto entry = new_sizes_.find(file); entry != new_sizes_.end()) entry->second = size;
+}
+
 Task<void> PageCache::raise_size(Attributes file) {
   if (!try_prepare_attributes(file)) co_await prepare_attributes(file);
   if (file.size == 0) co_return;
   files_.try_emplace(file.id, CachedFile{.padding_offset = file.size});
-  co_await start_eviction(file.id, {.offset = file.size, .min_size = file.size});
+  co_await start_eviction(
+      file.id,
+      {.offset = file.size, .min_size = std::make_shared<SharedSize::element_type>(file.size)});
 }
 
 Task<void> PageCache::evict(ObjectId file, std::uint64_t offset, std::uint64_t length) {
@@ -131,6 +159,12 @@ PageCache::CachedFile* PageCache::find_file(ObjectId file) {
   return cached != files_.end() ? &cached->second : nullptr;
 }
 
+void PageCache::record_size(ObjectId file, std::uint64_t size) {
+  if (new_sizes_.size() == kSizesPerGeneration) old_sizes_ = std::exchange(new_sizes_, {});
+  std::uint64_t& largest_size = new_sizes_[file];
+  largest_size = std::max(largest_size, size);
+}
+
 void PageCache::erase_if_unused(ObjectId file) {
   const CachedFile& cached = files_.at(file);
   if (cached.descriptor_count == 0 && cached.eviction_count == 0) files_.erase(file);
@@ -139,7 +173,10 @@ void PageCache::erase_if_unused(ObjectId file) {
 // Every READ that starts from now on finds at least `size` bytes, or a later truncation.
 bool PageCache::try_set_size(ObjectId file, std::uint64_t size, SizeSource source) {
   CachedFile* cached = find_file(file);
-  if (cached == nullptr) return true;
+  if (cached == nullptr) {
+    record_size(file, size);
+    return true;
+  }
   // An earlier eviction may have voided a reply with attributes, which then cannot raise the size.
   const bool needs_eviction =
       source == SizeSource::kAttributes ? cached->may_have_pages : cached->may_have_padding;
@@ -149,6 +186,7 @@ bool PageCache::try_set_size(ObjectId file, std::uint64_t size, SizeSource sourc
     return false;
   }
   cached->padding_offset = size;
+  if (!cached->is_growing) record_size(file, size);
   return !cached->is_growing;
 }
 
@@ -162,14 +200,18 @@ Task<void> PageCache::evict_padding(ObjectId file, std::uint64_t size, SizeSourc
     Eviction eviction{.reader_threads = cached.reader_threads};
     if (source == SizeSource::kAttributes) {
       // The eviction voids the reply, so it does what the kernel would have done with it.
-      eviction.min_size = size;
+      eviction.min_size = cached.growth_size = std::make_shared<SharedSize::element_type>(size);
     } else {
       eviction.offset = cached.padding_offset;
+      cached.growth_size.reset();
     }
     cached.padding_offset = size;
     cached.may_have_padding = false;
     cached.is_growing = true;
-    co_await start_eviction(file, std::move(eviction), [&cached] { cached.is_growing = false; });
+    co_await start_eviction(file, std::move(eviction), [=, this, &cached] {
+      cached.is_growing = false;
+      record_size(file, size);
+    });
     co_return;
   }
 }

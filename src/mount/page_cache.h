@@ -21,7 +21,7 @@
 
 namespace tetherfs::mount {
 
-// Tracks and controls what the kernel caches of files' bytes. See journal/page-cache.md.
+// Tracks and controls what the kernel caches of files' bytes. See journal/kernel-page-cache.md.
 //
 // An eviction waits for the READ and WRITE upcalls on its pages and for a truncating SETATTR, so
 // the handlers of those must not await any Task of this class.
@@ -70,9 +70,13 @@ class PageCache {
   [[nodiscard]] bool try_prepare_attributes(const Attributes& file);
   Task<void> prepare_attributes(Attributes file);
   // Replaces both for a truncating SETATTR. The kernel drops all pages after the reply.
-  void record_truncation(const Attributes& file) { std::ignore = try_prepare_attributes(file); }
+  void record_truncation(const Attributes& file);
   // Await this after a direct write or an fallocate up to `end_offset`, before the reply.
   Task<void> prepare_growth(ObjectId file, std::uint64_t end_offset);
+  // Returns whether a recent reply had a size above `size`, which the kernel may still use.
+  [[nodiscard]] bool may_have_larger_size(ObjectId file, std::uint64_t size) const;
+  // Call once the kernel is known to have a size of at most `size`.
+  void record_lowered_size(ObjectId file, std::uint64_t size);
   // Raises the kernel's size to that of `file` without a reply.
   Task<void> raise_size(Attributes file);
 
@@ -98,11 +102,13 @@ class PageCache {
     std::uint64_t padding_offset = 0;
     bool may_have_padding = false;
     bool is_growing = false;  // An eviction of the padding is running.
+    SharedSize growth_size;   // The `min_size` of that eviction.
     std::vector<pid_t> reader_threads;
     PageBaselines baselines{static_cast<std::size_t>(getpagesize())};  // Only with writers.
   };
 
   [[nodiscard]] CachedFile* find_file(ObjectId file);
+  void record_size(ObjectId file, std::uint64_t size);
   void erase_if_unused(ObjectId file);
   // Returns whether the kernel may set the size of `file` to `size` without evict_padding.
   [[nodiscard]] bool try_set_size(ObjectId file, std::uint64_t size, SizeSource source);
@@ -117,6 +123,9 @@ class PageCache {
   bool has_direct_mmap_ = false;
   absl::node_hash_map<ObjectId, CachedFile> files_;
   PageVersions versions_;
+  // The largest size in the recent replies for each file, in two generations.
+  absl::flat_hash_map<ObjectId, std::uint64_t> new_sizes_;
+  absl::flat_hash_map<ObjectId, std::uint64_t> old_sizes_;
   std::size_t baseline_bytes_ = 0;
   bool is_evicting_baselines_ = false;
   std::uint64_t eviction_count_ = 0;

@@ -26,6 +26,7 @@ void wait_for_progress(const std::vector<pid_t>& threads) {
 // FUSE_NOTIFY_STORE is the only notification that raises a size. The kernel does that before it
 // copies the data, so an unreadable last byte raises the size and changes no page.
 void raise_kernel_size(fuse_session& session, fuse_ino_t node, std::uint64_t size) {
+  if (size == 0) return;
   fuse_notify_store_out store{.nodeid = node, .offset = size - 1, .size = 1};
   fuse_out_header header{.len = sizeof header + sizeof store + 1, .error = FUSE_NOTIFY_STORE};
   const std::array<iovec, 3> parts{

@@ -2,8 +2,9 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include <asio/thread_pool.hpp>
@@ -13,13 +14,16 @@
 
 namespace tetherfs::mount {
 
+// The event loop lowers it if it learns of a truncation meanwhile.
+using SharedSize = std::shared_ptr<std::atomic<std::uint64_t>>;
+
 struct Eviction {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;  // 0 extends to the end of the file.
   // read(2) takes its pages before it reads the size. The eviction lasts until none of these
   // threads can be between those steps with an evicted page.
   std::vector<pid_t> reader_threads;
-  std::optional<std::uint64_t> min_size;  // Finally raises the kernel's size of the file to this.
+  SharedSize min_size;  // If not null, finally raises the kernel's size of the file to this.
 };
 
 // Makes the kernel write back and drop pages. That blocks until the READ and WRITE upcalls on those

@@ -44,6 +44,9 @@ class PermissionRefresher {
   [[nodiscard]] bool is_refreshing(fuse_ino_t node) const { return refreshes_.contains(node); }
   Task<void> delay_write();
 
+  // Returns an O_PATH descriptor of `thread`, or a negative value.
+  Task<int> open_node(SyscallThread& thread, fuse_ino_t node);
+
  private:
   struct Permissions {
     mode_t mode = 0;
@@ -68,7 +71,6 @@ class PermissionRefresher {
   Task<void> refresh_inode(fuse_ino_t node);
   // Returns the permissions that the inode then has, or nothing if it could not be reached.
   Task<std::optional<Permissions>> install_current_permissions(fuse_ino_t node);
-  Task<int> open_node(SyscallThread& thread, fuse_ino_t node);
   Task<int> run_unless_blocked(SyscallThread& thread, SyscallThread::Function function);
 
   runtime::EventLoop& loop_;

@@ -49,13 +49,13 @@ struct MountState {
   Reconnector reconnector{loop, client, nodes, entry_timeouts, syscall_threads};
   ThreadMap<CallState> calls{};
   PageCache page_cache{loop, client, session, nodes};
-  TruncationTracker truncations{loop};
   DescriptorTable descriptors{client};
   KernelLocks locks{loop, client};
   WalIndexGuard wal_indexes{loop, client, page_cache};
   ThreadTracker threads{};
   OperandTracker operands{};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
+  TruncationTracker truncations{loop, syscall_threads, permissions};
   ReplyWriter replies{};
   BusyPoller poller{loop};
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.

@@ -11,7 +11,7 @@
 
 namespace tetherfs::mount {
 
-// Admits one mount at a time to a SQLite database in WAL mode. See journal/page-cache.md.
+// Admits one mount at a time to a SQLite database in WAL mode. See journal/kernel-page-cache.md.
 //
 // Its users coordinate through a shared mapping of the WAL index, the file DATABASE-shm, and
 // mappings on two hosts are not coherent. Each user locks one fixed byte of that file first. That

@@ -94,14 +94,14 @@ TEST_F(MountPageCacheTest, LocalGrowthDoesNotHideARemoteAppend) {
   }
 }
 
-TEST_F(MountPageCacheTest, ReaderSeesNoPaddingDuringALocalTruncation) {
+TEST_F(MountPageCacheTest, ReaderSeesNoPaddingDuringATruncation) {
   write_text_file(a / "f", "ab");
   const auto read_repeatedly = [&](const std::stop_token& stop) {
     while (!stop.stop_requested()) ASSERT_THAT(read_content(a / "f"), testing::AnyOf("a", "ab"));
   };
   const std::array readers{std::jthread(read_repeatedly), std::jthread(read_repeatedly)};
-  const FileDescriptor writer = open_file(a / "f", O_WRONLY | O_SYNC);
-  for (int round = 0; round < 300; ++round) {
+  for (int round = 0; round < 400; ++round) {
+    const FileDescriptor writer = open_file((round < 100 ? a : b) / "f", O_WRONLY);
     ASSERT_EQ(get_errno(ftruncate(writer.get(), 1)), 0);
     ASSERT_EQ(pwrite(writer.get(), "b", 1, 1), 1);
   }

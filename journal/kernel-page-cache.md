@@ -1,0 +1,89 @@
+# The kernel's page cache: padding, whole-page write-back and shared memory
+
+Sources read: `fs/fuse/{file,inode,dir}.c`, `fs/splice.c` and `mm/filemap.c` of Linux 6.12, and a later `fs/fuse/file.c`.
+Experiments ran on Linux 7.3 with `preempt=none` and three local servers, on a loaded machine.
+
+## Followers of an appended file read NUL bytes
+
+`FollowersOnAnotherMountReadExactlyTheAppendedBytes` failed for all three readers within the first 6 KB.
+
+A short `READ` leaves the last page padded with zeros. `fuse_change_attributes` stores the new size, releases the inode's spin
+lock, and only then drops the pages. A reader in between copies the padding. A local write or `fallocate` beyond the end raises
+the size and drops nothing, so there the zeros stayed, without any race (`LocalGrowthDoesNotHideARemoteAppend`).
+
+| Option | Result |
+| --- | --- |
+| Direct I/O for `O_RDONLY` | Not built. Exact, but nothing is cached, and every `mmap` of such a descriptor drops the file's pages |
+| Fill the page with `FUSE_NOTIFY_STORE` | Not built. It also raises the size before it copies |
+| Evict before the reply | Not enough, by the source. The eviction advances `attr_version`, so the kernel ignores the reply and the reader gets an early end of file |
+| Evict, then raise the size with a `FUSE_NOTIFY_STORE` (chosen) | No wrong byte in the tests, or in 16,000 operations of the black-box scenario |
+
+The store names one byte at an unreadable address. The size is raised and the copy fails, so no page can get a wrong byte, and no
+request is needed to fetch one. A kernel that copied first would give an early end of file, which
+`OpenReaderSeesTheWritesOfItsOwnMountAndTheGrowthOfAnother` would report.
+
+`filemap_read` takes its pages before it reads the size, so a reader that is preempted between the two would copy the padding of
+an evicted page. Only a read that passes the old end can, and each sends a `GETATTR` first. The daemon records those threads and
+raises the size once each has slept or used CPU time. This race was not reproduced, because the test kernel does not preempt.
+
+The black-box test then found the opposite case: during `ftruncate` from 2 bytes to 1, a reader on the same mount got `a\0`. The
+kernel ignores a short `READ` while `FUSE_I_SIZE_UNSTABLE` is set. Such a `READ` now waits until the truncating thread has run after
+its reply (`ReaderSeesNoPaddingDuringATruncation`).
+
+That test failed in 8 of 12 readers with the truncation on another mount too. The kernel also ignores a short `READ` if any attributes
+arrived since it was sent, even older ones. No notification lowers a size, and failing the `READ` gives `EIO` unless it was a
+read-ahead. So if a recent reply had a larger size, a thread of the daemon calls `statx` on the inode while the `READ` is held.
+
+What remains, by reading:
+
+- A truncating `SETATTR` suspends write-back, so an eviction before its reply could deadlock. If it extends a file to which another
+  mount has appended, the kernel's own window stays open.
+- Readers in another PID namespace are not waited for. A starved reader delays its file's growth and occupies one of 8 threads.
+
+## `msync` erased another host's bytes
+
+The kernel writes back whole pages. The daemon now keeps the bytes with which it filled each page while the file has an `O_RDWR`
+descriptor, and writes the differences. `mmap` of a descriptor with direct I/O drops all pages, so no earlier page is mapped. This
+also replaced the code that copied concurrent `write`s over written-back pages.
+
+Each run of changed bytes was first an extent. That is exact, but an array of small integers has a run in every element:
+
+| `msync` of a new file, MB/s, one run each | Random bytes | 32-bit integers below 256 |
+| --- | --- | --- |
+| Whole pages (wrong) | 120 | 153 |
+| An extent per run | 15 | 0.4 |
+| Read, merge, and write if the change time is unchanged (chosen) | 75 | 78 |
+
+Filling short gaps from the baseline, or merging without the condition, would erase bytes again. A block with up to 32 runs is
+still stored as extents, as is any block before feature version 3 is active or after 100 conflicts. A hash per page instead of a
+copy was rejected: it cannot tell whose bytes changed once two hosts have written the page. A page whose copy was dropped for
+memory although the kernel could not evict it is written whole.
+
+## SQLite in WAL mode lost rows
+
+Two mounts that committed 600 rows each ended with 1,197. With `synchronous=OFF` the first test passed on the faulty code, because
+one writer kept the lock until it had finished.
+
+Writing only changed bytes does not repair it. The locks are on `-shm`, while the frames are buffered in `-wal`. And a write-back
+can store the index header before the hash table that it describes, which readers on the other host use without the writer's lock.
+
+| Option, none but the last built | Fault |
+| --- | --- |
+| Coherent mappings | FUSE reports neither `mmap` nor the first store to a page |
+| Refuse faults on a second host | The only error is `SIGBUS`, and it breaks programs that map disjoint parts or use locks correctly |
+| Refuse SQLite's lock on byte 128 of `NAME-shm` beside `NAME` (chosen) | Specific to SQLite |
+
+That lock now needs an exclusive lock of the whole mount. The mount stores the log before it releases that, and drops the
+database's pages after it takes it. It locks the log too, or a mount whose locks had expired could still write frames.
+
+## Calls on which the daemon cannot act
+
+| Call | Source |
+| --- | --- |
+| `RWF_APPEND` | `generic_write_checks` sets the position to `i_size`, and `fuse_write_flags` passes on only the flags of the descriptor and those for syncing. The upcall equals that of a `pwrite` at this offset |
+| `sendfile`, `splice` | `fuse_splice_read` calls `filemap_splice_read`, without the `fuse_update_attributes` of `fuse_cache_read_iter` |
+| Locks on directories | `fuse_dir_operations` has neither `lock` nor `flock`, so the kernel locks locally |
+| `syncfs` | `fuse_sync_fs` returns unless `fc->sync_fs` is set, as for virtiofs. A later kernel adds the opt-in `FUSE_HAS_SYNCFS`. The `INIT` of 7.3 does not offer it, so it could not be tested and is not used |
+
+The daemon can act at a lock, and now raises the kernel's size there. `RWF_APPEND` and `sendfile` under a lock are therefore right
+(`LockGivesSendfileAndAppendFlagTheCurrentSize`). It costs one query per lock.
