@@ -74,6 +74,7 @@ server or a busy processor causes no timeout.
 | A held lookup leaves its directory open to other lookups | libfuse 3.14 drops `FUSE_PARALLEL_DIROPS`, so they share a mutex. `getcwd` gave `ENOENT` until the daemon set the flag itself |
 | The daemon's lookup reports `ESTALE` when a lock is busy | The kernel repeats it first, and the daemon refused the repetition as a concurrent move. The blocking rename never ran: 40 moves beside saturated locks took about 100 s and some failed. They now take 4 s |
 | The check of ancestors may give up, so that their partitions cannot block a relative path | The black-box test saw an old `getcwd` after an outage. The check now waits, as an absolute path would |
+| A `GETATTR` under a lock always follows a `LOOKUP` | `may_o_create` comes first. Eight processes that moved each other's directories saw calls of 2.5 s |
 | Names and parents can be read separately | The black-box test saw `getcwd` return the new parent with the old name. Each link is now confirmed |
 
 ## What the daemon cannot fix

@@ -35,6 +35,9 @@ constexpr auto kCallsWithoutAttributes = std::to_array<long>({
     SYS_truncate,  SYS_chdir,      SYS_getxattr,  SYS_lgetxattr,
 });
 
+constexpr auto kOtherLockFreeCalls =
+    std::to_array<long>({SYS_name_to_handle_at, SYS_chdir, SYS_fstat});
+
 // Returns the index of the path among the arguments of a call of the stat(2) family.
 std::optional<int> find_stat_path_index(long number) {
 #ifdef SYS_stat
@@ -43,14 +46,20 @@ std::optional<int> find_stat_path_index(long number) {
   return number == SYS_newfstatat || number == SYS_statx ? std::optional(1) : std::nullopt;
 }
 
+bool is_rename(long number) {
+#ifdef SYS_rename
+  if (number == SYS_rename) return true;
+#endif
+  return number == SYS_renameat || number == SYS_renameat2;
+}
+
 using Arguments = std::array<std::uintptr_t, 3>;
 
-bool is_lock_free(long number, const Arguments& arguments) {
+std::optional<std::uintptr_t> find_open_flags(long number, const Arguments& arguments) {
 #ifdef SYS_open
-  if (number == SYS_open) return (arguments[1] & O_CREAT) == 0;
+  if (number == SYS_open) return arguments[1];
 #endif
-  if (number == SYS_openat) return (arguments[2] & O_CREAT) == 0;
-  return number == SYS_name_to_handle_at || number == SYS_chdir || number == SYS_fstat;
+  return number == SYS_openat ? std::optional(arguments[2]) : std::nullopt;
 }
 
 // Returns the mount id and the inode number. The first differs between mount namespaces.
@@ -83,8 +92,13 @@ SystemCall parse_system_call(const std::string& line) {
   Arguments arguments{};
   for (std::uintptr_t& argument : arguments) argument = std::strtoull(end, &end, /*base=*/16);
   const auto path_index = find_stat_path_index(number);
+  const auto open_flags = find_open_flags(number, arguments);
+  const bool is_creating_open = open_flags && (*open_flags & O_CREAT) != 0;
   return {.may_return_attributes = !absl::c_linear_search(kCallsWithoutAttributes, number),
-          .is_lock_free = path_index || is_lock_free(number, arguments),
+          .is_lock_free = path_index || (open_flags && !is_creating_open) ||
+                          absl::c_linear_search(kOtherLockFreeCalls, number),
+          .is_creating_open = is_creating_open,
+          .is_rename = is_rename(number),
           .stat_path_address = path_index ? arguments.at(*path_index) : 0};
 }
 

@@ -15,6 +15,8 @@ struct SystemCall {
   bool may_return_attributes = true;
   // True only for a known call that holds no directory lock while it checks a permission.
   bool is_lock_free = false;
+  bool is_creating_open = false;
+  bool is_rename = false;
   std::uintptr_t stat_path_address = 0;  // 0 unless the call is a stat(2) of a path.
 };
 

@@ -8,7 +8,9 @@ CallState::Phase CallState::record_get_attributes(fuse_ino_t node) {
   if (is_restarting_) finish_call();
   if (std::exchange(outdated_parent_, 0) == node) has_visited_outdated_parent_ = true;
   const bool was_after_lookup = std::exchange(is_after_lookup_, false);
-  last_get_attributes_node_ = node;
+  const bool is_lookup_result = was_after_lookup && lookup_.directory == node;
+  final_lookup_distance_ += is_lookup_result ? kMaxLockedCheckCount + 1 : 1;
+  const bool is_same_node = std::exchange(last_get_attributes_node_, node) == node;
   if (!locked_nodes_.empty() && locked_nodes_.front() == node) {
     locked_nodes_.erase(locked_nodes_.begin());
     return source_lookup_ ? Phase::kUnderRenameLock : Phase::kUnderDirectoryLock;
@@ -18,7 +20,8 @@ CallState::Phase CallState::record_get_attributes(fuse_ino_t node) {
     is_repeating_walk_ = true;
     return Phase::kRestart;
   }
-  return was_after_lookup && lookup_.directory == node ? Phase::kAfterLookup : Phase::kUnlocked;
+  if (is_same_node && !was_after_lookup) return Phase::kRepeated;
+  return is_lookup_result ? Phase::kAfterLookup : Phase::kUnlocked;
 }
 
 bool CallState::start_lookup(const NodeEntry& entry) {
@@ -37,6 +40,7 @@ bool CallState::start_lookup(const NodeEntry& entry) {
 
 void CallState::finish_lookup(fuse_ino_t directory, fuse_ino_t invalidated_node) {
   lookup_.directory = directory;
+  final_lookup_distance_ = 0;
   invalidated_node_ = invalidated_node;
   locked_nodes_ = {lookup_.entry.parent};
   if (!source_lookup_) return;

@@ -25,6 +25,7 @@ class CallState {
   enum class Phase : std::uint8_t {
     kUnlocked,
     kAfterLookup,  // The previous upcall returned this directory.
+    kRepeated,     // The previous upcall was the same, as for the check of O_CREAT under the lock.
     kUnderDirectoryLock,
     kUnderRenameLock,
     kRestart,  // The call has followed an outdated "..", and must get ESTALE.
@@ -33,6 +34,11 @@ class CallState {
   [[nodiscard]] Phase record_get_attributes(fuse_ino_t node);
   // True from kRestart until the repeated call first looks up a name, so it cannot have a lock yet.
   [[nodiscard]] bool is_repeating_walk() const { return is_repeating_walk_; }
+  // True if the last lookup was recent and ended a path. A rename(2) whose source has a timeout
+  // looks up only its target.
+  [[nodiscard]] bool is_after_final_lookup() const {
+    return final_lookup_distance_ <= kMaxLockedCheckCount;
+  }
   // Call if that GETATTR is answered although the directory has left the dentry `parent`.
   void record_outdated_parent(fuse_ino_t parent) { outdated_parent_ = parent; }
 
@@ -52,13 +58,16 @@ class CallState {
   void finish_call() { *this = {}; }
 
  private:
+  static constexpr std::size_t kMaxLockedCheckCount = 4;  // Two parents and two directories.
+
+  std::size_t final_lookup_distance_ = kMaxLockedCheckCount + 1;  // In GETATTRs.
   Lookup lookup_;
   std::optional<Lookup> source_lookup_;  // Directly preceded `lookup_`.
   bool is_after_lookup_ = false;
   fuse_ino_t last_get_attributes_node_ = 0;
   fuse_ino_t invalidated_node_ = 0;
   // The GETATTRs that a mutation would send next, in order.
-  absl::InlinedVector<fuse_ino_t, 4> locked_nodes_;
+  absl::InlinedVector<fuse_ino_t, kMaxLockedCheckCount> locked_nodes_;
   fuse_ino_t outdated_parent_ = 0;
   bool has_visited_outdated_parent_ = false;
   bool is_restarting_ = false;

@@ -66,13 +66,20 @@ Task<bool> is_path_outdated(MountState& state, fuse_ino_t node) {
   co_return !co_await check_entries(state, std::move(path));
 }
 
+// Returns how long the caller may wait for a kernel lock: the less, the likelier it holds one.
 runtime::Duration get_lock_timeout(const Upcall& upcall, bool is_phase_known, Phase phase) {
-  if (upcall.get_thread() != kUnknownThread && has_own_proc_file_system() &&
-      read_system_call(upcall.get_thread()).is_lock_free) {
-    return runtime::Duration::max();
-  }
-  if (upcall.get_call().is_repeating_walk()) return kRepeatedWalkLockTimeout;
+  const bool is_visible = upcall.get_thread() != kUnknownThread && has_own_proc_file_system();
+  const SystemCall call = is_visible ? read_system_call(upcall.get_thread()) : SystemCall{};
+  if (call.is_lock_free) return runtime::Duration::max();
   if (!is_phase_known) return kUnknownPhaseLockTimeout;
+  const CallState& progress = upcall.get_call();
+  if (call.is_rename && progress.is_after_final_lookup() && !progress.is_repeating_walk()) {
+    return Reconnector::kShortLockTimeout;
+  }
+  if (phase == Phase::kRepeated) {
+    return call.is_creating_open ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
+  }
+  if (progress.is_repeating_walk()) return kRepeatedWalkLockTimeout;
   const bool may_hold_lock =
       phase == Phase::kUnderDirectoryLock || phase == Phase::kUnderRenameLock;
   return may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
@@ -123,10 +130,9 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
     dentry->confirmed_by = std::max(dentry->confirmed_by, observation);
     if (phase == Phase::kAfterLookup || phase == Phase::kUnderRenameLock) co_return Result<void>();
     const bool is_outdated = co_await is_path_outdated(state, node);
-    const bool may_hold_lock = phase != Phase::kUnlocked;
     if (is_outdated) {
-      co_await state.reconnector.reconnect_node(
-          node, may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout);
+      co_await state.reconnector.reconnect_node(node,
+                                                get_lock_timeout(upcall, is_phase_known, phase));
     }
     co_return Result<void>();
   }
