@@ -11,6 +11,8 @@ namespace {
 
 // A batch of this size is sent before the end of the loop iteration, so that it fits in a frame.
 constexpr std::size_t kFullBatchBytes = kMebibyte;
+// A link asks for a reply once a beacon or an answer has been missing for this long.
+constexpr std::uint32_t kOverdueTicks = 3;
 
 // Returns true if `ticks` has just reached zero.
 bool count_down(std::uint32_t& ticks) {
@@ -20,14 +22,16 @@ bool count_down(std::uint32_t& ticks) {
 
 }  // namespace
 
-PeerLinks::PeerLinks(PeerTransport& transport, Counters& counters, DiskVersions disk_versions,
-                     std::uint64_t incarnation, std::uint32_t timeout_ticks,
-                     EventHandler event_handler)
+PeerLinks::PeerLinks(PeerTransport& transport, ServerLiveness& liveness, Counters& counters,
+                     DiskVersions disk_versions, std::uint64_t incarnation,
+                     const ReplicationOptions& options, EventHandler event_handler)
     : transport_(transport),
+      liveness_(liveness),
       counters_(counters),
       disk_versions_(std::move(disk_versions)),
       incarnation_(incarnation),
-      timeout_ticks_(timeout_ticks),
+      timeout_ticks_(options.peer_timeout_ticks),
+      beacon_interval_(2 * options.tick_interval),
       event_handler_(std::move(event_handler)) {}
 
 void PeerLinks::track_member(ServerId server, GroupId group) {
@@ -76,6 +80,12 @@ bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch
     event_handler_(sender, LinkEvent::kRestarted);
   }
   link->is_disk_slow = batch.is_sender_disk_slow();
+  link->accepts_beacons = batch.accepts_beacons();
+  link->owes_reply |= batch.requests_reply();
+  link->unanswered_ticks.reset();
+  if (!batch.live_incarnations().empty()) {
+    liveness_.record_beacon(sender.server, batch.live_incarnations());
+  }
   // The next tick may come at once, so it does not count.
   const std::uint32_t ticks = timeout_ticks_ + 1;
   if (std::exchange(link->heard_ticks, ticks) == 0) queue_link(sender, *link);
@@ -119,12 +129,13 @@ void PeerLinks::flush() {
   queued_endpoints_.clear();
 }
 
-void PeerLinks::tick() {
+void PeerLinks::tick(runtime::MonotonicTime now) {
   count_down(starting_ticks_);
   disk_versions_.tick();
   for (auto& [server, peer] : peers_) {
     refresh_shard_count(server, peer);
     for (auto& [shard, link] : peer.links) tick_link({server, shard}, link);
+    contribute_to_beacon(server, peer, now);
   }
 }
 
@@ -141,12 +152,46 @@ void PeerLinks::refresh_shard_count(ServerId server, Peer& peer) {
 }
 
 void PeerLinks::tick_link(rpc::Endpoint endpoint, Link& link) {
+  if (link.unanswered_ticks) ++*link.unanswered_ticks;
+  apply_beacon(endpoint.server, link);
   if (count_down(link.heard_ticks)) {
     ++counters_.peer_timeouts;
     event_handler_(endpoint, LinkEvent::kSuspected);
   }
   if (count_down(link.reachable_ticks)) event_handler_(endpoint, LinkEvent::kUnreachable);
-  if (!std::exchange(link.has_sent_since_tick, false)) queue_link(endpoint, link);
+  // A connection that was cut off would otherwise wait for TCP's growing retransmit timeout.
+  if (needs_reply(link)) transport_.watch_connection(endpoint);
+  const bool is_batch_due =
+      needs_reply(link) || link.owes_reply || is_disk_slow_ || !link.accepts_beacons;
+  if (!std::exchange(link.has_sent_since_tick, false) && is_batch_due) queue_link(endpoint, link);
+}
+
+// A beacon prolongs a working link. Only a batch on the link itself establishes one.
+void PeerLinks::apply_beacon(ServerId server, Link& link) {
+  if (link.reachable_ticks == 0) return;
+  const std::uint64_t beacon = liveness_.find_latest_beacon(server, *link.remote_incarnation);
+  if (beacon <= link.latest_beacon) return;
+  link.latest_beacon = beacon;
+  if (link.unanswered_ticks < kOverdueTicks)
+    link.heard_ticks = link.reachable_ticks = timeout_ticks_ + 1;
+}
+
+// A shard with a failed link withholds its report, so that the other end tests that link too.
+void PeerLinks::contribute_to_beacon(ServerId server, Peer& peer, runtime::MonotonicTime now) {
+  const auto is_working = [](const auto& link) { return link.second.reachable_ticks > 0; };
+  if (peer.links.empty() || !std::ranges::all_of(peer.links, is_working)) return;
+  liveness_.report_shard(server, incarnation_);
+  auto& [shard, link] = *peer.links.begin();
+  for (const std::uint64_t incarnation : liveness_.take_beacon(server, now, beacon_interval_)) {
+    link.batch.add_live_incarnations(incarnation);
+    queue_link({server, shard}, link);
+  }
+}
+
+// Beacons do not tell when a slow disk has recovered.
+bool PeerLinks::needs_reply(const Link& link) const {
+  return link.unanswered_ticks >= kOverdueTicks ||
+         link.reachable_ticks + kOverdueTicks <= timeout_ticks_ || link.is_disk_slow;
 }
 
 void PeerLinks::queue_link(rpc::Endpoint endpoint, Link& link) {
@@ -159,11 +204,17 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
   link.batch.set_is_sender_starting(is_starting());
   disk_versions_.stamp_batch(endpoint.server, link.needs_receiver_version, link.batch);
   link.batch.set_is_sender_disk_slow(is_disk_slow_);
+  link.batch.set_accepts_beacons(true);
+  link.batch.set_requests_reply(needs_reply(link));
   link.batch.SerializeToString(&buffer_);
   transport_.send_batch(endpoint, buffer_);
   ++counters_.peer_batches_sent;
   counters_.raft_messages_sent += link.batch.messages_size();
-  if (!link.batch.messages().empty()) link.has_sent_since_tick = true;
+  link.owes_reply = false;
+  if (!link.batch.messages().empty()) {
+    link.has_sent_since_tick = true;
+    link.unanswered_ticks = link.unanswered_ticks.value_or(0);
+  }
   link.batch.Clear();
   link.batch_bytes = 0;
 }

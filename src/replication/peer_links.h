@@ -14,7 +14,9 @@
 #include "protocol/raft.pb.h"
 #include "replication/counters.h"
 #include "replication/disk_versions.h"
+#include "replication/options.h"
 #include "replication/peer_transport.h"
+#include "replication/server_liveness.h"
 #include "rpc/endpoint.h"
 
 namespace tetherfs::replication {
@@ -28,13 +30,18 @@ enum class LinkEvent : std::uint8_t {
 
 // A link to each remote shard that shares a group with this shard. It batches the messages of all
 // those groups and tracks the remote shard's liveness on their behalf.
+//
+// An idle link sends nothing, and the beacons of ServerLiveness keep it alive. A link whose beacons
+// stop, or whose messages get no answer, sends a batch on each tick until the remote shard replies.
 class PeerLinks {
  public:
   // During the call, carries_group tells which groups the event concerns.
   using EventHandler = absl::AnyInvocable<void(rpc::Endpoint, LinkEvent)>;
 
-  PeerLinks(PeerTransport& transport, Counters& counters, DiskVersions disk_versions,
-            std::uint64_t incarnation, std::uint32_t timeout_ticks, EventHandler event_handler);
+  // The references must outlive this object.
+  PeerLinks(PeerTransport& transport, ServerLiveness& liveness, Counters& counters,
+            DiskVersions disk_versions, std::uint64_t incarnation,
+            const ReplicationOptions& options, EventHandler event_handler);
 
   // Maintains a link to the shard of `server` that hosts `group`.
   void track_member(ServerId server, GroupId group);
@@ -64,8 +71,8 @@ class PeerLinks {
   void send(ServerId server, GroupId group, proto::RaftMessage message);
   void flush();
 
-  // Expires silent links, and queues an empty batch on each link that was idle since the last tick.
-  void tick();
+  // Expires silent links, and queues the batches and beacons that are due.
+  void tick(runtime::MonotonicTime now);
 
  private:
   struct Link {
@@ -73,6 +80,11 @@ class PeerLinks {
     // Each counts down from the timeout. The second restarts only if the remote shard hears us too.
     std::uint32_t heard_ticks = 0;
     std::uint32_t reachable_ticks = 0;
+    // Counts from the first message that was sent since the last batch was received.
+    std::optional<std::uint32_t> unanswered_ticks;
+    std::uint64_t latest_beacon = 0;
+    bool accepts_beacons = false;
+    bool owes_reply = false;
     proto::PeerBatch batch;
     std::size_t batch_bytes = 0;
     bool is_queued = false;
@@ -91,16 +103,21 @@ class PeerLinks {
                                           const proto::PeerBatch& batch);
   void refresh_shard_count(ServerId server, Peer& peer);
   void tick_link(rpc::Endpoint endpoint, Link& link);
+  void apply_beacon(ServerId server, Link& link);
+  void contribute_to_beacon(ServerId server, Peer& peer, runtime::MonotonicTime now);
+  [[nodiscard]] bool needs_reply(const Link& link) const;
   void queue_link(rpc::Endpoint endpoint, Link& link);
   void send_batch(rpc::Endpoint endpoint, Link& link);
   [[nodiscard]] std::optional<rpc::Endpoint> find_endpoint(ServerId server, GroupId group) const;
   [[nodiscard]] Link* find_link(rpc::Endpoint endpoint);
 
   PeerTransport& transport_;
+  ServerLiveness& liveness_;
   Counters& counters_;
   DiskVersions disk_versions_;
   std::uint64_t incarnation_;
   std::uint32_t timeout_ticks_;
+  runtime::Duration beacon_interval_;
   std::uint32_t starting_ticks_ = timeout_ticks_ + 1;
   EventHandler event_handler_;
   std::map<ServerId, Peer> peers_;

@@ -20,6 +20,9 @@ class PeerTransport {
   // Queues `batch`, or drops it if the connection is down or its queue is full. Batches may also be
   // duplicated or reordered.
   virtual void send_batch(rpc::Endpoint receiver, std::string_view batch) = 0;
+
+  // Has the connection to `receiver` tested, and replaced if it is dead.
+  virtual void watch_connection(rpc::Endpoint receiver) = 0;
 };
 
 }  // namespace tetherfs::replication

@@ -24,6 +24,8 @@ class PoolTransport final : public PeerTransport {
     pool_.send_peer_batch(receiver, batch);
   }
 
+  void watch_connection(rpc::Endpoint receiver) override { pool_.watch_connection(receiver); }
+
  private:
   rpc::ConnectionPool& pool_;
 };

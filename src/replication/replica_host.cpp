@@ -13,8 +13,8 @@ namespace tetherfs::replication {
 ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
                          std::uint32_t shard_count, storage::WriteAheadLog& log,
                          storage::ShardStore& store, PeerTransport& transport,
-                         SnapshotLimiters& limiters, DiskStateOwner& disk_state,
-                         const ReplicationOptions& options,
+                         ServerLiveness& liveness, SnapshotLimiters& limiters,
+                         DiskStateOwner& disk_state, const ReplicationOptions& options,
                          StateMachineFactory create_state_machine)
     : endpoint_(endpoint),
       shard_count_(shard_count),
@@ -26,8 +26,8 @@ ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
              .limiters = limiters,
              .options = options,
              .is_disk_old = disk_state.get_boot_state().is_old(),
-             .links = PeerLinks(transport, shard_.counters, DiskVersions(disk_state, log),
-                                loop.generate_random(), options.peer_timeout_ticks,
+             .links = PeerLinks(transport, liveness, shard_.counters, DiskVersions(disk_state, log),
+                                loop.generate_random(), options,
                                 std::bind_front(&ReplicaHost::handle_link_event, this)),
              .schedule_output = [this](GroupId group) { schedule_output(slots_.at(group)); }},
       tick_timer_(loop),
@@ -124,7 +124,7 @@ void ReplicaHost::tick() {
     slot->replica->tick();
     schedule_output(*slot);
   }
-  shard_.links.tick();
+  shard_.links.tick(shard_.loop.get_monotonic_time());
   for (const storage::CompactionRequest& request : shard_.log.get_compaction_requests()) {
     if (Slot* slot = find_slot(request.group)) {
       slot->replica->request_compaction(request.index);

@@ -33,7 +33,7 @@ class ReplicaHost {
   // The references must outlive the host, which takes over the drain callback of `store`.
   ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint, std::uint32_t shard_count,
               storage::WriteAheadLog& log, storage::ShardStore& store, PeerTransport& transport,
-              SnapshotLimiters& limiters, DiskStateOwner& disk_state,
+              ServerLiveness& liveness, SnapshotLimiters& limiters, DiskStateOwner& disk_state,
               const ReplicationOptions& options, StateMachineFactory create_state_machine);
   ReplicaHost(const ReplicaHost&) = delete;
   ReplicaHost& operator=(const ReplicaHost&) = delete;

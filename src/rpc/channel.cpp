@@ -52,8 +52,6 @@ bool Channel::send_peer_batch(std::string_view payload) {
   check(payload.size() <= kMaxPeerBatchBytes, "payload size is at most kMaxPeerBatchBytes");
   if (!connect() || is_queue_full()) return false;
   rpc::send_peer_batch(*connection_, payload);
-  // Without pings, a connection that was cut off would wait for TCP's growing retransmit timeout.
-  monitor_.start(loop_.get_monotonic_time());
   return true;
 }
 

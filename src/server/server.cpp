@@ -38,6 +38,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       log_,
       store_writer_,
       *chunk_disk_,
+      liveness_,
       snapshot_limiters_,
       disk_state_,
       executors_,

@@ -11,6 +11,7 @@
 #include "chunk/options.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/space.pb.h"
+#include "replication/server_liveness.h"
 #include "replication/transfer_limiter.h"
 #include "rpc/notification.h"
 #include "runtime/disk.h"
@@ -96,6 +97,7 @@ class Server final : private rpc::NotificationSender {
   std::unique_ptr<runtime::Disk> chunk_disk_;
   storage::WriteAheadLog log_;
   storage::StoreWriter store_writer_;
+  replication::ServerLiveness liveness_;
   replication::SnapshotLimiters snapshot_limiters_;
   std::uint64_t stored_map_version_;  // Used only on the log's executor.
   std::uint32_t feature_version_;

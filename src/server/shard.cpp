@@ -74,7 +74,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       control_context_{.loop = loop_, .pool = pool_, .options = options.control},
       store_(loop_, shared.store_writer, options.store),
       replicas_(loop_, identity.endpoint, identity.shard_count, shared.log, store_, transport_,
-                shared.snapshot_limiters, shared.disk_state, options.replication,
+                shared.liveness, shared.snapshot_limiters, shared.disk_state, options.replication,
                 std::bind_front(&Shard::create_state_machine, this)),
       replica_manager_(replicas_, *this, cluster_map_),
       relay_(loop_, *this, shared.find_relay, options.pool.silence_timeout),
@@ -256,6 +256,7 @@ proto::ShardStatus Shard::get_status() const {
   if (duplicating_caller_) {
     counters["duplicates_executed"] = duplicating_caller_->get_executed_count();
   }
+  if (identity_.endpoint.shard == 0) counters["log_syncs"] = shared_.log.get_sync_count();
   counters.merge(replicas_.get_counters().to_map());
   counters.merge(replicas_.get_shard_store().get_counters());
   counters.merge(metadata_->get_counters());

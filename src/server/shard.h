@@ -34,6 +34,7 @@ struct SharedServices {
   storage::WriteAheadLog& log;
   storage::StoreWriter& store_writer;
   runtime::Disk& chunk_disk;
+  replication::ServerLiveness& liveness;
   replication::SnapshotLimiters& snapshot_limiters;
   DiskStateFile& disk_state;
   const DiskExecutors& executors;

@@ -83,7 +83,10 @@ void WriteAheadLog::write_commit() {
 }
 
 void WriteAheadLog::sync_commit() {
-  if (!current_commit_.records.empty()) log_->sync();
+  if (!current_commit_.records.empty()) {
+    log_->sync();
+    ++sync_count_;
+  }
   durable_position_ = log_->get_end_position();
   unsynced_bytes_ -= current_commit_.records.size();
   current_commit_.records.clear();

@@ -64,6 +64,7 @@ class WriteAheadLog {
 
   // Covers every batch that was reported durable. It never decreases, even across a crash.
   [[nodiscard]] std::uint64_t get_durable_position() const { return durable_position_; }
+  [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
 
   // Callers must stop accepting proposals and entries while this holds.
   [[nodiscard]] bool is_backlogged() const;
@@ -103,6 +104,7 @@ class WriteAheadLog {
   const std::size_t backlog_bytes_;
   std::atomic<std::size_t> unsynced_bytes_ = 0;
   std::atomic<std::uint64_t> durable_position_ = 0;
+  std::atomic<std::uint64_t> sync_count_ = 0;
 
   mutable std::mutex mutex_;  // Guards the next four members.
   std::map<GroupId, RecoveredLog> recovered_logs_;

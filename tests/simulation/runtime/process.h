@@ -40,6 +40,7 @@ class Process {
 
   // Like SIGSTOP and SIGCONT: the clocks keep running, and input and connections accumulate.
   void pause() { set_paused(true); }
+  void pause_loop(ShardIndex shard) { loops_.at(shard).set_paused(true); }
   void resume() { set_paused(is_crashed_); }
 
   // After this call no callback starts. It may be called from a callback of this process.

@@ -13,6 +13,17 @@ class LivenessTest : public ClusterTest {
         [&] { return cluster->find_leader().value_or(kServer1) != kServer1; }, timeout);
   }
 
+  // Server 1 is the preferred leader of group 0 on shard 0, and of group 3 on shard 3.
+  void start_with_four_shards() {
+    start_cluster({.group_count = 12});
+    for (const ServerId server : cluster->get_servers()) {
+      cluster->crash_server(server);
+      cluster->start_server(server, 4);
+    }
+    run_for(10s);
+    ASSERT_EQ(cluster->find_leader(), kServer1);
+  }
+
   void block_direction(ServerId source, ServerId target) {
     cluster->get_network().block_direction(TestCluster::get_address(source),
                                            TestCluster::get_address(target));
@@ -36,6 +47,35 @@ TEST_F(LivenessTest, IdleGroupsSendNoMessages) {
   EXPECT_EQ(cluster->sum_counter(&Counters::raft_messages_sent), message_count);
   // Six directed links, each with one batch per tick.
   EXPECT_LE(cluster->sum_counter(&Counters::peer_batches_sent) - batch_count, 6 * 401);
+}
+
+TEST_F(LivenessTest, IdleShardsShareOneBeaconPerPairOfServers) {
+  start_with_four_shards();
+  const std::uint64_t batch_count = cluster->sum_counter(&Counters::peer_batches_sent);
+  run_for(10s);
+  EXPECT_LE(cluster->sum_counter(&Counters::peer_batches_sent) - batch_count, 6 * 201);
+  EXPECT_EQ(cluster->sum_counter(&Counters::peer_timeouts), 0);
+}
+
+TEST_F(LivenessTest, ReplacesOnlyTheLeadersOfAStuckEventLoop) {
+  start_with_four_shards();
+  const std::optional<Term> term = cluster->get_replica(kServer1, GroupId{3}).get_leader_term();
+  cluster->get_process(kServer1).pause_loop(0);
+  EXPECT_TRUE(is_leader_replaced_within(350ms));
+  run_for(5s);
+  EXPECT_EQ(cluster->get_replica(kServer1, GroupId{3}).get_leader_term(), term.value());
+}
+
+TEST_F(LivenessTest, CommitsAfterSomeIdleConnectionsWereSilentlyCut) {
+  start_with_four_shards();
+  for (int round = 0; round < 10; ++round) {
+    cluster->get_network().silence_connections(TestCluster::get_address(kServer1), 0.5);
+    run_for(1s);
+    for (std::uint32_t group = 0; group < 12; ++group) {
+      ASSERT_TRUE(cluster->commit_commands(1, GroupId{group}));
+    }
+    expect_convergence();
+  }
 }
 
 TEST_F(LivenessTest, ReplacesKilledLeaderBeforeThePeerTimeout) {

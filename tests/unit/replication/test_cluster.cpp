@@ -141,14 +141,14 @@ class TestCluster::StateOwner final : public DiskStateOwner {
 class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwner {
  public:
   Shard(TestCluster& cluster, simulation::Process& process, rpc::Endpoint endpoint,
-        storage::WriteAheadLog& log, storage::StoreWriter& writer, SnapshotLimiters& limiters,
-        StateOwner& state_owner)
+        storage::WriteAheadLog& log, storage::StoreWriter& writer, ServerLiveness& liveness,
+        SnapshotLimiters& limiters, StateOwner& state_owner)
       : loop_(process.get_loop(endpoint.shard)),
         pool_(loop_, process.get_network(endpoint.shard), {.endpoint = endpoint}),
         transport_(pool_),
         store_(loop_, writer, cluster.options_.store),
-        host_(loop_, endpoint, process.get_loop_count(), log, store_, transport_, limiters,
-              state_owner, cluster.options_.replication,
+        host_(loop_, endpoint, process.get_loop_count(), log, store_, transport_, liveness,
+              limiters, state_owner, cluster.options_.replication,
               [this, &cluster, endpoint](Replica& replica) {
                 return std::make_unique<RecordingStateMachine>(
                     loop_, endpoint.server, replica, cluster.histories_[replica.get_group()],
@@ -212,8 +212,8 @@ struct TestCluster::Instance {
         limiters(cluster.options_.replication),
         state_owner(cluster, server, process, log) {
     for (ShardIndex shard = 0; shard < shard_count; ++shard) {
-      shards.emplace_back(cluster, process, rpc::Endpoint{server, shard}, log, writer, limiters,
-                          state_owner);
+      shards.emplace_back(cluster, process, rpc::Endpoint{server, shard}, log, writer, liveness,
+                          limiters, state_owner);
       DiskMonitor& monitor = shards.back().get_host().get_context().disk_monitor;
       monitor.watch_executor(DiskRole::kLog, monitored_log_executor);
       monitor.watch_executor(DiskRole::kStore, monitored_store_executor);
@@ -229,6 +229,7 @@ struct TestCluster::Instance {
   simulation::SimulatedExecutor& store_executor;
   runtime::MonitoredExecutor monitored_store_executor{store_executor};
   storage::StoreWriter writer;
+  ServerLiveness liveness;
   SnapshotLimiters limiters;
   StateOwner state_owner;
   std::deque<Shard> shards;
