@@ -82,8 +82,12 @@ proto::GroupPlacement place_group(GroupId group, const std::vector<Member>& ring
                                   std::size_t leader_index, std::size_t replica_count,
                                   std::size_t index, std::size_t count) {
   std::vector<Member> members = find_candidates(ring, leader_index, replica_count);
-  std::ranges::rotate(
-      members, members.begin() + static_cast<std::ptrdiff_t>(index * members.size() / count));
+  // In the first case, the groups of one shard have the same followers if the shard count is a
+  // multiple of the candidate count, so they share batches.
+  const std::size_t rotation = !members.empty() && count % members.size() == 0
+                                   ? index % members.size()
+                                   : index * members.size() / count;
+  std::ranges::rotate(members, members.begin() + static_cast<std::ptrdiff_t>(rotation));
   members.insert(members.begin(), ring[leader_index]);
 
   std::vector<std::uint32_t> servers;

@@ -48,8 +48,11 @@ void Node::handle_append_request(ServerId leader, proto::AppendRequest& request)
   commit_index_ = std::max(commit_index_, std::min(request.commit_index(), index));
 
   proto::RaftMessage message;
-  message.mutable_append_accepted()->set_match_index(std::max(index, log_.get_base_index()));
-  message.mutable_append_accepted()->set_read_round(request.read_round());
+  proto::AppendAccepted& response = *message.mutable_append_accepted();
+  response.set_match_index(std::max(index, log_.get_base_index()));
+  response.set_read_round(request.read_round());
+  response.set_commit_index(commit_index_);
+  response.set_applied_index(applied_index_);
   send_when_durable(leader, std::move(message));
 }
 

@@ -96,6 +96,10 @@ void Node::renew_term() {
   if (is_leader()) start_election();
 }
 
+void Node::release_deferred_messages() {
+  if (auto* leader = std::get_if<Leader>(&role_)) leader->releases_deferred_messages = true;
+}
+
 Result<ReadRound> Node::request_read_round() {
   auto* leader = std::get_if<Leader>(&role_);
   if (leader == nullptr) return Error::kNotLeader;
@@ -126,11 +130,15 @@ bool Node::has_apply_lag(const Progress& progress) const {
          options_.max_apply_lag_entries;
 }
 
+bool Node::needs_read_round(const Leader& leader, const Progress& progress) const {
+  return progress.read_round < leader.requested_read_round &&
+         get_confirmed_read_round() < leader.requested_read_round;
+}
+
 bool Node::needs_heartbeat(const Leader& leader, const Progress& progress) const {
   return !progress.commit_index || has_apply_lag(progress) ||
          *progress.commit_index < std::min(commit_index_, progress.match_index) ||
-         (progress.read_round < leader.requested_read_round &&
-          get_confirmed_read_round() < leader.requested_read_round);
+         needs_read_round(leader, progress);
 }
 
 bool Node::leader_needs_tick(const Leader& leader) const {
@@ -156,9 +164,13 @@ void Node::tick_leader(Leader& leader) {
       leader.transfer.reset();
     }
   }
+  leader.releases_deferred_messages = true;
   for (auto& [member, progress] : leader.members) {
     if (!is_reachable(member)) continue;
-    if (needs_heartbeat(leader, progress)) send_heartbeat(leader, member, progress);
+    // While entries flow, appends and their acknowledgements carry the commit and applied indexes.
+    const bool is_idle = !std::exchange(progress.has_appended_since_tick, false);
+    if ((is_idle || !progress.commit_index) && needs_heartbeat(leader, progress))
+      send_heartbeat(leader, member, progress);
     if (progress.awaits_response(log_.get_last_index()) &&
         ++progress.stalled_ticks >= options_.retransmit_ticks) {
       progress.is_probe_due = true;
@@ -177,11 +189,16 @@ void Node::flush_leader(Leader& leader, Output& output) {
 
   const bool starts_read_round = leader.requested_read_round > leader.sent_read_round;
   if (starts_read_round || first_unwritten_index_) ++leader.sent_read_round;
+  choose_spare_members(leader);
   for (auto& [member, progress] : leader.members) {
-    if (!is_reachable(member)) continue;
+    if (!is_reachable(member) || can_defer(leader, progress)) continue;
+    progress.released_index = last_index;
     replicate(member, progress, output);
-    if (starts_read_round) send_heartbeat(leader, member, progress);
+    const bool is_round_late = progress.is_spare && leader.releases_deferred_messages &&
+                               needs_read_round(leader, progress);
+    if (starts_read_round || is_round_late) send_heartbeat(leader, member, progress);
   }
+  leader.releases_deferred_messages = false;
 
   // Waiting for the commit as well lets every pending proposal finish on this leader.
   if (leader.transfer && !leader.transfer->is_timeout_sent && commit_index_ == last_index &&

@@ -1,5 +1,6 @@
 // The parts of Node that bring each member's log in line with the leader's, and commit entries.
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/probe.h"
@@ -24,7 +25,8 @@ bool Node::is_in_sync(ServerId member) const {
   const Progress* progress = find_progress(member);
   if (progress == nullptr) return member == id_ && is_leader();
   return is_reachable(member) && progress->mode == Mode::kReplicate && progress->match_index > 0 &&
-         progress->next_index > commit_index_ && !has_apply_lag(*progress);
+         progress->next_index > std::min(commit_index_, progress->released_index) &&
+         !has_apply_lag(*progress);
 }
 
 bool Node::needs_snapshot(ServerId member) const {
@@ -43,6 +45,36 @@ void Node::restart_replication(ServerId member) {
   progress->reset(Mode::kProbe, log_.get_last_index() + 1);
   progress->commit_index.reset();
   progress->chunks = {};
+}
+
+// The voters that have acknowledged the most form the majority. A tie changes nothing.
+void Node::choose_spare_members(Leader& leader) const {
+  const proto::Membership& membership = log_.get_membership();
+  absl::InlinedVector<Progress*, kMaxMemberCount> voters;
+  for (auto& [member, progress] : leader.members) {
+    if (is_reachable(member) && is_voter(membership, member) && progress.mode == Mode::kReplicate &&
+        progress.match_index > 0) {
+      voters.push_back(&progress);
+    } else {
+      progress.is_spare = false;
+    }
+  }
+  std::ranges::sort(voters, std::greater(), [](const Progress* progress) {
+    return std::pair(progress->match_index, !progress->is_spare);
+  });
+  int rank = 0;
+  for (Progress* progress : voters) progress->is_spare = ++rank > membership.voters_size() / 2;
+}
+
+bool Node::can_defer(const Leader& leader, const Progress& progress) const {
+  if (!progress.is_spare || leader.releases_deferred_messages || leader.transfer ||
+      progress.next_index <= progress.released_index ||
+      progress.next_index < log_.get_first_cached_index()) {
+    return false;
+  }
+  const LogIndex sent_index = progress.next_index - 1;
+  return log_.get_last_index() - sent_index < options_.max_deferred_entries &&
+         log_.get_bytes_after(sent_index) < options_.max_append_bytes;
 }
 
 void Node::replicate(ServerId member, Progress& progress, Output& output) {
@@ -128,6 +160,11 @@ void Node::handle_append_accepted(ServerId sender, const proto::AppendAccepted& 
   } else if (Progress* progress = find_mutable_progress(sender)) {
     progress->record_accepted(response.match_index());
     progress->read_round = std::max(progress->read_round, response.read_round());
+    if (response.commit_index() != 0) {
+      progress->commit_index =
+          std::max(progress->commit_index.value_or(0), response.commit_index());
+      progress->applied_index = response.applied_index();
+    }
   }
   advance_commit_index(*leader);
 }

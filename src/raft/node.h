@@ -33,6 +33,9 @@ struct Options {
   std::uint64_t max_uncommitted_bytes = 8 * kMebibyte;
   // A member with more committed entries than this left to apply is not in sync.
   std::uint64_t max_apply_lag_entries = 8192;
+  // A leader sends new entries at once only to the fastest majority. The other members, the spare
+  // ones, get them at the next tick or once this many have accumulated. 0 holds nothing back.
+  std::uint64_t max_deferred_entries = 0;
 };
 
 struct HardState {
@@ -167,6 +170,9 @@ class Node {
   // Makes a leader a candidate for the next term.
   void renew_term();
 
+  // Makes the next Output send to the spare members too, because the others are late.
+  void release_deferred_messages();
+
   // ReadIndex. Once get_confirmed_read_round reaches the result in the same term, the commit index
   // covers every entry that any leader had committed before this call.
   Result<ReadRound> request_read_round();
@@ -219,6 +225,7 @@ class Node {
     ReadRound sent_read_round = 0;
     ReadRound requested_read_round = 0;  // The latest result of request_read_round.
     std::optional<Transfer> transfer;
+    bool releases_deferred_messages = false;
   };
 
   struct LogComparison {
@@ -281,6 +288,7 @@ class Node {
   [[nodiscard]] bool is_majority_reachable() const;
   [[nodiscard]] bool has_committed_in_term() const;
   [[nodiscard]] bool has_apply_lag(const Progress& progress) const;
+  [[nodiscard]] bool needs_read_round(const Leader& leader, const Progress& progress) const;
   [[nodiscard]] bool needs_heartbeat(const Leader& leader, const Progress& progress) const;
   [[nodiscard]] bool leader_needs_tick(const Leader& leader) const;
   void tick_leader(Leader& leader);
@@ -291,6 +299,8 @@ class Node {
   // log_replication.cpp
   [[nodiscard]] Progress* find_mutable_progress(ServerId member);
   void restart_replication(ServerId member);
+  void choose_spare_members(Leader& leader) const;
+  [[nodiscard]] bool can_defer(const Leader& leader, const Progress& progress) const;
   void replicate(ServerId member, Progress& progress, Output& output);
   [[nodiscard]] bool has_window(const Progress& progress, std::uint64_t entry_count,
                                 std::uint64_t byte_count) const;

@@ -52,6 +52,11 @@ struct Progress {
   std::uint32_t stalled_ticks = 0;
   bool is_probe_due = false;
   bool is_fetching_entries = false;
+  // Commits do not need this member, so it gets new entries once per tick.
+  bool is_spare = false;
+  // The leader does not hold back the entries up to this index.
+  LogIndex released_index = 0;
+  bool has_appended_since_tick = false;
   // Has no value until the member has confirmed that it knows this leader.
   std::optional<LogIndex> commit_index;
   LogIndex applied_index = 0;  // As last reported. A restart lowers it.

@@ -16,6 +16,7 @@ struct Counters {
   std::uint64_t proposals_overloaded = 0;
   std::uint64_t read_barriers = 0;
   std::uint64_t lease_reads = 0;  // The read barriers that needed no round.
+  std::uint64_t hedges = 0;
   std::uint64_t entries_applied = 0;
   std::uint64_t log_reads = 0;
   std::uint64_t log_compactions = 0;
@@ -39,6 +40,7 @@ struct Counters {
             {"proposals_overloaded", proposals_overloaded},
             {"read_barriers", read_barriers},
             {"lease_reads", lease_reads},
+            {"hedges", hedges},
             {"entries_applied", entries_applied},
             {"log_reads", log_reads},
             {"log_compactions", log_compactions},

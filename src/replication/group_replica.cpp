@@ -152,7 +152,8 @@ Result<void> GroupReplica::force_recovery(const proto::ForceRecoveryRequest& req
 }
 
 runtime::Future<Result<std::any>> GroupReplica::await_entry(LogIndex index) {
-  proposals_.push_back({index, runtime::Promise<Result<std::any>>(shard_.loop)});
+  proposals_.push_back(
+      {index, shard_.loop.get_monotonic_time(), runtime::Promise<Result<std::any>>(shard_.loop)});
   shard_.schedule_output(group_);
   return proposals_.back().result.get_future();
 }
@@ -167,6 +168,7 @@ Task<Result<void>> GroupReplica::wait_for_read_barrier() {
     if (get_applied_index() == node_.get_commit_index()) co_return Result<void>();
   }
   barriers_.push_back({has_lease ? 0 : *node_.request_read_round(), node_.get_commit_index(),
+                       shard_.loop.get_monotonic_time(),
                        runtime::Promise<Result<void>>(shard_.loop)});
   shard_.schedule_output(group_);
   co_return co_await barriers_.back().result.get_future();
@@ -282,6 +284,19 @@ bool GroupReplica::needs_tick() const {
          (is_leading() && (move_executor_.needs_tick() || leadership_policy_.needs_tick()));
 }
 
+bool GroupReplica::hedge_if_late(runtime::MonotonicTime now) {
+  runtime::MonotonicTime start_time = now;
+  if (!proposals_.empty() && proposals_.front().index > node_.get_commit_index()) {
+    start_time = proposals_.front().start_time;
+  } else if (!barriers_.empty() && barriers_.front().round > node_.get_confirmed_read_round()) {
+    start_time = barriers_.front().start_time;
+  }
+  if (!hedge_policy_.take_hedge(start_time, now)) return false;
+  ++shard_.counters.hedges;
+  node_.release_deferred_messages();
+  return true;
+}
+
 std::optional<raft::WriteId> GroupReplica::write_output() {
   track_peers();
   if (node_.is_leader() && won_term_ != node_.get_term()) record_election();
@@ -389,6 +404,7 @@ void GroupReplica::apply_entry(LogIndex index) {
   if (entry.scrub().verifies_chunks()) state_machine_->start_chunk_verification();
 
   if (!proposals_.empty() && proposals_.front().index == index) {
+    hedge_policy_.record_latency(shard_.loop.get_monotonic_time() - proposals_.front().start_time);
     proposals_.front().result.set_value(Result<std::any>(tl::in_place, std::move(result)));
     proposals_.pop_front();
   }
@@ -416,6 +432,9 @@ void GroupReplica::complete_barriers() {
   const raft::ReadRound confirmed_round = node_.get_confirmed_read_round();
   while (!barriers_.empty() && barriers_.front().round <= confirmed_round &&
          barriers_.front().commit_index <= get_applied_index()) {
+    if (barriers_.front().round != 0) {
+      hedge_policy_.record_latency(shard_.loop.get_monotonic_time() - barriers_.front().start_time);
+    }
     barriers_.front().result.set_value({});
     barriers_.pop_front();
   }

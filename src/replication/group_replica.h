@@ -14,6 +14,7 @@
 #include "protocol/raft.pb.h"
 #include "raft/node.h"
 #include "replication/entry_preloader.h"
+#include "replication/hedge_policy.h"
 #include "replication/leadership_lease.h"
 #include "replication/leadership_policy.h"
 #include "replication/log_compactor.h"
@@ -59,8 +60,8 @@ class GroupReplica final : public Replica {
     return lease_.get_earlier_lease_expiry();
   }
 
-  // Has every replica compute its digest and verify its chunks. Returns the index of the entry once
-  // this replica has applied it, or fails like propose.
+  // Has every replica compute its digest and verify its chunks. Returns the index of the entry
+  // once this replica has applied it, or fails like propose.
   Task<Result<LogIndex>> request_scrub();
   // As in raft::Node, with the state machine's recovery command.
   Result<void> force_recovery(const proto::ForceRecoveryRequest& request);
@@ -83,7 +84,10 @@ class GroupReplica final : public Replica {
   void tick();
   [[nodiscard]] bool needs_tick() const;
 
-  // Adds the node's output to the shard's batches. Returns the write to report once it is durable.
+  // Returns true if a proposal or a read round is late, so that the node has new output.
+  [[nodiscard]] bool hedge_if_late(runtime::MonotonicTime now);
+  // Adds the node's output to the shard's batches. Returns the write to report once it is
+  // durable.
   [[nodiscard]] std::optional<raft::WriteId> write_output();
   // Also completes proposals and barriers. Returns false if committed entries remain.
   [[nodiscard]] bool apply_committed_entries(std::uint64_t max_count);
@@ -91,12 +95,14 @@ class GroupReplica final : public Replica {
  private:
   struct Proposal {
     LogIndex index;
+    runtime::MonotonicTime start_time;
     runtime::Promise<Result<std::any>> result;
   };
 
   struct Barrier {
     raft::ReadRound round;
     LogIndex commit_index;
+    runtime::MonotonicTime start_time;
     runtime::Promise<Result<void>> result;
   };
 
@@ -129,6 +135,7 @@ class GroupReplica final : public Replica {
   std::optional<Term> leader_term_;
   std::deque<Proposal> proposals_;
   std::deque<Barrier> barriers_;
+  HedgePolicy hedge_policy_;
 
   LeadershipLease lease_{get_parts()};
   runtime::Timer leadership_timer_{shard_.loop};

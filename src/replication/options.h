@@ -19,7 +19,7 @@ struct ReplicationOptions {
   runtime::Duration tick_interval = std::chrono::milliseconds(25);
   // A remote shard that is silent for longer than this is considered dead.
   std::uint32_t peer_timeout_ticks = 8;
-  raft::Options raft;
+  raft::Options raft{.max_deferred_entries = 256};
 
   // Leadership returns to the preferred leader once it has been in sync for this long.
   runtime::Duration preferred_leader_delay = std::chrono::seconds(3);

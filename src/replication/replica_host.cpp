@@ -158,6 +158,10 @@ void ReplicaHost::schedule_flush() {
 }
 
 void ReplicaHost::flush() {
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  for (Slot* slot : ticking_slots_) {
+    if (slot->replica->hedge_if_late(now)) schedule_output(*slot);
+  }
   is_flush_scheduled_ = false;
   const std::vector<Slot*> slots = std::exchange(scheduled_slots_, {});
   GroupWrites writes;

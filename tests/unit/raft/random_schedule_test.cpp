@@ -18,7 +18,10 @@ class RandomSchedule {
  public:
   explicit RandomSchedule(int seed)
       : random_(seed),
-        group_(3 + seed % 3, {.max_append_bytes = 1 + seed % 2 * 300U, .max_inflight_entries = 5},
+        group_(3 + seed % 3,
+               {.max_append_bytes = 1 + seed % 2 * 300U,
+                .max_inflight_entries = 5,
+                .max_deferred_entries = seed % 5U},
                2) {}
 
   TestGroup& get_group() { return group_; }
