@@ -225,6 +225,11 @@ void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
   if (snapshot_receiver_.is_installing() || !node_.admit_message(sender, message)) return;
   lease_.observe_message(message);
   if (message.has_vote_response()) update_term_floor();
+  if (message.append_request().commit_index() >
+      get_applied_index() + shard_.options.raft.max_apply_lag_entries) {
+    shard_.replay_end_time = shard_.loop.get_monotonic_time() +
+                             shard_.options.peer_timeout_ticks * shard_.options.tick_interval;
+  }
   if (message.has_heartbeat_request()) {
     node_.set_chunk_status(state_machine_->get_chunk_status().value_or(raft::ChunkStatus{}));
   }

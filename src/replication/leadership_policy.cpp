@@ -17,6 +17,7 @@ namespace {
 // A transfer blocks proposals for up to one election timeout. Attempts are this many apart.
 constexpr std::uint32_t kTimeoutsPerAttempt = 4;
 constexpr int kMaxDelayDoublings = 5;
+constexpr std::uint32_t kReturnStepCount = 8;
 // Exceeds the time for ending the leases and for one transfer.
 constexpr runtime::Duration kLeaseResumptionDelay = std::chrono::seconds(1);
 
@@ -61,13 +62,12 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
     }
     return;
   }
-  if (!can_return_leadership() || has_slow_disk(*find_preferred_leader())) {
+  if (!can_return_leadership() || has_slow_disk(*find_preferred_leader()) ||
+      replica_.shard.links.is_catching_up(*find_preferred_leader(), replica_.group)) {
     reset_in_sync_time();
   } else {
     in_sync_time_ += replica_.shard.options.tick_interval;
-    if (in_sync_time_ >=
-            replica_.shard.options.preferred_leader_delay * (1 << failed_return_count_) &&
-        lease_.end_leases(state_machine)) {
+    if (in_sync_time_ >= get_return_delay() && lease_.end_leases(state_machine)) {
       return_time_ = replica_.shard.loop.get_monotonic_time();
       start_transfer(*find_preferred_leader());
     }
@@ -121,6 +121,14 @@ bool LeadershipPolicy::can_return_leadership() const {
   return preferred && can_take_over(*preferred) &&
          absl::c_none_of(raft::get_members(replica_.node.get_log().get_membership()),
                          [&](ServerId member) { return replica_.node.needs_snapshot(member); });
+}
+
+// A server is the preferred leader of consecutive groups. They return in steps over half the delay,
+// so that a server that falls behind under the first ones does not get the others.
+runtime::Duration LeadershipPolicy::get_return_delay() const {
+  const runtime::Duration delay = replica_.shard.options.preferred_leader_delay;
+  const std::uint32_t step = to_underlying(replica_.group) % kReturnStepCount;
+  return delay * (1 << failed_return_count_) + delay / 2 * step / kReturnStepCount;
 }
 
 raft::ServerList LeadershipPolicy::list_successors() const {

@@ -38,6 +38,7 @@ class LeadershipPolicy {
   [[nodiscard]] bool has_slow_disk(ServerId member) const;
   [[nodiscard]] bool has_healthy_majority() const;
   [[nodiscard]] bool can_return_leadership() const;
+  [[nodiscard]] runtime::Duration get_return_delay() const;
   [[nodiscard]] raft::ServerList list_successors() const;
   [[nodiscard]] bool has_ended_leases() const;
   void resume_leases(StateMachine& state_machine);

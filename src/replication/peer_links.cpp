@@ -72,6 +72,11 @@ bool PeerLinks::is_disk_slow(ServerId server, GroupId group) const {
   return endpoint && peers_.at(server).links.at(endpoint->shard).is_disk_slow;
 }
 
+bool PeerLinks::is_catching_up(ServerId server, GroupId group) const {
+  const std::optional<rpc::Endpoint> endpoint = find_endpoint(server, group);
+  return endpoint && peers_.at(server).links.at(endpoint->shard).is_catching_up;
+}
+
 bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch) {
   Link* link = find_link(sender);
   if (link == nullptr || !accept_disk_versions(sender, *link, batch)) return false;
@@ -80,6 +85,7 @@ bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch
     event_handler_(sender, LinkEvent::kRestarted);
   }
   link->is_disk_slow = batch.is_sender_disk_slow();
+  link->is_catching_up = batch.is_sender_catching_up();
   link->accepts_beacons = batch.accepts_beacons();
   link->owes_reply |= batch.requests_reply();
   link->unanswered_ticks.reset();
@@ -188,10 +194,11 @@ void PeerLinks::contribute_to_beacon(ServerId server, Peer& peer, runtime::Monot
   }
 }
 
-// Beacons do not tell when a slow disk has recovered.
+// Beacons do not tell when a slow disk has recovered or a shard has caught up.
 bool PeerLinks::needs_reply(const Link& link) const {
   return link.unanswered_ticks >= kOverdueTicks ||
-         link.reachable_ticks + kOverdueTicks <= timeout_ticks_ || link.is_disk_slow;
+         link.reachable_ticks + kOverdueTicks <= timeout_ticks_ || link.is_disk_slow ||
+         link.is_catching_up;
 }
 
 void PeerLinks::queue_link(rpc::Endpoint endpoint, Link& link) {
@@ -204,6 +211,7 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
   link.batch.set_is_sender_starting(is_starting());
   disk_versions_.stamp_batch(endpoint.server, link.needs_receiver_version, link.batch);
   link.batch.set_is_sender_disk_slow(is_disk_slow_);
+  link.batch.set_is_sender_catching_up(is_catching_up_);
   link.batch.set_accepts_beacons(true);
   link.batch.set_requests_reply(needs_reply(link));
   link.batch.SerializeToString(&buffer_);

@@ -58,6 +58,9 @@ class PeerLinks {
   [[nodiscard]] bool is_disk_slow(ServerId server, GroupId group) const;
   // Sets what this shard's batches report.
   void set_disk_slow(bool is_slow) { is_disk_slow_ = is_slow; }
+  // The same for a shard that is catching up in any of its groups.
+  [[nodiscard]] bool is_catching_up(ServerId server, GroupId group) const;
+  void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
 
   // Records the liveness information of `batch`. Returns false if there is no link to `sender`, or
   // if the disk of either server is rolled back.
@@ -91,6 +94,7 @@ class PeerLinks {
     bool needs_receiver_version = false;
     bool has_sent_since_tick = false;
     bool is_disk_slow = false;
+    bool is_catching_up = false;
   };
 
   struct Peer {
@@ -124,6 +128,7 @@ class PeerLinks {
   std::vector<rpc::Endpoint> queued_endpoints_;
   std::string buffer_;
   bool is_disk_slow_ = false;
+  bool is_catching_up_ = false;
 };
 
 }  // namespace tetherfs::replication

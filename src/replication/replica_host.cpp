@@ -119,6 +119,7 @@ void ReplicaHost::handle_link_event(rpc::Endpoint endpoint, LinkEvent event) {
 void ReplicaHost::tick() {
   tick_timer_.start_after(shard_.options.tick_interval, [this] { tick(); });
   tick_disk_monitor();
+  shard_.links.set_catching_up(is_catching_up());
   for (Slot* slot : std::exchange(ticking_slots_, {})) {
     slot->is_ticking = false;
     slot->replica->tick();
@@ -146,6 +147,11 @@ void ReplicaHost::tick_disk_monitor() {
     slot.replica->update_election_priority();
     schedule_output(slot);
   }
+}
+
+bool ReplicaHost::is_catching_up() const {
+  return shard_.limiters.inbound.get_transfer_count() > 0 ||
+         shard_.loop.get_monotonic_time() < shard_.replay_end_time;
 }
 
 void ReplicaHost::schedule_output(Slot& slot) {

@@ -82,6 +82,7 @@ class ReplicaHost {
   void handle_link_event(rpc::Endpoint endpoint, LinkEvent event);
   void tick();
   void tick_disk_monitor();
+  [[nodiscard]] bool is_catching_up() const;
   void schedule_output(Slot& slot);
   void schedule_flush();
   void flush();

@@ -25,6 +25,8 @@ struct ShardContext {
   const ReplicationOptions options;
   Counters counters;
   bool is_disk_old;  // While this is set, a replica opens in recovery.
+  // Until then, a replica counts as far behind its leader.
+  runtime::MonotonicTime replay_end_time;
   DiskMonitor disk_monitor{options, store};
   // The host writes and sends what these two have collected when it processes a replica's output.
   storage::LogBatch log_batch;

@@ -166,5 +166,19 @@ TEST_F(LivenessTest, LeadershipReturnsToThePreferredLeaderAfterTheDelay) {
   EXPECT_TRUE(cluster->wait_until(is_returned, 2s));
 }
 
+TEST_F(LivenessTest, NoLeadershipReturnsWhileAnotherGroupOfTheServerCatchesUp) {
+  ClusterOptions options = make_tiny_options();
+  options.group_count = 2;
+  options.replication.snapshot_bytes_per_second = 300;
+  start_cluster(options);
+  cluster->crash_server(kServer1);
+  ASSERT_TRUE(cluster->commit_commands(1));
+  ASSERT_TRUE(cluster->commit_commands(100, GroupId{1}));
+  run_for(2s);
+  cluster->start_server(kServer1);
+  ASSERT_TRUE(cluster->wait_until([&] { return cluster->find_leader() == kServer1; }));
+  EXPECT_GT(cluster->get_replica(kServer1, GroupId{1}).get_applied_index(), 100);
+}
+
 }  // namespace
 }  // namespace tetherfs::replication

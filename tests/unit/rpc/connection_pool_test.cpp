@@ -249,6 +249,7 @@ TEST_F(ConnectionPoolTest, SilentConnectionWithOnlyPeerBatchesIsClosed) {
   pool->set_close_handler([&](Endpoint endpoint) { closed.push_back(endpoint); });
   simulation.get_network().silence_connections(get_address(1));
   pool->send_peer_batch(kFirstEndpoint, "payload");
+  pool->watch_connection(kFirstEndpoint);
   simulation.run_for(2s);
   EXPECT_THAT(closed, ElementsAre(kFirstEndpoint));
 }
