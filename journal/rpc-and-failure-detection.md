@@ -65,4 +65,4 @@ The aim was one read per readiness event. `strace -c` shows two: Asio 1.22 tries
 speculatively, and it fails with `EAGAIN`. Its `async_wait` avoids that read but calls `epoll_ctl`
 instead (`epoll_reactor::start_op`). Asio also polls once without blocking before each flush. Alone in
 a loop, the failed read costs 0.37 µs and the poll 0.18 µs, against 8.6 µs per unbatched call, so Asio
-stays. A reactor written directly on epoll or io_uring could remove both; it was not tried.
+stayed until wake-ups dominated the cost; see [the request path](request-path.md).

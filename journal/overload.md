@@ -1,0 +1,35 @@
+# Overload
+
+## Problem
+
+`tetherfs bench overload` offers twice the capacity with a timeout of 2 s, and then 40% of it. On three servers of one event loop,
+on a loaded machine, the capacity was 61,000 mutations/s. Goodput fell below 4,000/s within 5 s, and was 0 for the whole recovery phase.
+
+A client wrote each request at once, into up to 32 MiB of its own buffer and the sockets'. A request there cannot be withdrawn, so once
+the queue was 2 s long the servers executed only requests whose callers had left.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Send the remaining time with each request | The server cannot see how long it then waited in a socket, which is where the queue is. Not built |
+| Send a deadline on the wall clock | A client with a wrong clock would never be served. Not built |
+| Send a deadline on the server's monotonic clock, which each response reports | Chosen. A stale reading costs one refusal, and that carries a new reading |
+| Limit a connection's unanswered requests | Lock waits and one stalled partition would use up the limit. Not built |
+| Limit the requests that the server has not read | Chosen. Any response or pong proves how far it has read |
+| Send waiting calls in order of arrival | Each would leave just before its deadline. Not built |
+| Send the newest first | Calls without a deadline, which are all of a mount's, could starve. Not built |
+| In order of arrival, but a call that has waited an eighth of its timeout goes last | Chosen |
+
+A ping at a full window measures how long the server takes to read. The window halves if that exceeds the round trip by 10 ms, and
+otherwise grows by half.
+
+The queue behind the socket is bounded as in CoDel: only a standing queue delays even the fastest mutation of an interval. A mutation
+is refused if that latency exceeds 1/32 of its remaining time. A slow disk would trigger this on an idle server, so it applies only
+with 1,024 requests in progress. A refused call backs off and is retried until its deadline, so callers see no new error.
+
+## Measurements
+
+With all of it, and 1/16 in place of 1/32, the same run kept 116% of its capacity of 33,000/s; the machine's load varied that much.
+Latency after the overload stayed near 100 ms, so the fraction was halved. The three mechanisms were not measured separately.
+`tests/unit/rpc/overload_test.cpp` has a test for each.
