@@ -1,5 +1,6 @@
 #include "simulation/fault_injector.h"
 
+#include <ranges>
 #include <utility>
 
 #include <fmt/chrono.h>
@@ -62,6 +63,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"slow_writer", bind_own(&FaultInjector::suspend_writer)},
       {"slow_lock_holder", bind_own(&FaultInjector::suspend_lock_holder)},
       {"silent_cache_holder", bind_own(&FaultInjector::silence_cache_holder)},
+      {"kill_of_granting_leader", bind_own(&FaultInjector::kill_granting_leader)},
       {"drain", bind_membership(&MembershipFaults::drain_server)},
       {"removal_of_live_server", bind_membership(&MembershipFaults::remove_live_server)},
       {"removal_of_dead_server", bind_membership(&MembershipFaults::remove_dead_server)},
@@ -309,21 +311,38 @@ void FaultInjector::silence_cache_holder(ServerNode& target) {
   const std::size_t index = random_.generate_below(clients_.size());
   ClientNode& reader = clients_[index];
   ClientNode& writer = clients_[(index + 1) % clients_.size()];
-  reader.start_background_task(
-      [this, &reader, entry] { return workload_.poll_entry(reader.get_session(), entry); });
+  start_polling(reader, entry);
   simulation_.run_for(random_.choose_value<Duration>({100us, 300us, 50ms}));
   const bool is_frozen = random_.generate_bool(0.6);
   if (is_frozen) reader.get_process().pause();
   simulation_.run_for(20ms);
   isolate_client(reader, 1s);
-  ServerNode* leader = cluster_.find_leader(get_partition(entry.key.directory));
   if (random_.generate_bool(0.3)) kill_server(target);
-  // A running reader uses the rest of its lease while the next leader receives the change.
-  if (leader != nullptr && !is_frozen && random_.generate_bool(0.7)) kill_server(*leader);
   writer.start_background_task(
       [this, &writer, entry] { return workload_.change_entry(writer.get_session(), entry); });
   simulation_.run_for(random_.generate_duration({400ms, 700ms}));
   if (is_frozen) reader.get_process().resume();
+}
+
+// The readers use the rest of their leases while the next leader receives the creation of their
+// name. The name is new, because those of the workload change too often to be granted.
+void FaultInjector::kill_granting_leader(ServerNode& target) {
+  const EntryHint entry{.key = {kRootId, fmt::format("polled-{}", random_.generate_below(1000))}};
+  const auto readers = clients_ | std::views::drop(1);
+  for (ClientNode& reader : readers) start_polling(reader, entry);
+  simulation_.run_for(30ms);
+  for (ClientNode& reader : readers) isolate_client(reader, 500ms);
+  ServerNode* leader = cluster_.find_leader(kRootPartition);
+  kill_server(leader != nullptr ? *leader : target);
+  ClientNode& writer = clients_.front();
+  writer.start_background_task(
+      [this, &writer, entry] { return workload_.create_file(writer.get_session(), entry.key); });
+  simulation_.run_for(400ms);
+}
+
+void FaultInjector::start_polling(ClientNode& reader, const EntryHint& entry) {
+  reader.start_background_task(
+      [this, &reader, entry] { return workload_.poll_entry(reader.get_session(), entry); });
 }
 
 void FaultInjector::suspend_client(ClientNode& client, Duration duration) {

@@ -59,7 +59,9 @@ class FaultInjector {
   void suspend_writer(ServerNode& target);
   void suspend_lock_holder(ServerNode& target);
   void silence_cache_holder(ServerNode& target);
+  void kill_granting_leader(ServerNode& target);
 
+  void start_polling(ClientNode& reader, const EntryHint& entry);
   // Pauses `client` or cuts it off.
   void suspend_client(ClientNode& client, Duration duration);
   void isolate_client(ClientNode& client, Duration duration);

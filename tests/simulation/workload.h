@@ -35,6 +35,8 @@ class Workload {
   Task<void> poll_entry(Session session, EntryHint entry);
   Task<void> change_entry(Session session, EntryHint entry);
 
+  Task<void> create_file(Session session, EntryKey key);
+
   // From now on every operation retries until it has a result.
   void disable_timeouts() { options_.short_timeout_probability = 0; }
   [[nodiscard]] const TreeHints& get_hints() const { return hints_; }
@@ -82,7 +84,6 @@ class Workload {
   Task<void> call_unbuffered_method(File& file);
 
   // Operations that update the hints.
-  Task<void> create_file(Session session, EntryKey key);
   Task<void> remove_entry(Session session, EntryKey key, ObjectType type);
   Task<void> rename_entry(Session session, EntryKey source, EntryKey target, RenameMode mode);
   Task<void> move_entries(Session session, std::vector<EntryKey> keys);
