@@ -102,8 +102,8 @@ CachedObject* ObjectCache::find_object(ObjectId id, std::uint64_t epoch) {
     erase_object(entry->second);
     return nullptr;
   }
-  objects_.splice(objects_.begin(), objects_, entry->second);
-  return &objects_.front();
+  entry->second->is_referenced = true;
+  return &*entry->second;
 }
 
 CachedObject& ObjectCache::find_or_add_object(ObjectId id, std::uint64_t epoch) {
@@ -125,7 +125,15 @@ void ObjectCache::update_byte_count(CachedObject& object) {
 }
 
 void ObjectCache::evict_objects() {
-  for (; byte_count_ > max_bytes_; ++eviction_count_) erase_object(std::prev(objects_.end()));
+  while (byte_count_ > max_bytes_) {
+    const auto oldest = std::prev(objects_.end());
+    if (std::exchange(oldest->is_referenced, false)) {
+      objects_.splice(objects_.begin(), objects_, oldest);
+    } else {
+      erase_object(oldest);
+      ++eviction_count_;
+    }
+  }
 }
 
 void ObjectCache::erase_object(Objects::iterator object) {

@@ -60,17 +60,19 @@ struct CachedObject {
   [[nodiscard]] std::size_t estimate_byte_count() const;
 
   ObjectId id{};
-  std::uint64_t epoch = 0;  // A LeaseSession::epoch.
+  std::uint64_t epoch = 0;     // A LeaseSession::epoch.
+  bool is_referenced = false;  // Since it was added or last spared from eviction.
+  std::unique_ptr<CachedDirectory> directory;
   std::optional<Granted<Attributes>> attributes;
   // Both belong to `attributes`.
   std::shared_ptr<const proto::ExtentPage> content;
   bool has_no_xattrs = false;
   std::optional<EntryPosition> listed_at;  // A hint for prefetching. It may be out of date.
-  std::unique_ptr<CachedDirectory> directory;
   std::size_t charged_byte_count = 0;
 };
 
-// Holds the most recently used objects within a memory budget.
+// Holds objects within a memory budget. It evicts by second chance, so that a hit touches no other
+// object.
 class ObjectCache {
  public:
   explicit ObjectCache(std::size_t max_bytes) : max_bytes_(max_bytes) {}
@@ -94,7 +96,7 @@ class ObjectCache {
   const std::size_t max_bytes_;
   std::size_t byte_count_ = 0;
   std::uint64_t eviction_count_ = 0;
-  Objects objects_;  // The least recently used is last.
+  Objects objects_;  // The next candidate for eviction is last.
   absl::flat_hash_map<ObjectId, Objects::iterator> index_;
 };
 

@@ -245,6 +245,30 @@ TEST_F(ClientCacheTest, OwnMutationsKeepTheCacheAndNeedNoRecall) {
   EXPECT_EQ(writer_->get_counters().recall_count, recall_count);
 }
 
+// The directory's version rises by 2, as it would if the rename had moved its entry.
+TEST_F(ClientCacheTest, OwnRenameThatAnotherClientMadeANoOpDoesNotChangeTheListing) {
+  create_file("other");
+  run(writer_->close_cache());
+  list_names(reader_, leaf_);
+  const auto rename = [](Client* client, ObjectId directory) -> Task<void> {
+    EXPECT_TRUE(
+        co_await client->rename({}, directory, "file", directory, "other", RenameMode::kReplace));
+  };
+  runtime::TaskScope scope;
+  auto& network = cluster_.get_simulation().get_network();
+  network.block_direction("reader:1", SimulatedCluster::get_address(2));
+  reader_.process.pause();
+  scope.spawn(rename(reader_.client.get(), leaf_));
+  ASSERT_TRUE(run(writer_->unlink({}, leaf_, "other")));
+  ASSERT_TRUE(run(writer_->create_link({}, file_, leaf_, "other")));
+  network.heal_partitions();
+  reader_.process.resume();
+  run_for(50ms);
+  ASSERT_EQ(scope.get_task_count(), 0);
+  ASSERT_TRUE(run(reader_->get_attributes({}, top_, Via::kHandle)));  // Resumes the cache.
+  EXPECT_THAT(list_names(reader_, leaf_), UnorderedElementsAre("file", "other"));
+}
+
 TEST_F(ClientCacheTest, VisitOfEachListedFileIsPrefetched) {
   for (int index = 0; index < 100; ++index) create_file(std::to_string(index));
   for (const std::string& name : list_names(reader_, leaf_)) {
