@@ -80,23 +80,24 @@ class LibraryBackend final : public Backend, private Library {
   Library* get_library() override { return this; }
 
   Task<Answer<Status>> get_status(const Location& location) override {
-    const ObjectId directory = co_await resolve_directory(*location.directory);
-    const auto attributes = co_await client_->lookup(context_, directory, location.name);
+    const auto attributes = co_await lookup(location);
     if (!attributes) co_return get_failure(attributes);
     co_return to_status(*attributes);
   }
 
   Task<Answer<FileData>> read_file(const Location& location) override {
-    const ObjectId directory = co_await resolve_directory(*location.directory);
-    auto file = co_await client_->read_file(context_, directory, location.name);
+    Task<Result<FileContent>> read =
+        uses_paths_ ? read_by_path(location)
+                    : client_->read_file(context_, location.directory->id, location.name);
+    auto file = co_await read;
     if (!file) co_return get_failure(file);
     co_return FileData{.status = to_status(file->attributes), .content = std::move(file->data)};
   }
 
   Task<Answer<std::string>> read_symlink(const Location& location) override {
-    const auto entry = co_await lookup_entry(location);
-    if (!entry) co_return get_failure(entry);
-    co_return (co_await client_->read_symlink(context_, entry->id)).map_error(to_failure);
+    const auto symlink = co_await lookup(location);
+    if (!symlink) co_return get_failure(symlink);
+    co_return (co_await client_->read_symlink(context_, symlink->id)).map_error(to_failure);
   }
 
   Task<Answer<Listing>> list_directory(const Directory& directory) override {
@@ -114,8 +115,7 @@ class LibraryBackend final : public Backend, private Library {
   }
 
   Task<Answer<std::unique_ptr<SequentialReader>>> open_reader(const Location& location) override {
-    const ObjectId directory = co_await resolve_directory(*location.directory);
-    const auto file = co_await client_->lookup(context_, directory, location.name);
+    const auto file = co_await lookup(location);
     if (!file) co_return get_failure(file);
     co_return std::make_unique<LibraryFile>(*client_, context_, *file);
   }
@@ -230,6 +230,24 @@ class LibraryBackend final : public Backend, private Library {
                       to_underlying(*id));
     }
     co_return directory.id;
+  }
+
+  Task<Result<Attributes>> lookup(const Location& location) {
+    if (uses_paths_) return lookup_by_path(location);
+    return client_->lookup(context_, location.directory->id, location.name);
+  }
+
+  Task<Result<Attributes>> lookup_by_path(const Location& location) {
+    const auto object =
+        co_await client_->lookup_path(context_, location.directory->path + '/' + location.name);
+    if (!object) co_await resolve_directory(*location.directory);
+    co_return object;
+  }
+
+  Task<Result<FileContent>> read_by_path(const Location& location) {
+    const auto file = co_await lookup_by_path(location);
+    if (!file) co_return file.error();
+    co_return co_await client_->read(context_, file->id, 0, kMaxReadFileBytes, Via::kDescriptor);
   }
 
   Task<Result<DirectoryEntry>> lookup_entry(const Location& location) {
