@@ -50,7 +50,8 @@ then checks the inode's old values. Another reply raises the version, and so doe
 | Hold a reply that has new permissions until a thread of the daemon has installed them with `statx` (chosen) | Costs one comparison per reply, and a few upcalls per remote `chmod` or `chown` of a cached inode |
 
 The thread reaches the inode by handle, or by path if the daemon lacks `CAP_DAC_READ_SEARCH`. If it waits 200 ms for a
-kernel lock, which the held caller may have, or the mountpoint no longer leads to the mount, the reply is sent without it.
+kernel lock, which the held caller may have, or the mountpoint no longer leads to the mount, the reply is sent without it,
+and the next reply tries again.
 
 ## Clearing setuid undoes a `chmod`
 

@@ -41,6 +41,18 @@ TEST(BenchLibraryTest, OpenLoopMixByPathIsCorrectThroughKills) {
   expect_correct_runs_through_kills(TestCluster(), {"mix", "--threads=2", "--paths", "--rate=500"});
 }
 
+TEST(BenchLibraryTest, MixByPathSendsAboutOneRequestPerOperationUnlessTheCacheIsOff) {
+  const TestCluster cluster;
+  Arguments arguments{"bench",        "mix",        "--config",    cluster.get_client_config(),
+                      "--paths",      "--json",     "--clients=2", "--threads=1",
+                      "--files=1000", "--seconds=2"};
+  EXPECT_LE(nlohmann::json::parse(run_tetherfs(arguments).output).at("requests_per_op"), 1.3);
+  arguments.emplace_back("--no-cache");
+  const auto uncached = nlohmann::json::parse(run_tetherfs(arguments).output);
+  EXPECT_GT(uncached.at("requests_per_op"), 1.3);
+  EXPECT_EQ(uncached.at("cache_hit_share"), 0);
+}
+
 TEST(BenchLibraryTest, MergesTheReportsOfProcessesWithOneStartTime) {
   const TestCluster cluster;
   const auto make_arguments = [&](std::time_t start_time) -> Arguments {
