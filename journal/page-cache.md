@@ -39,7 +39,12 @@ Medians and ranges of three 5 s runs with 500,000 files on an otherwise idle mac
 With pages alone, on the loaded machine, the three parts of the first profile fell from 48 to 20 µs. With the small cache, 1% of
 the loads still blocked the loop (637 of 64,277), and a background load cost 50 to 80 µs, nearly all in RocksDB and its wake-up.
 The memory beyond the budget was not attributed. RocksDB's write buffers, cached log entries and the history of listings lie
-outside it. A store of a million files took 49 bytes per file.
+outside it. With 3 million files and `cache_mebibytes = 64`, a server peaked at 331 MiB, and its store took 46 bytes per file.
+Runs this short pay for little compaction.
+
+Copying a flush's changes blocks the loop. In one replay each on a loaded machine, flushes at 1, 2 and 4 MiB took a median of 0.9,
+1.5 and 2.2 ms, so one at 8 MiB should take about 5. The other threads used 9.7, 8.7, 4.2 and, at 8 MiB, 1.2 µs per entry. Part
+of that difference may be a compaction that the last run did not reach.
 
 A server now sets that option itself, and limits jemalloc to a few arenas, each of which takes megabytes of huge pages. The limit
 cut the extra memory from 141 to 31 MiB. It was measured only once, on a machine loaded three times over, where huge pages saved 5%

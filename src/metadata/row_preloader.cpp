@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/limits.h"
+#include "protocol/request_cost.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -105,6 +106,7 @@ class RowPreloader {
     if (query.has_read_directory()) return load_listing(query.read_directory());
     if (query.has_get_parent()) load_object(query.get_parent().directory());
     if (query.has_get_xattr()) load_object(query.get_xattr().object(), kXattrPrefix, 1);
+    if (protocol::is_bulk_query(query)) record_cell_count_ = 0;  // A large batch gets no grants.
     for (const std::uint64_t id : query.get_attributes().objects()) load_object(id);
   }
 
