@@ -115,7 +115,7 @@ void MountTest::SetUp() {
   if (pid_namespace == PidNamespace::kOwn && geteuid() != 0) {
     GTEST_SKIP() << "a new PID namespace requires root";
   }
-  cluster.emplace(3, options_);
+  cluster.emplace(server_count, options_);
   a = mount_a.emplace(*cluster, "a", Arguments(), pid_namespace).get_path();
   remount_b();
 }

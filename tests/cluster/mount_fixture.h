@@ -73,6 +73,7 @@ class MountTest : public testing::Test {
   std::filesystem::path a;
   std::filesystem::path b;
   PidNamespace pid_namespace = PidNamespace::kShared;  // Of both daemons. Set it before SetUp.
+  int server_count = 3;                                // Set it before SetUp.
 
  private:
   Arguments options_;

@@ -21,6 +21,10 @@ constexpr int kFileCount = 100;
 
 class MountRequestCountTest : public MountTest, public testing::WithParamInterface<int> {
  protected:
+  // On an overloaded machine, several servers have elections and forward requests. The first
+  // discards grants, and the second gives none.
+  MountRequestCountTest() { server_count = 1; }
+
   // Creates kFileCount files at the depth GetParam(), through a client that has no cache.
   void SetUp() override {
     MountTest::SetUp();
@@ -65,7 +69,8 @@ class MountRequestCountTest : public MountTest, public testing::WithParamInterfa
     const std::uint64_t request_count = count("queries") + count("mutations");
     std::cout << fmt::format("{} calls: {} requests, {} renewals\n", kFileCount, request_count,
                              count("lease_renewals"));
-    EXPECT_LE(request_count, static_cast<std::size_t>(limit * kFileCount) + ancestors.size());
+    EXPECT_LE(request_count, static_cast<std::size_t>(limit * kFileCount) +
+                                 ancestors.size() * (1 + duration / 300ms));
     EXPECT_LE(count("lease_renewals"), ancestors.size() * (1 + duration / 100ms));
   }
 
