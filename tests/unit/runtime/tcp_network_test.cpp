@@ -335,12 +335,12 @@ TEST_F(TcpNetworkTest, ListenerRecoversFromDescriptorExhaustion) {
 TEST_F(TcpNetworkTest, ServersDisplaceClientsAtTheConnectionLimit) {
   const auto budget = std::make_shared<ConnectionBudget>(16);
   TcpNetwork limited(loop, server_key, budget);
+  TcpNetwork other_shard(loop, server_key, budget);
   std::deque<Peer> inbound;
   const auto add_inbound = [&](std::unique_ptr<Connection> connection) {
     inbound.emplace_back(std::move(connection));
   };
   limited.set_accept_handler(add_inbound);
-  TcpNetwork other_shard(loop, server_key, budget);
   other_shard.set_accept_handler(add_inbound);
   other_shard.set_next_network(limited);
   limited.set_next_network(other_shard);
