@@ -23,6 +23,10 @@ One run each on a machine with a load average of 75, so only the counts mean muc
 `publish` through the library is the worst case. Another client reads each file once and its writer later deletes it, so no
 grant is ever used and each deletion waits for a recall. Acknowledgements were 0.33 of its 1.44 requests per operation.
 
+In a 3 s `perf` profile of the servers under `mix`, the functions of `metadata/leases/` and their containers and messages had
+0.05% of the samples with `--no-cache`, and 5.4% with caching clients. Neither figure includes the allocations and the reads
+of the store that they cause. About half of the second is the B-tree of grants.
+
 ## Decisions
 
 None of the rejected options below was built, so they have reasons and no numbers.
@@ -74,3 +78,11 @@ leader for a second.
 
 The model had the second rule right and the code did not. Forty simulator seeds passed with that bug. The random unit test,
 which compares every usable grant with the store twice per millisecond, found it in 11 ms.
+
+## What the tests catch
+
+| Defect | Caught by |
+| --- | --- |
+| `no-recall` | 54 of 60 simulator seeds. Another never ended: the client's search for lost writes followed a cycle of stale listings. It now lists each directory once |
+| `no-lease-wait` | 1 of 60 seeds at first, and still 1 of 60 with a fault that kills the leader of a polled entry. The workload's entries change too often to stay granted. With a new name, 7 of 45 |
+| Granting a file whose name has a pending change; not checking the objects of a command | At first no unit test of leases, not even the random one. Now `PipelinedRenameLeavesNoGrantOnAnObjectThatItDidNotExpect` |

@@ -111,6 +111,28 @@ TEST_F(LeaseTest, PipelinedCommandIsRepeatedIfItWouldChangeAnUnrecalledItem) {
   EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "c")));
 }
 
+// The second rename is planned while its target is absent. The reader asks for the object that it
+// will replace between the two applications.
+TEST_F(LeaseTest, PipelinedRenameLeavesNoGrantOnAnObjectThatItDidNotExpect) {
+  for (const bool is_directory : {false, true}) {
+    const auto create_object = [&](const std::string& name) {
+      return create(is_directory ? make_mkdir(kRootId, name, 0) : make_create(kRootId, name));
+    };
+    const ObjectId replaced = create_object("first");
+    create_object("second");
+    const std::string target = is_directory ? "directory" : "file";
+    ASSERT_TRUE(send_as(reader_, make_renewal(kRootPartition)));
+    replicas_[0].set_commit_interval(20ms);
+    const Call& first_rename = start(make_rename(kRootId, "first", kRootId, target));
+    const Call& second_rename = start(make_rename(kRootId, "second", kRootId, target));
+    ASSERT_TRUE(wait_for(first_rename));
+    ASSERT_TRUE(send_as(reader_, make_stat(replaced)));
+    EXPECT_EQ(reader_.has_grant({replaced}), is_directory);
+    ASSERT_TRUE(wait_for(second_rename));
+    EXPECT_FALSE(reader_.has_grant({replaced}));
+  }
+}
+
 TEST_F(LeaseTest, RenamesOfFilesOntoOneNameStayPipelined) {
   constexpr int kFileCount = 100;
   for (int index = 0; index < kFileCount; ++index)
