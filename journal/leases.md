@@ -27,6 +27,20 @@ In a 3 s `perf` profile of the servers under `mix`, the functions of `metadata/l
 0.05% of the samples with `--no-cache`, and 5.4% with caching clients. Neither figure includes the allocations and the reads
 of the store that they cause. About half of the second is the B-tree of grants.
 
+## The cost of a recall
+
+`tetherfs bench recall --clients N --rate R`, with R = 10 N, against 3 servers of 2 event loops on the same 32 cores. The targets
+for 4,000 clients are 100 ms, and 500 ms with one of them frozen.
+
+| Clients | Load average | Median change | Slowest change |
+| --- | --- | --- | --- |
+| 500 | 65 | 55 ms | 88 ms |
+| 200, and a polling mount that is stopped for 270 of every 420 ms | 107 | 109 ms | 163 ms |
+| 4,000 | 107 | 482 ms | 809 ms |
+
+The last run misses the target, but it says little about the protocol: other work had saturated the machine, and the clients
+reached only 32,000 of the 40,000 calls a second.
+
 ## Decisions
 
 None of the rejected options below was built, so they have reasons and no numbers.
