@@ -13,6 +13,7 @@
 
 #include "client/factory.h"
 #include "client/threaded_chunk_client.h"
+#include "mount/connection_reaper.h"
 #include "mount/device_reader.h"
 #include "mount/operations.h"
 #include "mount/upcall.h"
@@ -116,6 +117,7 @@ Mount::Mount(const fs::path& path, const MountOptions& options)
 Mount::~Mount() { fuse_session_unmount(session_.get()); }
 
 void Mount::serve(const client::ClientConfig& config) {
+  const ConnectionReaper reaper(fuse_session_fd(session_.get()), path_);
   runtime::AsioEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
   const auto client =

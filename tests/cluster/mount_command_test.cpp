@@ -14,6 +14,7 @@ using testing::HasSubstr;
 
 std::optional<pid_t> find_daemon(const fs::path& mountpoint) {
   for (const fs::path& process : fs::directory_iterator("/proc")) {
+    if (read_text_file(process / "comm") != "tetherfs\n") continue;
     const std::string command_line = read_text_file(process / "cmdline");
     if (command_line.ends_with(mountpoint.string() + '\0')) return std::stoi(process.filename());
   }

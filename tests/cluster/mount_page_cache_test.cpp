@@ -42,6 +42,13 @@ bool has_cached_page(const fs::path& path) {
   return std::ranges::count(page_flags, 1) > 0;
 }
 
+bool has_uninterruptible_thread(pid_t process) {
+  return std::ranges::any_of(
+      fs::directory_iterator(fmt::format("/proc/{}/task", process)), [](const fs::path& thread) {
+        return read_text_file(thread / "status").find("State:\tD") != std::string::npos;
+      });
+}
+
 class MountPageCacheTest : public MountTest {
  protected:
   // Writes lines on the mount `a`, while three readers and a caller of stat use `reader_mount`.
@@ -105,6 +112,23 @@ TEST_F(MountPageCacheTest, ReaderSeesNoPaddingDuringATruncation) {
     ASSERT_EQ(get_errno(ftruncate(writer.get(), 1)), 0);
     ASSERT_EQ(pwrite(writer.get(), "b", 1, 1), 1);
   }
+}
+
+TEST_F(MountPageCacheTest, DaemonThatIsKilledDuringAnEvictionExitsAndReleasesItsCallers) {
+  write_text_file(a / "f", make_random_bytes(kMebibyte + 1, 1));
+  const FileDescriptor reader = open_file(b / "f", O_RDONLY);
+  const FileDescriptor writer = open_file(b / "f", O_WRONLY);
+  for (const int server : {1, 2, 3}) cluster->kill_server(server);
+  // The READ of the last page stays unanswered, and a write beyond it must evict that page.
+  ASSERT_EQ(posix_fadvise(reader.get(), kMebibyte, 1, POSIX_FADV_WILLNEED), 0);
+  {
+    const std::jthread caller(
+        [&] { EXPECT_EQ(get_errno(pwrite(writer.get(), "x", 1, 2 * kMebibyte)), ECONNABORTED); });
+    EXPECT_TRUE(wait_until([&] { return has_uninterruptible_thread(mount_b->get_pid()); },
+                           std::chrono::seconds(30)));
+    mount_b->kill_daemon();
+  }
+  mount_a->kill_daemon();
 }
 
 TEST_F(MountPageCacheTest, LockGivesSendfileAndAppendFlagTheCurrentSize) {
