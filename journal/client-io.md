@@ -40,8 +40,8 @@ client starts again if the partition finds another.
 FUSE does not report `mmap`. Every cached `O_RDWR` descriptor therefore counts as unflushed, and the
 barrier calls `fuse_lowlevel_notify_inval_inode`, which writes dirty pages back one at a time through
 `fuse_launder_folio`. That call waits for upcalls, so it runs on another thread. If the daemon is
-killed with SIGKILL during it, that thread can stay blocked until `umount -f`; this follows from the
-source and was not reproduced.
+killed with SIGKILL during it, that thread can stay blocked until `umount -f`; see
+[kernel-page-cache.md](kernel-page-cache.md#a-killed-daemon-never-exited) for the fix.
 
 ## The page cache
 

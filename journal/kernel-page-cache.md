@@ -87,3 +87,14 @@ database's pages after it takes it. It locks the log too, or a mount whose locks
 
 The daemon can act at a lock, and now raises the kernel's size there. `RWF_APPEND` and `sendfile` under a lock are therefore right
 (`LockGivesSendfileAndAppendFlagTheCurrentSize`). It costs one query per lock.
+
+## A killed daemon never exited
+
+The black-box test left a zombie daemon and unkillable callers. An evicting thread waited uninterruptibly for a page whose `READ` the
+killed event loop would never answer, and its write kept the device open, so the kernel did not abort the connection. The window was
+known, and became likely once every growth of a followed file evicted.
+
+`umount -f` needs root and a path that still leads to the mount, and the `abort` file needs fusectl, which containers lack. So a child
+process shares the device, learns of the main thread's death through `PR_SET_PDEATHSIG`, has the kernel resend the unanswered upcalls,
+and fails them until the daemon is gone. Before Linux 6.9 it relies on the `abort` file, which was not tested. Without it,
+`DaemonThatIsKilledDuringAnEvictionExitsAndReleasesItsCallers` hung until `umount -f`.

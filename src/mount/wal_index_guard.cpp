@@ -79,7 +79,11 @@ Task<Result<std::vector<ObjectId>>> WalIndexGuard::find_database_files(Context c
   if (!path) co_return path.error();
   path->resize(path->size() - kIndexSuffix.size());
   for (const char* suffix : {"", "-wal"}) {
-    const auto database_file = co_await client_.lookup_path(context, *path + suffix);
+    // The caller may be below a directory that it may not search, and root may be squashed.
+    auto database_file = co_await client_.lookup_path(context, *path + suffix);
+    if (database_file.has_error(Error::kAccessDenied)) {
+      database_file = co_await client_.lookup_path(kRootContext, *path + suffix);
+    }
     if (database_file.has_error(Error::kNotFound)) break;
     if (!database_file) co_return database_file.error();
     database_files.push_back(database_file->id);

@@ -1,0 +1,71 @@
+# The mount's own cost
+
+With the client cache, a `stat` needs no server and consists only of upcalls. In a profile of the daemon answering `FLUSH` for 16
+threads, over half of the time was in the kernel's wake-up and context switch, and no function of the daemon reached 1%.
+
+Unless noted, figures are ranges of three runs of 1 to 2 s at commit 42c733e, on an idle 32-core AMD EPYC VM with 3 servers of 4 event
+loops and 4 mounts. Each variant changes one constant.
+
+## Polling and reply threads
+
+| Calls per second | Both | `kPollDuration` 0 | No reply threads |
+| --- | --- | --- | --- |
+| `stat` at depth 3 on one mount, 1 process | 6,000 to 7,100 | 2,200 to 2,700 | 6,600 to 7,000 |
+| 8 processes | 27,500 to 28,500 | 13,200 to 15,400 | 14,800 to 16,600 |
+| 32 processes | 38,000 to 45,500 | 40,800 to 43,700 | 13,900 to 17,100 |
+| `bench mix --files 1000`, 64 threads | 12,900 to 14,900 | 13,100 to 13,900 | 8,700 to 9,800 |
+| `bench publish`, 1 thread | 296 to 309 | 309 to 337 | 369 to 412 |
+| `bench publish`, 64 threads | 3,900 to 4,400 | 2,600 to 3,300 | 4,000 to 4,400 |
+
+The reply threads cost a single publisher about a quarter. The cause was not profiled. They stay, because they gain half on `mix`.
+
+The plan was to run handlers on several threads. It was not built: the handlers are cheap, they share the node table, the cache
+and the state of each calling thread, and a lock request must be processed after an earlier `RELEASE`. So one thread reads and handles
+every upcall, and only the write of the reply moves, when three upcalls arrive without a pause. That one thread is now the limit.
+A first version posted batches of 4 or 8 replies to a thread pool. The event loop still spent 43% of its time in wake-ups, now of the
+pool, so the threads poll for 30 µs instead. FUSE over io_uring is disabled in the test kernel and was not tried.
+
+## Streaming
+
+Before these changes and the cache, on a loaded machine, four streams held up a `stat` for 891 ms and the rename of an empty directory
+for 1.9 s. Transfers from 256 KiB now run on up to four threads with their own connections.
+
+| | Chunk threads | None | Threads, and jemalloc's `oversize_threshold` at 4 GiB |
+| --- | --- | --- | --- |
+| `dd bs=1M count=1024 conv=fsync`, MB/s | 480 to 588 | 431 to 474 | 521 to 548 |
+| Reading that on another mount, MB/s | 742 to 1,000 | 662 to 694 | 684 to 794 |
+| Four streams together, MB/s | 634 to 776 | 466 to 490 | 558 to 794 |
+| `stat`s per second beside them, 1 ms apart | 59 to 225 | 16 to 17 | 168 to 202 |
+| The slowest, ms | 36 to 80 | 76 to 102 | 41 to 46 |
+
+The target of 20 ms is missed. The event loop still copies each written byte four times, which was 35% of its samples, and each of a
+call's upcalls queues behind up to four writes of 1 MiB. The next step is a shared buffer from the device to the socket. The
+allocator's setting changed nothing beyond the noise and is not used.
+
+A directory rename flushed every file of the mount, because another client might move one into the directory meanwhile. For a
+directory without subdirectories it now flushes only the files in it, and the rename requires the directory's change time. `mv` of an
+empty directory beside the four streams takes 90 to 192 ms.
+
+## Pages that survive a change of metadata
+
+An open dropped the pages if the change time had moved, as it does for `link`, `chmod` and `rename`. The size and modification time are
+no proof, because `utimensat` can restore them. A stored data version would need a disk format in which released replicas agree. So the
+mount hashes the file's chunk references instead, at the cost of one query per version of a file from 1 MiB. Holes and inline extents
+can return to an earlier state, so the pages from the first of those are dropped.
+
+## Upcalls and requests that remain
+
+| Per file, traced with the `fuse:*` tracepoints | Commits | Upcalls |
+| --- | --- | --- |
+| `tar x` as root | 5: create, write, times, owner, mode | 13 |
+| `cp -a` | 4 | 30 |
+| `rsync -a` | 6 | 37 |
+| `ls -lR` | 0 | 4 |
+
+The commits were over 80% of the time of the first three. Not built:
+
+| Idea | Reason |
+| --- | --- |
+| `FOPEN_NOFLUSH` for readers | Closing any descriptor of a file must release the process's `fcntl` locks, and only `FLUSH` reports that |
+| Skip a `chown` or `chmod` that changes nothing | It must still advance the change time |
+| One commit for the buffered write and the times | It would save one commit of 4 or 5, and needs a new command |
