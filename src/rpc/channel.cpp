@@ -112,6 +112,7 @@ void Channel::complete_handshake(const proto::HelloReply& reply) {
   if (!refusal.empty()) return handle_refusal(refusal);
 
   is_established_ = true;
+  pool_.is_key_revoked_ = false;
   refusal_.clear();
   reconnect_backoff_.reset();
   server_.shard_count = reply.shard_count();
@@ -153,6 +154,7 @@ void Channel::handle_full_server(const std::string& refusal) {
 }
 
 void Channel::on_close() {
+  if (connection_->is_own_key_revoked()) pool_.is_key_revoked_ = true;
   // Error::kIncompatible means "not delivered", which is certain only before the handshake.
   const std::string refusal = connection_->get_refusal();
   if (!is_established_ && !refusal.empty()) return handle_refusal(refusal);

@@ -35,7 +35,7 @@ Task<bool> wait_to_retry(runtime::EventLoop& loop, Backoff& backoff, MonotonicTi
   co_return true;
 }
 
-// Returns whether `error` is a refused handshake, and every other server refuses it too.
+// Returns whether `error` is a refused handshake, and no other server would accept one.
 Task<bool> is_refused_by_cluster(Router& router, Error error, MonotonicTime deadline) {
   if (error != Error::kIncompatible) co_return false;
   const Result<void> status = co_await router.refresh_cluster_map(deadline);

@@ -75,6 +75,8 @@ class ConnectionPool {
 
   // Applies to the pool's network, and so also to its other users.
   void add_trust_policy(const runtime::TrustPolicy& policy) { network_.add_trust_policy(policy); }
+  // Whether a server has refused the pool's key as revoked, and no handshake has succeeded since.
+  [[nodiscard]] bool is_key_revoked() const { return is_key_revoked_; }
 
   // Returns the count from the server's latest handshake. It may be out of date after a restart, so
   // a receiver must tolerate traffic for a group of another shard.
@@ -153,6 +155,7 @@ class ConnectionPool {
   // takes it modulo its shard count.
   ShardIndex shared_shard_ = 0;
   runtime::MonotonicTime response_time_ = runtime::MonotonicTime::min();  // Of the latest response.
+  bool is_key_revoked_ = false;
   EndpointHandler connect_handler_;
   EndpointHandler close_handler_;
   NotificationHandler notification_handler_;

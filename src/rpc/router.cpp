@@ -142,7 +142,9 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
       if (!result || result->error() != 0) co_return get_error(result);
       co_return result;
     }
-    if (route.round.refusal_count > 0 && route.round.refusal_count == route.round.tried.size()) {
+    // A revocation is permanent and cluster-wide, so an unreachable server would refuse too.
+    if (route.round.refusal_count > 0 &&
+        (route.round.refusal_count == route.round.tried.size() || pool_.is_key_revoked())) {
       failure = Error::kIncompatible;
       break;
     }

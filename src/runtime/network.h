@@ -58,6 +58,8 @@ class Connection {
   // After on_close: why either side refused the other's key, or "" if that was not the cause.
   // In the accept handler: why the server has no capacity for this connection, or "" if it has.
   [[nodiscard]] virtual std::string get_refusal() const = 0;
+  // After on_close: whether the peer refused this side's key as revoked.
+  [[nodiscard]] virtual bool is_own_key_revoked() const { return false; }
 };
 
 using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;

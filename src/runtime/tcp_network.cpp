@@ -69,6 +69,7 @@ class TcpNetwork::TcpConnection final : public Connection {
   std::size_t get_input_buffer_bytes() const override { return stream_->get_input_buffer_bytes(); }
   void set_receive_paused(bool is_paused) override { stream_->set_receive_paused(is_paused); }
   Principal get_peer() const override { return stream_->get_peer(); }
+  bool is_own_key_revoked() const override { return stream_->is_own_key_revoked(); }
   std::string get_refusal() const override {
     if (permit_.get_decision() != Decision::kReportRefusal) return stream_->get_refusal();
     return fmt::format(

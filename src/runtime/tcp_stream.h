@@ -37,6 +37,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void set_receive_paused(bool is_paused);
   [[nodiscard]] Principal get_peer() const;
   [[nodiscard]] const std::string& get_refusal() const { return session_->get_refusal(); }
+  [[nodiscard]] bool is_own_key_revoked() const { return session_->is_own_key_revoked(); }
 
   // Returns the candidate that has neither accepted nor refused the connection yet.
   [[nodiscard]] const std::optional<SocketAddress>& get_pending_address() const {

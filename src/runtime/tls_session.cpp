@@ -182,7 +182,9 @@ void TlsSession::handle_error(int result) {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
   state_ = State::kFailed;
   if (refusal_.empty()) {
-    refusal_ = describe_alert(ERR_GET_REASON(ERR_peek_last_error()), context_->get_key_path());
+    const int reason = ERR_GET_REASON(ERR_peek_last_error());
+    refusal_ = describe_alert(reason, context_->get_key_path());
+    is_own_key_revoked_ = reason == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED && peer_.has_value();
   }
   ERR_clear_error();
 }

@@ -47,6 +47,7 @@ class TlsSession {
   [[nodiscard]] bool is_peer_revoked() const { return peer_ && context_->is_revoked(*peer_); }
   // If the session failed because either side refused the other's key, why. Otherwise empty.
   [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
+  [[nodiscard]] bool is_own_key_revoked() const { return is_own_key_revoked_; }
 
   // Returns `capacity` bytes for the next read from the socket. Earlier input must have been used
   // up, which it is after advance_handshake has left the state unchanged or has_input is false.
@@ -90,6 +91,7 @@ class TlsSession {
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::optional<Certificate> peer_;
   std::string refusal_;
+  bool is_own_key_revoked_ = false;
   std::string server_address_;
 
   std::unique_ptr<char[]> input_buffer_;

@@ -158,7 +158,12 @@ TEST(KeyRevocationTest, ServerThatWasDownLearnsTheRevocationAndKeepsIt) {
   EXPECT_THAT(get_root_handle(config, 3), has_failure(1, "has been revoked"));
 }
 
-TEST(KeyRevocationTest, ChunkWritesAndReadsFailInsteadOfRetrying) {
+// The parameter is whether one server is down.
+class RevokedClientTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(ServerDown, RevokedClientTest, testing::Bool());
+
+TEST_P(RevokedClientTest, ChunkWritesAndReadsFailInsteadOfRetrying) {
   const TestCluster cluster;
   const fs::path key = issue_key(cluster, "guest.key");
   BlockingClient client(write_config_for_key(cluster, key), {.timeout = std::chrono::seconds(20)});
@@ -169,6 +174,7 @@ TEST(KeyRevocationTest, ChunkWritesAndReadsFailInsteadOfRetrying) {
   BlockingFile writer = client.open_file(get_value(client.create_file(kRootId, "g")).attributes);
 
   require_key_command(cluster, {"revoke", get_key_id(key)});
+  if (GetParam()) cluster.kill_server(3);
   ASSERT_TRUE(wait_until([&] { return client.get_space_usage().has_error(Error::kIncompatible); }));
   EXPECT_TRUE(reader.read(900'000, 1).has_error(Error::kIncompatible));
   get_value(writer.write(0, data));
