@@ -30,7 +30,11 @@ showed no `LINK` at all. The check for `fs.protected_hardlinks` sends a `GETATTR
 daemon invalidates the inode's attributes just before such a reply, and the kernel does not install it.
 
 One case remains, as on a local file system: a rename or unlink on the same mount lowers the inode's count without any
-attributes from the daemon, and `vfs_link` then fails without an upcall.
+attributes from the daemon, and `vfs_link` then fails without an upcall. On ext4, one process linked a name for 4 s
+while another kept renaming new files onto it: 831 of 59,025 calls failed with `ENOENT`.
+
+The daemon's repetition has no limit. Each round follows another client's completed rename, and a limit would bring back
+the false `ENOENT`.
 
 ## The previous owner is admitted
 
@@ -50,8 +54,13 @@ then checks the inode's old values. Another reply raises the version, and so doe
 | Hold a reply that has new permissions until a thread of the daemon has installed them with `statx` (chosen) | Costs one comparison per reply, and a few upcalls per remote `chmod` or `chown` of a cached inode |
 
 The thread reaches the inode by handle, or by path if the daemon lacks `CAP_DAC_READ_SEARCH`. If it waits 200 ms for a
-kernel lock, which the held caller may have, or the mountpoint no longer leads to the mount, the reply is sent without it,
-and the next reply tries again.
+kernel lock, which the held caller may have, or no path leads to the mount, the reply is sent without it,
+a warning is logged, and the next reply tries again. Failing such replies was rejected: the permissions would never become
+known, so after a lazy unmount one remote `chmod` would make every later `fstat` and `read` of an open file fail.
+
+At first a moved mount was unreachable too: with a writer, 2,519 of 5,052 answers were wrong. The thread now finds the mount by its
+device number in `/proc/self/mountinfo`. The `statx` is repeated without a limit, because the kernel discards its reply
+during a truncation, which may wait for servers.
 
 ## Clearing setuid undoes a `chmod`
 
@@ -67,4 +76,5 @@ does not send that flag, so the daemon adds it to the reply to `INIT`.
 - The daemon ended a blocked call only for a pending `SIGKILL`. The kernel converts a fatal signal to that only if it
   dumps no core and no other signal is pending. The daemon now computes it from the thread's signal masks.
 - Chunk transfers treated a refused handshake like a stopped server, so `close` never returned after a revocation. They
-  now ask the other servers, and fail if all refuse.
+  now ask the other servers, and fail if all refuse. That still waited for a server that was down, so one authenticated
+  report of a revocation now suffices. Other refusals can be specific to one server, and must still come from all.

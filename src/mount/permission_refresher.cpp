@@ -9,6 +9,8 @@
 #include <memory>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "mount/kernel_types.h"
 #include "mount/thread_progress.h"
 
@@ -139,8 +141,12 @@ PermissionRefresher::install_current_permissions(fuse_ino_t node) {
     co_await runtime::sleep_for(loop_, kLockPollInterval);
     thread = threads_.try_acquire();
   }
-  if (!thread) co_return std::nullopt;
-  const int file = co_await open_node(*thread, node);
+  int file = -EAGAIN;
+  if (thread) file = co_await open_node(*thread, node);
+  if (file < 0 && file != -ESTALE && failure_log_.try_acquire(loop_.get_monotonic_time())) {
+    spdlog::warn("cannot open node {} (errno {}), so the kernel may use its previous permissions",
+                 node, -file);
+  }
   if (file < 0) co_return std::nullopt;
   const auto status = std::make_shared<struct statx>();
   const auto refresh = [file, status] { return refresh_status(file, *status); };

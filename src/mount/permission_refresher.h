@@ -10,6 +10,7 @@
 #include "client/notifier.h"
 #include "mount/node_table.h"
 #include "mount/syscall_thread.h"
+#include "runtime/log_throttle.h"
 #include "runtime/task_scope.h"
 #include "tetherfs/client.h"
 
@@ -81,6 +82,7 @@ class PermissionRefresher {
   std::uint64_t refresh_count_ = 0;
   absl::flat_hash_map<fuse_ino_t, std::uint64_t> refreshes_;  // The number of each in progress.
   client::Notifier refresh_finished_{loop_};
+  runtime::LogThrottle failure_log_;
   runtime::TaskScope scope_;
 };
 

@@ -12,8 +12,11 @@
 #include <string>
 #include <utility>
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
+#include <fmt/core.h>
 
 #include "base/check.h"
 #include "runtime/file_descriptor.h"
@@ -30,6 +33,31 @@ std::optional<dev_t> get_device(int directory, const char* path) {
     return std::nullopt;
   }
   return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+// Returns an O_PATH descriptor of the directory `path`, or -1 unless it is on `device`.
+int open_on_device(const char* path, dev_t device) {
+  runtime::FileDescriptor directory(open(path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+  return directory.is_open() && get_device(directory.get(), "") == device ? directory.release()
+                                                                          : -1;
+}
+
+// Returns the paths at which the root of `device` is mounted.
+std::vector<std::string> list_mountpoints(dev_t device) {
+  constexpr std::size_t kDeviceField = 2;
+  constexpr std::size_t kRootField = 3;
+  constexpr std::size_t kMountpointField = 4;
+  const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
+  std::vector<std::string> mountpoints;
+  std::ifstream mount_table("/proc/self/mountinfo");
+  for (std::string line, path; std::getline(mount_table, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.size() > kMountpointField && fields[kDeviceField] == device_number &&
+        fields[kRootField] == "/" && absl::CUnescape(fields[kMountpointField], &path)) {
+      mountpoints.push_back(path);
+    }
+  }
+  return mountpoints;
 }
 
 int close_private_descriptors() {
@@ -127,8 +155,12 @@ bool SyscallThreadPool::contains(pid_t thread) const {
 }
 
 int SyscallThreadPool::open_root() const {
-  runtime::FileDescriptor root(open(mountpoint_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  return root.is_open() && device_ && get_device(root.get(), "") == device_ ? root.release() : -1;
+  if (!device_) return -1;
+  if (const int root = open_on_device(mountpoint_.c_str(), *device_); root >= 0) return root;
+  for (const std::string& path : list_mountpoints(*device_)) {
+    if (const int root = open_on_device(path.c_str(), *device_); root >= 0) return root;
+  }
+  return -1;
 }
 
 Task<void> SyscallThreadPool::stop() {

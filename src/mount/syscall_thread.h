@@ -69,7 +69,7 @@ class SyscallThreadPool {
   [[nodiscard]] bool contains(pid_t thread) const;
 
   // Call on a SyscallThread. Returns an O_PATH descriptor of the mount's root without an upcall, or
-  // -1 if the mountpoint no longer leads to this mount.
+  // -1 if no path in the daemon's mount namespace leads to it.
   [[nodiscard]] int open_root() const;
 
   // Await this before upcalls stop being answered, or the destructor may never return.

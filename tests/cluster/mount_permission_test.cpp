@@ -1,4 +1,5 @@
 #include <linux/capability.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
@@ -8,6 +9,7 @@
 #include <atomic>
 #include <thread>
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include "cluster/mount_calls.h"
@@ -222,9 +224,17 @@ TEST_F(MountPermissionTest, ChownWithoutIdsClearsSetuidOnlyForTheOwner) {
   EXPECT_EQ(get_stat(a / "f").st_mode & ALLPERMS, 0755);
 }
 
+// MS_MOVE fails below a mount with shared propagation.
+void move_mount(const fs::path& source, const fs::path& target) {
+  fs::create_directory(target);
+  ASSERT_EQ(get_errno(mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr)), 0);
+  ASSERT_EQ(get_errno(umount2(source.c_str(), MNT_DETACH)), 0);
+}
+
 struct OwnerRace {
   bool has_writer = false;
   bool daemon_can_open_handles = true;
+  bool is_mount_moved = false;
 };
 
 class MountOwnerRaceTest : public MountPermissionTest,
@@ -232,7 +242,8 @@ class MountOwnerRaceTest : public MountPermissionTest,
 
 INSTANTIATE_TEST_SUITE_P(Races, MountOwnerRaceTest,
                          testing::Values(OwnerRace{}, OwnerRace{.has_writer = true},
-                                         OwnerRace{.daemon_can_open_handles = false}));
+                                         OwnerRace{.daemon_can_open_handles = false},
+                                         OwnerRace{.has_writer = true, .is_mount_moved = true}));
 
 TEST_P(MountOwnerRaceTest, ConcurrentAccessChecksSeeEachNewOwner) {
   if (!GetParam().daemon_can_open_handles) {
@@ -244,6 +255,11 @@ TEST_P(MountOwnerRaceTest, ConcurrentAccessChecksSeeEachNewOwner) {
   write_text_file(a / "f", "");
   set_owner_and_mode(a / "f", 0600);
   const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  const fs::path new_mountpoint = b.parent_path() / "moved mount";
+  if (GetParam().is_mount_moved) move_mount(b, new_mountpoint);
+  const absl::Cleanup restore_mount = [&] {
+    if (GetParam().is_mount_moved) move_mount(new_mountpoint, b);
+  };
   constexpr int kLastStep = 1200;
   std::atomic<int> step = 0;  // Odd during a chown. kOwner owns the file at multiples of 4.
   std::atomic<int> checked_count = 0;
