@@ -37,6 +37,8 @@ daemon therefore stops its callers. Recalls are acknowledged at once, and the re
 - Only a name that was looked up within the last two lifetimes gets a timeout, and at most 32 per directory.
 - A local rename takes the timeout along. It is made conditional on the source being the cached directory, and otherwise waits for
   the expiry. Always waiting would add up to 28 ms to the publication of each directory, under the mount's rename lock.
+  A review found that another client could also change the target before the reply, so the target is confirmed again. No test
+  reproduces that race.
 - A rename does not look up a cached source, so the node is pinned and the target gets an alias, as in [mount.md](mount.md).
   The same omission hid that the caller held the rename lock, and [moves of dentries](dentry-tree.md) waited for it. With eight
   processes moving each other's directories, the longest call fell from 4.2 s to 0.6 s once that was recognized.

@@ -1,5 +1,7 @@
 #include "mount/tree/rename.h"
 
+#include "client/cache/cache_view.h"
+
 namespace tetherfs::mount {
 namespace {
 
@@ -34,6 +36,20 @@ Task<Result<void>> send_rename(Upcall upcall, fuse_ino_t source_node, client::En
   co_return co_await state.client.rename_entry(upcall.get_context(), source, target, mode);
 }
 
+// Returns once the timeout of `node` has ended, or `target` is known to name it at this instant.
+// Another client may have changed `target` since the rename, and callers that have passed the
+// GETATTR of its parent would use the moved dentry unchecked.
+Task<void> validate_target(MountState& state, Context context, fuse_ino_t node, NodeEntry target) {
+  const ObjectId directory = state.nodes.get_object(target.parent);
+  context.timeout = kKernelCacheTimeout;
+  std::ignore = co_await state.client.lookup_entry(context, directory, target.name);
+  const auto entry = client::CacheView(state.client.get_cache(), context.credentials)
+                         .find_entry(directory, target.name);
+  if (!entry || entry->value.id != state.nodes.get_object(node)) {
+    co_await state.entry_timeouts.wait_for_expiry(node);
+  }
+}
+
 }  // namespace
 
 Task<Result<void>> rename_and_move_dentries(Upcall upcall, RenameOperand source,
@@ -48,6 +64,9 @@ Task<Result<void>> rename_and_move_dentries(Upcall upcall, RenameOperand source,
   if (mode == RenameMode::kExchange) co_await timeouts.wait_for_expiry(target_node);
   const auto status = co_await send_rename(upcall, source_node, std::move(source.operand),
                                            std::move(target.operand), mode);
+  if (status && timeouts.has_timeout(source_node)) {
+    co_await validate_target(state, upcall.get_context(), source_node, target.entry);
+  }
   // After ENOENT the kernel invalidates both entries.
   if (!status && to_entry_error(status.error()) != Error::kNotFound) co_return status;
   for (const NodeEntry* entry : {&source.entry, &target.entry}) {
