@@ -44,19 +44,26 @@ void HostResolver::start_lookups() {
   for (; thread_count_ < kMaxThreadCount && !queued_lookups_.empty(); ++thread_count_) {
     const std::shared_ptr<Entry> entry = std::move(queued_lookups_.front());
     queued_lookups_.pop_front();
-    entry->thread = std::jthread(
-        [this, &loop = loop_, address = entry->address, weak_entry = std::weak_ptr(entry)] {
-          loop.post([this, weak_entry, result = look_up_address(address)]() mutable {
-            // The entries are destroyed with the resolver.
-            if (const auto live_entry = weak_entry.lock())
-              finish_lookup(*live_entry, std::move(result));
+    try {
+      entry->thread =
+          std::jthread([this, address = entry->address, weak_entry = std::weak_ptr(entry)] {
+            post_result(weak_entry, look_up_address(address));
           });
-        });
+    } catch (const std::system_error& error) {
+      post_result(entry, {.error = "cannot start a thread: " + error.code().message()});
+    }
   }
 }
 
+void HostResolver::post_result(std::weak_ptr<Entry> entry, LookupResult result) {
+  loop_.post([this, entry = std::move(entry), result = std::move(result)]() mutable {
+    // The entries are destroyed with the resolver.
+    if (const auto live_entry = entry.lock()) finish_lookup(*live_entry, std::move(result));
+  });
+}
+
 void HostResolver::finish_lookup(Entry& entry, LookupResult result) {
-  entry.thread.join();
+  entry.thread = {};
   --thread_count_;
   entry.refresh_time = loop_.get_monotonic_time() + kRefreshInterval;
   if (result.error.empty()) {

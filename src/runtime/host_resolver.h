@@ -44,6 +44,7 @@ class HostResolver {
   };
 
   void start_lookups();
+  void post_result(std::weak_ptr<Entry> entry, LookupResult result);
   void finish_lookup(Entry& entry, LookupResult result);
 
   EventLoop& loop_;
