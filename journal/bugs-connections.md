@@ -28,3 +28,5 @@ A longer timeout only moves the threshold, and delays recovery after a partition
 run in parallel, and are cached. An old result is used while its replacement is looked up, so a reconnect during a failover
 never waits for DNS. The same kind of fault existed for a host whose first address drops packets: each attempt
 began with that address. An address that did not answer now moves to the end.
+
+`getaddrinfo` cannot be cancelled, so destroying a client still waits for its lookups in progress, as it did with Asio.

@@ -33,3 +33,16 @@ with 1,024 requests in progress. A refused call backs off and is retried until i
 With all of it, and 1/16 in place of 1/32, the same run kept 116% of its capacity of 33,000/s; the machine's load varied that much.
 Latency after the overload stayed near 100 ms, so the fraction was halved. The three mechanisms were not measured separately.
 `tests/unit/rpc/overload_test.cpp` has a test for each.
+
+On an idle machine of 32 cores, with `--threads 12 --seconds 8 --no-cache`:
+
+| Run | Capacity | Goodput | Recovery |
+| --- | --- | --- | --- |
+| 1 | 105,000/s | 68% | 2.3 s |
+| 2 | 92,000/s | 66% | 2.8 s |
+| 3 | 103,000/s | 73% | 3.0 s |
+
+The collapse is gone, but the targets of 80% and 2 s are missed. The first guess was the cost of refusals. In a profile of the overload
+phase, taken on the loaded machine, sending them does not appear. Store writes have 10% and searches of cached pages another 10%. A likely
+cause, not confirmed: the workload deletes a file only once its creation is acknowledged, so a backlog makes the directories grow.
+Late calls also keep the servers saturated until their deadlines, 2 s after the overload. Holding them back was not tried.

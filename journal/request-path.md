@@ -20,6 +20,21 @@ in a heap with reused slots. Both versions at the same time, at a load average o
 
 The removed calls were the cheap ones. io_uring was not tried: it would save the entry into `send`, and the cost is TCP's work behind it.
 
+## Pacing the loop
+
+A loop that sleeps between polls handles more input per wake-up. That would slow a client that waits for each response, so a client marks
+a call that directly follows a response, and a shard paces its loop only while most requests are unmarked. Twelve servers of four loops on an idle
+machine of 32 cores, `bench mix --no-cache --clients 512 --rate 60000 --files 50000 --seconds 7`, three runs each:
+
+| `batching_microseconds` | Server CPU per operation | p50 | p99 |
+| --- | --- | --- | --- |
+| 0 | 106 to 112 µs | 1.4 to 1.5 ms | 29 to 63 ms |
+| 500 | 103 to 106 µs | 1.8 to 1.9 ms | 7 to 72 ms |
+| 1,000 | 98 to 103 µs | 2.3 to 2.5 ms | 8 to 311 ms |
+
+An experiment on the old servers had saved 37% with 1 ms, so far more was expected. The default is 500. Its gain is small here, and it has
+not been measured on a network where each segment costs more. Three saturated servers of one loop used 48 to 52 µs per operation, with 256 clients.
+
 ## Measured and left out
 
 | Idea | Measurement | Why not |
