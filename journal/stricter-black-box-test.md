@@ -41,6 +41,14 @@ Each ran alone against 1e70493, without faults, on a loaded machine. The times i
 
 We expected `kill-all` to break a listing sooner than a long stop does. It did not, in 907 listings of which 65 overlapped a restart.
 
+## Faults that they found in the fixes
+
+| Symptom | Cause |
+| --- | --- |
+| `getcwd` returned a directory's previous name, seconds after a fault | After one timeout the mount stopped checking ancestors for 10 s |
+| After SIGKILL a daemon remained a zombie, and its callers could not be killed | An eviction waited for a page whose `READ` nobody would answer, and its `write` kept `/dev/fuse` open |
+| With `--kernel-cache attributes`, a rename to `../output` failed with `ESTALE` while a server was paused | Probably the lock timeout of that level, at which the daemon cannot tell how far a call has got. Seen once, and not fixed |
+
 ## Checks that were wrong
 
 - `follow` required a reader to see an append that was still in progress on its own mount, because another mount had seen it. Only
