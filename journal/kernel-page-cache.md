@@ -40,6 +40,28 @@ What remains, by reading:
   mount has appended, the kernel's own window stays open.
 - Readers in another PID namespace are not waited for. A starved reader delays its file's growth and occupies one of 8 threads.
 
+## A reader got an early end of file
+
+Once in 10 minutes of the black-box test, a `pread` that began after an acknowledged append returned 0 bytes. `read` and
+`lseek(SEEK_END)` send a `GETATTR` and then use `i_size`, not the reply. `fuse_change_attributes` discards the reply if `attr_version`
+advanced during the request, as it does when an older reply is installed or a local write ends. The daemon raised the size itself only
+if the file could have cached pages. An empty or unread file has none, so there it assumed that the kernel had accepted the reply.
+
+| Concurrent calls on the reader's mount, before the fix | Wrong `pread` | Wrong `lseek` |
+| --- | --- | --- |
+| `fstat` (`ReadAndSeekSeeARemoteAppendDuringConcurrentStats`) | 1 of 15 | 2 of 15 |
+| `pwrite` of an existing byte (`ReadAndSeekSeeARemoteAppendDuringConcurrentOverwrites`) | 15 of 15 | 0 of 15 |
+
+`SizeLowerBounds` now tracks the size that the kernel is known to have. Replies only lower it. A `GETATTR` with a descriptor that
+finds a larger size first raises the kernel's with `FUSE_NOTIFY_STORE`. A stale lease was the other suspect, but the fix uses the same
+attributes from the client's cache, and both tests pass with it.
+
+Notifying for every such `GETATTR` would need no state, but would add a thread handoff to each `read`. With the bound, it costs one per
+observed growth. Local writes raise the bound once the file's last descriptor is released, so writing, closing and reading needs none.
+
+What remains, by reading: no notification lowers a size. After a truncation on another mount, `lseek(SEEK_END)` returns the old size
+if the kernel discards its reply.
+
 ## `msync` erased another host's bytes
 
 The kernel writes back whole pages. The daemon now keeps the bytes with which it filled each page while the file has an `O_RDWR`

@@ -96,6 +96,9 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   if (const auto limit = upcall.get_state().truncations.find_size_limit(upcall.get_thread())) {
     co_return lower_size(upcall, *attributes, *limit);
   }
+  if (has_descriptor && attributes->type == ObjectType::kFile) {
+    co_await upcall.get_state().page_cache.ensure_min_size(*attributes);
+  }
   if (attributes->link_count == 0 && attributes->type != ObjectType::kDirectory) {
     co_return keep_inode_linked(upcall, node, *attributes, has_descriptor);
   }

@@ -73,6 +73,7 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   if (!result->created) file = co_await open_existing(upcall, *file, flags);
   if (!file) co_return file.error();
   if (result->created) upcall.get_state().descriptors.record_creation(upcall.get_thread(), *file);
+  upcall.get_state().page_cache.get_size_bounds().record_reply(file->id, file->size);
   const fuse_entry_param entry = upcall.make_entry(*file);
   upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
   co_return CreateReply{entry, add_descriptor(upcall, entry.ino, *file, flags)};
@@ -80,6 +81,9 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
 
 Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t descriptor) {
   upcall.get_state().descriptors.remove(descriptor);
+  if (!upcall.get_state().descriptors.is_open(object)) {
+    upcall.get_state().page_cache.get_size_bounds().confirm_writes(object);
+  }
   upcall.get_state().locks.release_descriptor_locks(object, descriptor);
   co_await upcall.get_state().wal_indexes.release_descriptor(object, descriptor);
   co_return EmptyReply{};

@@ -59,6 +59,7 @@ void PageCache::finish_read(ObjectId file, std::uint64_t offset, std::size_t len
   CachedFile& cached = files_.at(file);
   if (data.size() < length) {
     cached.padding_offset = std::min(cached.padding_offset, offset + data.size());
+    size_bounds_.record_reply(file, offset + data.size());
   }
   if (cached.writer_count == 0) return;
   baseline_bytes_ -= cached.baselines.get_byte_count();
@@ -95,17 +96,20 @@ bool PageCache::try_prepare_attributes(const Attributes& file) {
   if (file.type != ObjectType::kFile) return true;
   // An OPEN with older attributes must not keep the pages once this reply has raised the size.
   versions_.clear_version_if_resized(file);
+  size_bounds_.record_reply(file.id, file.size);
   return try_set_size(file.id, file.size, SizeSource::kAttributes);
 }
 
 Task<void> PageCache::prepare_attributes(Attributes file) {
-  return evict_padding(file.id, file.size, SizeSource::kAttributes);
+  co_await evict_padding(file.id, file.size, SizeSource::kAttributes);
+  size_bounds_.record_reply(file.id, file.size);
 }
 
 Task<void> PageCache::prepare_growth(ObjectId file, std::uint64_t end_offset) {
   if (const CachedFile* cached = find_file(file)) {
     co_await evict_padding(file, std::max(cached->padding_offset, end_offset), SizeSource::kWrite);
   }
+  size_bounds_.record_write(file, end_offset);
 }
 
 void PageCache::record_truncation(const Attributes& file) {
@@ -136,6 +140,22 @@ Task<void> PageCache::raise_size(Attributes file) {
   co_await start_eviction(
       file.id,
       {.offset = file.size, .min_size = std::make_shared<SharedSize::element_type>(file.size)});
+}
+
+Task<void> PageCache::ensure_min_size(Attributes file) {
+  while (size_bounds_.get_lower_bound(file.id) < file.size) {
+    const CachedFile& cached =
+        files_.try_emplace(file.id, CachedFile{.padding_offset = file.size}).first->second;
+    if (cached.is_growing) {
+      co_await eviction_finished_.wait();
+      continue;
+    }
+    versions_.clear_version_if_resized(file);
+    // An open or a local write has already evicted the pages that `padding_offset` made stale.
+    const std::uint64_t offset = file.size == cached.padding_offset ? file.size : 0;
+    co_await start_growth(file.id, offset, file.size, SizeSource::kAttributes);
+    co_return;
+  }
 }
 
 Task<void> PageCache::evict(ObjectId file, std::uint64_t offset, std::uint64_t length) {
@@ -197,23 +217,30 @@ Task<void> PageCache::evict_padding(ObjectId file, std::uint64_t size, SizeSourc
       co_await eviction_finished_.wait();
       continue;
     }
-    Eviction eviction{.reader_threads = cached.reader_threads};
-    if (source == SizeSource::kAttributes) {
-      // The eviction voids the reply, so it does what the kernel would have done with it.
-      eviction.min_size = cached.growth_size = std::make_shared<SharedSize::element_type>(size);
-    } else {
-      eviction.offset = cached.padding_offset;
-      cached.growth_size.reset();
-    }
-    cached.padding_offset = size;
-    cached.may_have_padding = false;
-    cached.is_growing = true;
-    co_await start_eviction(file, std::move(eviction), [=, this, &cached] {
-      cached.is_growing = false;
-      record_size(file, size);
-    });
+    const std::uint64_t offset = source == SizeSource::kAttributes ? 0 : cached.padding_offset;
+    co_await start_growth(file, offset, size, source);
     co_return;
   }
+}
+
+runtime::Future<bool> PageCache::start_growth(ObjectId file, std::uint64_t offset,
+                                              std::uint64_t size, SizeSource source) {
+  CachedFile& cached = files_.at(file);
+  Eviction eviction{.offset = offset, .reader_threads = cached.reader_threads};
+  if (source == SizeSource::kAttributes) {
+    // The eviction voids the reply, so it does what the kernel would have done with it.
+    eviction.min_size = std::make_shared<SharedSize::element_type>(size);
+  }
+  cached.growth_size = eviction.min_size;
+  cached.padding_offset = size;
+  cached.may_have_padding = false;
+  cached.is_growing = true;
+  return start_eviction(file, std::move(eviction), [=, this, &cached] {
+    cached.is_growing = false;
+    record_size(file, size);
+    // A truncation or a short READ during the eviction has lowered `padding_offset`.
+    if (cached.growth_size) size_bounds_.record_raised_size(file, cached.padding_offset);
+  });
 }
 
 void PageCache::limit_baseline_memory() {

@@ -16,6 +16,7 @@
 #include "mount/page_baselines.h"
 #include "mount/page_evictor.h"
 #include "mount/page_versions.h"
+#include "mount/size_lower_bounds.h"
 #include "tetherfs/task.h"
 #include "tetherfs/types.h"
 
@@ -79,6 +80,10 @@ class PageCache {
   void record_lowered_size(ObjectId file, std::uint64_t size);
   // Raises the kernel's size to that of `file` without a reply.
   Task<void> raise_size(Attributes file);
+  [[nodiscard]] SizeLowerBounds& get_size_bounds() { return size_bounds_; }
+  // Await this before the reply to a GETATTR with a descriptor. read(2) and lseek(2) use the
+  // kernel's size, which must reach `file.size` even if the kernel discards the reply.
+  Task<void> ensure_min_size(Attributes file);
 
   // Eviction
 
@@ -113,6 +118,9 @@ class PageCache {
   // Returns whether the kernel may set the size of `file` to `size` without evict_padding.
   [[nodiscard]] bool try_set_size(ObjectId file, std::uint64_t size, SizeSource source);
   Task<void> evict_padding(ObjectId file, std::uint64_t size, SizeSource source);
+  // Evicts the pages from `offset`. Requires a CachedFile for `file` that is not `is_growing`.
+  runtime::Future<bool> start_growth(ObjectId file, std::uint64_t offset, std::uint64_t size,
+                                     SizeSource source);
   void limit_baseline_memory();
   // `on_finished` runs even if the result is not awaited.
   runtime::Future<bool> start_eviction(ObjectId file, Eviction eviction,
@@ -123,6 +131,7 @@ class PageCache {
   bool has_direct_mmap_ = false;
   absl::node_hash_map<ObjectId, CachedFile> files_;
   PageVersions versions_;
+  SizeLowerBounds size_bounds_{nodes_};
   // The largest size in the recent replies for each file, in two generations.
   absl::flat_hash_map<ObjectId, std::uint64_t> new_sizes_;
   absl::flat_hash_map<ObjectId, std::uint64_t> old_sizes_;

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <functional>
 #include <thread>
 
 #include <fmt/core.h>
@@ -71,7 +72,43 @@ class MountPageCacheTest : public MountTest {
           compare_bytes(follow_file(reader_mount / "log", read_bytes, expected.size()), expected));
     });
   }
+
+  // Appends on the mount `a` while threads repeat `concurrent_call` on `b`, which has no cached
+  // page. The kernel discards a GETATTR reply if such a call updates the inode during the request.
+  void check_size_after_append(const std::function<void(int)>& concurrent_call) const {
+    for (int round = 0; round < 30; ++round) {
+      SCOPED_TRACE(fmt::format("round {}", round));
+      const std::string name = std::to_string(round);
+      write_text_file(a / name, "a");
+      const FileDescriptor writer = open_file(b / name, O_WRONLY);
+      const bool uses_seek = round % 2 == 1;
+      const FileDescriptor file = open_file(b / name, uses_seek ? O_WRONLY : O_RDONLY);
+      const auto repeat_call = [&](const std::stop_token& stop) {
+        while (!stop.stop_requested()) concurrent_call(writer.get());
+      };
+      const std::array callers{std::jthread(repeat_call), std::jthread(repeat_call)};
+      const FileDescriptor appender = open_file(a / name, O_WRONLY | O_APPEND);
+      ASSERT_EQ(try_write(appender, "b"), 0);
+      if (uses_seek) {
+        EXPECT_EQ(lseek(file.get(), 0, SEEK_END), 2);
+      } else {
+        char byte = 0;
+        EXPECT_EQ(pread(file.get(), &byte, 1, 1), 1);
+      }
+    }
+  }
 };
+
+TEST_F(MountPageCacheTest, ReadAndSeekSeeARemoteAppendDuringConcurrentStats) {
+  check_size_after_append([](int file) {
+    struct stat status{};
+    EXPECT_EQ(get_errno(fstat(file, &status)), 0);
+  });
+}
+
+TEST_F(MountPageCacheTest, ReadAndSeekSeeARemoteAppendDuringConcurrentOverwrites) {
+  check_size_after_append([](int file) { EXPECT_EQ(pwrite(file, "a", 1, 0), 1); });
+}
 
 TEST_F(MountPageCacheTest, FollowersOnAnotherMountReadExactlyTheAppendedBytes) {
   check_followers(b, O_WRONLY | O_APPEND);
