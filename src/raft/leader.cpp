@@ -168,7 +168,7 @@ void Node::tick_leader(Leader& leader) {
   for (auto& [member, progress] : leader.members) {
     if (!is_reachable(member)) continue;
     // While entries flow, appends and their acknowledgements carry the commit and applied indexes.
-    const bool is_idle = !std::exchange(progress.has_appended_since_tick, false);
+    const bool is_idle = !std::exchange(progress.has_reported_since_tick, false);
     if ((is_idle || !progress.commit_index) && needs_heartbeat(leader, progress))
       send_heartbeat(leader, member, progress);
     if (progress.awaits_response(log_.get_last_index()) &&

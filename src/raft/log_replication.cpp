@@ -164,6 +164,7 @@ void Node::handle_append_accepted(ServerId sender, const proto::AppendAccepted& 
       progress->commit_index =
           std::max(progress->commit_index.value_or(0), response.commit_index());
       progress->applied_index = response.applied_index();
+      progress->has_reported_since_tick = true;
     }
   }
   advance_commit_index(*leader);

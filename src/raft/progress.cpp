@@ -15,7 +15,6 @@ void Progress::reset(Mode new_mode, LogIndex new_next_index) {
 
 void Progress::record_sent(std::uint64_t entry_count, std::uint64_t byte_count) {
   next_index += entry_count;
-  has_appended_since_tick = true;
   inflight_appends.push_back({next_index - 1, byte_count});
   inflight_bytes += byte_count;
 }

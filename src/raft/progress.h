@@ -56,7 +56,7 @@ struct Progress {
   bool is_spare = false;
   // The leader does not hold back the entries up to this index.
   LogIndex released_index = 0;
-  bool has_appended_since_tick = false;
+  bool has_reported_since_tick = false;  // An acknowledgement carried the two indexes below.
   // Has no value until the member has confirmed that it knows this leader.
   std::optional<LogIndex> commit_index;
   LogIndex applied_index = 0;  // As last reported. A restart lowers it.

@@ -88,10 +88,11 @@ bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch
   link->is_catching_up = batch.is_sender_catching_up();
   link->accepts_beacons = batch.accepts_beacons();
   link->owes_reply |= batch.requests_reply();
-  link->unanswered_ticks.reset();
   if (!batch.live_incarnations().empty()) {
     liveness_.record_beacon(sender.server, batch.live_incarnations());
   }
+  if (batch.is_unsolicited()) return true;
+  link->unanswered_ticks.reset();
   // The next tick may come at once, so it does not count.
   const std::uint32_t ticks = timeout_ticks_ + 1;
   if (std::exchange(link->heard_ticks, ticks) == 0) queue_link(sender, *link);
@@ -214,6 +215,8 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
   link.batch.set_is_sender_catching_up(is_catching_up_);
   link.batch.set_accepts_beacons(true);
   link.batch.set_requests_reply(needs_reply(link));
+  link.batch.set_is_unsolicited(link.batch.messages().empty() && !link.owes_reply &&
+                                !needs_reply(link));
   link.batch.SerializeToString(&buffer_);
   transport_.send_batch(endpoint, buffer_);
   ++counters_.peer_batches_sent;

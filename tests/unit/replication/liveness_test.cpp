@@ -68,8 +68,9 @@ TEST_F(LivenessTest, ReplacesOnlyTheLeadersOfAStuckEventLoop) {
 
 TEST_F(LivenessTest, CommitsAfterSomeIdleConnectionsWereSilentlyCut) {
   start_with_four_shards();
-  for (int round = 0; round < 10; ++round) {
-    cluster->get_network().silence_connections(TestCluster::get_address(kServer1), 0.5);
+  for (int round = 0; round < 40; ++round) {
+    cluster->get_network().silence_connections(TestCluster::get_address(kServer1),
+                                               round < 10 ? 0.5 : 0.1);
     run_for(1s);
     for (std::uint32_t group = 0; group < 12; ++group) {
       ASSERT_TRUE(cluster->commit_commands(1, GroupId{group}));
