@@ -22,6 +22,7 @@ lead such a path back to the directory makes the daemon ask the server:
 - A symbolic link. The daemon sees its `READLINK`, so the kernel must not cache links.
 - A mount inside the mount, another root or another mount namespace.
 - An unlisted call, such as `io_uring_enter`, or an unreadable `/proc`.
+- An io_uring worker. `/proc` shows the call that its creator was in, and a program counter of 0.
 
 `EveryStatOfAChangingDirectoryIsCurrent` tries the first two and a descriptor, and fails if the check is removed.
 

@@ -86,6 +86,8 @@ std::string read_bytes(const runtime::FileDescriptor& file, std::size_t max_byte
 }  // namespace
 
 SystemCall parse_system_call(const std::string& line) {
+  // An io_uring worker has a program counter of 0, and the other registers of its creator.
+  if (line.ends_with(" 0x0\n")) return {};
   char* end = nullptr;
   const long number = std::strtol(line.c_str(), &end, /*base=*/10);
   if (end == line.c_str()) return {};

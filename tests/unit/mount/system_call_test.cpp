@@ -22,6 +22,13 @@ TEST(SystemCallTest, OnlyListedCallsReturnNoAttributes) {
   }
 }
 
+TEST(SystemCallTest, RegistersOfAnIoUringWorkerAreIgnored) {
+  const SystemCall call =
+      parse_system_call(fmt::format("{} 0xffffff9c 0x1234 0x0 0x0 0x0 0x0 0x0 0x0\n", SYS_openat));
+  EXPECT_TRUE(call.may_return_attributes);
+  EXPECT_FALSE(call.is_lock_free);
+}
+
 TEST(SystemCallTest, OnlyAStatHasAPathAddress) {
   EXPECT_EQ(parse_call(SYS_statx).stat_path_address, 0x1234);
   EXPECT_EQ(parse_call(SYS_fstat).stat_path_address, 0);
