@@ -158,7 +158,10 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   if (upcall.get_thread() != kUnknownThread) {
     state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
   }
+  // A reply that waits for the PermissionRefresher gets no timeout: the refresher's GETATTR of the
+  // parent could wait for that timeout, which starts only after the reply.
   if (cached_node == reply->ino &&
+      state.permissions.record_reply(upcall.get_thread(), reply->ino, reply->attr) &&
       state.entry_timeouts.try_start_timeout(upcall.get_thread(), reply->ino)) {
     reply->entry_timeout = std::chrono::duration<double>(kKernelCacheTimeout).count();
   }

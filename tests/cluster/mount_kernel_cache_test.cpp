@@ -79,6 +79,22 @@ TEST_P(MountKernelCacheTest, CachedNamesAndAttributesFollowAnotherMountAtOnce) {
   }
 }
 
+TEST_P(MountKernelCacheTest, ChmodAndRenameOfACachedDirectoryCauseNoDeadlock) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::string name = fmt::format("job-{}", round);
+    fs::create_directory(b / name);
+    run_concurrently(4, [&](int index) {
+      if (index == 0) {
+        fill_kernel_cache(a / name);
+        fs::permissions(b / name, fs::perms::owner_all);
+        fs::rename(b / name, b / (name + "-moved"));
+      }
+      while (try_open(a / name, O_PATH) == 0) std::this_thread::yield();
+    });
+    ASSERT_EQ(get_stat(a / (name + "-moved")).st_mode, S_IFDIR | S_IRWXU);
+  }
+}
+
 TEST_P(MountKernelCacheTest, KernelGivesNoOldNameWhileTheDaemonIsStopped) {
   for (int round = 0; round < 3; ++round) {
     const fs::path top = create_cached_path(round, "job/step");
