@@ -36,7 +36,7 @@ daemon therefore stops its callers. Recalls are acknowledged at once, and the re
 - Time is read from `CLOCK_MONOTONIC_COARSE`. The event loop's clock includes a suspension, and jiffies do not.
 - Only a name that was looked up within the last two lifetimes gets a timeout, and at most 32 per directory.
 - A reply that waits for a permission refresh gets no timeout. The refresh sends a `GETATTR` for the root, which could wait for that
-  timeout and deadlock. A review found this; it was not observed.
+  timeout and deadlock. A review found this. `ChmodAndRenameOfACachedDirectoryCauseNoDeadlock` did not hit the race in six runs without the fix.
 - A local rename takes the timeout along. It is made conditional on the source being the cached directory, and otherwise waits for
   the expiry. Always waiting would add up to 28 ms to the publication of each directory, under the mount's rename lock.
   A review found that another client could also change the target before the reply, so the target is confirmed again. No test
