@@ -48,6 +48,10 @@ We expected `kill-all` to break a listing sooner than a long stop does. It did n
 | `getcwd` returned a directory's previous name, seconds after a fault | After one timeout the mount stopped checking ancestors for 10 s |
 | After SIGKILL a daemon remained a zombie, and its callers could not be killed | An eviction waited for a page whose `READ` nobody would answer, and its `write` kept `/dev/fuse` open |
 | With `--kernel-cache attributes`, a rename to `../output` failed with `ESTALE` while a server was paused | Probably the lock timeout of that level, at which the daemon cannot tell how far a call has got. Seen once, and not fixed |
+| `getcwd` failed with `ENOENT` directly after a successful `stat("..")` | Not established. It fits a second inode of the directory. Seen once, and not fixed |
+
+Two runs with `--duration-seconds 900` followed, on a loaded machine. Seed 309418978 passed at bcba4a2, with 356 faults, 2,504,857 calls of the mount workload and
+1,432,385 modelled library operations. Seed 3179329626 met that `getcwd` failure at 44bb911, after about 810 s.
 
 ## Checks that were wrong
 
