@@ -13,7 +13,7 @@
 #include <tl/expected.hpp>
 
 #include "base/ids.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "tetherfs/client.h"
 #include "tetherfs/task.h"
 #include "tetherfs/types.h"
@@ -150,6 +150,6 @@ class Backend {
 // Returns a new backend. Consecutive values of `index` reach the file system by different routes
 // where there are several.
 using BackendFactory =
-    std::function<std::unique_ptr<Backend>(runtime::AsioEventLoop& loop, std::size_t index)>;
+    std::function<std::unique_ptr<Backend>(runtime::EpollEventLoop& loop, std::size_t index)>;
 
 }  // namespace tetherfs::bench

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "bench/checks.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/task_scope.h"
 #include "tetherfs/result.h"
 
@@ -67,7 +67,7 @@ struct ClientPool::LoopThread {
     return future;
   }
 
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TaskScope scope;
 };
 

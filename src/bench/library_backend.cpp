@@ -68,7 +68,7 @@ class LibraryFile final : public SequentialWriter, public SequentialReader {
 
 class LibraryBackend final : public Backend, private Library {
  public:
-  LibraryBackend(runtime::AsioEventLoop& loop, std::shared_ptr<runtime::TlsContext> key,
+  LibraryBackend(runtime::EpollEventLoop& loop, std::shared_ptr<runtime::TlsContext> key,
                  client::ClientConfig config, const LibraryOptions& options)
       : loop_(loop),
         config_(std::move(config)),
@@ -269,7 +269,7 @@ class LibraryBackend final : public Backend, private Library {
 BackendFactory make_library_factory(client::ClientConfig config, LibraryOptions options) {
   auto key = client::load_key(config);
   if (options.disables_cache) config.cache_bytes = 0;
-  return [config = std::move(config), key, options](runtime::AsioEventLoop& loop,
+  return [config = std::move(config), key, options](runtime::EpollEventLoop& loop,
                                                     std::size_t /*index*/) {
     return std::make_unique<LibraryBackend>(loop, key, config, options);
   };

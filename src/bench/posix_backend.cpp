@@ -250,7 +250,7 @@ class PosixBackend final : public Backend {
 
 BackendFactory make_posix_factory(std::vector<std::filesystem::path> mount_points) {
   umask(S_IWGRP | S_IWOTH);
-  return [mount_points = std::move(mount_points)](runtime::AsioEventLoop&, std::size_t index) {
+  return [mount_points = std::move(mount_points)](runtime::EpollEventLoop&, std::size_t index) {
     return std::make_unique<PosixBackend>(mount_points[index % mount_points.size()].string());
   };
 }

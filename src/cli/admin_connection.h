@@ -6,7 +6,7 @@
 
 #include "client/config.h"
 #include "rpc/connection_pool.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/task_scope.h"
 #include "runtime/tcp_network.h"
 
@@ -29,7 +29,7 @@ class AdminConnection {
     return std::move(*result);
   }
 
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TcpNetwork network;
   rpc::ConnectionPool pool;
 

@@ -10,7 +10,7 @@
 #include "client/config.h"
 #include "rpc/connection_pool.h"
 #include "rpc/router.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/task_scope.h"
 #include "runtime/tcp_network.h"
 #include "verify/fsck.h"
@@ -31,7 +31,7 @@ struct Conclusion {
   int exit_status;
 };
 
-Task<void> check_and_stop(runtime::AsioEventLoop& loop, rpc::Router& router,
+Task<void> check_and_stop(runtime::EpollEventLoop& loop, rpc::Router& router,
                           verify::FsckOptions options, Result<verify::FsckReport>& report) {
   const Result<void> status =
       co_await router.refresh_cluster_map(loop.get_monotonic_time() + options.request_timeout);
@@ -53,7 +53,7 @@ Result<verify::FsckReport> check_cluster(const FsckArguments& arguments) {
     throw SetupError(
         fmt::format("{}: fsck needs a key that does not squash root", config.key_file.string()));
   }
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, key);
   rpc::ConnectionPool pool(loop, network, {.file_system_id = to_underlying(config.file_system)});
   rpc::Router router(loop, pool, rpc::make_seed_map(config.servers));

@@ -1,7 +1,7 @@
 #include "tetherfs/client_thread.h"
 
 #include "client/factory.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/task_scope.h"
 #include "runtime/tcp_network.h"
 
@@ -12,7 +12,7 @@ struct ClientThread::State {
       : network(loop, client::load_key(config)),
         client(client::create_client(loop, network, config, options)) {}
 
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TcpNetwork network;
   std::unique_ptr<Client> client;
   runtime::TaskScope scope;

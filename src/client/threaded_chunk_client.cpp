@@ -9,7 +9,7 @@
 
 #include "base/limits.h"
 #include "client/session.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
 #include "runtime/tcp_network.h"
@@ -43,7 +43,7 @@ struct ThreadedChunkClient::Worker {
   explicit Worker(const ClientConfig& config)
       : network(loop, load_key(config)), session(loop, network, config, {.cache_bytes = 0}) {}
 
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TcpNetwork network;
   Session session;
   std::map<std::uint64_t, runtime::TaskScope> transfers;

@@ -21,7 +21,7 @@ constexpr int kMinBacklogUpcalls = 2;
 
 }  // namespace
 
-DeviceReader::DeviceReader(runtime::AsioEventLoop& loop, MountState& state,
+DeviceReader::DeviceReader(runtime::EpollEventLoop& loop, MountState& state,
                            runtime::Callback on_unmount)
     : state_(state),
       on_unmount_(std::move(on_unmount)),

@@ -11,7 +11,7 @@ namespace tetherfs::mount {
 class DeviceReader {
  public:
   // Destroy the reader after `loop` has finished.
-  DeviceReader(runtime::AsioEventLoop& loop, MountState& state, runtime::Callback on_unmount);
+  DeviceReader(runtime::EpollEventLoop& loop, MountState& state, runtime::Callback on_unmount);
   DeviceReader(const DeviceReader&) = delete;
   DeviceReader& operator=(const DeviceReader&) = delete;
   ~DeviceReader();

@@ -17,7 +17,7 @@
 #include "mount/device_reader.h"
 #include "mount/operations.h"
 #include "mount/upcall.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/tcp_network.h"
 #include "runtime/termination_watcher.h"
 
@@ -69,7 +69,7 @@ fuse_session* create_session(MountState** state, const MountOptions& mount_optio
 }
 
 // Upcalls are answered until the end, because the kernel's modified pages arrive as upcalls.
-Task<void> shut_down(MountState& state, runtime::AsioEventLoop& loop) {
+Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop) {
   if (!co_await state.client.drain_writes({.timeout = kShutdownTimeout}, std::nullopt)) {
     spdlog::error("discarding buffered writes: the cluster did not store them within {} s",
                   kShutdownTimeout.count());
@@ -118,7 +118,7 @@ Mount::~Mount() { fuse_session_unmount(session_.get()); }
 
 void Mount::serve(const client::ClientConfig& config) {
   const ConnectionReaper reaper(fuse_session_fd(session_.get()), path_);
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
   const auto client =
       client::create_client(loop, network, config, {}, [&](rpc::ChunkClient& local_client) {

@@ -23,7 +23,7 @@ constexpr std::size_t kShardsPerThread = 2;
 }  // namespace
 
 struct AdmissionQueue::Candidate {
-  Candidate(AsioEventLoop& loop, Id new_id, FileDescriptor descriptor)
+  Candidate(EpollEventLoop& loop, Id new_id, FileDescriptor descriptor)
       : id(new_id), socket(std::move(descriptor)), timeout(loop) {}
 
   Id id;
@@ -35,7 +35,7 @@ struct AdmissionQueue::Candidate {
   std::unique_ptr<TlsSession> session;  // During a step, only its thread uses this.
 };
 
-AdmissionQueue::AdmissionQueue(AsioEventLoop& loop, std::vector<TcpNetwork*> shards,
+AdmissionQueue::AdmissionQueue(EpollEventLoop& loop, std::vector<TcpNetwork*> shards,
                                ListenerOptions options)
     : loop_(loop),
       shards_(std::move(shards)),
@@ -101,7 +101,7 @@ void AdmissionQueue::start_handshake_steps() {
     // The references move back to the loop, which alone may destroy sockets and timers.
     asio::post(threads_, [self = shared_from_this(), candidate = candidates_.at(id)]() mutable {
       candidate->session->advance_handshake();
-      AsioEventLoop& loop = self->loop_;
+      EpollEventLoop& loop = self->loop_;
       loop.post([self = std::move(self), candidate = std::move(candidate)] {
         ++self->idle_thread_count_;
         self->finish_handshake_step(candidate);

@@ -23,7 +23,7 @@ namespace tetherfs::runtime {
 // has probably given up. Pending operations share its ownership.
 class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
  public:
-  AdmissionQueue(AsioEventLoop& loop, std::vector<TcpNetwork*> shards, ListenerOptions options);
+  AdmissionQueue(EpollEventLoop& loop, std::vector<TcpNetwork*> shards, ListenerOptions options);
 
   void add_connection(FileDescriptor descriptor);
   // Closes all connections and waits for the threads.
@@ -43,7 +43,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   void log_refusal(Candidate& candidate, const std::string& cause);
   void discard(Id id);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   std::vector<TcpNetwork*> shards_;
   ListenerOptions options_;
   std::size_t idle_thread_count_;

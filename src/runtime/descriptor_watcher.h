@@ -5,7 +5,7 @@
 
 #include <absl/functional/any_invocable.h>
 
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 
 namespace tetherfs::runtime {
 
@@ -23,7 +23,7 @@ class DescriptorWatcher {
   // May destroy the watcher.
   using Handler = absl::AnyInvocable<void(Readiness)>;
 
-  DescriptorWatcher(AsioEventLoop& loop, int descriptor, Readiness interest, Handler handler)
+  DescriptorWatcher(EpollEventLoop& loop, int descriptor, Readiness interest, Handler handler)
       : loop_(loop), descriptor_(descriptor), handler_(std::move(handler)) {
     set_interest(interest);
   }
@@ -35,11 +35,11 @@ class DescriptorWatcher {
   void set_interest(Readiness interest);
 
  private:
-  friend class AsioEventLoop;
+  friend class EpollEventLoop;
 
   void report_events(std::uint32_t events);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   int descriptor_;
   Readiness interest_;
   Handler handler_;

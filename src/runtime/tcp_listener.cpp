@@ -28,7 +28,7 @@ FileDescriptor open_listening_socket(const std::string& address) {
 
 }  // namespace
 
-TcpListener::TcpListener(AsioEventLoop& loop, const std::string& address,
+TcpListener::TcpListener(EpollEventLoop& loop, const std::string& address,
                          std::vector<TcpNetwork*> shards, ListenerOptions options)
     : socket_(open_listening_socket(address)),
       port_(get_local_address(socket_).port),

@@ -33,7 +33,7 @@ class TcpListener {
   // Binds `address` and listens. Port 0 selects a free port. Throws SetupError with the address and
   // the cause. shards[i] is the network of shard i, and must outlive the loops' last callbacks.
   // The shards share one TlsContext.
-  TcpListener(AsioEventLoop& loop, const std::string& address, std::vector<TcpNetwork*> shards,
+  TcpListener(EpollEventLoop& loop, const std::string& address, std::vector<TcpNetwork*> shards,
               ListenerOptions options = {});
   TcpListener(const TcpListener&) = delete;
   TcpListener& operator=(const TcpListener&) = delete;

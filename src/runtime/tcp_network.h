@@ -7,8 +7,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "runtime/asio_event_loop.h"
 #include "runtime/connection_budget.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/host_resolver.h"
 #include "runtime/log_throttle.h"
@@ -25,7 +25,7 @@ class TlsSession;
 class TcpNetwork final : public Network {
  public:
   // The networks of a process may share `tls_context` and `budget`.
-  TcpNetwork(AsioEventLoop& loop, std::shared_ptr<TlsContext> tls_context,
+  TcpNetwork(EpollEventLoop& loop, std::shared_ptr<TlsContext> tls_context,
              std::shared_ptr<ConnectionBudget> budget = std::make_shared<ConnectionBudget>())
       : loop_(loop), tls_context_(std::move(tls_context)), budget_(std::move(budget)) {}
 
@@ -54,7 +54,7 @@ class TcpNetwork final : public Network {
   void displace_client(const TcpNetwork* first_network);
   void log_shortage(std::string_view message);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   std::shared_ptr<TlsContext> tls_context_;
   AcceptHandler accept_handler_;
   std::shared_ptr<ConnectionBudget> budget_;

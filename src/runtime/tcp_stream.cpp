@@ -36,7 +36,7 @@ std::string_view get_bytes(const T& value) {
 
 }  // namespace
 
-TcpStream::TcpStream(AsioEventLoop& loop, std::unique_ptr<TlsSession> session)
+TcpStream::TcpStream(EpollEventLoop& loop, std::unique_ptr<TlsSession> session)
     : loop_(loop), session_(std::move(session)), read_capacity_(kMinReadBytes) {}
 
 std::error_code TcpStream::connect(std::vector<SocketAddress> candidates, ShardIndex shard) {

@@ -22,7 +22,7 @@ namespace tetherfs::runtime {
 // the Connection that exposes it.
 class TcpStream : public std::enable_shared_from_this<TcpStream> {
  public:
-  TcpStream(AsioEventLoop& loop, std::unique_ptr<TlsSession> session);
+  TcpStream(EpollEventLoop& loop, std::unique_ptr<TlsSession> session);
 
   // Call one of these, once: connect with an opener's new session, adopt with an established one.
   // connect tries `candidates` in order, and returns the error if it could create no socket.
@@ -67,7 +67,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void encrypt_slice();
   void flush();
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   FileDescriptor socket_;
   std::optional<DescriptorWatcher> watcher_;
   std::unique_ptr<TlsSession> session_;

@@ -19,7 +19,7 @@ void set_signal_handler(void (*handler)(int)) {
 
 }  // namespace
 
-TerminationWatcher::TerminationWatcher(AsioEventLoop& loop, Callback on_signal)
+TerminationWatcher::TerminationWatcher(EpollEventLoop& loop, Callback on_signal)
     : watcher_(loop, get_signal_event(), {.is_readable = true},
                [on_signal = std::move(on_signal)](Readiness /*readiness*/) mutable {
                  eventfd_t signal_count = 0;

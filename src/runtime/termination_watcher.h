@@ -7,7 +7,7 @@ namespace tetherfs::runtime {
 // While it exists, SIGINT, SIGTERM and SIGHUP run `on_signal` on `loop`. A process has at most one.
 class TerminationWatcher {
  public:
-  TerminationWatcher(AsioEventLoop& loop, Callback on_signal);
+  TerminationWatcher(EpollEventLoop& loop, Callback on_signal);
   ~TerminationWatcher();
 
  private:

@@ -22,8 +22,8 @@
 #include "base/config_file.h"
 #include "base/damage.h"
 #include "protocol/cluster_map.h"
-#include "runtime/asio_event_loop.h"
 #include "runtime/descriptor_limit.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
 #include "runtime/thread_executor.h"
@@ -196,7 +196,7 @@ class Threads {
                 std::shared_ptr<runtime::ConnectionBudget> budget)
         : network(loop, std::move(key), std::move(budget)) {}
 
-    runtime::AsioEventLoop loop;
+    runtime::EpollEventLoop loop;
     runtime::TcpNetwork network;
   };
 

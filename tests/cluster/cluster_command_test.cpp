@@ -151,7 +151,7 @@ TEST(ClusterCommandTest, ConcurrentStartsUseDistinctPortsOutsideTheEphemeralRang
 TEST(ClusterCommandTest, StartReportsTheErrorOfAServerWhosePortIsInUse) {
   const TestCluster cluster;
   cluster.kill_server(2);
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, load_client_key(cluster));
   const runtime::TcpListener listener(loop, get_address(cluster, 2), {&network});
   EXPECT_THAT(

@@ -15,7 +15,7 @@
 #include "client/config.h"
 #include "cluster/cluster_access.h"
 #include "rpc/envelope.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/tcp_address.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
@@ -63,7 +63,7 @@ class ClusterProxy::Port {
   std::string address_;
   // Keeps `tetherfs cluster start` from choosing the port, but lets a listener bind it.
   runtime::FileDescriptor reservation_ = runtime::bind_tcp_socket(address_);
-  runtime::AsioEventLoop loop_;
+  runtime::EpollEventLoop loop_;
   std::list<runtime::TcpNetwork> inbound_networks_;  // One per shard.
   // By the role and server id of the opener.
   std::map<std::pair<runtime::Role, ServerId>, runtime::TcpNetwork> outbound_networks_;

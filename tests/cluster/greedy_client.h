@@ -9,7 +9,7 @@
 #include "base/ids.h"
 #include "cluster/test_cluster.h"
 #include "protocol/rpc.pb.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/tcp_network.h"
 #include "runtime/timer.h"
 
@@ -44,7 +44,7 @@ class GreedyClient {
   std::string address_;
   FileSystemId file_system_;
   std::uint64_t request_count_ = 0;
-  runtime::AsioEventLoop loop_;
+  runtime::EpollEventLoop loop_;
   runtime::TcpNetwork network_;
   std::list<Stream> streams_;
   runtime::Timer timer_{loop_};

@@ -7,7 +7,7 @@
 
 #include "cluster/concurrent_load.h"
 #include "cluster/test_cluster.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/task_scope.h"
 #include "runtime/tcp_network.h"
 #include "simulation/workload.h"
@@ -42,7 +42,7 @@ class RecordedLoad {
   void run_scenario(int server);
   Task<void> run_scenario_on_loop(Client& client, std::promise<void> finished);
 
-  runtime::AsioEventLoop loop_;
+  runtime::EpollEventLoop loop_;
   runtime::TcpNetwork network_;
   simulation::Random random_{1};
   simulation::Workload workload_;

@@ -73,7 +73,7 @@ TEST(RoleTest, ClientKeyCannotAdminister) {
 TEST(RoleTest, ClientRefusesAListenerWithAClientKey) {
   const TestCluster cluster(1);
   cluster.stop();
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, load_client_key(cluster));
   const runtime::TcpListener listener(loop, get_address(cluster, 1), {&network});
   loop.start("listener");

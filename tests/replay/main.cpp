@@ -14,7 +14,7 @@
 #include "metadata/command_parser.h"
 #include "metadata/row_preloader.h"
 #include "replay/effects.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/posix_disk.h"
 #include "runtime/thread_executor.h"
 #include "server/message_file.h"
@@ -128,7 +128,7 @@ class Replay {
   storage::ScratchDirectory directory_;
   std::unique_ptr<storage::KeyValueStore> store_ =
       storage::open_rocksdb_store(directory_.get_path(), {});
-  runtime::AsioEventLoop loop_;
+  runtime::EpollEventLoop loop_;
   runtime::ThreadExecutor write_executor_{"store-write"};
   runtime::ThreadExecutor sync_executor_{"store-sync"};
   storage::StoreWriter writer_{*store_, write_executor_, sync_executor_};

@@ -8,7 +8,7 @@
 
 #include "black_box/library/promises.h"
 #include "client/factory.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/tcp_network.h"
 #include "runtime/thread_executor.h"
 #include "runtime/when_all.h"
@@ -54,7 +54,7 @@ class LibraryWorkload {
   bool wait_until_finished();
 
   const client::ClientConfig config_;
-  runtime::AsioEventLoop loop_;
+  runtime::EpollEventLoop loop_;
   runtime::TcpNetwork network_;
   runtime::ThreadExecutor history_executor_{"history-checker"};
   Environment environment_;

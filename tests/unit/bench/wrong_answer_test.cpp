@@ -133,7 +133,7 @@ class WrongAnswerTest : public testing::TestWithParam<FaultCase> {};
 TEST_P(WrongAnswerTest, IsReportedAsViolation) {
   LocalBenchmark benchmark(GetParam().workload, 1, 4000);
   benchmark.options.create_backend = [factory = benchmark.options.create_backend](
-                                         runtime::AsioEventLoop& loop, std::size_t index) {
+                                         runtime::EpollEventLoop& loop, std::size_t index) {
     return std::make_unique<FaultyBackend>(factory(loop, index), GetParam().fault);
   };
   if (GetParam().workload == "publish") benchmark.options.schedule.operation_limit = 40;

@@ -34,7 +34,7 @@ struct ThreadedShard final : InboundHandler {
   }
 
   ShardIndex index;
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TcpNetwork network;
   RpcServer server;
 };
@@ -75,7 +75,7 @@ TEST(LoopbackTest, ConcurrentCallsGetTheirOwnAnswersAcrossServerRestarts) {
   auto server = std::make_unique<ThreadedServer>("127.0.0.1:0", server_key);
   const std::vector<SeedServer> seeds = {
       {ServerId{1}, fmt::format("127.0.0.1:{}", server->listener.get_port())}};
-  runtime::AsioEventLoop loop;
+  runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, keys.create_context());
   ConnectionPool pool(loop, network, {kFileSystemId, {}});
   Router router(loop, pool, make_seed_map(seeds));

@@ -11,8 +11,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "runtime/asio_event_loop.h"
 #include "runtime/descriptor_watcher.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/thread_executor.h"
 #include "runtime/timer.h"
 #include "unit/runtime/loop_runner.h"
@@ -29,7 +29,7 @@ class EventLoopTest : public testing::Test {
     return [this, value] { values.push_back(value); };
   }
 
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   std::vector<int> values;
 };
 
@@ -141,7 +141,7 @@ TEST(TimerQueueTest, RandomOperationsMatchAnOrderedMap) {
 TEST(EventLoopLifetimeTest, PendingCallbacksThatOwnTimersAreDestroyedWithTheLoop) {
   std::weak_ptr<Timer> observer;
   {
-    AsioEventLoop loop;
+    EpollEventLoop loop;
     auto timer = std::make_shared<Timer>(loop);
     observer = timer;
     timer->start_after(1h, [] {});

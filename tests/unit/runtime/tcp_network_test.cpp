@@ -137,7 +137,7 @@ class TcpNetworkTest : public testing::Test {
     });
   }
 
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   asio::io_context raw_socket_context;
   TestKeys keys;
   std::shared_ptr<TlsContext> server_key = keys.create_context(kFirstServer);

@@ -8,7 +8,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/posix_disk.h"
 #include "runtime/thread_executor.h"
 #include "storage/group_store.h"
@@ -42,7 +42,7 @@ class ThreadedServer {
     std::list<ShardStore> shards;
     std::list<runtime::TaskScope> scopes;
     std::latch finished(kGroupCount);
-    for (runtime::AsioEventLoop& loop : loops_) {
+    for (runtime::EpollEventLoop& loop : loops_) {
       ShardStore& shard = shards.emplace_back(
           loop, writer_,
           StoreOptions{kKibibyte, 8 * kKibibyte, kKibibyte, std::chrono::milliseconds(5)});
@@ -53,7 +53,7 @@ class ThreadedServer {
       loop.start("shard");
     }
     finished.wait();
-    for (runtime::AsioEventLoop& loop : loops_) {
+    for (runtime::EpollEventLoop& loop : loops_) {
       loop.stop();
       loop.join();
     }
@@ -97,7 +97,7 @@ class ThreadedServer {
     finished.count_down();
   }
 
-  std::list<runtime::AsioEventLoop> loops_;
+  std::list<runtime::EpollEventLoop> loops_;
   runtime::ThreadExecutor log_executor_{"log"};
   runtime::ThreadExecutor write_executor_{"store-write"};
   runtime::ThreadExecutor sync_executor_{"store-sync"};

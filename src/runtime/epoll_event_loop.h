@@ -24,13 +24,13 @@ namespace tetherfs::runtime {
 // callbacks, expired timers and deferred callbacks, in that order.
 //
 // An exception that escapes a callback is logged, and the process exits with status 1.
-class AsioEventLoop final : public EventLoop {
+class EpollEventLoop final : public EventLoop {
  public:
-  AsioEventLoop();
-  AsioEventLoop(const AsioEventLoop&) = delete;
-  AsioEventLoop& operator=(const AsioEventLoop&) = delete;
+  EpollEventLoop();
+  EpollEventLoop(const EpollEventLoop&) = delete;
+  EpollEventLoop& operator=(const EpollEventLoop&) = delete;
   // Stops and joins.
-  ~AsioEventLoop() override;
+  ~EpollEventLoop() override;
 
   // Runs the loop on the calling thread until stop. Call either run or start, once.
   void run();

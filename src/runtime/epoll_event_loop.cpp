@@ -1,4 +1,4 @@
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
@@ -33,7 +33,7 @@ int check_creation(int result) {
 
 }  // namespace
 
-AsioEventLoop::AsioEventLoop()
+EpollEventLoop::EpollEventLoop()
     : epoll_(check_creation(epoll_create1(EPOLL_CLOEXEC))),
       wake_up_event_(check_creation(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
       alarm_(check_creation(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC))),
@@ -47,7 +47,7 @@ AsioEventLoop::AsioEventLoop()
   spdlog::default_logger_raw();
 }
 
-AsioEventLoop::~AsioEventLoop() {
+EpollEventLoop::~EpollEventLoop() {
   stop();
   join();
   // Pending callbacks may own sockets and timers, so they are destroyed while the loop is whole.
@@ -59,29 +59,29 @@ AsioEventLoop::~AsioEventLoop() {
   } while (!posted_.empty() || !deferred_.empty() || !deferred_until_idle_.empty());
 }
 
-void AsioEventLoop::run() {
+void EpollEventLoop::run() {
   run_or_exit([this] {
     while (!is_stopped_) run_iteration();
   });
 }
 
-void AsioEventLoop::start(std::string thread_name) {
+void EpollEventLoop::start(std::string thread_name) {
   thread_ = std::thread([this, name = std::move(thread_name)] {
     set_thread_name(name);
     run();
   });
 }
 
-void AsioEventLoop::stop() {
+void EpollEventLoop::stop() {
   is_stopped_ = true;
   wake_up();
 }
 
-void AsioEventLoop::join() {
+void EpollEventLoop::join() {
   if (thread_.joinable()) thread_.join();
 }
 
-void AsioEventLoop::run_iteration(MonotonicTime deadline) {
+void EpollEventLoop::run_iteration(MonotonicTime deadline) {
   if (last_input_time_ < pacing_end_time_) {
     std::this_thread::sleep_for(last_input_time_ + pacing_interval_ - get_monotonic_time());
   }
@@ -105,7 +105,7 @@ void AsioEventLoop::run_iteration(MonotonicTime deadline) {
   run_deferred_callbacks();
 }
 
-bool AsioEventLoop::prepare_to_sleep(MonotonicTime deadline) {
+bool EpollEventLoop::prepare_to_sleep(MonotonicTime deadline) {
   if (!deferred_.empty() || !deferred_until_idle_.empty()) return false;
   const MonotonicTime now = get_monotonic_time();
   const MonotonicTime expiry = std::min(deadline, timers_.get_next_expiry());
@@ -117,14 +117,14 @@ bool AsioEventLoop::prepare_to_sleep(MonotonicTime deadline) {
   return is_sleeping_;
 }
 
-void AsioEventLoop::poll_descriptors(bool may_sleep) {
+void EpollEventLoop::poll_descriptors(bool may_sleep) {
   const int event_count =
       epoll_wait(epoll_.get(), events_.data(), kMaxEventsPerPoll, may_sleep ? -1 : 0);
   check(event_count >= 0 || errno == EINTR, "epoll_wait succeeds");
   pending_events_ = std::span(events_).first(std::max(event_count, 0));
 }
 
-void AsioEventLoop::arm_alarm(MonotonicTime expiry) {
+void EpollEventLoop::arm_alarm(MonotonicTime expiry) {
   alarm_expiry_ = expiry;
   const auto seconds = std::chrono::floor<std::chrono::seconds>(expiry);
   const itimerspec setting{.it_value = {.tv_sec = seconds.time_since_epoch().count(),
@@ -133,7 +133,7 @@ void AsioEventLoop::arm_alarm(MonotonicTime expiry) {
         "timerfd_settime succeeds");
 }
 
-void AsioEventLoop::post(Callback callback) {
+void EpollEventLoop::post(Callback callback) {
   {
     const std::scoped_lock lock(post_mutex_);
     posted_.push_back(std::move(callback));
@@ -142,33 +142,33 @@ void AsioEventLoop::post(Callback callback) {
   wake_up();
 }
 
-void AsioEventLoop::wake_up() const { eventfd_write(wake_up_event_.get(), 1); }
+void EpollEventLoop::wake_up() const { eventfd_write(wake_up_event_.get(), 1); }
 
-MonotonicTime AsioEventLoop::get_monotonic_time() const { return BootClock::now(); }
+MonotonicTime EpollEventLoop::get_monotonic_time() const { return BootClock::now(); }
 
-Timestamp AsioEventLoop::get_wall_time() const { return std::chrono::system_clock::now(); }
+Timestamp EpollEventLoop::get_wall_time() const { return std::chrono::system_clock::now(); }
 
-std::uint64_t AsioEventLoop::generate_random() { return random_(); }
+std::uint64_t EpollEventLoop::generate_random() { return random_(); }
 
-void AsioEventLoop::defer(Callback callback) { deferred_.push_back(std::move(callback)); }
+void EpollEventLoop::defer(Callback callback) { deferred_.push_back(std::move(callback)); }
 
-void AsioEventLoop::defer_until_idle(Callback callback) {
+void EpollEventLoop::defer_until_idle(Callback callback) {
   deferred_until_idle_.push_back(std::move(callback));
 }
 
-void AsioEventLoop::pace_iterations(Duration interval, MonotonicTime end_time) {
+void EpollEventLoop::pace_iterations(Duration interval, MonotonicTime end_time) {
   pacing_interval_ = interval;
   pacing_end_time_ = end_time;
 }
 
-void AsioEventLoop::run_deferred_callbacks() {
+void EpollEventLoop::run_deferred_callbacks() {
   const auto has_work = [this] { return !deferred_.empty() || !deferred_until_idle_.empty(); };
   for (int batch_count = 0; batch_count < kMaxBatchesPerIteration && has_work(); ++batch_count) {
     run_batch(deferred_.empty() ? deferred_until_idle_ : deferred_);
   }
 }
 
-void AsioEventLoop::run_batch(std::vector<Callback>& queue) {
+void EpollEventLoop::run_batch(std::vector<Callback>& queue) {
   running_batch_.swap(queue);
   for (Callback& callback : running_batch_) {
     if (!is_stopped_) std::exchange(callback, nullptr)();
@@ -176,10 +176,10 @@ void AsioEventLoop::run_batch(std::vector<Callback>& queue) {
   running_batch_.clear();
 }
 
-TimerId AsioEventLoop::add_timer(MonotonicTime expiry, Callback callback) {
+TimerId EpollEventLoop::add_timer(MonotonicTime expiry, Callback callback) {
   return timers_.add(expiry, std::move(callback));
 }
 
-void AsioEventLoop::cancel_timer(TimerId id) { timers_.cancel(id); }
+void EpollEventLoop::cancel_timer(TimerId id) { timers_.cancel(id); }
 
 }  // namespace tetherfs::runtime
