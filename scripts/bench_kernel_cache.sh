@@ -23,7 +23,8 @@ clean_up() {
 
 # Prints the mean time of one thread's stat of a file at depth $1.
 time_stat() {
-  local path=${mounts[0]}$(printf '/d%.0s' $(seq "$1"))
+  local path
+  path=${mounts[0]}$(printf '/d%.0s' $(seq "$1"))
   path=${path%/d}/file
   mkdir -p "$(dirname "$path")" && touch "$path"
   perl -MTime::HiRes=time -e '

@@ -1,5 +1,6 @@
 #include "rpc/channel.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -17,6 +18,11 @@ using runtime::MonotonicTime;
 
 // Each check that finds silence sends a ping, so one lost frame does not fail the calls.
 constexpr int kChecksPerSilenceTimeout = 4;
+// A server may be silent because thousands of clients congest it. Their pings, retries and
+// reconnects would keep it so. After a silence, a client therefore multiplies its timeouts for a
+// while. See journal/root-congestion.md.
+constexpr int kTimeoutBackoffFactor = 4;
+constexpr runtime::Duration kTimeoutBackoffDuration = std::chrono::seconds(10);
 // Each attempt to connect costs a server that is at its capacity a handshake.
 constexpr runtime::Duration kFullServerDelay = std::chrono::seconds(2);
 // An endpoint gets a connection once its calls are this many ahead of one per interval.
@@ -77,6 +83,7 @@ void Channel::on_frame(std::string_view frame) {
   monitor_.record_input();
   is_unresponsive_ = false;
   const MonotonicTime now = loop_.get_monotonic_time();
+  if (now >= timeout_backoff_end_time_) scale_timeouts(1);
   has_input_since_idle_check_ = true;
   server_.is_unresponsive = false;
   server_.suspicion_end_time = MonotonicTime::min();
@@ -172,17 +179,31 @@ void Channel::close_connection() {
   if (pool_.close_handler_) pool_.close_handler_(endpoint_);
 }
 
+void Channel::scale_timeouts(int factor) {
+  monitor_.set_interval(factor * pool_.options_.silence_timeout / kChecksPerSilenceTimeout);
+}
+
+runtime::Duration Channel::get_silence_timeout() const {
+  return monitor_.get_interval() * kChecksPerSilenceTimeout;
+}
+
 void Channel::check_connection() {
   const runtime::Duration silence = monitor_.get_silence();
-  if (silence >= pool_.options_.silence_timeout && !is_unresponsive_) {
+  if (silence >= get_silence_timeout() && !is_unresponsive_) {
     spdlog::debug("server {} shard {} is unresponsive", to_underlying(endpoint_.server),
                   endpoint_.shard);
     is_unresponsive_ = true;
     server_.is_unresponsive = true;
+    if (pool_.options_.backs_off_timeouts) {
+      scale_timeouts(kTimeoutBackoffFactor);
+      timeout_backoff_end_time_ =
+          loop_.get_monotonic_time() +
+          Backoff(kTimeoutBackoffDuration, kTimeoutBackoffDuration).draw_delay(loop_);
+    }
     fail_all_calls();
   }
   if (is_unresponsive_) server_.silence_time = loop_.get_monotonic_time();
-  if (silence >= pool_.options_.close_timeout) {
+  if (silence >= std::max(pool_.options_.close_timeout, 3 * get_silence_timeout())) {
     hit_probe<"rpc.silent_connection_closed">();
     return on_close();
   }

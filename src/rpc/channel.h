@@ -63,6 +63,8 @@ class Channel final : private runtime::ConnectionHandler {
   void handle_refusal(const std::string& refusal);
   void handle_full_server(const std::string& refusal);
   void close_connection();
+  void scale_timeouts(int factor);
+  [[nodiscard]] runtime::Duration get_silence_timeout() const;
   void check_connection();
   void schedule_idle_check();
   void send_ping();
@@ -82,6 +84,7 @@ class Channel final : private runtime::ConnectionHandler {
   Backoff reconnect_backoff_;
   runtime::MonotonicTime reconnect_time_ = runtime::MonotonicTime::min();
   SilenceMonitor monitor_;
+  runtime::MonotonicTime timeout_backoff_end_time_;
   runtime::MonotonicTime connect_time_;
   ServerClock server_clock_;
   std::optional<SendWindow> window_;  // Only for a client, and a server that echoes pings.

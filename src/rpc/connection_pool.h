@@ -45,12 +45,14 @@ struct PoolOptions {
   // A call may go to another shard of its server, which relays it. The pool then has one connection
   // per server, and one to each shard that it calls often.
   bool shares_connections = false;
+  // After a silence, the silence and close timeouts of that connection are longer for some seconds.
+  bool backs_off_timeouts = false;
 };
 
 inline constexpr runtime::Duration kIdleTimeout = std::chrono::minutes(1);
 // For a client's requests to partitions.
-inline constexpr PoolOptions kClientPoolOptions{.idle_timeout = kIdleTimeout,
-                                                .shares_connections = true};
+inline constexpr PoolOptions kClientPoolOptions{
+    .idle_timeout = kIdleTimeout, .shares_connections = true, .backs_off_timeouts = true};
 
 class Channel;
 

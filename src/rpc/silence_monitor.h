@@ -15,11 +15,13 @@ class SilenceMonitor {
   // Does nothing if the monitor is started.
   void start(runtime::MonotonicTime now);
   void stop() { timer_.cancel(); }
+  // Applies from the next check that is scheduled.
+  void set_interval(runtime::Duration interval) { interval_ = interval; }
   void record_input() { has_input_ = true; }
 
   [[nodiscard]] bool is_started() const { return timer_.is_pending(); }
   [[nodiscard]] runtime::Duration get_interval() const { return interval_; }
-  // A multiple of the interval, as of the latest check.
+  // A sum of intervals, as of the latest check.
   [[nodiscard]] runtime::Duration get_silence() const { return silence_; }
 
  private:

@@ -94,7 +94,7 @@ void LeaseClient::add_released_items(proto::Request& request,
 proto::Request LeaseClient::make_lease_request(GroupId partition) const {
   proto::Request request;
   request.set_group(to_underlying(partition));
-  request.set_no_forward(true);  // The response to a forwarded request has no update.
+  request.set_no_forward(true);  // A forwarded request cannot open a session.
   request.mutable_update_lease();
   add_session(request, partition);
   return request;

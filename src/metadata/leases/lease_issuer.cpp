@@ -39,7 +39,12 @@ bool LeaseIssuer::is_granting() const {
 void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Request& request,
                              proto::Response& response) {
   // Without a connection, such as after forwarding, every recall would have to be waited out.
-  if (is_stopped_ || request.connection_id() == 0) return;
+  // An existing session continues, or clients that fail over from a busy leader would miss every
+  // time.
+  const bool is_forwarded = request.connection_id() == 0;
+  if (is_stopped_ ||
+      (is_forwarded && (!lease.renews_lease() || sessions_.find_session(lease) == nullptr)))
+    return;
   if (!is_granting() || (!lease.renews_lease() && !lease.accepts_grants())) {
     return add_recalls(lease, response);
   }
@@ -50,7 +55,7 @@ void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Requ
   LeaseSession* session = sessions_.open_session(lease.client());
   if (session == nullptr) return response.clear_lease();
 
-  session->connection = rpc::ConnectionId{request.connection_id()};
+  if (!is_forwarded) session->connection = rpc::ConnectionId{request.connection_id()};
   session->last_request_time = shard_.loop.get_monotonic_time();
   if (!update.grants().empty()) ++session->sequence;
   for (const proto::Grant& grant : update.grants()) {

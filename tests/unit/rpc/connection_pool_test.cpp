@@ -94,6 +94,25 @@ TEST_F(ConnectionPoolTest, RequestIsNotSentBeforeTheHandshake) {
   EXPECT_TRUE(handler.requests.empty());
 }
 
+TEST_F(ConnectionPoolTest, ClientWaitsLongerOnlyForSomeSecondsAfterASilence) {
+  reset_pool({kFileSystemId, {}}, {.backs_off_timeouts = true});
+  ASSERT_THAT(call_once(), succeeds());
+  const auto call_during_pause = [this] {
+    get_server_process().pause();
+    start_call();
+    simulation.run_for(600ms);
+    get_server_process().resume();
+    simulation.run_for(100ms);
+    return results.back();
+  };
+  EXPECT_THAT(call_during_pause(), fails_with(Error::kInterrupted));
+  EXPECT_THAT(call_during_pause(), succeeds());
+
+  simulation.run_for(1min);
+  ASSERT_THAT(call_once(), succeeds());
+  EXPECT_THAT(call_during_pause(), fails_with(Error::kInterrupted));
+}
+
 TEST_F(ConnectionPoolTest, PausedServerFailsCallsUntilItAnswersAgain) {
   ASSERT_THAT(call_once(), succeeds());
   get_server_process().pause();
