@@ -4,7 +4,7 @@
 
 Each path component was a quorum read, so every call by path passed through the root's event loop: `mix --paths` cost 11.2
 requests per operation. Clients must cache, and a call that starts after an acknowledgement must still see that change.
-[docs/leases.md](../docs/leases.md) describes the result. This entry records where it differs from the starting design, and why.
+[docs/leases.md](../docs/leases.md) describes the result. This entry records the decisions behind it.
 
 ## What each step gained
 
