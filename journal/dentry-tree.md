@@ -58,6 +58,23 @@ server or a busy processor causes no timeout.
   `/proc/TID/syscall` shows to hold no lock now waits without a limit.
 - If a rename's source is above the other parent only in the kernel's tree, its lookup returns an alias and the servers decide.
 
+## An unhash job that outlived its lookup
+
+A 15-minute black-box run (seed 3179329626) once saw `getcwd` give `ENOENT` directly after a successful `stat` through `..`.
+The first guess was the 100 ms takeover interval of two inodes. `DelayedDentryJobKeepsTheWorkingDirectoryValid` reproduces the
+symptom, and a trace of one failure showed another cause. The black-box run had no trace, so its cause is inferred.
+
+1. `prepare_lookup` could not move the working directory's dentry, and started the job that unhashes it.
+2. That job exceeded its lock timeout or was overtaken by the move. The lookup was answered, and only the move was cancelled.
+3. 8 ms later the job unhashed the dentry at its new entry, after the caller's `GETATTR` had confirmed it.
+
+Both jobs are now cancelled before the reply, and a cancelled walker's lookup gets `EINTR`, which keeps the dentry. The test
+depends on timing: on a loaded machine it failed 3 of 48 runs before the change and 0 of 48 after it. Another 2,541 rounds
+with tracing passed.
+
+One race remains. `reconnect_node` continues after its lock timeout, so it can later take the entry from a second inode of the
+same directory. The traces show that takeover, but no failed `getcwd` was traced to it.
+
 ## Options that were weighed from the source and not built
 
 | Option | Fault |

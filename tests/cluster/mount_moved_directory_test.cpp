@@ -28,6 +28,13 @@ std::jthread start_loop(std::function<void()> function) {
   });
 }
 
+// Keeps the kernel's lock of `directory` busy.
+std::jthread start_file_creation(const fs::path& directory) {
+  return start_loop([directory, index = 0]() mutable {
+    EXPECT_EQ(try_open(directory / fmt::format("file-{}", ++index), O_CREAT), 0);
+  });
+}
+
 // Runs `function` on a thread whose working directory is `directory`.
 void run_in_directory(const fs::path& directory, const std::function<void()>& function) {
   run_concurrently(1, [&](int /*index*/) {
@@ -56,9 +63,7 @@ class MountMovedDirectoryTest : public MountTest, public testing::WithParamInter
   [[nodiscard]] std::vector<std::jthread> start_lock_contention(const fs::path& directory) const {
     for (const char* name : {"left/x", "right/x"}) fs::create_directories(a / name);
     std::vector<std::jthread> threads;
-    threads.push_back(start_loop([directory, index = 0]() mutable {
-      EXPECT_EQ(try_open(directory / fmt::format("file-{}", ++index), O_CREAT), 0);
-    }));
+    threads.push_back(start_file_creation(directory));
     for (int count = 0; count < 2; ++count) {
       threads.push_back(start_loop(
           [this] { EXPECT_EQ(try_rename(a / "left/x", a / "right/x", RENAME_EXCHANGE), 0); }));
@@ -167,6 +172,26 @@ TEST_P(MountMovedDirectoryTest, ParentIsCurrentWhileKernelLocksAreBusy) {
     ASSERT_EQ(get_stat(make_relative_path(job, "..")).st_ino, get_stat(parent).st_ino)
         << "round " << round;
   }
+}
+
+// The lookup of the old name starts a move that outlasts its lock timeout, and the lookup of the
+// new name then creates a second inode of "job". That delays the job that unhashes "step".
+TEST_P(MountMovedDirectoryTest, DelayedDentryJobKeepsTheWorkingDirectoryValid) {
+  for (const char* name : {"0/job/step", "1"}) fs::create_directories(b / name);
+  const std::jthread contention = start_file_creation(a / "0");
+  run_in_directory(a / "0/job/step", [&] {
+    for (int round = 0; round < kRoundCount; ++round) {
+      const fs::path old_path = fmt::format("{}/job", round % 2);
+      const fs::path new_path = fmt::format("{}/job", 1 - round % 2);
+      fs::rename(b / old_path, b / new_path);
+      ASSERT_EQ(try_stat(a / old_path), ENOENT) << "round " << round;
+      ASSERT_EQ(try_stat(a / new_path / "step"), 0) << "round " << round;
+      ASSERT_EQ(try_stat("../.."), 0) << "round " << round;
+      ASSERT_EQ(get_working_directory(), a / new_path / "step") << "round " << round;
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));  // Lets a delayed job finish.
+      ASSERT_EQ(get_working_directory(), a / new_path / "step") << "round " << round;
+    }
+  });
 }
 
 TEST_P(MountMovedDirectoryTest, CallsInsideADirectorySucceedWhileItKeepsMoving) {

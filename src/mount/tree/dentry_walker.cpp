@@ -110,6 +110,7 @@ Task<void> DentryWalker::close_descriptors() {
 Task<Result<DentryWalker::LookupAnswer>> DentryWalker::answer_lookup(NodeEntry entry) {
   script_.has_answered = true;
   if (entry == script_.absent_entry) {
+    if (is_cancelled_) co_return Error::kInterrupted;
     dentries_.unhash_entry(entry);
     co_return Error::kNotFound;
   }

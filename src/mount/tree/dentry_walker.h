@@ -46,7 +46,7 @@ class DentryWalker {
   Task<int> move_by_rename(DentryMove move);
   // Unhashes `node` without a lock. The kernel then forgets it, unless it is in use.
   Task<int> unhash_node(fuse_ino_t node);
-  // Makes every move that has not started fail.
+  // Makes every move and every unhash_node that has not yet changed a dentry fail.
   void cancel() { is_cancelled_ = true; }
   Task<void> close_descriptors();
 

@@ -115,21 +115,25 @@ Task<bool> Reconnector::prepare_lookup(DentryMove move) {
   temporary_move.target.name = DentryTable::make_temporary_name(move.node);
   const JobPointer job = start_job(
       [temporary_move](DentryWalker& walker) { return walker.move_by_lookup(temporary_move); });
-  const absl::Cleanup cancel_job = [&job] {
-    job->is_cancelled = true;
-    if (job->walker) job->walker->cancel();
-  };
+  const absl::Cleanup cancel_job = [&job] { job->cancel_attempts(); };
   runtime::Duration lock_timeout = kLookupLockTimeout;
   co_await wait_for_job(job, lock_timeout, is_done);
   if (is_done()) co_return true;
 
   const JobPointer eviction =
       start_job([node = move.node](DentryWalker& walker) { return walker.unhash_node(node); });
+  // After the reply, an attempt would unhash the dentry at its new entry and make getcwd(2) fail.
+  const absl::Cleanup cancel_eviction = [&eviction] { eviction->cancel_attempts(); };
   lock_timeout = kLookupLockTimeout;
   co_await wait_for_job(eviction, lock_timeout, is_done);
   // The FORGET may still be queued.
   if (!is_done()) co_await runtime::sleep_for(loop_, kPollInterval);
   co_return is_done();
+}
+
+void Reconnector::Job::cancel_attempts() {
+  is_cancelled = true;
+  if (walker) walker->cancel();
 }
 
 Reconnector::JobPointer Reconnector::start_job(Attempt attempt) {

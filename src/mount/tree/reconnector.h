@@ -44,6 +44,8 @@ class Reconnector {
 
  private:
   struct Job {
+    void cancel_attempts();
+
     ObservationId start{};
     std::optional<DentryWalker> walker;
     bool is_backing_off = false;
