@@ -1,7 +1,7 @@
 # What the scale workloads found
 
 The full-size runs of `handle-storm`, `identity-reuse` and `hot-directory` found no wrong answer, false stale error or unbounded memory use.
-`rename-race` found starvation, which is not fixed. The first runs shared an overloaded machine. All but `hot-directory` were then repeated on an
+`rename-race` found starvation, which [rename-ordering.md](rename-ordering.md) follows to its fix. The first runs shared an overloaded machine. All but `hot-directory` were then repeated on an
 otherwise idle one, and [performance.md](../docs/performance.md) has those figures.
 
 ## Open observations

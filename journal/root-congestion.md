@@ -31,10 +31,16 @@ The two chosen changes were measured only together. Neither affects safety: a re
 recur about every 9 s, which is when the longer timeouts end.
 
 The third run never started: on all hosts the preload, which had taken under 20 s, took a minute. The killed server was declared lost
-at about that time, so its replicas were being replaced. We do not know whether that or the change was the cause.
+at about that time, so its replicas were being replaced. We do not know whether that or the change was the cause. On one machine with 8 servers and 400
+clients, the same loss and repair caused no stall above 175 ms.
 
 ## Not built
 
 - One server that renews for many clients, so that the root sees 60 renewers instead of 4,000. That removes the cause.
 - One lease for all clients of a process, which would help the benchmark and not mounts.
 - Keeping other leaders off the root's server.
+
+## Mounts
+
+One run before the change had 190 mounts with one thread each beside 3,610 library clients: 7,300 and 262,000 operations/s, with the same
+collapse after 7 s. It was not repeated.
