@@ -104,3 +104,10 @@ same directory. The traces show that takeover, but no failed `getcwd` was traced
   inside a renamed directory.
 - A caller outside the daemon's PID namespace has no thread id, so the guess above cannot be checked. Its `GETATTR` gets `ESTALE`
   after 500 ms of lock waits: an error and not a wrong parent.
+
+## Open: `getcwd` still fails in the black-box test
+
+Cancelling the unhash job did not end the failure. At 41e0142, `tetherfs_black_box --duration-seconds 900 --seed 8000012` failed after
+150 s on a loaded machine: `getcwd` gave `ENOENT` in the scenario `working-directory`, 0.6 s after the same mount's previous `getcwd` had
+succeeded. It is the third such failure in about 100 minutes of runs, and one of them was on an idle machine. The takeover by a late
+`reconnect_node` is the suspected cause. That is not confirmed, and the check is unchanged.
