@@ -38,21 +38,20 @@ bool LeaseIssuer::is_granting() const {
 
 void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Request& request,
                              proto::Response& response) {
-  // Without a connection, such as after forwarding, every recall would have to be waited out.
-  // An existing session continues, or clients that fail over from a busy leader would miss every
-  // time.
+  // A session without a connection would have each recall waited out, so a forwarded request only
+  // continues an open one. A forwarded request that does not renew is a coordinator's prepare.
   const bool is_forwarded = request.connection_id() == 0;
-  if (is_stopped_ ||
-      (is_forwarded && (!lease.renews_lease() || sessions_.find_session(lease) == nullptr)))
-    return;
-  if (!is_granting() || (!lease.renews_lease() && !lease.accepts_grants())) {
+  if (is_stopped_ || (is_forwarded && !lease.renews_lease())) return;
+  if (!is_granting() || (!lease.renews_lease() && !lease.accepts_grants()) ||
+      (is_forwarded && sessions_.find_open_session(lease) == nullptr)) {
     return add_recalls(lease, response);
   }
   if (lease.accepts_grants()) select_grants(shard_, state_, changes_, request, response);
   proto::LeaseUpdate& update = *response.mutable_lease();
   // This may close the client's session, so it comes first.
   GrantTable::evict_grants(shard_, update.grants_size());
-  LeaseSession* session = sessions_.open_session(lease.client());
+  LeaseSession* session =
+      is_forwarded ? sessions_.find_open_session(lease) : sessions_.open_session(lease.client());
   if (session == nullptr) return response.clear_lease();
 
   if (!is_forwarded) session->connection = rpc::ConnectionId{request.connection_id()};

@@ -38,6 +38,11 @@ LeaseSession* LeaseSessions::find_session(const proto::LeaseRequest& request) {
   return session != nullptr && session->client == request.client() ? session : nullptr;
 }
 
+LeaseSession* LeaseSessions::find_open_session(const proto::LeaseRequest& request) {
+  LeaseSession* session = find_session(request);
+  return session != nullptr && !session->is_closed ? session : nullptr;
+}
+
 LeaseSession* LeaseSessions::open_session(std::uint64_t client) {
   if (const auto open = open_sessions_.find(client); open != open_sessions_.end()) {
     return open->second;

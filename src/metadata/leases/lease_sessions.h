@@ -44,6 +44,7 @@ class LeaseSessions {
   // Each returns null if there is no such session.
   [[nodiscard]] LeaseSession* find_session(std::uint64_t number);
   [[nodiscard]] LeaseSession* find_session(const proto::LeaseRequest& request);
+  [[nodiscard]] LeaseSession* find_open_session(const proto::LeaseRequest& request);
   // Returns the client's open session or a new one, or null if there are too many.
   LeaseSession* open_session(std::uint64_t client);
 

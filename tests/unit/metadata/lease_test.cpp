@@ -300,6 +300,61 @@ TEST_F(LeaseTest, GrantsNothingUntilTheFeatureIsActiveOrAfterLeasesAreTurnedOff)
   EXPECT_EQ(check_usable_grants(), 0);
 }
 
+class ForwardedLeaseTest : public LeaseTest {
+ protected:
+  // Sends `request` as `reader_` without a connection id, as a forwarding server does.
+  proto::LeaseUpdate send_forwarded(proto::Request request) {
+    proto::LeaseRequest& lease = reader_.add_lease_request(kRootPartition, request);
+    lease.set_renews_lease(true);
+    lease.set_accepts_grants(true);
+    request.clear_connection_id();
+    const runtime::MonotonicTime send_time = get_time();
+    const Reply reply = send(std::move(request));
+    if (reply->has_lease()) reader_.apply_update(reply->lease(), send_time);
+    return reply->lease();
+  }
+};
+
+TEST_F(ForwardedLeaseTest, RequestOpensNoSession) {
+  EXPECT_EQ(send_forwarded(make_stat(kRootId)).ByteSizeLong(), 0);
+  EXPECT_EQ(get_counter("lease_sessions_opened"), 0);
+}
+
+TEST_F(ForwardedLeaseTest, RequestRenewsAnOpenSessionAndKeepsItsConnection) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  run_for(1s);
+  send_forwarded(make_walk(kRootId, {"g"}));
+  EXPECT_GT(reader_.sessions[kRootPartition].expiry, get_time());
+  EXPECT_TRUE(reader_.has_grant(make_entry_item(kRootId, "g")));
+  EXPECT_LT(measure_latency(make_create(kRootId, "g")), kMaxUndelayedLatency);
+  EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "g")));
+}
+
+TEST_F(ForwardedLeaseTest, WriterWaitsForTheRenewedLeaseOfAFrozenHolder) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  run_for(1s);
+  send_forwarded(make_renewal(kRootPartition));
+  reader_.is_frozen = true;
+  create(make_create(kRootId, "f"));
+  EXPECT_EQ(check_usable_grants(), 0);
+  EXPECT_EQ(get_counter("recall_timeouts"), 1);
+}
+
+TEST_F(ForwardedLeaseTest, RequestDoesNotReplaceAClosedSession) {
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  // The reader acknowledges none of the evictions, which closes its session.
+  for (std::size_t index = 0; get_counter("lease_sessions_opened") == 1; ++index) {
+    ASSERT_LT(index, 3 * kMaxGrantCount);
+    proto::Request request = make_walk(kRootId, {std::to_string(index)});
+    reader_.add_lease_request(kRootPartition, request).set_accepts_grants(true);
+    ASSERT_TRUE(send(std::move(request)));
+  }
+  const proto::LeaseUpdate update = send_forwarded(make_stat(kRootId));
+  EXPECT_TRUE(update.closes_session());
+  EXPECT_EQ(update.grants_size(), 0);
+  EXPECT_EQ(update.lease_microseconds(), 0);
+}
+
 class RandomLeaseTest : public LeaseTest {
  protected:
   std::string choose_name() { return std::to_string(random_() % 4); }
