@@ -52,8 +52,19 @@ xfstests generic/478 closes a descriptor with an OFD lock and tests the lock at 
 
 Releasing at `FLUSH` is wrong, because the close of a duplicate sends one too. Waiting 50 ms before every
 conflicting `F_GETLK` would also cover other mounts in most cases, but would slow each program that polls a lock.
-The chosen wait costs 50 ms only if a duplicate was closed just before. A `RELEASE` that waits longer than that
-in the kernel's background queue, behind 128 requests for other files, is still invisible to the daemon.
+The chosen wait costs 50 ms only if a duplicate was closed just before.
+
+That left a `RELEASE` that waits longer in the kernel's background queue, behind 128 requests for other files. Paused servers and 128
+calls of `posix_fadvise` reproduce it every time.
+
+| Option | Result |
+| --- | --- |
+| Raise `max_background` to 65,535 | It bounds the daemon's memory for read-ahead, and a process that exits with more open files still fills the queue. Not built |
+| Wait while 128 background upcalls are in progress | A queue of `RELEASE`s is full although the daemon has one at a time, and steady load would never end the wait. Not built |
+| The daemon opens and closes its own root, and waits for that `RELEASEDIR` | Chosen. The queue is first in, first out, so the wait is exact and finite |
+
+A first such marker also tells which `READ`s were queued before the `FLUSH`. Markers are sent only after a conflict on a file that has a
+flushed locking descriptor. A daemon that cannot open its root, as after `umount -l`, has only the 50 ms.
 
 ## Failures
 

@@ -23,6 +23,8 @@ class DescriptorTable {
   // Returns the value for fuse_file_info::fh. `file` is null for a directory.
   [[nodiscard]] std::uint64_t add(ObjectId object, std::unique_ptr<OpenFile> file);
   void remove(std::uint64_t descriptor);
+  // Each later descriptor is higher.
+  [[nodiscard]] std::uint64_t get_last_descriptor() const { return last_descriptor_; }
 
   // The kernel follows a CREATE with a GETATTR from the same thread. If that failed with ESTALE,
   // because the file has been unlinked and collected meanwhile, it would create the file again.

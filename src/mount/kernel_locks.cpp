@@ -19,17 +19,15 @@ Task<void> discard_status(Task<Result<void>> task) { std::ignore = co_await task
 
 }  // namespace
 
-// FLUSH does not say whether it is the last one. If it is, RELEASE arrives within kReleaseDelay of
-// the end of the descriptor's final READs: those that had arrived by kReleaseDelay after the FLUSH.
+// FLUSH does not say whether it is the last one. If it is, the kernel queues RELEASE once close(2)
+// and the descriptor's final READs have ended: those that were queued before the FLUSH. Their
+// replies reach the kernel within kReleaseDelay.
 struct KernelLocks::LockingDescriptor {
-  explicit LockingDescriptor(runtime::EventLoop& event_loop) : loop(event_loop) {}
+  LockingDescriptor(runtime::EventLoop& event_loop, BackgroundBarrier& background_barrier)
+      : loop(event_loop), barrier(background_barrier) {}
 
   [[nodiscard]] bool has_final_reads() const {
-    return !read_start_times.empty() && *read_start_times.begin() < flush_time + kReleaseDelay;
-  }
-
-  [[nodiscard]] bool is_closing() const {
-    return has_final_reads() || loop.get_monotonic_time() < release_deadline;
+    return !read_start_times.empty() && *read_start_times.begin() < final_read_limit;
   }
 
   void set_release_deadline(runtime::MonotonicTime deadline) {
@@ -37,18 +35,30 @@ struct KernelLocks::LockingDescriptor {
     deadline_changed.notify_all();
   }
 
-  // Also ends at a later FLUSH, which proves that the descriptor was still open.
+  // Returns after the RELEASE, or once it is certain that the descriptor was open at the call.
   Task<void> wait_for_release() {
-    const runtime::MonotonicTime initial_flush_time = flush_time;
-    while (is_closing() && flush_time == initial_flush_time) {
+    if (flush_count == 0) co_return;
+    const auto may_be_closed = [this, initial_flush_count = flush_count] {
+      return !is_released && flush_count == initial_flush_count;
+    };
+    if (may_be_closed() && final_read_limit == runtime::kNoDeadline) {
+      co_await barrier.wait_for_queued_upcalls();
+      if (may_be_closed()) final_read_limit = std::min(final_read_limit, loop.get_monotonic_time());
+    }
+    while (may_be_closed() && (has_final_reads() || loop.get_monotonic_time() < release_deadline)) {
       co_await deadline_changed.wait(has_final_reads() ? runtime::kNoDeadline : release_deadline);
     }
+    if (may_be_closed()) co_await barrier.wait_for_queued_upcalls();
   }
 
   runtime::EventLoop& loop;
+  BackgroundBarrier& barrier;
   client::Notifier deadline_changed{loop};
   absl::btree_multiset<runtime::MonotonicTime> read_start_times;  // Of the READs in progress.
-  runtime::MonotonicTime flush_time = runtime::MonotonicTime::min();
+  std::uint64_t flush_count = 0;
+  bool is_released = false;
+  // A READ that arrives from this time on was queued after the latest FLUSH.
+  runtime::MonotonicTime final_read_limit = runtime::MonotonicTime::min();
   runtime::MonotonicTime release_deadline = runtime::MonotonicTime::min();
 };
 
@@ -63,7 +73,7 @@ KernelLocks::ReadGuard::ReadGuard(KernelLocks& locks, std::uint64_t descriptor) 
 KernelLocks::ReadGuard::~ReadGuard() {
   if (!descriptor_) return;
   descriptor_->read_start_times.erase(descriptor_->read_start_times.find(start_time_));
-  if (start_time_ < descriptor_->flush_time + kReleaseDelay) {
+  if (start_time_ < descriptor_->final_read_limit) {
     descriptor_->set_release_deadline(descriptor_->loop.get_monotonic_time() + kReleaseDelay);
   }
 }
@@ -120,12 +130,14 @@ void KernelLocks::record_flush(ObjectId file, std::uint64_t descriptor) {
   const auto entry = locking_descriptors_.find(descriptor);
   if (entry == locking_descriptors_.end()) return;
   flushed_descriptors_.emplace(file, descriptor);
-  entry->second->flush_time = loop_.get_monotonic_time();
-  entry->second->set_release_deadline(entry->second->flush_time + kReleaseDelay);
+  ++entry->second->flush_count;
+  entry->second->final_read_limit = runtime::kNoDeadline;
+  entry->second->set_release_deadline(loop_.get_monotonic_time() + kReleaseDelay);
 }
 
 // The unlocks start together, so they precede every request that the kernel sends afterwards.
 void KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t descriptor) {
+  barrier_.record_release(descriptor);
   const auto released = locking_descriptors_.extract(descriptor);
   if (!released) return;
   flushed_descriptors_.erase({file, descriptor});
@@ -139,20 +151,20 @@ void KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t descript
       ++entry;
     }
   }
-  released.mapped()->set_release_deadline(runtime::MonotonicTime::min());
+  released.mapped()->is_released = true;
+  released.mapped()->deadline_changed.notify_all();
 }
 
 void KernelLocks::add_locking_descriptor(std::uint64_t descriptor) {
   std::shared_ptr<LockingDescriptor>& entry = locking_descriptors_[descriptor];
-  if (!entry) entry = std::make_shared<LockingDescriptor>(loop_);
+  if (!entry) entry = std::make_shared<LockingDescriptor>(loop_, barrier_);
 }
 
 KernelLocks::Descriptors KernelLocks::list_closing_descriptors(ObjectId file) const {
   Descriptors closing_descriptors;
   for (auto entry = flushed_descriptors_.lower_bound({file, 0});
        entry != flushed_descriptors_.end() && entry->first == file; ++entry) {
-    const std::shared_ptr<LockingDescriptor>& flushed = locking_descriptors_.at(entry->second);
-    if (flushed->is_closing()) closing_descriptors.push_back(flushed);
+    closing_descriptors.push_back(locking_descriptors_.at(entry->second));
   }
   return closing_descriptors;
 }

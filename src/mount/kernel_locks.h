@@ -9,6 +9,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "mount/background_barrier.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
 #include "tetherfs/client.h"
@@ -22,7 +23,7 @@ namespace tetherfs::mount {
 // looks like a process, except that no FLUSH ever names it.
 //
 // close(2) does not wait for RELEASE, so a later request can overtake it. A request that meets a
-// conflict therefore waits for the RELEASE of each locking descriptor that was just flushed.
+// conflict therefore waits for the RELEASE of each locking descriptor that has been flushed.
 class KernelLocks {
   struct LockingDescriptor;
 
@@ -41,7 +42,9 @@ class KernelLocks {
     runtime::MonotonicTime start_time_;
   };
 
-  KernelLocks(runtime::EventLoop& loop, Client& client) : loop_(loop), client_(client) {}
+  KernelLocks(runtime::EventLoop& loop, Client& client, const DescriptorTable& descriptors,
+              SyscallThreadPool& threads)
+      : loop_(loop), client_(client), barrier_(loop, descriptors, threads) {}
 
   // `owner` is fuse_file_info::lock_owner, and `descriptor` is fuse_file_info::fh.
   Task<Result<void>> set_fcntl_lock(ObjectId file, std::uint64_t descriptor, std::uint64_t owner,
@@ -69,6 +72,7 @@ class KernelLocks {
 
   runtime::EventLoop& loop_;
   Client& client_;
+  BackgroundBarrier barrier_;
   // By file and fcntl owner: the descriptor of its latest request. The kernel reuses the owner of a
   // closed descriptor before its RELEASE arrives, which must then leave the new locks alone.
   absl::btree_map<std::pair<ObjectId, std::uint64_t>, std::uint64_t> latest_descriptors_;

@@ -50,7 +50,7 @@ struct MountState {
   ThreadMap<CallState> calls{};
   PageCache page_cache{loop, client, session, nodes};
   DescriptorTable descriptors{client};
-  KernelLocks locks{loop, client};
+  KernelLocks locks{loop, client, descriptors, syscall_threads};
   WalIndexGuard wal_indexes{loop, client, page_cache};
   ThreadTracker threads{};
   OperandTracker operands{};

@@ -251,6 +251,31 @@ TEST_P(MountLockCallTest, CloseDuringReadAheadReleasesTheLockForTheSameMount) {
   }
 }
 
+// RELEASE waits in the kernel while the read-ahead of another file occupies all background upcalls.
+TEST_P(MountLockCallTest, CloseAtTheBackgroundLimitReleasesTheLockForTheSameMount) {
+  constexpr off_t kBackgroundLimit = 128;
+  constexpr off_t kStrideBytes = 128 << 10;
+  const FileDescriptor writer = open_file(b / "other", O_WRONLY | O_CREAT);
+  ASSERT_EQ(try_write(writer, std::string(kBackgroundLimit * kStrideBytes, 'x')), 0);
+  ASSERT_EQ(get_errno(fsync(writer.get())), 0);
+  const FileDescriptor reader = open_file(a / "other", O_RDONLY);
+  FileDescriptor holder = open_file(a / "f", O_RDONLY);
+  ASSERT_EQ(set_lock(holder, F_RDLCK), 0);
+
+  for (int server = 1; server <= server_count; ++server) cluster->pause_server(server);
+  const std::jthread resumer([&] {
+    std::this_thread::sleep_for(500ms);
+    for (int server = 1; server <= server_count; ++server) cluster->resume_server(server);
+  });
+  for (off_t index = 0; index < kBackgroundLimit; ++index) {
+    ASSERT_EQ(posix_fadvise(reader.get(), index * kStrideBytes, 1, POSIX_FADV_WILLNEED), 0);
+  }
+  holder = {};
+  std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(find_conflict_type(file_a), F_UNLCK);
+  EXPECT_EQ(set_lock(file_a, F_WRLCK), 0);
+}
+
 TEST_F(MountLockTest, TwoFlockUpgradesDoNotDeadlock) {
   ASSERT_EQ(get_errno(flock(file_a.get(), LOCK_SH)), 0);
   ASSERT_EQ(get_errno(flock(file_b.get(), LOCK_SH)), 0);
