@@ -116,3 +116,6 @@ Each row is one run of 30 s on each of three idle 4-core virtual machines: 3 ser
 - A limit couples moves that are otherwise independent: 128 that wait for an unavailable partition would stop the rest. So nobody
   queues for more than a second. That also stops a closed loop from collecting all clients at one shard.
 - Small limits cost throughput, because searches share fewer reads. At 128 the cost is 3 to 7%, and p99 rises from 1.0 to 1.2 s.
+- The limit first applied only if the *source* named a directory, so the exchange of a file with a directory bypassed it. A move now
+  takes its slot when the operation asks for a mark. An exchange knows that only from the intent on its target entry, which it releases
+  before it queues: the admitted moves may be waiting for that lock.

@@ -127,32 +127,30 @@ void Coordinator::count_outdated_recall() {
   }
 }
 
-bool Coordinator::is_directory_move() const {
-  const proto::RenameRequest& rename = mutation_.rename();
-  if (rename.source_directory() == rename.target_directory()) return false;
-  const auto moved =
-      term_.state.entries.find(ObjectId{rename.source_directory()}, rename.source_name());
-  return moved && moved->is_directory();
-}
-
 Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) {
   if (prerequisites.blocking_lock) {
     return waiter_.wait_until_free(
         std::move(*prerequisites.blocking_lock),
         {.attempt = get_attempt(plan_), .holds_locks = plan_.has_attempt()});
   }
+  if (prerequisites.marks_directory && !move_slot_.is_acquired()) return acquire_move_slot();
   if (!prerequisites.missing_steps.empty()) {
     return prepare_steps(std::move(prerequisites.missing_steps));
   }
   return validate_ancestors(*prerequisites.unchecked_move);
 }
 
+// An exchange learns only from an intent that its target is a directory. It releases that intent
+// first, because the moves that have the slots may be waiting for its lock.
+Task<Result<void>> Coordinator::acquire_move_slot() {
+  end_attempt();
+  co_await move_slot_.acquire(priority_);
+  deadline_ = term_.shard.make_deadline();
+  waiter_.set_deadline(deadline_);
+  co_return {};
+}
+
 Task<Result<void>> Coordinator::prepare_steps(std::vector<proto::Step> steps) {
-  if (!plan_.has_attempt() && !move_slot_.is_acquired() && is_directory_move()) {
-    co_await move_slot_.acquire(priority_);
-    deadline_ = term_.shard.make_deadline();
-    waiter_.set_deadline(deadline_);
-  }
   if (++prepare_round_count_ > kMaxUndisturbedPrepareRounds && !plan_.locks_home_entries()) {
     hit_probe<"transaction.home_entries_locked">();
     plan_.set_locks_home_entries(true);

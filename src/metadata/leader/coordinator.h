@@ -43,8 +43,8 @@ class Coordinator {
   [[nodiscard]] Prerequisites find_prerequisites();
   void begin_recall(const std::optional<MutationResult>& result, const Execution& execution);
   void count_outdated_recall();
-  [[nodiscard]] bool is_directory_move() const;
   Task<Result<void>> meet_prerequisites(Prerequisites prerequisites);
+  Task<Result<void>> acquire_move_slot();
   Task<Result<void>> prepare_steps(std::vector<proto::Step> steps);
   Task<Result<void>> prepare_step(proto::Step step, bool is_only_lock);
   Task<Result<void>> validate_ancestors(DirectoryMove move);

@@ -50,6 +50,12 @@ Result<proto::StepResult> Execution::run_prepared_step(proto::Step step) {
   return result;
 }
 
+Result<proto::StepResult> Execution::mark_directory(proto::Step step) {
+  auto result = run_prepared_step(std::move(step));
+  if (result.has_error(Error::kConflict)) prerequisites_.marks_directory = true;
+  return result;
+}
+
 Result<proto::EntryState> Execution::inspect_entry(const Link& entry) {
   auto result = run_step(make_inspect_entry_step(entry));
   if (!result) return result.error();

@@ -17,6 +17,7 @@ struct DirectoryMove {
 struct Prerequisites {
   std::optional<Lock> blocking_lock;
   std::vector<proto::Step> missing_steps;
+  bool marks_directory = false;  // One of `missing_steps` gives a directory another parent.
   std::optional<DirectoryMove> unchecked_move;
 
   [[nodiscard]] bool are_met() const {
@@ -40,6 +41,9 @@ class Execution : public View {
   Result<proto::StepResult> run_step(proto::Step step);
   // As run_step, but requires an intent even in the home partition.
   Result<proto::StepResult> run_prepared_step(proto::Step step);
+  // As run_prepared_step, for a step that gives a directory another parent. Its intent is the mark
+  // that concurrent ancestor validations must see.
+  Result<proto::StepResult> mark_directory(proto::Step step);
 
   // Returns the state of an entry of the home partition, which set_entry may then change.
   Result<proto::EntryState> inspect_entry(const Link& entry);

@@ -15,9 +15,8 @@ class LinkMove {
     }
     const EntryTarget moved = *get_target(entry);
     if (moved.is_directory() && old_link.directory != new_link.directory) {
-      // The intent is the mark that concurrent ancestor validations must see.
       directory_move_ = {moved.id, new_link.directory};
-      result_ = execution.run_prepared_step(std::move(step));
+      result_ = execution.mark_directory(std::move(step));
     } else {
       result_ = execution.run_step(std::move(step));
     }

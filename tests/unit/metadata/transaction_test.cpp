@@ -20,6 +20,18 @@ class TransactionTest : public PartitionTest {
     is_held_ = [](const proto::Request&) { return false; };
   }
 
+  // Starts as many directory moves as the shard admits. They wait for partition 2.
+  void occupy_move_slots() {
+    const std::size_t move_limit = ServiceOptions().max_directory_moves;
+    for (std::size_t index = 0; index < move_limit; ++index) {
+      create(make_mkdir(a_, std::to_string(index), 1));
+    }
+    is_held_ = [](const proto::Request& request) { return request.group() == 2; };
+    for (std::size_t index = 0; index < move_limit; ++index) {
+      start(make_rename(a_, std::to_string(index), b_, std::to_string(index)));
+    }
+  }
+
   ObjectId a_ = create(make_mkdir(kRootId, "a", 1));
   ObjectId b_ = create(make_mkdir(kRootId, "b", 2));
   ObjectId c_ = create(make_mkdir(kRootId, "c", 3));
@@ -277,15 +289,8 @@ TEST_F(TransactionTest, ConcurrentMovesShareTheReadsOfTheirAncestors) {
 }
 
 TEST_F(TransactionTest, MovesAboveTheLimitQueueForAtMostASecond) {
-  const std::size_t move_limit = ServiceOptions().max_directory_moves;
-  for (std::size_t index = 0; index < move_limit; ++index) {
-    create(make_mkdir(a_, std::to_string(index), 1));
-  }
   create(make_mkdir(a_, "last", 1));
-  is_held_ = [](const proto::Request& request) { return request.group() == 2; };
-  for (std::size_t index = 0; index < move_limit; ++index) {
-    start(make_rename(a_, std::to_string(index), b_, std::to_string(index)));
-  }
+  occupy_move_slots();
   const Call& directory_move = start(make_rename(a_, "last", c_, "last"));
   const Call& file_move = start(make_rename(a_, "source", c_, "file"));
 
@@ -294,6 +299,19 @@ TEST_F(TransactionTest, MovesAboveTheLimitQueueForAtMostASecond) {
   EXPECT_FALSE(directory_move);
   run_for(milliseconds(1000));
   EXPECT_TRUE(directory_move && *directory_move);
+}
+
+TEST_F(TransactionTest, ExchangeWithADirectoryQueuesAsAMoveAndHoldsNoLockMeanwhile) {
+  const ObjectId directory = create(make_mkdir(c_, "directory", 3));
+  occupy_move_slots();
+  const Call& exchange = start(make_rename(a_, "source", c_, "directory", RenameMode::kExchange));
+
+  run_for(milliseconds(100));
+  EXPECT_EQ(lookup(c_, "directory").value(), directory);
+  EXPECT_EQ(lookup(a_, "source").value(), file_);
+  EXPECT_FALSE(exchange);
+  EXPECT_TRUE(wait_for(exchange));
+  EXPECT_EQ(resolve_path(directory).value(), "/a/source");
 }
 
 TEST_F(TransactionTest, ListingIsNotStarvedByAStreamOfRenames) {
