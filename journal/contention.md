@@ -45,6 +45,10 @@ With 200,000 locks in one partition of an idle 4-core machine, the longest stall
 leader changes from 53 to 1 (one run each). An orderly exit had the same kind of fault: `release_all_locks` started all unlocks at
 once and did not finish in 30 s. It now sends 256 at a time to each partition.
 
+A forced recovery still erased every lock of every client in its one command. Marking each lease as ended would have written a cell
+per client. The command now writes one header field, `min_lease`: lease numbers only grow, so every lower one has ended, and the
+leader erases the cells as after an expiry. Below feature version 3 the command is unchanged, since released replicas apply it too.
+
 ## A thousand waiters for one file lock
 
 A release woke every waiter, and each then logged an attempt. The leader now wakes, in order of arrival, only waiters that can hold

@@ -33,7 +33,11 @@ class Applier {
   void recover(const proto::InitializeCommand& command) {
     if (!state_.is_initialized()) return initialize(command);
     skip_lost_identifiers(command.recovery_epoch());
-    state_.file_locks.expire_all();
+    if (!command.defers_lock_erasure()) return state_.file_locks.expire_all();
+    state_.header.update([&](proto::PartitionHeader& header) {
+      header.set_min_lease(header.lease_offset() + point_.index);
+    });
+    state_.file_locks.end_leases_below(state_.header->min_lease());
   }
 
   // The commit point of every mutation: its conditions, its effect in this partition, its decision

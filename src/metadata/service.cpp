@@ -77,6 +77,8 @@ class PartitionReplica final : public Partition {
     proto::PartitionCommand command;
     command.mutable_recover()->set_format_version(kPartitionFormatVersion);
     command.mutable_recover()->set_recovery_epoch(epoch);
+    command.mutable_recover()->set_defers_lock_erasure(
+        protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kBoundedLockExpiry));
     return command.SerializeAsString();
   }
 

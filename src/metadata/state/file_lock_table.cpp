@@ -119,6 +119,12 @@ std::vector<ObjectId> FileLockTable::expire(const proto::ExpireLeaseCommand& com
   return files;
 }
 
+void FileLockTable::end_leases_below(LogIndex min_lease) {
+  for (auto& [client, lease] : leases_) {
+    if (lease < min_lease) lease = 0;
+  }
+}
+
 void FileLockTable::expire_all() {
   while (!leases_.empty()) {
     proto::ExpireLeaseCommand command;

@@ -42,7 +42,10 @@ class FileLockTable {
 
   // Returns the files whose cells it erased.
   std::vector<ObjectId> expire(const proto::ExpireLeaseCommand& command);
+  // Takes unbounded time. Only for commands of feature versions below kBoundedLockExpiry.
   void expire_all();
+  // Changes no cell, so it must be repeated after each load.
+  void end_leases_below(LogIndex min_lease);
 
  private:
   storage::RowStore& store_;

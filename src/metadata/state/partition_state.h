@@ -42,6 +42,7 @@ struct PartitionState {
     objects.forget_free_numbers();
     intents.load();
     file_locks.load();
+    file_locks.end_leases_below(header->min_lease());
   }
 
   [[nodiscard]] bool is_initialized() const { return header->format_version() != 0; }

@@ -54,6 +54,20 @@ class FileLockTest : public PartitionTest {
     return send(request);
   }
 
+  // Client 1 locks kLockCount new files, of which the last becomes `file_`. Returns its lease.
+  std::uint64_t lock_many_files() {
+    std::uint64_t lease = 0;
+    for (int index = 0; index < kLockCount; ++index) {
+      file_ = create(make_create(kRootId, std::to_string(index)));
+      lease = set_lock(1, make_range(Range::EXCLUSIVE)).value().mutation().lease();
+    }
+    return lease;
+  }
+
+  int count_lease_cells() { return replicas_[0].get_store().count_cells({kLeaseTable, 1}); }
+
+  static constexpr int kLockCount = 3000;
+
   ObjectId file_ = create(make_create(kRootId, "file"));
 };
 
@@ -106,15 +120,7 @@ TEST_F(FileLockTest, ExpiredLockIsReleasedAndFencesItsWriter) {
 }
 
 TEST_F(FileLockTest, ExpiryReleasesAllLocksAtOnceAndErasesThemInBatches) {
-  constexpr int kLockCount = 3000;
-  const auto count_lease_cells = [this] {
-    return replicas_[0].get_store().count_cells({kLeaseTable, 1});
-  };
-  std::uint64_t lease = 0;
-  for (int index = 0; index < kLockCount; ++index) {
-    file_ = create(make_create(kRootId, std::to_string(index)));
-    lease = set_lock(1, make_range(Range::EXCLUSIVE)).value().mutation().lease();
-  }
+  const std::uint64_t lease = lock_many_files();
   ASSERT_TRUE(
       simulation_.run_until([&] { return count_lease_cells() < kLockCount; }, 2 * kLockLease));
   EXPECT_GT(count_lease_cells(), kLockCount - ServiceOptions().max_locks_per_expiry);
@@ -126,6 +132,29 @@ TEST_F(FileLockTest, ExpiryReleasesAllLocksAtOnceAndErasesThemInBatches) {
   EXPECT_GT(set_lock(1, make_range(Range::SHARED, 0, 0)).value().mutation().lease(), lease);
   EXPECT_EQ(count_lease_cells(), 2);
   EXPECT_TRUE(set_lock(2, make_range(Range::EXCLUSIVE, 1, 1)));
+}
+
+TEST_F(FileLockTest, ForcedRecoveryReleasesAllLocksAtOnceAndErasesThemInBatches) {
+  const std::uint64_t lease = lock_many_files();
+  replicas_[0].force_recovery(replicas_[0].capture_image(), 1);
+  EXPECT_EQ(renew_lease(1), 0);
+  replicas_[0].fail_over();
+  EXPECT_TRUE(set_lock(2, make_range(Range::SHARED)));
+  EXPECT_TRUE(write_under_lease(lease).has_error(Error::kLockLost));
+
+  ASSERT_TRUE(simulation_.run_until([&] { return count_lease_cells() < kLockCount; }, kLockLease));
+  EXPECT_GT(count_lease_cells(), kLockCount - ServiceOptions().max_locks_per_expiry);
+  EXPECT_GT(set_lock(1, make_range(Range::SHARED, 0, 0)).value().mutation().lease(), lease);
+  EXPECT_EQ(count_lease_cells(), 2);
+  replicas_[0].fail_over();
+  EXPECT_GT(renew_lease(1), lease);
+}
+
+TEST_F(FileLockTest, ForcedRecoveryAtFeatureVersion2ErasesLocksAsReleasedReplicasDo) {
+  cluster_map_.set_feature_version(2);
+  ASSERT_TRUE(set_lock(1, make_range(Range::EXCLUSIVE)));
+  replicas_[0].force_recovery(replicas_[0].capture_image(), 1);
+  EXPECT_EQ(count_lease_cells(), 0);
 }
 
 TEST_F(FileLockTest, WaitingTestReturnsAtTheRelease) {
