@@ -85,3 +85,16 @@ The existing verdict, "every replica answered that its copy is bad", missed the 
 answers. After a minute of failures, a host that is lost or being removed now counts as having no copy. That gives up a copy that
 may still exist, but only when a majority of the chunk's holders has failed. Clients keep waiting for such a host until the move ends.
 `LostChunkTest` has both cases.
+
+That change introduced a data loss: the replaced server, on its return, followed the map and deleted its replica with the only
+copy. The same deletion ran when the server had been added to the group again, and when it had been removed from the cluster.
+
+| Option | Finding |
+| --- | --- |
+| The group asks former members for lost chunks | A removed server has no address in the map, and the former member would still need to learn when it may delete |
+| Ask the group inside the replica's deletion | The log records of the replica would stay until the group answers, and the group may be waiting to add this very server |
+| Ask only the leader | After a restart it does not know that its file is damaged. The replacement always knows that it has none |
+| The former member offers its files to every replica, in the background | Chosen. The files are the only state, and each start looks for them |
+
+A removed server used to refuse to start. It now starts while it has chunk files. A former member sends only wholly intact files:
+one with a damaged block is kept until the chunk is deleted, but is not merged with the group's intact blocks.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <variant>
@@ -24,7 +25,14 @@ class ChunkDirectory {
   ChunkDirectory(ShardContext& shard, GroupId group)
       : shard_(shard),
         group_(group),
-        disk_(shard.disk.open_subdirectory(std::to_string(to_underlying(group)))) {}
+        disk_(shard.disk.open_subdirectory(get_group_directory_name(group))) {}
+
+  static runtime::Future<bool> has_directory(ShardContext& shard, GroupId group) {
+    return storage::run_in_background(
+        *shard.executors.readers.front(), shard.loop, [&disk = shard.disk, group] {
+          return disk.has_subdirectory(get_group_directory_name(group));
+        });
+  }
 
   runtime::Future<Result<void>> write_file(SharedChunk chunk) {
     const ChunkKey key = get_key(chunk->chunk());
@@ -35,6 +43,12 @@ class ChunkDirectory {
   runtime::Future<Result<ChunkFileRead>> read_file(proto::ReadChunkRequest range) {
     return run_on_reader(
         [disk = disk_, range = std::move(range)] { return read_chunk_file(*disk, range); });
+  }
+
+  runtime::Future<std::optional<std::string>> read_whole_file(ChunkKey key) {
+    return run_on_reader([disk = disk_, id = make_chunk_id(group_, key)] {
+      return read_whole_chunk_file(*disk, id);
+    });
   }
 
   runtime::Future<bool> has_file(ChunkKey key) {

@@ -33,6 +33,8 @@ class ChunkFetcher {
   // Keeps a chunk that was added as damaged.
   void remove_if_absent(ChunkKey key);
 
+  [[nodiscard]] bool is_missing(ChunkKey key) const { return missing_chunks_.contains(key); }
+  [[nodiscard]] bool is_lost(ChunkKey key) const { return lost_chunks_.contains(key); }
   [[nodiscard]] std::size_t get_missing_count() const { return missing_chunks_.size(); }
   [[nodiscard]] std::size_t get_lost_count() const { return lost_chunks_.size(); }
 

@@ -143,6 +143,8 @@ void remove_if_present(runtime::Disk& disk, const std::string& name) {
 
 }  // namespace
 
+std::string get_group_directory_name(GroupId group) { return std::to_string(to_underlying(group)); }
+
 std::string get_chunk_file_name(ChunkKey key) {
   return fmt::format("{}-{}", key.term, key.counter);
 }
@@ -180,6 +182,20 @@ Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChun
     }
     return ChunkFileRead{.defect = Defect::kDamaged};
   }
+}
+
+std::optional<std::string> read_whole_chunk_file(runtime::Disk& disk, const proto::ChunkId& id) {
+  try {
+    const auto file = disk.open_for_reading(get_chunk_file_name(get_key(id)));
+    const std::optional<std::string> header = read_header(*file, id);
+    if (!header) return std::nullopt;
+    const std::size_t length = get_word(*header, kLengthWord);
+    std::string data = read_intact_bytes(*file, *header, 0, length);
+    if (data.size() == length) return data;
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
+  }
+  return std::nullopt;
 }
 
 bool has_chunk_file(runtime::Disk& disk, ChunkKey key) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,7 @@ struct ChunkFileList {
   std::vector<ChunkKey> temporary_files;
 };
 
+[[nodiscard]] std::string get_group_directory_name(GroupId group);
 [[nodiscard]] std::string get_chunk_file_name(ChunkKey key);
 
 // Durably creates or replaces the chunk's file, which has its name only once it is complete. Gives
@@ -43,6 +45,10 @@ Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkReques
 // Verifies the blocks that the range touches. Gives Error::kInvalidArgument if it exceeds the
 // chunk.
 Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChunkRequest& range);
+
+// Returns nothing if the file cannot be read or has any defect.
+[[nodiscard]] std::optional<std::string> read_whole_chunk_file(runtime::Disk& disk,
+                                                               const proto::ChunkId& id);
 
 [[nodiscard]] bool has_chunk_file(runtime::Disk& disk, ChunkKey key);
 [[nodiscard]] ChunkFileList list_chunk_files(runtime::Disk& disk);

@@ -16,6 +16,12 @@ Task<proto::Response> ChunkGroup::handle_bulk_request(proto::Request& request) {
     response.set_error(encode_status(reference));
   } else if (request.has_store_chunk()) {
     response.set_error(encode_status(co_await store_chunk(*request.mutable_store_chunk())));
+  } else if (request.has_restore_chunk()) {
+    response.set_error(encode_status(co_await restore_chunk(*request.mutable_restore_chunk())));
+  } else if (request.has_offer_chunks()) {
+    auto reply = answer_offer(request.offer_chunks());
+    if (reply) *response.mutable_offer_chunks() = std::move(*reply);
+    response.set_error(encode_status(reply));
   } else {
     auto reply = co_await read_chunk(request.read_chunk());
     if (reply) *response.mutable_read_chunk() = std::move(*reply);
@@ -41,6 +47,32 @@ Task<Result<void>> ChunkGroup::store_chunk(proto::StoreChunkRequest& chunk) {
   if (!is_valid(chunk.chunk(), chunk.data().size())) co_return Error::kInvalidArgument;
   co_return co_await files_.store_chunk(
       std::make_shared<const proto::StoreChunkRequest>(std::move(chunk)));
+}
+
+// The sender may be a removed server, so it can replace no file of a chunk that is not lost.
+Task<Result<void>> ChunkGroup::restore_chunk(proto::RestoreChunkRequest& request) {
+  const ChunkKey key = get_key(request.chunk());
+  const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
+  if (!record || files_.get_offer_state(key) != proto::OfferChunksReply::LOST) {
+    co_return Error::kNotFound;
+  }
+  if (request.data().size() != record->length()) co_return Error::kInvalidArgument;
+  proto::StoreChunkRequest chunk;
+  *chunk.mutable_chunk() = request.chunk();
+  chunk.set_checksum(record->checksum());
+  chunk.set_data(std::move(*request.mutable_data()));
+  co_return co_await store_chunk(chunk);
+}
+
+Result<proto::OfferChunksReply> ChunkGroup::answer_offer(
+    const proto::OfferChunksRequest& offer) const {
+  if (std::cmp_greater(offer.chunks_size(), kMaxChunkBatch)) return Error::kInvalidArgument;
+  proto::OfferChunksReply reply;
+  for (const proto::ChunkId& chunk : offer.chunks()) {
+    if (GroupId{chunk.group()} != replica_.get_group()) return Error::kInvalidArgument;
+    reply.add_states(files_.get_offer_state(get_key(chunk)));
+  }
+  return reply;
 }
 
 // A chunk is immutable, so verified bytes need no barrier. Only their absence needs one.

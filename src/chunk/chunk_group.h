@@ -26,7 +26,8 @@ class ChunkGroup final : public replication::StateMachine {
 
   // Requests are untrusted, and must outlive the Tasks.
 
-  // Answers a write_chunk, store_chunk or read_chunk request, and takes its data.
+  // Answers a write_chunk, store_chunk, read_chunk, offer_chunks or restore_chunk request, and
+  // takes its data.
   Task<proto::Response> handle_bulk_request(proto::Request& request);
   // Answers a delete_chunks or lookup_chunks request.
   Task<proto::Response> handle_request(const proto::Request& request);
@@ -44,6 +45,9 @@ class ChunkGroup final : public replication::StateMachine {
 
  private:
   Task<Result<void>> store_chunk(proto::StoreChunkRequest& chunk);
+  Task<Result<void>> restore_chunk(proto::RestoreChunkRequest& request);
+  [[nodiscard]] Result<proto::OfferChunksReply> answer_offer(
+      const proto::OfferChunksRequest& offer) const;
   Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range);
   Task<Result<proto::LookupChunksReply>> lookup_chunks(const proto::LookupChunksRequest& request);
   [[nodiscard]] bool is_valid(const proto::ChunkId& chunk, std::size_t length) const;

@@ -98,6 +98,13 @@ Task<bool> LocalFiles::verify_chunk(const proto::ReadChunkRequest& range) {
   co_return true;
 }
 
+proto::OfferChunksReply::State LocalFiles::get_offer_state(ChunkKey key) const {
+  if (fetcher_.is_lost(key)) return proto::OfferChunksReply::LOST;
+  const bool is_pending =
+      is_reconciling() || fetcher_.is_missing(key) || key >= catalog_.get_watermark();
+  return is_pending ? proto::OfferChunksReply::PENDING : proto::OfferChunksReply::NOT_NEEDED;
+}
+
 void LocalFiles::repair_defect(ChunkKey key, Defect defect) {
   if (!fetcher_.add_chunk(key, defect) || defect != Defect::kDamaged) return;
   hit_probe<"chunk.damage_detected">();

@@ -35,6 +35,9 @@ class LocalFiles {
   // Returns true, and starts a repair, if the chunk is listed and `range` is damaged or absent.
   Task<bool> verify_chunk(const proto::ReadChunkRequest& range);
 
+  // Returns whether this replica needs the copy that a former replica has.
+  [[nodiscard]] proto::OfferChunksReply::State get_offer_state(ChunkKey key) const;
+
   // The listed chunks that are known to have no intact file.
   [[nodiscard]] std::size_t get_missing_count() const { return fetcher_.get_missing_count(); }
   // Those of them that no replica can supply.

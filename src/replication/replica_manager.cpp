@@ -121,8 +121,8 @@ Task<void> ReplicaManager::replace_replica(GroupId group, std::optional<ReplicaI
     co_await owner_.release_state_machine(group);
   }
   std::ignore = shard.log.take_recovered_log(group);
-  // After the loss of the log, the files may be the successor's own, and the last copies.
-  if (!shard.is_disk_old || !successor) co_await owner_.remove_files(group);
+  // The files may be the last copies, so a successor keeps them.
+  if (!successor) owner_.release_files(group);
   co_await storage::GroupStore::erase_group(shard.store, group);
 
   storage::LogBatch batch;

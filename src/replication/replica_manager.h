@@ -21,8 +21,9 @@ class ReplicaOwner {
 
   // Stops dispatching requests to the state machine of `group`, and completes once none uses it.
   virtual Task<void> release_state_machine(GroupId group) = 0;
-  // Durably removes what `group` keeps outside its log and store. It has no state machine.
-  virtual Task<void> remove_files(GroupId group) = 0;
+  // Starts to remove what `group` keeps outside its log and store, and resumes that after a
+  // restart. The group has no state machine.
+  virtual void release_files(GroupId group) = 0;
 };
 
 // Creates and deletes the replicas of one shard as the cluster map changes.
@@ -32,7 +33,7 @@ class ReplicaOwner {
 //
 // 1. The server stores the map that no longer lists the replica. That is the commit point.
 // 2. The replica stops, and its requests in progress end.
-// 3. Its files and its store are erased durably.
+// 3. Its store is erased durably. Its files pass to its successor, or else to the ReplicaOwner.
 // 4. One log record removes its entries and hard state, or replaces them by those of its successor.
 //
 // After a crash, the stored map and the hard state disagree until step 4, so steps 3 and 4 repeat.

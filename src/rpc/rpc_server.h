@@ -42,7 +42,8 @@ class InboundHandler {
   // For Response.silent_servers.
   [[nodiscard]] virtual std::vector<ServerId> list_silent_servers() const { return {}; }
 
-  // The handler receives no peer batch from a removed server, and no request but GetClusterMap.
+  // The handler receives no peer batch from a removed server, and only the requests
+  // get_cluster_map, offer_chunks and restore_chunk.
   [[nodiscard]] virtual bool is_server_removed(ServerId /*server*/) const { return false; }
 };
 

@@ -38,6 +38,11 @@ bool is_lock_wait(const proto::Request& request) {
   return request.query().test_file_lock().waits();
 }
 
+// With these a removed server learns of its removal, and returns the last copies of chunks.
+bool is_permitted_after_removal(const proto::Request& request) {
+  return request.has_get_cluster_map() || request.has_offer_chunks() || request.has_restore_chunk();
+}
+
 }  // namespace
 
 Session::Session(RpcServer& server, std::uint64_t id,
@@ -170,7 +175,7 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   highest_call_id_ = call_id;
   if (!is_authorized(peer_, request)) return send_error(call_id, Error::kNotPermitted);
   // The sender may be forwarding for a client, which retries at another server after this error.
-  if (is_peer_removed() && !request.has_get_cluster_map()) {
+  if (is_peer_removed() && !is_permitted_after_removal(request)) {
     return send_error(call_id, Error::kNotLeader);
   }
   LoadMonitor& load = server_.load_monitor_;

@@ -39,6 +39,7 @@ class Disk {
   // Durably creates the directory if it is absent. This Disk must outlive the result.
   [[nodiscard]] virtual std::unique_ptr<Disk> open_subdirectory(const std::string& name) = 0;
   [[nodiscard]] virtual bool has_file(const std::string& name) = 0;
+  [[nodiscard]] virtual bool has_subdirectory(const std::string& name) = 0;
   // Returns the names of the regular files in ascending order.
   [[nodiscard]] virtual std::vector<std::string> list_files() = 0;
   virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;

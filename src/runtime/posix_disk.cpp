@@ -95,6 +95,10 @@ class PosixDisk final : public Disk {
 
   bool has_file(const std::string& name) override { return fs::exists(directory_ / name); }
 
+  bool has_subdirectory(const std::string& name) override {
+    return fs::is_directory(directory_ / name);
+  }
+
   std::vector<std::string> list_files() override {
     std::vector<std::string> names;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {

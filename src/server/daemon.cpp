@@ -3,12 +3,14 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
 #include <ctime>
 #include <deque>
+#include <filesystem>
 #include <memory>
 #include <string>
 #include <system_error>
@@ -111,6 +113,13 @@ void update_backup(const ServerConfig& config, const proto::ClusterMap& cluster_
   } catch (const std::system_error& error) {
     spdlog::warn("cannot update the backup of the cluster map: {}", error.what());
   }
+}
+
+bool has_chunk_files(const std::filesystem::path& data_directory) {
+  const std::filesystem::path chunk_directory = data_directory / kChunkDirectoryName;
+  return std::filesystem::exists(chunk_directory) &&
+         std::any_of(std::filesystem::recursive_directory_iterator(chunk_directory), {},
+                     [](const auto& entry) { return entry.is_regular_file(); });
 }
 
 // Threads for blocking work.
@@ -224,7 +233,9 @@ void run_daemon(const ServerConfig& config) {
 
   DataDirectory directory(config.data_directory, get_backup_path(config.path), config.file_system,
                           config.server);
-  if (protocol::is_server_removed(directory.get_cluster_map(), config.server)) {
+  // A removed server runs until it has offered its chunk files to their groups.
+  if (protocol::is_server_removed(directory.get_cluster_map(), config.server) &&
+      !has_chunk_files(config.data_directory)) {
     throw SetupError(fmt::format(
         "{}: server {} was removed from the cluster; use add-server to give this machine a new id",
         config.path.string(), to_underlying(config.server)));

@@ -54,6 +54,7 @@ class GuardedDisk final : public runtime::Disk {
     return disk_.open_for_reading(name);
   }
   bool has_file(const std::string& name) override { return disk_.has_file(name); }
+  bool has_subdirectory(const std::string& name) override { return disk_.has_subdirectory(name); }
   std::vector<std::string> list_files() override { return disk_.list_files(); }
   void remove_file(const std::string& name) override { disk_.remove_file(name); }
   void sync_directory() override { disk_.sync_directory(); }

@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "base/error_table.h"
 #include "base/probe.h"
-#include "chunk/group_removal.h"
 #include "control/control_group.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
@@ -91,6 +90,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       std::bind_front(&metadata::Service::set_clock_correction, metadata_.get())));
   if (shared.disk_state.is_old()) {
     tasks_.spawn(recover_shard(loop_, router_, cluster_map_, replica_manager_, shared.disk_state));
+  } else {
+    resume_file_removals();
   }
   if (identity.endpoint.shard == 0) {
     tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
@@ -106,6 +107,7 @@ std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
     return control_group;
   }
   if (is_chunk_group(replica.get_group())) {
+    retired_groups_.cancel_removal(replica.get_group());
     auto chunk_group = std::make_unique<chunk::ChunkGroup>(chunk_context_, replica);
     dispatcher_.add_group(replica, make_handler(*chunk_group));
     chunk_groups_.emplace(replica.get_group(), chunk_group.get());
@@ -128,8 +130,18 @@ Task<void> Shard::release_state_machine(GroupId group) {
   co_await dispatcher_.remove_group(group);
 }
 
-Task<void> Shard::remove_files(GroupId group) {
-  if (is_chunk_group(group)) co_await chunk::remove_group_files(chunk_context_, group);
+void Shard::release_files(GroupId group) {
+  if (is_chunk_group(group)) retired_groups_.start_removal(group);
+}
+
+void Shard::resume_file_removals() {
+  for (const proto::GroupPlacement& placement : cluster_map_.chunk_groups()) {
+    const GroupId group{placement.group()};
+    if (replicas_.is_on_shard(group) &&
+        !protocol::has_replica_on(placement, identity_.endpoint.server)) {
+      retired_groups_.start_removal(group);
+    }
+  }
 }
 
 // Goes through the loop, because a replica also loads a map while the server is being constructed.
@@ -163,6 +175,8 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
         return answer_with_status(Error::kUnavailable);
       }
       [[fallthrough]];
+    case proto::Request::kOfferChunks:
+    case proto::Request::kRestoreChunk:
     case proto::Request::kWriteChunk:
     case proto::Request::kStoreChunk: {
       // Never forwarded, which would put chunks on the connections that carry heartbeats.

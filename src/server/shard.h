@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "chunk/chunk_group.h"
+#include "chunk/retired_groups.h"
 #include "control/controller.h"
 #include "metadata/service.h"
 #include "protocol/rpc.pb.h"
@@ -74,7 +75,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
       replication::Replica& replica);
   [[nodiscard]] rpc::Caller& get_metadata_caller();
   Task<void> release_state_machine(GroupId group) override;
-  Task<void> remove_files(GroupId group) override;
+  void release_files(GroupId group) override;
+  void resume_file_removals();
   void offer_applied_map(const proto::ClusterMap& cluster_map);
   Task<proto::Response> start_scrub(GroupId group);
   Task<proto::Response> answer_locally(const proto::Request& request);
@@ -99,6 +101,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   std::map<GroupId, const metadata::Partition*> partitions_;  // Owned by their replicas.
   chunk::ShardContext chunk_context_;
   std::map<GroupId, chunk::ChunkGroup*> chunk_groups_;  // Owned by their replicas.
+  chunk::RetiredGroups retired_groups_{chunk_context_};
   control::ShardContext control_context_;
   storage::ShardStore store_;
   replication::PoolTransport transport_{pool_};

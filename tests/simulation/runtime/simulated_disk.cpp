@@ -93,6 +93,7 @@ class SimulatedDisk::Subdirectory final : public runtime::Disk {
     return disk_.open_subdirectory(prefix_ + name);
   }
   bool has_file(const std::string& name) override { return disk_.has_file(prefix_ + name); }
+  bool has_subdirectory(const std::string& /*name*/) override { return true; }
   std::vector<std::string> list_files() override { return disk_.list_directory(prefix_); }
   void rename_file(const std::string& old_name, const std::string& new_name) override {
     disk_.rename_file(prefix_ + old_name, prefix_ + new_name);

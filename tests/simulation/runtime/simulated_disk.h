@@ -26,6 +26,7 @@ class SimulatedDisk final : public runtime::Disk {
   [[nodiscard]] bool has_file(const std::string& name) override {
     return directory_.contains(name);
   }
+  [[nodiscard]] bool has_subdirectory(const std::string& /*name*/) override { return true; }
   [[nodiscard]] std::vector<std::string> list_files() override { return list_directory(""); }
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;

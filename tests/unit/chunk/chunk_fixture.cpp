@@ -127,6 +127,17 @@ Result<proto::Response> ChunkCluster::call_replica(std::uint32_t server, proto::
       chunk_client_.call_replica(ServerId{server}, request, make_deadline(10s)));
 }
 
+Result<proto::Response> ChunkCluster::call_replica_as_server(std::uint32_t server,
+                                                             proto::Request request) {
+  constexpr std::uint32_t kSender = kServerCount + 1;
+  simulation::Process sender(simulation_, get_address(kSender));
+  rpc::ClusterChunkClient chunk_client(sender.get_loop(), sender.get_network(),
+                                       {.endpoint = rpc::Endpoint{ServerId{kSender}}}, router_);
+  request.set_group(to_underlying(kFirstChunkGroup));
+  return simulation_.run_task(
+      chunk_client.call_replica(ServerId{server}, request, runtime::kNoDeadline));
+}
+
 Result<void> ChunkCluster::commit_chunk(const proto::ChunkReference& chunk) {
   proto::Mutation mutation;
   mutation.mutable_write()->set_object(to_underlying(file_));

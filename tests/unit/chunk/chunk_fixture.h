@@ -62,6 +62,8 @@ class ChunkCluster {
   Result<std::string> read_chunk(const proto::ChunkReference& chunk);
   // Makes one attempt, as a client.
   Result<proto::Response> call_replica(std::uint32_t server, proto::Request request);
+  // The same, as a server that is not in the cluster map.
+  Result<proto::Response> call_replica_as_server(std::uint32_t server, proto::Request request);
 
   // Creates the file that later calls use.
   void switch_to_new_file(const std::string& name);

@@ -78,6 +78,26 @@ TEST_F(ChunkRepairTest, ChunkIsUnavailableWhileItsOnlyIntactReplicaIsDown) {
   cluster_.expect_replicated(1);
 }
 
+TEST_F(ChunkRepairTest, OnlyALostChunkIsRestoredAndOnlyWithItsLoggedBytes) {
+  const auto restore_chunk = [&](const std::string& data) {
+    proto::Request request;
+    *request.mutable_restore_chunk()->mutable_chunk() = chunk_.id();
+    request.mutable_restore_chunk()->set_data(data);
+    return cluster_.call_replica_as_server(1, request);
+  };
+  EXPECT_TRUE(restore_chunk(data_).has_error(Error::kNotFound));
+  for (std::uint32_t server = 1; server <= kServerCount; ++server) {
+    cluster_.remove_file(server, chunk_);
+  }
+  EXPECT_TRUE(cluster_.read_chunk(chunk_).has_error(Error::kCorrupt));
+  cluster_.run_for(2s);
+  EXPECT_TRUE(restore_chunk(data_.substr(1)).has_error(Error::kInvalidArgument));
+  EXPECT_TRUE(restore_chunk(make_data(kLength, 1)).has_error(Error::kCorrupt));
+  EXPECT_TRUE(restore_chunk(data_));
+  cluster_.run_for(10s);
+  cluster_.expect_replicated(1);
+}
+
 TEST_F(ChunkRepairTest, RestartFindsAMissingFileWithoutARead) {
   cluster_.stop_server(2);
   cluster_.remove_file(2, chunk_);

@@ -69,6 +69,8 @@ TEST(ChunkWriteTest, BadRequestsAreRefusedAndLeaveNothing) {
   EXPECT_EQ(get_error(request), Error::kInvalidArgument);
   request.mutable_store_chunk();
   EXPECT_EQ(get_error(request), Error::kNotPermitted);
+  request.mutable_restore_chunk();
+  EXPECT_EQ(get_error(request), Error::kNotPermitted);
   request.mutable_delete_chunks();
   EXPECT_EQ(get_error(request), Error::kNotPermitted);
   request.mutable_query();

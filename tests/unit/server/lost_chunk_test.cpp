@@ -1,4 +1,5 @@
-// A chunk that no replica can supply does not keep its group from replacing a server.
+// A chunk that no replica can supply does not keep its group from replacing a server, and the
+// group gets it back if that server returns.
 #include <chrono>
 #include <string>
 
@@ -34,7 +35,7 @@ class LostChunkTest : public testing::Test {
 
   void write_and_remove_chunks(const std::vector<std::uint32_t>& servers) {
     for (std::size_t index = 0; index < kLostFileCount; ++index)
-      lost_file_ = write_file(std::to_string(index));
+      lost_files_.push_back(write_file(std::to_string(index)));
     const proto::ClusterMap map = cluster_.get_map();
     for (const std::uint32_t server : servers) {
       for (const proto::GroupPlacement& group : map.chunk_groups()) {
@@ -42,31 +43,65 @@ class LostChunkTest : public testing::Test {
                                    .open_subdirectory(kChunkDirectoryName)
                                    ->open_subdirectory(std::to_string(group.group()));
         for (const std::string& name : directory->list_files()) directory->remove_file(name);
+        directory->sync_directory();
       }
     }
     intact_file_ = write_file("intact");
   }
 
-  void expect_replacement_of_server_3() {
+  std::uint64_t count_lost_chunks(std::uint32_t server) {
+    std::uint64_t lost_count = 0;
+    for (const proto::ReplicaStatus& replica : cluster_.get_replicas(server)) {
+      lost_count += replica.lost_chunk_count();
+    }
+    return lost_count;
+  }
+
+  std::size_t count_chunk_files(std::uint32_t server) {
+    std::size_t file_count = 0;
+    const proto::ClusterMap map = cluster_.get_map();
+    for (const proto::GroupPlacement& group : map.chunk_groups()) {
+      file_count += cluster_.list_chunk_files(server, GroupId{group.group()}).size();
+    }
+    return file_count;
+  }
+
+  void replace_server_3() {
     const std::uint32_t new_server = cluster_.add_server();
     cluster_.remove_server(3);
     cluster_.get_simulation().run_for(5min);
     const proto::ClusterMap map = cluster_.get_map();
     ASSERT_EQ(protocol::find_server(map, ServerId{3}), nullptr);
+    EXPECT_EQ(count_lost_chunks(new_server), kLostFileCount);
+    EXPECT_TRUE(read_file(lost_files_.back()).has_error(Error::kCorrupt));
+  }
 
-    std::uint64_t lost_count = 0;
-    for (const proto::ReplicaStatus& replica : cluster_.get_replicas(new_server)) {
-      lost_count += replica.lost_chunk_count();
-    }
-    EXPECT_EQ(lost_count, kLostFileCount);
-    EXPECT_TRUE(read_file(lost_file_).has_error(Error::kCorrupt));
+  void expect_replacement_of_server_3() {
+    replace_server_3();
     cluster_.stop_server(1);
     EXPECT_TRUE(read_file(intact_file_));
   }
 
+  void expect_restoration_by_server_3() {
+    cluster_.restart_server(3);
+    cluster_.get_simulation().run_for(1min);
+    std::size_t file_count = 0;
+    for (const std::uint32_t server : cluster_.list_running_servers()) {
+      EXPECT_EQ(count_lost_chunks(server), 0);
+      file_count += count_chunk_files(server);
+    }
+    EXPECT_EQ(file_count, 3 * (kLostFileCount + 1));
+    cluster_.stop_server(3);
+    for (const ObjectId file : lost_files_) {
+      const Result<FileContent> content = read_file(file);
+      ASSERT_TRUE(content);
+      EXPECT_TRUE(content->data == std::string(kFileBytes, 'x'));
+    }
+  }
+
   SimulatedCluster cluster_;
   std::unique_ptr<Client> client_ = cluster_.create_client();
-  ObjectId lost_file_{};
+  std::vector<ObjectId> lost_files_;
   ObjectId intact_file_{};
 };
 
@@ -79,6 +114,47 @@ TEST_F(LostChunkTest, RepairEndsAlthoughOnlyTheDeadServerHasTheChunk) {
   write_and_remove_chunks({1, 2});
   cluster_.stop_server(3);
   expect_replacement_of_server_3();
+}
+
+TEST_F(LostChunkTest, RemovedServerRestoresTheLastCopies) {
+  write_and_remove_chunks({1, 2});
+  cluster_.stop_server(3);
+  replace_server_3();
+  expect_restoration_by_server_3();
+  EXPECT_EQ(count_chunk_files(3), 0);
+}
+
+TEST_F(LostChunkTest, LostServerRestoresTheLastCopies) {
+  write_and_remove_chunks({1, 2});
+  cluster_.stop_server(3);
+  const std::uint32_t new_server = cluster_.add_server();
+  for (int minute = 0; count_lost_chunks(new_server) < kLostFileCount; ++minute) {
+    ASSERT_LT(minute, 30);
+    cluster_.get_simulation().run_for(1min);
+  }
+  cluster_.get_simulation().run_for(2min);
+  const proto::ClusterMap map = cluster_.get_map();
+  for (const proto::GroupPlacement& group : map.chunk_groups()) {
+    ASSERT_FALSE(protocol::has_replica_on(group, ServerId{3}));
+  }
+  expect_restoration_by_server_3();
+}
+
+TEST_F(LostChunkTest, DeletedReplicaKeepsItsFilesAcrossRestartsUntilItsGroupAnswers) {
+  write_and_remove_chunks({1, 2});
+  cluster_.stop_server(3);
+  replace_server_3();
+  cluster_.stop_server(2);
+  cluster_.stop_server(4);
+  cluster_.restart_server(3);
+  cluster_.get_simulation().run_for(30s);
+  ASSERT_TRUE(cluster_.get_replicas(3).empty());
+  EXPECT_EQ(count_chunk_files(3), kLostFileCount + 1);
+
+  cluster_.stop_server(3);
+  cluster_.restart_server(2);
+  cluster_.restart_server(4);
+  expect_restoration_by_server_3();
 }
 
 }  // namespace

@@ -1,0 +1,144 @@
+#include "chunk/retired_groups.h"
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+#include <spdlog/spdlog.h>
+
+#include "chunk/chunk_directory.h"
+#include "protocol/cluster_map.h"
+#include "rpc/backoff.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::chunk {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr runtime::Duration kCallTimeout = 10s;
+constexpr runtime::Duration kMinBackoff = 100ms;
+constexpr runtime::Duration kMaxBackoff = 5s;
+
+class RetiredGroup {
+ public:
+  RetiredGroup(ShardContext& shard, GroupId group)
+      : shard_(shard), group_(group), directory_(shard, group) {}
+
+  Task<void> remove_all_files() {
+    ChunkFileList files = co_await directory_.list_files();
+    for (const ChunkKey key : files.temporary_files) co_await directory_.remove_temporary(key);
+    rpc::Backoff backoff(kMinBackoff, kMaxBackoff);
+    while (true) {
+      files.chunks = co_await remove_unneeded_files(files.chunks);
+      if (files.chunks.empty()) break;
+      co_await runtime::sleep_for(shard_.loop, backoff.draw_delay(shard_.loop));
+    }
+    co_await directory_.sync_directory();
+  }
+
+ private:
+  using KeySet = absl::btree_set<ChunkKey>;
+
+  // Returns the keys of the files that remain.
+  Task<std::vector<ChunkKey>> remove_unneeded_files(std::span<const ChunkKey> keys) {
+    std::vector<ChunkKey> remaining_keys;
+    while (!keys.empty()) {
+      const auto batch = keys.first(std::min<std::size_t>(keys.size(), kMaxChunkBatch));
+      const std::optional<KeySet> needed_keys = co_await offer_to_group(batch);
+      if (!needed_keys) break;
+      for (const ChunkKey key : batch) {
+        if (needed_keys->contains(key)) {
+          remaining_keys.push_back(key);
+          continue;
+        }
+        co_await directory_.remove_file(key);
+        ++shard_.counters.chunk_files_removed;
+      }
+      keys = keys.subspan(batch.size());
+    }
+    remaining_keys.insert(remaining_keys.end(), keys.begin(), keys.end());
+    co_return remaining_keys;
+  }
+
+  // Returns the keys that some replica lacks. Returns nothing unless a majority has answered, and
+  // so has every replica on an active server.
+  Task<std::optional<KeySet>> offer_to_group(std::span<const ChunkKey> keys) {
+    const proto::ClusterMap& map = shard_.cluster_map;
+    const std::vector<ServerId> hosts =
+        protocol::list_hosts(map, *protocol::find_group(map, group_));
+    KeySet needed_keys;
+    std::size_t answer_count = 0;
+    for (const ServerId host : hosts) {
+      if (co_await offer_to_replica(host, keys, needed_keys)) {
+        ++answer_count;
+      } else if (protocol::is_active(map, host)) {
+        co_return std::nullopt;
+      }
+    }
+    if (2 * answer_count <= hosts.size()) co_return std::nullopt;
+    co_return needed_keys;
+  }
+
+  // Adds the keys that `host` lacks to `needed_keys`. Returns false if it did not answer.
+  Task<bool> offer_to_replica(ServerId host, std::span<const ChunkKey> keys, KeySet& needed_keys) {
+    proto::Request request;
+    for (const ChunkKey key : keys) {
+      *request.mutable_offer_chunks()->add_chunks() = make_chunk_id(group_, key);
+    }
+    const Result<proto::Response> response = co_await call_replica(host, request);
+    if (!response || std::cmp_not_equal(response->offer_chunks().states_size(), keys.size())) {
+      co_return false;
+    }
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      const auto state = response->offer_chunks().states(static_cast<int>(index));
+      if (state != proto::OfferChunksReply::NOT_NEEDED) needed_keys.insert(keys[index]);
+      if (state == proto::OfferChunksReply::LOST) co_await send_copy(host, keys[index]);
+    }
+    co_return true;
+  }
+
+  Task<void> send_copy(ServerId host, ChunkKey key) {
+    std::optional<std::string> data = co_await directory_.read_whole_file(key);
+    if (!data) co_return;
+    co_await runtime::sleep_for(shard_.loop, shard_.fetch_rate.reserve_bandwidth(
+                                                 shard_.loop.get_monotonic_time(), data->size()));
+    proto::Request request;
+    *request.mutable_restore_chunk()->mutable_chunk() = make_chunk_id(group_, key);
+    request.mutable_restore_chunk()->set_data(std::move(*data));
+    if (co_await call_replica(host, request)) {
+      spdlog::info("restored the lost chunk {} on server {}", directory_.get_path(key),
+                   to_underlying(host));
+    }
+  }
+
+  Task<Result<proto::Response>> call_replica(ServerId host, proto::Request& request) {
+    request.set_group(to_underlying(group_));
+    return shard_.chunk_client.call_replica(host, request,
+                                            shard_.loop.get_monotonic_time() + kCallTimeout);
+  }
+
+  ShardContext& shard_;
+  GroupId group_;
+  ChunkDirectory directory_;
+};
+
+Task<void> remove_group_files(ShardContext& shard, GroupId group) {
+  if (!co_await ChunkDirectory::has_directory(shard, group)) co_return;
+  RetiredGroup retired_group(shard, group);
+  co_await retired_group.remove_all_files();
+}
+
+}  // namespace
+
+void RetiredGroups::start_removal(GroupId group) {
+  cancel_removal(group);
+  removals_[group].spawn(remove_group_files(shard_, group));
+}
+
+}  // namespace tetherfs::chunk
