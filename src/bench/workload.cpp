@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "base/ids.h"
+#include "bench/create/create.h"
 #include "bench/handle_storm/handle_storm.h"
 #include "bench/hot_directory/hot_directory.h"
 #include "bench/identity_reuse/identity_reuse.h"
@@ -29,6 +30,7 @@ constexpr auto kWorkloadTypes = std::to_array<WorkloadType>({
     {"mix", create_mix_workload},
     {"publish", create_publish_workload},
     {"stream", create_stream_workload, 4, kMaxFileBytes},
+    {.name = "create", .create = create_file_creation_workload, .needs_library = true},
     {.name = "rename-race",
      .create = create_rename_race_workload,
      .default_client_count = 200,

@@ -109,6 +109,12 @@ TEST(IdentityReuseTest, WarnsOfAWideNumberSpace) {
   EXPECT_THAT(report.at("warnings").dump(), HasSubstr("32 bits is too wide"));
 }
 
+TEST(CreateTest, EveryFileIsListedAfterAKill) {
+  const auto report = run_workload(TestCluster(), {"create", "--operations=300", "--seconds=60"}, 1);
+
+  EXPECT_EQ(report.at("operations"), 300);
+}
+
 TEST(RenameOverTest, EveryRenameSucceedsThroughAKill) {
   const auto report = run_workload(
       TestCluster(), {"rename-over", "--in-flight=100", "--operations=300", "--seconds=60"}, 1);
