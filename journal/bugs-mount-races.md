@@ -33,6 +33,10 @@ One case remains, as on a local file system: a rename or unlink on the same moun
 attributes from the daemon, and `vfs_link` then fails without an upcall. On ext4, one process linked a name for 4 s
 while another kept renaming new files onto it: 831 of 59,025 calls failed with `ENOENT`.
 
+At first the daemon linked a replacement only if it had the permissions of the object that the kernel had checked, and gave `ENOENT`
+otherwise. It now applies the rule of `fs.protected_hardlinks` to each replacement itself. `create_new_entry` turns a reply with
+another file type into `EIO`, so that case gets `ESTALE` and creates nothing.
+
 The daemon's repetition has no limit. Each round follows another client's completed rename, and a limit would bring back
 the false `ENOENT`.
 
@@ -53,10 +57,14 @@ then checks the inode's old values. Another reply raises the version, and so doe
 | `ESTALE` | `fstat` is not repeated |
 | Hold a reply that has new permissions until a thread of the daemon has installed them with `statx` (chosen) | Costs one comparison per reply, and a few upcalls per remote `chmod` or `chown` of a cached inode |
 
-The thread reaches the inode by handle, or by path if the daemon lacks `CAP_DAC_READ_SEARCH`. If it waits 200 ms for a
-kernel lock, which the held caller may have, or no path leads to the mount, the reply is sent without it,
-a warning is logged, and the next reply tries again. Failing such replies was rejected: the permissions would never become
-known, so after a lazy unmount one remote `chmod` would make every later `fstat` and `read` of an open file fail.
+The thread reaches the inode by handle, or by path if the daemon lacks `CAP_DAC_READ_SEARCH`. It gives up after 200 ms of
+waiting for a kernel lock, which the held caller may have. The first version then sent the reply anyway, and so admitted the previous
+owner, as it did on a covered mount. Now the upcall fails with `ESTALE` after three attempts. By itself that would break every
+later check of the inode after a lazy unmount and one remote `chmod`. But a caller reaches a mount only through its working directory,
+root or a descriptor, and the thread can open those in `/proc`. Upcalls that no check follows (`read`, `stat` of a file) never fail.
+
+Inferring from the order of upcalls that the kernel has installed a reply was not built: the daemon would have to track the progress of
+every thread that it has answered, on the hot path.
 
 At first a moved mount was unreachable too: with a writer, 2,519 of 5,052 answers were wrong. The thread now finds the mount by its
 device number in `/proc/self/mountinfo`. The `statx` is repeated without a limit, because the kernel discards its reply

@@ -1,8 +1,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/limits.h"
+#include "mount/cache/system_call.h"
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
+#include "mount/thread_progress.h"
 #include "mount/tree/path_check.h"
 #include "mount/upcall.h"
 
@@ -26,6 +28,13 @@ Attributes keep_inode_linked(const Upcall& upcall, fuse_ino_t node, Attributes o
     fuse_lowlevel_notify_inval_inode(&state.session, node, /*off=*/-1, /*len=*/0);
   }
   return orphan;
+}
+
+// stat(2) copies the reply, and checks no permission of a non-directory.
+bool is_in_stat_call(pid_t thread) {
+  if (!has_own_proc_file_system()) return false;
+  const SystemCall call = read_system_call(thread);
+  return call.is_lock_free && call.may_return_attributes;
 }
 
 // Answers the GETATTR of TruncationTracker::lower_kernel_size.
@@ -56,7 +65,8 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   if (!attributes) co_return attributes.error();
   const struct stat values = to_stat(*attributes);
   if (!state.permissions.record_reply(thread, node, values)) {
-    co_await state.permissions.wait_for_refresh(thread, node, values);
+    const bool is_refreshed = co_await state.permissions.wait_for_refresh(thread, node, values);
+    if (!is_refreshed) co_return Error::kStale;
   }
   if (state.attribute_timeouts.try_start_timeout(*attributes) && is_path_cached(state, node) &&
       state.entry_timeouts.try_validate_children(node)) {
@@ -91,7 +101,11 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   PermissionRefresher& permissions = upcall.get_state().permissions;
   const struct stat values = to_stat(*attributes);
   if (!permissions.record_reply(upcall.get_thread(), node, values)) {
-    co_await permissions.wait_for_refresh(upcall.get_thread(), node, values);
+    const bool is_refreshed =
+        co_await permissions.wait_for_refresh(upcall.get_thread(), node, values);
+    if (!is_refreshed && !has_descriptor && !is_in_stat_call(upcall.get_thread())) {
+      co_return Error::kStale;
+    }
   }
   if (const auto limit = upcall.get_state().truncations.find_size_limit(upcall.get_thread())) {
     co_return lower_size(upcall, *attributes, *limit);

@@ -1,6 +1,6 @@
 #include <cstdio>
+#include <fstream>
 #include <string>
-#include <tuple>
 
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
@@ -50,26 +50,43 @@ Task<Reply> create_symlink(Upcall upcall, ObjectId directory, std::string name,
                                                           std::move(name), std::move(target)));
 }
 
-// Links the object that now has the name of `source`, which has lost its last name. The kernel has
-// applied fs.protected_hardlinks to `source`, so the two must have equal permissions.
-Task<Result<Attributes>> link_replacement(const Upcall& upcall, OperandTracker::Lookup source,
-                                          ObjectId directory, const std::string& name) {
-  const auto get_permissions = [](const Attributes& object) {
-    return std::tie(object.type, object.mode, object.uid, object.gid);
-  };
+bool are_hard_links_protected() {
+  return std::ifstream("/proc/sys/fs/protected_hardlinks").get() != '0';
+}
+
+// Applies fs.protected_hardlinks, as proc(5) defines it, to an object that the kernel has not seen.
+Task<Result<void>> check_link_permission(Client& client, Context context, Attributes object) {
+  const uid_t uid = context.credentials.uid;
+  if (uid == 0 || uid == object.uid || !are_hard_links_protected()) co_return Result<void>{};
+  constexpr mode_t kExecutableSetgid = S_ISGID | S_IXGRP;
+  if (object.type != ObjectType::kFile || (object.mode & S_ISUID) != 0 ||
+      (object.mode & kExecutableSetgid) == kExecutableSetgid) {
+    co_return Error::kNotPermitted;
+  }
+  const auto access = co_await client.check_access(context, object.id, kAccessRead | kAccessWrite);
+  if (access) co_return Result<void>{};
+  co_return access.has_error(Error::kAccessDenied) ? Error::kNotPermitted : access.error();
+}
+
+// Links the object that now has the name of `source`, which has lost its last name.
+Task<Reply> link_replacement(const Upcall& upcall, OperandTracker::Lookup source,
+                             ObjectId directory, const std::string& name) {
+  Client& client = upcall.get_client();
   const Context context = upcall.get_context();
   while (true) {
-    const auto object = co_await upcall.get_client().lookup(
-        context, get_directory(upcall, source.entry), source.entry.name);
-    if (!object) co_return object;
-    if (object->id == source.object.id ||
-        get_permissions(*object) != get_permissions(source.object)) {
-      co_return Error::kStale;
-    }
-    const auto linked =
-        co_await upcall.get_client().create_link(context, object->id, directory, name);
-    if (!linked.has_error(Error::kStale)) co_return linked;
+    const auto object =
+        co_await client.lookup(context, get_directory(upcall, source.entry), source.entry.name);
+    if (!object) co_return to_entry_error(object.error());
+    if (object->id == source.object.id) co_return Error::kNotFound;  // `directory` was removed.
+    if (object->type == ObjectType::kDirectory) co_return Error::kNotPermitted;
+    // The kernel refuses a reply with another file type.
+    if (object->type != source.object.type) co_return Error::kStale;
     source.object = *object;
+    const auto permitted = co_await check_link_permission(client, context, *object);
+    if (permitted.has_error(Error::kStale)) continue;
+    if (!permitted) co_return permitted.error();
+    const auto linked = co_await client.create_link(context, object->id, directory, name);
+    if (!linked.has_error(Error::kStale)) co_return make_entry_reply(upcall, linked);
   }
 }
 
@@ -88,7 +105,7 @@ Task<Reply> create_link(Upcall upcall, ObjectId object, ObjectId directory, std:
   }
   const auto source = operands.find_link_source(thread, object);
   if (source && object != previous->object) {
-    linked = co_await link_replacement(upcall, *source, directory, name);
+    co_return co_await link_replacement(upcall, *source, directory, name);
   }
   co_return make_entry_reply(upcall, linked);
 }

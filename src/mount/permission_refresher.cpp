@@ -3,9 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <array>
 #include <cerrno>
-#include <cstring>
 #include <memory>
 #include <utility>
 
@@ -21,20 +19,8 @@ constexpr std::chrono::milliseconds kMaxWriteDelay{20};
 constexpr std::chrono::milliseconds kLockPollInterval{10};
 constexpr std::chrono::milliseconds kProgressPollInterval{1};
 constexpr int kMaxLockPollCount = 20;
-
-// Returns an O_PATH descriptor or a negative errno value.
-int open_by_node_id(int root, fuse_ino_t node, std::uint32_t generation) {
-  constexpr int kFuseHandleType = 0x81;
-  const std::array words{static_cast<std::uint32_t>(node >> 32), static_cast<std::uint32_t>(node),
-                         generation};
-  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + sizeof words> storage{};
-  auto* handle = reinterpret_cast<file_handle*>(storage.data());
-  handle->handle_bytes = sizeof words;
-  handle->handle_type = kFuseHandleType;
-  std::memcpy(&storage[sizeof(file_handle)], words.data(), sizeof words);
-  const int file = open_by_handle_at(openat(root, ".", O_RDONLY), handle, O_PATH);
-  return file >= 0 ? file : -errno;
-}
+// A concurrent rename makes an open by path fail.
+constexpr int kMaxAttemptCount = 3;
 
 // Returns 0 if the inode of `file` has the permissions that a GETATTR has just put in `current`,
 // EAGAIN if the kernel has discarded that reply, or another errno value.
@@ -64,22 +50,31 @@ bool PermissionRefresher::record_reply(pid_t thread, fuse_ino_t node,
     return true;
   if (!threads_.contains(thread)) return false;
   record_unordered_reply(node, attributes);
+  if (is_refreshing(node) && refreshes_.at(node)->statx_thread == thread) {
+    refreshes_.at(node)->has_reached_node = true;
+  }
   return true;
 }
 
-Task<void> PermissionRefresher::wait_for_refresh(pid_t thread, fuse_ino_t node,
+Task<bool> PermissionRefresher::wait_for_refresh(pid_t thread, fuse_ino_t node,
                                                  struct stat attributes) {
   // A refresh that starts later installs permissions that are at least as new as `attributes`.
   const std::uint64_t earlier_refresh_count = refresh_count_;
   if (Inode& inode = inodes_.at(node); inode.mutating_thread == thread) inode = {inode.permissions};
   co_await wait_for_mutation(node);
-  while (!record_reply(thread, node, attributes)) {
-    if (!is_refreshing(node)) scope_.spawn(refresh_inode(node));
-    if (!is_refreshing(node)) co_return;
-    const std::uint64_t refresh = refreshes_.at(node);
-    while (is_refreshing(node) && refreshes_.at(node) == refresh) co_await refresh_finished_.wait();
-    if (refresh > earlier_refresh_count) co_return;
+  for (int attempt_count = 0; !record_reply(thread, node, attributes);) {
+    std::shared_ptr<Refresh> refresh;
+    if (is_refreshing(node)) {
+      refresh = refreshes_.at(node);
+    } else {
+      if (++attempt_count > kMaxAttemptCount) co_return false;
+      refresh = std::make_shared<Refresh>(Refresh{.number = ++refresh_count_, .caller = thread});
+      scope_.spawn(refresh_inode(node, refresh));
+    }
+    while (!refresh->has_succeeded.has_value()) co_await refresh_finished_.wait();
+    if (refresh->has_succeeded == true && refresh->number > earlier_refresh_count) break;
   }
+  co_return true;
 }
 
 void PermissionRefresher::record_mutation_reply(pid_t thread, fuse_ino_t node,
@@ -88,6 +83,13 @@ void PermissionRefresher::record_mutation_reply(pid_t thread, fuse_ino_t node,
   const Permissions permissions = get_permissions(attributes);
   inode = {permissions, thread, inode.permissions != permissions};
   if (is_refreshing(node)) inode.permissions.reset();
+}
+
+bool PermissionRefresher::is_mutation_reply(pid_t thread, fuse_ino_t node,
+                                            const struct stat& attributes) {
+  const Inode& inode = get_inode(node, attributes);
+  if (thread == 0 ? !inode.is_changed_by_mutation : inode.mutating_thread != thread) return false;
+  return !inode.permissions || inode.permissions == get_permissions(attributes);
 }
 
 void PermissionRefresher::record_unordered_reply(fuse_ino_t node, const struct stat& attributes) {
@@ -120,52 +122,73 @@ Task<void> PermissionRefresher::wait_for_mutation(fuse_ino_t node) {
   }
 }
 
-Task<void> PermissionRefresher::refresh_inode(fuse_ino_t node) {
-  refreshes_[node] = ++refresh_count_;
+Task<void> PermissionRefresher::refresh_inode(fuse_ino_t node, std::shared_ptr<Refresh> refresh) {
+  refreshes_[node] = refresh;
   inodes_.at(node).permissions.reset();
   co_await wait_for_mutation(node);
-  const std::optional<Permissions> installed = co_await install_current_permissions(node);
+  const std::optional<Permissions> installed = co_await install_current_permissions(node, *refresh);
+  if (!installed && failure_log_.try_acquire(loop_.get_monotonic_time())) {
+    spdlog::warn("cannot update the permissions of node {}, so its access checks may give ESTALE",
+                 node);
+  }
   // The reply to a later mutation may be installed before or after.
   const auto inode = inodes_.find(node);
   if (inode != inodes_.end() && inode->second.mutating_thread == 0) {
     inode->second = {installed};
   }
+  refresh->has_succeeded = installed.has_value();
   refreshes_.erase(node);
   refresh_finished_.notify_all();
 }
 
 Task<std::optional<PermissionRefresher::Permissions>>
-PermissionRefresher::install_current_permissions(fuse_ino_t node) {
+PermissionRefresher::install_current_permissions(fuse_ino_t node, Refresh& refresh) {
   SyscallThreadPool::Handle thread = threads_.try_acquire();
   for (int poll_count = 0; !thread && poll_count < kMaxLockPollCount; ++poll_count) {
     co_await runtime::sleep_for(loop_, kLockPollInterval);
     thread = threads_.try_acquire();
   }
-  int file = -EAGAIN;
-  if (thread) file = co_await open_node(*thread, node);
-  if (file < 0 && file != -ESTALE && failure_log_.try_acquire(loop_.get_monotonic_time())) {
-    spdlog::warn("cannot open node {} (errno {}), so the kernel may use its previous permissions",
-                 node, -file);
-  }
+  if (!thread) co_return std::nullopt;
+  int file = co_await open_node(*thread, node);
+  if (file == -EDEADLK) co_return std::nullopt;
+  const auto installed = co_await refresh_descriptor(*thread, file, refresh);
+  if (installed || !has_own_proc_file_system()) co_return installed;
+  const auto open_inode = [caller = refresh.caller, inode = get_identity(node)] {
+    return open_through_thread(caller, inode);
+  };
+  file = co_await run_unless_blocked(*thread, open_inode);
+  co_return co_await refresh_descriptor(*thread, file, refresh);
+}
+
+Task<std::optional<PermissionRefresher::Permissions>> PermissionRefresher::refresh_descriptor(
+    SyscallThread& thread, int file, Refresh& refresh) {
   if (file < 0) co_return std::nullopt;
+  refresh.statx_thread = thread.get_id();
+  refresh.has_reached_node = false;
   const auto status = std::make_shared<struct statx>();
-  const auto refresh = [file, status] { return refresh_status(file, *status); };
+  const auto call_statx = [file, status] { return refresh_status(file, *status); };
   int error = 0;
   // The kernel discards all replies during a truncation, which may wait for servers.
-  while ((error = co_await thread->run(refresh)) == EAGAIN) {
+  while ((error = co_await thread.run(call_statx)) == EAGAIN) {
     co_await runtime::sleep_for(loop_, kProgressPollInterval);
   }
-  // A path may have led to another object.
-  if (error != 0 || ObjectId{status->stx_ino} != nodes_.get_object(node)) co_return std::nullopt;
+  // `file` may be another object, or an alias of the node.
+  if (error != 0 || !refresh.has_reached_node) co_return std::nullopt;
   co_return Permissions{status->stx_mode, status->stx_uid, status->stx_gid};
+}
+
+InodeIdentity PermissionRefresher::get_identity(fuse_ino_t node) const {
+  const Handle handle = client_.get_handle(nodes_.get_object(node));
+  const fuse_entry_param entry = to_entry({.id = handle.id}, handle.file_system);
+  return {threads_.get_mount_device().value_or(0), entry.attr.st_ino, node,
+          static_cast<std::uint32_t>(entry.generation)};
 }
 
 Task<int> PermissionRefresher::open_node(SyscallThread& thread, fuse_ino_t node) {
   const Handle handle = client_.get_handle(nodes_.get_object(node));
-  const std::uint32_t generation = to_entry({.id = handle.id}, handle.file_system).generation;
-  const auto open_handle = [&threads = threads_, node, generation] {
+  const auto open_handle = [&threads = threads_, inode = get_identity(node)] {
     const int root = threads.open_root();
-    return node == FUSE_ROOT_ID ? root : open_by_node_id(root, node, generation);
+    return inode.node == FUSE_ROOT_ID ? root : open_by_node_id(root, inode);
   };
   const int file = co_await run_unless_blocked(thread, open_handle);
   if (file != -EPERM && file != -EBADF) co_return file;

@@ -3,11 +3,13 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include <absl/container/flat_hash_map.h>
 
 #include "client/notifier.h"
+#include "mount/inode_opener.h"
 #include "mount/node_table.h"
 #include "mount/syscall_thread.h"
 #include "runtime/log_throttle.h"
@@ -30,12 +32,15 @@ class PermissionRefresher {
       : loop_(loop), client_(client), nodes_(nodes), threads_(threads) {}
 
   // Call before the reply to a GETATTR or LOOKUP of `thread`. If the first returns false, await the
-  // second.
+  // second. If that returns false too, the inode is unreachable and may keep older permissions, so
+  // the upcall must fail unless no permission check follows it.
   [[nodiscard]] bool record_reply(pid_t thread, fuse_ino_t node, const struct stat& attributes);
-  Task<void> wait_for_refresh(pid_t thread, fuse_ino_t node, struct stat attributes);
+  Task<bool> wait_for_refresh(pid_t thread, fuse_ino_t node, struct stat attributes);
 
   // Call before the reply to a SETATTR, LINK or a creation, which the kernel never discards.
   void record_mutation_reply(pid_t thread, fuse_ino_t node, const struct stat& attributes);
+  [[nodiscard]] bool is_mutation_reply(pid_t thread, fuse_ino_t node,
+                                       const struct stat& attributes);
   // Call for attributes that are sent without waiting, as in READDIRPLUS.
   void record_unordered_reply(fuse_ino_t node, const struct stat& attributes);
   void remove_node(fuse_ino_t node) { inodes_.erase(node); }
@@ -64,14 +69,25 @@ class PermissionRefresher {
     bool is_changed_by_mutation = false;  // That reply has other permissions than the inode had.
   };
 
+  struct Refresh {
+    std::uint64_t number = 0;
+    pid_t caller = 0;
+    pid_t statx_thread = 0;
+    bool has_reached_node = false;      // A GETATTR of `statx_thread` was for this node.
+    std::optional<bool> has_succeeded;  // Empty while in progress.
+  };
+
+  [[nodiscard]] InodeIdentity get_identity(fuse_ino_t node) const;
   [[nodiscard]] static Permissions get_permissions(const struct stat& attributes);
   // For a new node, the kernel installs the first reply.
   Inode& get_inode(fuse_ino_t node, const struct stat& attributes);
   Task<void> wait_for_mutation(fuse_ino_t node);
   // If the inode cannot be reached, its permissions stay unknown and the next reply tries again.
-  Task<void> refresh_inode(fuse_ino_t node);
+  Task<void> refresh_inode(fuse_ino_t node, std::shared_ptr<Refresh> refresh);
   // Returns the permissions that the inode then has, or nothing if it could not be reached.
-  Task<std::optional<Permissions>> install_current_permissions(fuse_ino_t node);
+  Task<std::optional<Permissions>> install_current_permissions(fuse_ino_t node, Refresh& refresh);
+  Task<std::optional<Permissions>> refresh_descriptor(SyscallThread& thread, int file,
+                                                      Refresh& refresh);
   Task<int> run_unless_blocked(SyscallThread& thread, SyscallThread::Function function);
 
   runtime::EventLoop& loop_;
@@ -80,7 +96,7 @@ class PermissionRefresher {
   SyscallThreadPool& threads_;
   absl::flat_hash_map<fuse_ino_t, Inode> inodes_;
   std::uint64_t refresh_count_ = 0;
-  absl::flat_hash_map<fuse_ino_t, std::uint64_t> refreshes_;  // The number of each in progress.
+  absl::flat_hash_map<fuse_ino_t, std::shared_ptr<Refresh>> refreshes_;  // Those in progress.
   client::Notifier refresh_finished_{loop_};
   runtime::LogThrottle failure_log_;
   runtime::TaskScope scope_;

@@ -67,6 +67,7 @@ class SyscallThreadPool {
   // Returns null if kMaxThreadCount threads are in use, or after stop.
   [[nodiscard]] Handle try_acquire();
   [[nodiscard]] bool contains(pid_t thread) const;
+  [[nodiscard]] std::optional<dev_t> get_mount_device() const { return device_; }
 
   // Call on a SyscallThread. Returns an O_PATH descriptor of the mount's root without an upcall, or
   // -1 if no path in the daemon's mount namespace leads to it.

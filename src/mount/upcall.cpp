@@ -43,9 +43,18 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, ReplyPromise promise)
   absl::Cleanup undo_reference = [&] {
     if (entry != nullptr) nodes.remove_references(entry->ino, 1);
   };
+  const bool is_mutation = entry != nullptr && state.permissions.is_mutation_reply(
+                                                   upcall.get_thread(), entry->ino, entry->attr);
   if (entry != nullptr &&
       !state.permissions.record_reply(upcall.get_thread(), entry->ino, entry->attr)) {
-    co_await state.permissions.wait_for_refresh(upcall.get_thread(), entry->ino, entry->attr);
+    const bool is_refreshed =
+        co_await state.permissions.wait_for_refresh(upcall.get_thread(), entry->ino, entry->attr);
+    // An error would detach the mounts in a directory. Each check of one either follows a GETATTR
+    // or is repeated by a server.
+    if (!is_refreshed && !S_ISDIR(entry->attr.st_mode) && !is_mutation) {
+      promise.set_value(Error::kStale);
+      co_return;
+    }
   }
   if (const auto file = find_file_attributes(reply);
       file && !state.page_cache.try_prepare_attributes(*file)) {

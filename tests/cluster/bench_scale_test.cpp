@@ -110,7 +110,8 @@ TEST(IdentityReuseTest, WarnsOfAWideNumberSpace) {
 }
 
 TEST(CreateTest, EveryFileIsListedAfterAKill) {
-  const auto report = run_workload(TestCluster(), {"create", "--operations=300", "--seconds=60"}, 1);
+  const auto report =
+      run_workload(TestCluster(), {"create", "--operations=300", "--seconds=60"}, 1);
 
   EXPECT_EQ(report.at("operations"), 300);
 }

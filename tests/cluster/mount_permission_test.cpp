@@ -12,6 +12,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
+#include "cluster/cluster_access.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "tetherfs/types.h"
@@ -224,6 +225,45 @@ TEST_F(MountPermissionTest, ChownWithoutIdsClearsSetuidOnlyForTheOwner) {
   EXPECT_EQ(get_stat(a / "f").st_mode & ALLPERMS, 0755);
 }
 
+TEST_F(MountPermissionTest, CoveredMountAppliesNewPermissionsBelowAnOpenDirectory) {
+  fs::create_directory(a / "d");
+  write_text_file(a / "d/f", "");
+  const FileDescriptor root = open_file(b, O_RDONLY);
+  const FileDescriptor file = open_file(b / "d/f", O_RDONLY);
+  ASSERT_EQ(get_errno(mount("cover", b.c_str(), "tmpfs", 0, nullptr)), 0);
+  const absl::Cleanup remove_cover = [&] { umount2(b.c_str(), MNT_DETACH); };
+  for (const mode_t mode : {0700, 0755}) {
+    set_owner_and_mode(a / "d", mode);
+    run_as(kOther, [&] {
+      EXPECT_EQ(get_errno(faccessat(root.get(), "d/f", F_OK, 0)), mode == 0700 ? EACCES : 0);
+    });
+  }
+}
+
+TEST_F(MountPermissionTest, LinkChecksEachFileThatReplacesItsSource) {
+  const bool are_links_protected = read_content("/proc/sys/fs/protected_hardlinks") != "0\n";
+  const auto client = create_client(*cluster);
+  get_value(client->create_file(kRootId, "source"));
+  const auto replace_source = [&](const std::stop_token& stop, std::uint32_t other_bits) {
+    const std::string name = "new-" + std::to_string(other_bits);
+    for (std::uint32_t count = 0; !stop.stop_requested(); ++count) {
+      ASSERT_TRUE(client->create_file(kRootId, name, {.mode = (count << 3 & 0770) | other_bits}));
+      ASSERT_TRUE(client->rename(kRootId, name, kRootId, "source"));
+    }
+  };
+  const std::jthread first_writer(replace_source, S_IROTH | S_IWOTH);
+  const std::jthread second_writer(replace_source, S_IROTH);
+  run_as(kOther, [&] {
+    for (int round = 0; round < 240; ++round) {
+      const fs::path target = a / std::to_string(round);
+      const int result = get_errno(link((a / "source").c_str(), target.c_str()));
+      if (are_links_protected && result == EPERM) continue;
+      ASSERT_EQ(result, 0) << "round " << round;
+      ASSERT_TRUE(!are_links_protected || (get_stat(target).st_mode & S_IWOTH) != 0);
+    }
+  });
+}
+
 // MS_MOVE fails below a mount with shared propagation.
 void move_mount(const fs::path& source, const fs::path& target) {
   fs::create_directory(target);
@@ -235,15 +275,25 @@ struct OwnerRace {
   bool has_writer = false;
   bool daemon_can_open_handles = true;
   bool is_mount_moved = false;
+  bool is_mount_covered = false;
+  // With `is_mount_covered`, PidNamespace::kOwn makes the inode unreachable for the daemon.
+  PidNamespace pid_namespace = PidNamespace::kShared;
 };
 
 class MountOwnerRaceTest : public MountPermissionTest,
-                           public testing::WithParamInterface<OwnerRace> {};
+                           public testing::WithParamInterface<OwnerRace> {
+ protected:
+  MountOwnerRaceTest() { pid_namespace = GetParam().pid_namespace; }
+};
 
 INSTANTIATE_TEST_SUITE_P(Races, MountOwnerRaceTest,
                          testing::Values(OwnerRace{}, OwnerRace{.has_writer = true},
                                          OwnerRace{.daemon_can_open_handles = false},
-                                         OwnerRace{.has_writer = true, .is_mount_moved = true}));
+                                         OwnerRace{.has_writer = true, .is_mount_moved = true},
+                                         OwnerRace{.has_writer = true, .is_mount_covered = true},
+                                         OwnerRace{.has_writer = true,
+                                                   .is_mount_covered = true,
+                                                   .pid_namespace = PidNamespace::kOwn}));
 
 TEST_P(MountOwnerRaceTest, ConcurrentAccessChecksSeeEachNewOwner) {
   if (!GetParam().daemon_can_open_handles) {
@@ -257,34 +307,39 @@ TEST_P(MountOwnerRaceTest, ConcurrentAccessChecksSeeEachNewOwner) {
   const FileDescriptor file = open_file(b / "f", O_WRONLY);
   const fs::path new_mountpoint = b.parent_path() / "moved mount";
   if (GetParam().is_mount_moved) move_mount(b, new_mountpoint);
+  if (GetParam().is_mount_covered) {
+    ASSERT_EQ(get_errno(mount("cover", b.c_str(), "tmpfs", 0, nullptr)), 0);
+  }
   const absl::Cleanup restore_mount = [&] {
+    if (GetParam().is_mount_covered) umount2(b.c_str(), MNT_DETACH);
     if (GetParam().is_mount_moved) move_mount(new_mountpoint, b);
   };
-  constexpr int kLastStep = 1200;
+  const int last_step = GetParam().is_mount_covered ? 120 : 1200;
   std::atomic<int> step = 0;  // Odd during a chown. kOwner owns the file at multiples of 4.
   std::atomic<int> checked_count = 0;
   const auto change_owners = [&] {
-    while (step < kLastStep) {
+    while (step < last_step) {
       const uid_t owner = ++step % 4 == 1 ? kOther.uid : kOwner.uid;
       EXPECT_EQ(get_errno(chown((a / "f").c_str(), owner, -1)), 0);
       ++step;
       const int expected_count = checked_count + 8;
-      while (step < kLastStep && checked_count < expected_count) usleep(100);
+      while (step < last_step && checked_count < expected_count) usleep(100);
     }
   };
   std::atomic<int> wrong_count = 0;
   const auto check_access = [&] {
-    for (int start_step = 0; (start_step = step) < kLastStep;) {
+    for (int start_step = 0; (start_step = step) < last_step;) {
       const int result = get_errno(syscall(SYS_faccessat2, file.get(), "", R_OK, AT_EMPTY_PATH));
       if (start_step % 2 != 0 || start_step != step) continue;
       ++checked_count;
+      if (result == ESTALE && pid_namespace == PidNamespace::kOwn) continue;
       if (result != (start_step % 4 == 0 ? 0 : EACCES)) ++wrong_count;
     }
   };
   run_concurrently(10, [&](int index) {
     if (index == 0) return change_owners();
     if (index > 1) return run_as(kOwner, check_access);
-    while (GetParam().has_writer && step < kLastStep) ASSERT_EQ(pwrite(file.get(), "x", 1, 0), 1);
+    while (GetParam().has_writer && step < last_step) ASSERT_EQ(pwrite(file.get(), "x", 1, 0), 1);
   });
   EXPECT_EQ(wrong_count, 0) << "of " << checked_count;
 }

@@ -43,7 +43,8 @@ class CreateClient final : public WorkloadClient {
 
 Task<void> check_files(Backend& backend, const Creator& creator) {
   const Location directory{&creator.directory, "."};
-  const Listing listing = expect_success(directory, co_await backend.list_directory(creator.directory));
+  const Listing listing =
+      expect_success(directory, co_await backend.list_directory(creator.directory));
   std::vector<ObjectId> files(creator.files.size());
   for (const std::vector<DirectoryEntry>& page : listing.pages) {
     for (const DirectoryEntry& entry : page) {
@@ -75,9 +76,10 @@ class CreateWorkload final : public Workload {
   }
 
   void verify(Measurement& measurement) override {
-    measurement.run_checks("directories", creators_.size(), [this](Backend& backend, std::size_t index) {
-      return check_files(backend, creators_[index]);
-    });
+    measurement.run_checks("directories", creators_.size(),
+                           [this](Backend& backend, std::size_t index) {
+                             return check_files(backend, creators_[index]);
+                           });
   }
 
  private:

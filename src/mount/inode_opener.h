@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+#include "mount/fuse.h"
+
+// Opens inodes of the daemon's own mount. Call these functions on a SyscallThread, which closes the
+// descriptors that they leave open. Each returns an O_PATH descriptor or a negative errno value.
+namespace tetherfs::mount {
+
+struct InodeIdentity {
+  dev_t device = 0;
+  ino_t number = 0;
+  fuse_ino_t node = 0;
+  std::uint32_t generation = 0;
+};
+
+// `directory` is a descriptor of any directory on the mount. Needs CAP_DAC_READ_SEARCH.
+[[nodiscard]] int open_by_node_id(int directory, const InodeIdentity& inode);
+
+// Starts from the working directory, the root or a descriptor of `thread`, so it also works on a
+// mount that is covered or lazily unmounted. The result may be an alias of `inode`.
+[[nodiscard]] int open_through_thread(pid_t thread, const InodeIdentity& inode);
+
+}  // namespace tetherfs::mount
