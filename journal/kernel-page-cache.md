@@ -34,11 +34,28 @@ That test failed in 8 of 12 readers with the truncation on another mount too. Th
 arrived since it was sent, even older ones. No notification lowers a size, and failing the `READ` gives `EIO` unless it was a
 read-ahead. So if a recent reply had a larger size, a thread of the daemon calls `statx` on the inode while the `READ` is held.
 
-What remains, by reading:
+### An extending truncation
 
-- A truncating `SETATTR` suspends write-back, so an eviction before its reply could deadlock. If it extends a file to which another
-  mount has appended, the kernel's own window stays open.
-- Readers in another PID namespace are not waited for. A starved reader delays its file's growth and occupies one of 8 threads.
+`fuse_do_setattr` raises the size and then drops the pages, so the padding hid another mount's append in 10 of 10 rounds of
+`ExtendingTruncationDoesNotHideARemoteAppend`. An eviction before the reply had been ruled out as a deadlock, because the kernel suspends
+write-back until then and the daemon held every short `READ`. But only a modified page needs write-back, and only a `READ` that ends below
+the kernel's size needs holding. The daemon now evicts from the old end if `SEEK_DATA` finds data there, and waits for at most 2 s.
+Without that query, a program that extends its own mapping would wait for the timeout each time.
+
+If the padded page is also modified through a mapping, the daemon has no means:
+
+| Option | Source |
+| --- | --- |
+| Evict it | `fuse_launder_folio` waits for a `WRITE` that `fuse_set_nowrite` blocks until the size has been raised |
+| Fill it | `FUSE_NOTIFY_STORE` raises the size before it copies, which opens the same window |
+| Reply with the old size and raise it later | A fault beyond `i_size` gives `SIGBUS` without an upcall, after `ftruncate` has returned |
+
+### Readers in another PID namespace
+
+Their upcalls carry the thread id 0, so the daemon cannot wait until they have left `filemap_read`, and no upcall ends a cached `read`.
+A descriptor that such a caller opens now uses direct I/O, which has no padding. The price is an upcall per `read`. The same holds if
+`/proc` belongs to another namespace. Before Linux 6.6 direct I/O would refuse `MAP_SHARED`, so the cache stays on there. The flag is
+fixed at `OPEN`, so it cannot follow a descriptor into another namespace. `filemap_splice_read` sends no upcall for a cached page at all.
 
 ## A reader got an early end of file
 
@@ -52,15 +69,17 @@ if the file could have cached pages. An empty or unread file has none, so there 
 | `fstat` (`ReadAndSeekSeeARemoteAppendDuringConcurrentStats`) | 1 of 15 | 2 of 15 |
 | `pwrite` of an existing byte (`ReadAndSeekSeeARemoteAppendDuringConcurrentOverwrites`) | 15 of 15 | 0 of 15 |
 
-`SizeLowerBounds` now tracks the size that the kernel is known to have. Replies only lower it. A `GETATTR` with a descriptor that
+`SizeBounds` now tracks the size that the kernel is known to have. Replies only lower it. A `GETATTR` with a descriptor that
 finds a larger size first raises the kernel's with `FUSE_NOTIFY_STORE`. A stale lease was the other suspect, but the fix uses the same
 attributes from the client's cache, and both tests pass with it.
 
 Notifying for every such `GETATTR` would need no state, but would add a thread handoff to each `read`. With the bound, it costs one per
 observed growth. Local writes raise the bound once the file's last descriptor is released, so writing, closing and reading needs none.
 
-What remains, by reading: no notification lowers a size. After a truncation on another mount, `lseek(SEEK_END)` returns the old size
-if the kernel discards its reply.
+No notification lowers a size, so `lseek(SEEK_END)` returned the size from before another mount's truncation, in the first round of
+`SeekSeesARemoteTruncationDuringConcurrentCalls`. `SizeBounds` therefore has an upper bound too. A `GETATTR` with a descriptor that
+finds a smaller size is held during the daemon's own `statx`, as a short `READ` is. The bound replaced a table of recent replies, which forgot
+a file after 32,768 others and ignored local writes.
 
 ## `msync` erased another host's bytes
 
@@ -80,6 +99,12 @@ Filling short gaps from the baseline, or merging without the condition, would er
 still stored as extents, as is any block before feature version 3 is active or after 100 conflicts. A hash per page instead of a
 copy was rejected: it cannot tell whose bytes changed once two hosts have written the page. A page whose copy was dropped for
 memory although the kernel could not evict it is written whole.
+
+A store of the value that the mapping already shows cannot be detected. A page holds `xy`, and another mount overwrites `x` with `b`.
+In one history the mapping stores `x` and `z`, in another only `z`. The right results are `xz` and `bz`. In both, the first store faults
+into `fuse_page_mkwrite`, which sends nothing, later stores do not fault, and `fuse_send_writepage` sends the whole page `xz` without a mask.
+The upcalls are equal, so one history must get the other's result. Keeping `b` never erases a byte that the mapping did not touch.
+A lock around the stores refreshes the page, and both histories are then right.
 
 ## SQLite in WAL mode lost rows
 

@@ -13,6 +13,9 @@
 namespace tetherfs::mount {
 namespace {
 
+// Each further attempt needs a change of the size during the one before.
+constexpr int kMaxSizeAttempts = 1000;
+
 // link(2) sends a GETATTR after it has looked up its source, and fails with ENOENT if the inode
 // then has no links, although a rename may only have replaced that name. stat(2) takes its values
 // from the reply even if the kernel discards that, so the inode can keep its link count.
@@ -75,6 +78,24 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   co_return *attributes;
 }
 
+// lseek(2) and read(2) use the kernel's size even if it discards the reply. Returns the attributes
+// of `node` once the kernel has no size from before a truncation.
+Task<Result<Attributes>> read_and_apply_truncation(MountState& state, Context context,
+                                                   fuse_ino_t node) {
+  const ObjectId object = state.nodes.get_object(node);
+  // A size that the kernel gets later is one that the file has during this call.
+  const std::uint64_t max_size = state.page_cache.get_max_size(object);
+  for (int attempt = 0; attempt < kMaxSizeAttempts; ++attempt) {
+    const auto file = co_await state.client.get_attributes(context, object, Via::kDescriptor);
+    if (!file || file->size >= max_size) co_return file;
+    if (!state.page_cache.try_prepare_attributes(*file)) {
+      co_await state.page_cache.prepare_attributes(*file);
+    }
+    if (co_await state.truncations.lower_kernel_size(node, file->size) != EAGAIN) co_return file;
+  }
+  co_return Error::kUnavailable;
+}
+
 // The kernel passes a descriptor when it needs only the size, for a read or a seek. Any other
 // GETATTR may be a stat, whose times must not change again when buffered writes commit.
 Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descriptor) {
@@ -86,13 +107,17 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
   Client& client = upcall.get_client();
   const Context context = upcall.get_context_without_groups();
+  const auto size_limit = upcall.get_state().truncations.find_size_limit(upcall.get_thread());
   if (has_descriptor) {
     upcall.get_state().page_cache.record_reader(object, upcall.get_thread());
-  } else {
+  } else if (!size_limit) {
     const auto drained = co_await client.drain_writes(context, object);
     if (!drained) co_return drained.error();
   }
-  const auto attributes = co_await client.get_attributes(context, object, Via::kDescriptor);
+  Task<Result<Attributes>> query =
+      has_descriptor ? read_and_apply_truncation(upcall.get_state(), context, node)
+                     : client.get_attributes(context, object, Via::kDescriptor);
+  const auto attributes = co_await query;
   if (created && attributes.has_error(Error::kStale)) {
     created->link_count = 0;
     co_return *created;
@@ -107,9 +132,7 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
       co_return Error::kStale;
     }
   }
-  if (const auto limit = upcall.get_state().truncations.find_size_limit(upcall.get_thread())) {
-    co_return lower_size(upcall, *attributes, *limit);
-  }
+  if (size_limit) co_return lower_size(upcall, *attributes, *size_limit);
   if (has_descriptor && attributes->type == ObjectType::kFile) {
     co_await upcall.get_state().page_cache.ensure_min_size(*attributes);
   }
@@ -141,7 +164,10 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
   upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), node,
                                                        to_stat(*attributes));
   if (!changes.size) co_return *attributes;
-  upcall.get_state().page_cache.record_truncation(*attributes);
+  PageCache& page_cache = upcall.get_state().page_cache;
+  page_cache.get_size_bounds().confirm_writes(object);
+  co_await page_cache.prepare_extension(*attributes);
+  page_cache.record_truncation(*attributes);
   co_return TruncateReply{*attributes};
 }
 

@@ -30,11 +30,8 @@ Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
 // beyond.
 Task<bool> confirm_end_of_file(MountState& state, fuse_ino_t node, std::uint64_t end_offset) {
   const ObjectId id = state.nodes.get_object(node);
-  co_await state.truncations.wait_for_truncations(id);
-  if (!state.page_cache.may_have_larger_size(id, end_offset)) co_return true;
-  const int error = co_await state.truncations.lower_kernel_size(node, end_offset);
-  if (error == 0) state.page_cache.record_lowered_size(id, end_offset);
-  co_return error != EAGAIN;
+  if (state.page_cache.get_size_bounds().get_upper_bound(id) <= end_offset) co_return true;
+  co_return co_await state.truncations.lower_kernel_size(node, end_offset) != EAGAIN;
 }
 
 Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,

@@ -15,9 +15,9 @@ namespace tetherfs::mount {
 // One open file description of a regular file: a File, kept coherent with the page cache.
 class OpenFile {
  public:
-  // `file` must have been read during the open of `node`, and `flags` are those of open(2).
+  // `file` must have been read during the open(2) of `node` with `flags` by `thread`.
   OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const Attributes& file,
-           int flags);
+           int flags, pid_t thread);
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
   ~OpenFile();

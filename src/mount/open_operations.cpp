@@ -15,7 +15,8 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
   fuse_file_info reply{};
   std::unique_ptr<OpenFile> file;
   if (object.type == ObjectType::kFile) {
-    file = std::make_unique<OpenFile>(state.client, state.page_cache, node, object, flags);
+    file = std::make_unique<OpenFile>(state.client, state.page_cache, node, object, flags,
+                                      upcall.get_thread());
     file->set_cache_flags(reply);
   }
   reply.fh = state.descriptors.add(object.id, std::move(file));

@@ -8,7 +8,7 @@
 namespace tetherfs::mount {
 namespace {
 
-constexpr std::size_t kSizesPerGeneration = 16384;
+constexpr std::chrono::seconds kExtensionTimeout{2};
 // Per file. The thread that read least recently is forgotten.
 constexpr std::size_t kMaxReaderThreadCount = 256;
 
@@ -51,7 +51,8 @@ void PageCache::start_read(ObjectId file) {
   cached.may_have_pages = cached.may_have_padding = true;
   // A running growth eviction waits for earlier READs, but may raise the size during this one.
   if (cached.is_growing)
-    record_size(file, cached.growth_size ? cached.growth_size->load() : cached.padding_offset);
+    size_bounds_.raise_upper_bound(
+        file, cached.growth_size ? cached.growth_size->load() : cached.padding_offset);
 }
 
 void PageCache::finish_read(ObjectId file, std::uint64_t offset, std::size_t length,
@@ -75,6 +76,7 @@ std::string PageCache::exchange_baseline(ObjectId file, std::uint64_t offset,
 
 void PageCache::record_cached_write(ObjectId file, std::uint64_t offset, std::string_view data) {
   exchange_baseline(file, offset, data);
+  size_bounds_.record_write(file, offset + data.size());
   // A page that is overwritten whole enters the cache without a READ.
   const std::size_t page_bytes = getpagesize();
   const std::size_t prefix_bytes = std::min(-offset % page_bytes, data.size());
@@ -120,17 +122,33 @@ void PageCache::record_truncation(const Attributes& file) {
   }
 }
 
-bool PageCache::may_have_larger_size(ObjectId file, std::uint64_t size) const {
-  return std::ranges::any_of(std::array{&new_sizes_, &old_sizes_}, [=](const auto* sizes) {
-    const auto entry = sizes->find(file);
-    return entry != sizes->end() && entry->second > size;
-  });
+Task<void> PageCache::prepare_extension(Attributes file) {
+  const CachedFile* cached = find_file(file.id);
+  if (cached == nullptr || !(cached->may_have_padding || cached->is_growing)) co_return;
+  const std::uint64_t offset =
+      std::min(cached->padding_offset, cached->is_growing ? cached->old_padding_offset : file.size);
+  if (offset >= file.size) co_return;
+  const std::unique_ptr<File> content = client_.open_file(file, /*cache=*/std::nullopt);
+  const Context context{.timeout = std::nullopt};
+  const auto data_offset = co_await content->seek(context, offset, SeekTarget::kData);
+  cached = find_file(file.id);
+  if (cached == nullptr || (data_offset && !*data_offset)) co_return;
+
+  // Until the reply, the kernel writes back no modified page, and a READ that ends below the
+  // kernel's size is held. The eviction cannot finish in those cases.
+  const runtime::Promise<bool> finished(loop_);
+  runtime::Timer timeout(loop_);
+  timeout.start_after(kExtensionTimeout, [finished] { finished.set_value(false); });
+  std::ignore =
+      start_eviction(file.id, {.offset = offset, .reader_threads = cached->reader_threads},
+                     [finished] { finished.set_value(true); });
+  co_await finished.get_future();
 }
 
-void PageCache::record_lowered_size(ObjectId file, std::uint64_t size) {
-  if (files_.at(file).is_growing) return;
-  old_sizes_.erase(file);
-  if (const auto entry = new_sizes_.find(file); entry != new_sizes_.end()) entry->second = size;
+std::uint64_t PageCache::get_max_size(ObjectId file) {
+  const CachedFile* cached = find_file(file);
+  const bool is_growing = cached != nullptr && cached->is_growing;
+  return std::max(size_bounds_.get_upper_bound(file), is_growing ? cached->max_waiting_size : 0);
 }
 
 Task<void> PageCache::raise_size(Attributes file) {
@@ -179,12 +197,6 @@ PageCache::CachedFile* PageCache::find_file(ObjectId file) {
   return cached != files_.end() ? &cached->second : nullptr;
 }
 
-void PageCache::record_size(ObjectId file, std::uint64_t size) {
-  if (new_sizes_.size() == kSizesPerGeneration) old_sizes_ = std::exchange(new_sizes_, {});
-  std::uint64_t& largest_size = new_sizes_[file];
-  largest_size = std::max(largest_size, size);
-}
-
 void PageCache::erase_if_unused(ObjectId file) {
   const CachedFile& cached = files_.at(file);
   if (cached.descriptor_count == 0 && cached.eviction_count == 0) files_.erase(file);
@@ -194,7 +206,7 @@ void PageCache::erase_if_unused(ObjectId file) {
 bool PageCache::try_set_size(ObjectId file, std::uint64_t size, SizeSource source) {
   CachedFile* cached = find_file(file);
   if (cached == nullptr) {
-    record_size(file, size);
+    size_bounds_.raise_upper_bound(file, size);
     return true;
   }
   // An earlier eviction may have voided a reply with attributes, which then cannot raise the size.
@@ -206,7 +218,7 @@ bool PageCache::try_set_size(ObjectId file, std::uint64_t size, SizeSource sourc
     return false;
   }
   cached->padding_offset = size;
-  if (!cached->is_growing) record_size(file, size);
+  if (!cached->is_growing) size_bounds_.raise_upper_bound(file, size);
   return !cached->is_growing;
 }
 
@@ -214,6 +226,7 @@ Task<void> PageCache::evict_padding(ObjectId file, std::uint64_t size, SizeSourc
   while (!try_set_size(file, size, source)) {
     CachedFile& cached = files_.at(file);
     if (cached.is_growing) {
+      cached.max_waiting_size = std::max(cached.max_waiting_size, size);
       co_await eviction_finished_.wait();
       continue;
     }
@@ -232,12 +245,13 @@ runtime::Future<bool> PageCache::start_growth(ObjectId file, std::uint64_t offse
     eviction.min_size = std::make_shared<SharedSize::element_type>(size);
   }
   cached.growth_size = eviction.min_size;
-  cached.padding_offset = size;
+  cached.old_padding_offset = std::exchange(cached.padding_offset, size);
+  cached.max_waiting_size = size;
   cached.may_have_padding = false;
   cached.is_growing = true;
   return start_eviction(file, std::move(eviction), [=, this, &cached] {
     cached.is_growing = false;
-    record_size(file, size);
+    size_bounds_.raise_upper_bound(file, size);
     // A truncation or a short READ during the eviction has lowered `padding_offset`.
     if (cached.growth_size) size_bounds_.record_raised_size(file, cached.padding_offset);
   });

@@ -16,7 +16,8 @@
 #include "mount/page_baselines.h"
 #include "mount/page_evictor.h"
 #include "mount/page_versions.h"
-#include "mount/size_lower_bounds.h"
+#include "mount/size_bounds.h"
+#include "mount/thread_progress.h"
 #include "tetherfs/task.h"
 #include "tetherfs/types.h"
 
@@ -25,12 +26,12 @@ namespace tetherfs::mount {
 // Tracks and controls what the kernel caches of files' bytes. See journal/kernel-page-cache.md.
 //
 // An eviction waits for the READ and WRITE upcalls on its pages and for a truncating SETATTR, so
-// the handlers of those must not await any Task of this class.
+// the handlers of those must not await any Task of this class but prepare_extension.
 class PageCache {
  public:
   PageCache(runtime::EventLoop& loop, client::ExtendedClient& client, fuse_session& session,
             const NodeTable& nodes)
-      : loop_(loop), nodes_(nodes), versions_(client), evictor_(loop, session) {}
+      : loop_(loop), client_(client), nodes_(nodes), versions_(client), evictor_(loop, session) {}
 
   // With direct mmap, the kernel permits MAP_SHARED on a descriptor with direct I/O.
   void enable_direct_mmap() { has_direct_mmap_ = true; }
@@ -41,6 +42,9 @@ class PageCache {
   // Count those that read `file` through the cache, or may map it.
   void add_descriptor(const Attributes& file, bool is_writable, bool keeps_pages);
   void remove_descriptor(ObjectId file, bool is_writable);
+
+  // Returns whether an eviction can wait for a read(2) of `thread`. See Eviction::reader_threads.
+  [[nodiscard]] bool can_track_reader(pid_t thread) const { return has_own_proc_ && thread != 0; }
 
   // Versions
 
@@ -72,15 +76,15 @@ class PageCache {
   Task<void> prepare_attributes(Attributes file);
   // Replaces both for a truncating SETATTR. The kernel drops all pages after the reply.
   void record_truncation(const Attributes& file);
+  // Await this before record_truncation. Evicts the padding below the new size of `file`.
+  Task<void> prepare_extension(Attributes file);
   // Await this after a direct write or an fallocate up to `end_offset`, before the reply.
   Task<void> prepare_growth(ObjectId file, std::uint64_t end_offset);
-  // Returns whether a recent reply had a size above `size`, which the kernel may still use.
-  [[nodiscard]] bool may_have_larger_size(ObjectId file, std::uint64_t size) const;
-  // Call once the kernel is known to have a size of at most `size`.
-  void record_lowered_size(ObjectId file, std::uint64_t size);
+  // Returns the largest size that the kernel may have, or get from a reply that is being prepared.
+  [[nodiscard]] std::uint64_t get_max_size(ObjectId file);
   // Raises the kernel's size to that of `file` without a reply.
   Task<void> raise_size(Attributes file);
-  [[nodiscard]] SizeLowerBounds& get_size_bounds() { return size_bounds_; }
+  [[nodiscard]] SizeBounds& get_size_bounds() { return size_bounds_; }
   // Await this before the reply to a GETATTR with a descriptor. read(2) and lseek(2) use the
   // kernel's size, which must reach `file.size` even if the kernel discards the reply.
   Task<void> ensure_min_size(Attributes file);
@@ -106,14 +110,15 @@ class PageCache {
     // Unless `is_growing`, no page has padding below this offset.
     std::uint64_t padding_offset = 0;
     bool may_have_padding = false;
-    bool is_growing = false;  // An eviction of the padding is running.
-    SharedSize growth_size;   // The `min_size` of that eviction.
+    bool is_growing = false;               // An eviction of the padding is running.
+    SharedSize growth_size;                // The `min_size` of that eviction.
+    std::uint64_t old_padding_offset = 0;  // The `padding_offset` before that eviction.
+    std::uint64_t max_waiting_size = 0;    // Of the replies that have waited for that eviction.
     std::vector<pid_t> reader_threads;
     PageBaselines baselines{static_cast<std::size_t>(getpagesize())};  // Only with writers.
   };
 
   [[nodiscard]] CachedFile* find_file(ObjectId file);
-  void record_size(ObjectId file, std::uint64_t size);
   void erase_if_unused(ObjectId file);
   // Returns whether the kernel may set the size of `file` to `size` without evict_padding.
   [[nodiscard]] bool try_set_size(ObjectId file, std::uint64_t size, SizeSource source);
@@ -127,14 +132,13 @@ class PageCache {
                                        runtime::Callback on_finished = nullptr);
 
   runtime::EventLoop& loop_;
+  Client& client_;
   const NodeTable& nodes_;
+  const bool has_own_proc_ = has_own_proc_file_system();
   bool has_direct_mmap_ = false;
   absl::node_hash_map<ObjectId, CachedFile> files_;
   PageVersions versions_;
-  SizeLowerBounds size_bounds_{nodes_};
-  // The largest size in the recent replies for each file, in two generations.
-  absl::flat_hash_map<ObjectId, std::uint64_t> new_sizes_;
-  absl::flat_hash_map<ObjectId, std::uint64_t> old_sizes_;
+  SizeBounds size_bounds_{nodes_};
   std::size_t baseline_bytes_ = 0;
   bool is_evicting_baselines_ = false;
   std::uint64_t eviction_count_ = 0;

@@ -43,18 +43,19 @@ void TruncationTracker::finish_truncation(ObjectId file, pid_t thread) {
   scope_.spawn(wait_for_thread(file, thread));
 }
 
-Task<void> TruncationTracker::wait_for_truncations(ObjectId file) {
-  while (truncation_counts_.contains(file)) co_await truncation_finished_.wait();
-}
-
 Task<int> TruncationTracker::lower_kernel_size(fuse_ino_t node, std::uint64_t size) {
+  const ObjectId file = nodes_.get_object(node);
+  while (truncation_counts_.contains(file)) co_await truncation_finished_.wait();
   SyscallThreadPool::Handle thread = threads_.try_acquire();
   if (!thread) co_return EBUSY;
   const runtime::Promise<int> result(loop_);
   runtime::Timer timeout(loop_);
   timeout.start_after(kRefreshTimeout, [result] { result.set_value(ETIMEDOUT); });
+  const std::uint64_t lowering_id = size_bounds_.start_lowering(file);
   scope_.spawn(run_refresh(std::move(thread), node, size, result));
-  co_return co_await result.get_future();
+  const int error = co_await result.get_future();
+  if (error == 0) size_bounds_.finish_lowering(file, lowering_id, size);
+  co_return error;
 }
 
 std::optional<std::uint64_t> TruncationTracker::find_size_limit(pid_t thread) const {

@@ -8,6 +8,7 @@
 
 #include "client/notifier.h"
 #include "mount/permission_refresher.h"
+#include "mount/size_bounds.h"
 #include "runtime/task_scope.h"
 #include "tetherfs/types.h"
 
@@ -20,17 +21,20 @@ namespace tetherfs::mount {
 class TruncationTracker {
  public:
   TruncationTracker(runtime::EventLoop& loop, SyscallThreadPool& threads,
-                    PermissionRefresher& refresher)
-      : loop_(loop), threads_(threads), refresher_(refresher) {}
+                    PermissionRefresher& refresher, const NodeTable& nodes, SizeBounds& size_bounds)
+      : loop_(loop),
+        threads_(threads),
+        refresher_(refresher),
+        nodes_(nodes),
+        size_bounds_(size_bounds) {}
 
   // Call these at the start and the end of the handler of a SETATTR with a size.
   void start_truncation(ObjectId file) { ++truncation_counts_[file]; }
   void finish_truncation(ObjectId file, pid_t thread);
 
-  Task<void> wait_for_truncations(ObjectId file);
-
-  // After another client's truncation, makes the kernel fetch a size of at most `size`. Returns 0,
-  // EAGAIN if the file has grown again, or another errno value if the inode cannot be reached.
+  // Waits for this mount's truncations, and makes the kernel fetch a size of at most `size`.
+  // Returns 0, EAGAIN if the file has grown again, or another errno value if the inode cannot be
+  // reached.
   Task<int> lower_kernel_size(fuse_ino_t node, std::uint64_t size);
   // Returns that `size` for the thread that it uses. Its GETATTR must not wait for an eviction, and
   // must fail with EAGAIN for a larger file.
@@ -44,6 +48,8 @@ class TruncationTracker {
   runtime::EventLoop& loop_;
   SyscallThreadPool& threads_;
   PermissionRefresher& refresher_;
+  const NodeTable& nodes_;
+  SizeBounds& size_bounds_;
   absl::flat_hash_map<pid_t, std::uint64_t> size_limits_;
   absl::flat_hash_map<ObjectId, std::size_t> truncation_counts_;
   client::Notifier truncation_finished_{loop_};

@@ -55,7 +55,8 @@ struct MountState {
   ThreadTracker threads{};
   OperandTracker operands{};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
-  TruncationTracker truncations{loop, syscall_threads, permissions};
+  TruncationTracker truncations{loop, syscall_threads, permissions, nodes,
+                                page_cache.get_size_bounds()};
   ReplyWriter replies{};
   BusyPoller poller{loop};
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.

@@ -110,6 +110,84 @@ TEST_F(MountPageCacheTest, ReadAndSeekSeeARemoteAppendDuringConcurrentOverwrites
   check_size_after_append([](int file) { EXPECT_EQ(pwrite(file, "a", 1, 0), 1); });
 }
 
+TEST_F(MountPageCacheTest, SeekSeesARemoteTruncationDuringConcurrentCalls) {
+  constexpr off_t kInitialSize = 200;
+  write_text_file(a / "f", std::string(kInitialSize, 'x'));
+  const FileDescriptor writer = open_file(a / "f", O_WRONLY);
+  const FileDescriptor file = open_file(b / "f", O_RDONLY);
+  // For an unlinked file, each fstat makes the kernel discard the concurrent GETATTR replies. Only
+  // root can reach its inode.
+  if (geteuid() == 0) fs::remove(b / "f");
+  const auto repeat_stat = [&](const std::stop_token& stop) {
+    struct stat status{};
+    while (!stop.stop_requested()) EXPECT_EQ(get_errno(fstat(file.get(), &status)), 0);
+  };
+  const std::array callers{std::jthread(repeat_stat), std::jthread(repeat_stat)};
+  for (off_t size = kInitialSize - 1; size >= 0; --size) {
+    ASSERT_EQ(get_errno(ftruncate(writer.get(), size)), 0);
+    ASSERT_EQ(lseek(file.get(), 0, SEEK_END), size);
+  }
+}
+
+TEST_F(MountPageCacheTest, ExtendingTruncationDoesNotHideARemoteAppend) {
+  // The kernel drops pages in ascending order, so a long prefix keeps the padded page for longer.
+  const std::string prefix(kMebibyte + 1, 'x');
+  for (int round = 0; round < 10; ++round) {
+    const std::string name = std::to_string(round);
+    write_text_file(b / name, prefix);
+    const FileDescriptor writer = open_file(a / name, round % 2 == 0 ? O_WRONLY : O_RDWR);
+    const FileDescriptor reader = open_file(a / name, O_RDONLY);
+    ASSERT_TRUE(compare_bytes(read_content(reader), prefix));
+    ASSERT_EQ(try_write(open_file(b / name, O_WRONLY | O_APPEND), "y"), 0);
+    const FileDescriptor copy(memfd_create("copy", 0));
+    run_concurrently(2, [&](int index) {
+      auto offset = static_cast<off_t>(prefix.size());
+      if (index == 0) ASSERT_EQ(get_errno(ftruncate(writer.get(), offset + 2)), 0);
+      // Unlike read(2), this sends no GETATTR, from which the daemon would learn of the append.
+      while (index == 1 && sendfile(copy.get(), reader.get(), &offset, 1) == 0) {
+      }
+    });
+    EXPECT_EQ(read_content(copy), "y") << "round " << round;
+  }
+}
+
+TEST_F(MountPageCacheTest, ExtendingTruncationKeepsAModifiedLastPageAndARemoteAppend) {
+  write_text_file(a / "f", "..");
+  const FileDescriptor file = open_file(a / "f", O_RDWR);
+  const SharedMapping mapping(file, 2);
+  mapping.store("a");
+  ASSERT_EQ(try_write(open_file(b / "f", O_WRONLY | O_APPEND), "b"), 0);
+  ASSERT_EQ(get_errno(ftruncate(file.get(), 4)), 0);
+  ASSERT_EQ(mapping.sync(), 0);
+  EXPECT_EQ(read_content(b / "f"), std::string("a.b\0", 4));
+}
+
+class MountOtherPidNamespaceTest : public MountPageCacheTest {
+ protected:
+  MountOtherPidNamespaceTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+TEST_F(MountOtherPidNamespaceTest, FollowersReadExactlyTheAppendedBytes) {
+  check_followers(b, O_WRONLY | O_APPEND);
+}
+
+TEST_F(MountOtherPidNamespaceTest, ReadsBypassThePaddedPageOfAMapping) {
+  write_text_file(a / "f", "a");
+  void* probe =
+      mmap(nullptr, 1, PROT_READ, MAP_SHARED, open_file(a / "f", O_RDWR | O_APPEND).get(), 0);
+  if (probe == MAP_FAILED) GTEST_SKIP() << "the kernel cannot map a descriptor with direct I/O";
+  munmap(probe, 1);
+  const FileDescriptor reader = open_file(b / "f", O_RDONLY);
+  void* mapping = mmap(nullptr, 1, PROT_READ, MAP_SHARED, reader.get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  EXPECT_EQ(*static_cast<const char*>(mapping), 'a');
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY), "b"), 0);
+  char byte = 0;
+  EXPECT_EQ(pread(reader.get(), &byte, 1, 0), 1);
+  EXPECT_EQ(byte, 'b');
+  munmap(mapping, 1);
+}
+
 TEST_F(MountPageCacheTest, FollowersOnAnotherMountReadExactlyTheAppendedBytes) {
   check_followers(b, O_WRONLY | O_APPEND);
 }
