@@ -51,11 +51,34 @@ Server 1 has applied the lost entries. A follower did not compare entries up to 
 of another state, and could become the leader again. With distinct terms the comparison is exact. The replica now stops accepting
 entries and reports `has_diverged`, and the control group rebuilds it as it does after a digest mismatch.
 
+## Wrong clocks and restored memory
+
+The first version trusted the leader's clock and skipped once per term. A VM snapshot can restore the clock, and with the memory
+also the term. The request is the one input that is always new, so it now carries the latest time that its sender knows. The leader
+also uses the clocks of the servers that it already compares itself with. A gap of a second in any of them causes a skip.
+
+| Option, compared by reasoning | Finding |
+| --- | --- |
+| A large random advance in every term | Turns the certainty with right clocks into a probability, and a day of failing elections would consume the serials |
+| A random advance of half a second's worth that does not accumulate | Chosen. It separates histories with equal clocks, and a right clock still outruns it |
+| A skip every second | Each history then covers the whole range, so two that overlap in time collide somewhere. A skip only after a gap keeps a busy partition dense |
+| Adding a client's lead at each skip | One client with a wrong clock would consume its lead in every term. The header instead keeps the highest remote time, so a lead is paid once, and a lead above a year is ignored |
+| A random tag in each record and handle | Requests name objects by id alone, so open descriptors would stay unprotected |
+
+## A counter that the skips broke
+
+`HandleStormTest` failed once with `numbers_recycled` at 91 against 108 recycled handles. An election during the preload had moved the
+position within the narrow number space, so numbers recycled before the counter's threshold. Skips in a narrow space are now multiples
+of its size. The counter also missed entries that committed after their leader had stepped down. It now counts on the replica that led
+the entry's term.
+
 ## Remaining limits
 
 - If the clock of a lost leader was ahead, the new history starts below the lost serials, and meets them if it issues enough before
   its next skip.
 - A server id from a lost map is issued again if no running server has that map. Ids are small numbers that operators type and
   that index tables, so they do not skip.
-- A snapshot that also restores the memory of a leader continues its term, and repeats its serials.
+- If the memory and the clocks of the leader and its client are all restored, nothing differs from the first run, and serials repeat.
+  So do those of requests that were in the leader's memory.
+- Chunk ids and transaction attempts count within a term, so they repeat after a restore of memory.
 - While a released server is in the cluster, serials and map versions do not skip, because it could not apply that.

@@ -185,10 +185,10 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
                              const proto::PartitionCommand& command) {
   AppliedCommand applied;
   Applier applier(state, {index, protocol::decode_time(command.time())}, applied.released_locks);
-  if (command.skips_identifiers()) {
+  if (command.has_identifier_skip()) {
     state.header.update([&](proto::PartitionHeader& header) {
-      skip_identifiers_by_time(header, protocol::decode_time(state.parameters.format_time()),
-                               protocol::decode_time(command.time()));
+      skip_identifiers_by_time(header, state.parameters, protocol::decode_time(command.time()),
+                               command.identifier_skip());
     });
   }
   switch (command.kind_case()) {

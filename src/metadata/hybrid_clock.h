@@ -41,6 +41,10 @@ class HybridClock {
     if (latest_ > get_wall_time() + max_skew_) latest_ = get_wall_time();
   }
 
+  // Records the latest of the other servers' clocks. It has no effect on get_time.
+  void set_latest_peer_time(Timestamp time) { peer_epoch_ = time - get_uptime(); }
+  [[nodiscard]] Timestamp get_latest_peer_time() const { return peer_epoch_ + get_uptime(); }
+
  private:
   [[nodiscard]] runtime::Duration get_uptime() const {
     return loop_.get_monotonic_time().time_since_epoch();
@@ -49,6 +53,7 @@ class HybridClock {
   runtime::EventLoop& loop_;
   runtime::Duration max_skew_;
   std::optional<Timestamp> corrected_epoch_;  // The corrected time at monotonic time zero.
+  Timestamp peer_epoch_;
   Timestamp latest_;
 };
 

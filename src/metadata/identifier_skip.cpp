@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "base/ids.h"
+#include "base/limits.h"
 #include "protocol/conversions.h"
 #include "protocol/recovery_epoch.h"
 
@@ -17,6 +18,27 @@ constexpr std::uint64_t kMaxSerialsPerMillisecond = 128;
 constexpr std::uint64_t kMaxSkipDivisor = 32;
 // Far above the rate of log entries, and 64 bits last for 9,000 years.
 constexpr std::uint64_t kLeaseNumbersPerMicrosecond = 64;
+// Half a second's worth. It separates most histories whose clocks show the same time.
+constexpr std::uint64_t kMaxRandomSerialCount = std::uint64_t{1} << 16;
+// Clocks that differ by less agree, and no restore is faster.
+constexpr runtime::Duration kClockTolerance = std::chrono::seconds(1);
+// A remote clock that is further ahead is ignored. This bounds the serials that such clocks
+// consume.
+constexpr runtime::Duration kMaxRemoteLead = std::chrono::years(1);
+
+// Returns the time since the previous skip, by the clock that has advanced most, and records both
+// clocks in `header`.
+runtime::Duration advance_skip_times(proto::PartitionHeader& header, Timestamp format_time,
+                                     Timestamp now, Timestamp latest_time) {
+  const Timestamp previous_time =
+      header.skip_time() == 0 ? format_time : protocol::decode_time(header.skip_time());
+  Timestamp previous_latest_time =
+      std::max(previous_time, protocol::decode_time(header.latest_skip_time()));
+  if (previous_latest_time > now + kMaxRemoteLead) previous_latest_time = now;
+  header.set_skip_time(protocol::encode_time(now));
+  header.set_latest_skip_time(protocol::encode_time(std::max(previous_latest_time, latest_time)));
+  return std::max(std::chrono::abs(now - previous_time), latest_time - previous_latest_time);
+}
 
 }  // namespace
 
@@ -31,23 +53,55 @@ void skip_identifiers_after_recovery(proto::PartitionHeader& header, std::uint64
 // The skip is relative to the previous one, so it also works while the serial is ahead of the
 // clock. A clock that went back, and an excessive distance, still give a value that differs between
 // any two histories, which a fixed limit would not.
-void skip_identifiers_by_time(proto::PartitionHeader& header, Timestamp format_time,
-                              Timestamp now) {
-  const Timestamp previous_time =
-      header.skip_time() == 0 ? format_time : protocol::decode_time(header.skip_time());
+void skip_identifiers_by_time(proto::PartitionHeader& header,
+                              const proto::FileSystemParameters& parameters, Timestamp now,
+                              const proto::IdentifierSkip& skip) {
   const std::uint64_t elapsed_microseconds =
-      std::chrono::abs(now - previous_time) / std::chrono::microseconds(1);
-  const std::uint64_t distance_limit = (kMaxSerial - header.skip_serial()) / kMaxSkipDivisor + 1;
-  const std::uint64_t distance = elapsed_microseconds * kMaxSerialsPerMillisecond / 1000;
-  const std::uint64_t serial =
-      std::max(header.last_serial(), header.skip_serial() + distance % distance_limit);
-
-  header.set_skipped_serial_count(header.skipped_serial_count() + serial - header.last_serial());
-  header.set_last_serial(serial);
-  header.set_skip_serial(serial);
-  header.set_skip_time(protocol::encode_time(now));
+      advance_skip_times(header, protocol::decode_time(parameters.format_time()), now,
+                         protocol::decode_time(skip.latest_time())) /
+      std::chrono::microseconds(1);
   header.set_lease_offset(header.lease_offset() +
                           elapsed_microseconds * kLeaseNumbersPerMicrosecond);
+
+  const std::uint64_t serial = header.last_serial();
+  const std::uint64_t distance_limit = (kMaxSerial - header.skip_serial()) / kMaxSkipDivisor + 1;
+  const std::uint64_t distance = elapsed_microseconds * kMaxSerialsPerMillisecond / 1000;
+  // The random parts of successive skips do not add up.
+  header.set_skip_serial(std::max(serial - std::min(serial, kMaxRandomSerialCount),
+                                  header.skip_serial() + distance % distance_limit));
+  const std::uint64_t target = header.skip_serial() + skip.random_value() % kMaxRandomSerialCount;
+  std::uint64_t skipped_count = std::clamp(target, serial, kMaxSerial) - serial;
+  // A narrow number space is used in order, so that its first pass recycles no number.
+  if (parameters.object_number_bits() < kDefaultObjectNumberBits) {
+    skipped_count -= skipped_count % (std::uint64_t{1} << parameters.object_number_bits());
+  }
+  header.set_skipped_serial_count(header.skipped_serial_count() + skipped_count);
+  header.set_last_serial(serial + skipped_count);
+}
+
+void IdentifierSkipPolicy::observe_remote_time(Timestamp time, Timestamp now) {
+  if (time > now + kClockTolerance && time <= now + kMaxRemoteLead) {
+    remote_time_ = std::max(remote_time_, time);
+  }
+}
+
+void IdentifierSkipPolicy::add_skip_if_needed(proto::PartitionCommand& command,
+                                              std::int64_t applied_skip_time,
+                                              runtime::EventLoop& loop) {
+  if (!command.has_mutate() && !command.has_prepare()) return;
+  const Timestamp now = protocol::decode_time(command.time());
+  if (remote_time_ > now + kMaxRemoteLead) remote_time_ = now;
+  const Timestamp latest_time = std::max(now, remote_time_);
+  if (std::chrono::abs(now - previous_command_time_) > kClockTolerance ||
+      latest_time - previous_latest_time_ > kClockTolerance) {
+    outdated_skip_time_ = applied_skip_time;
+    random_value_ = static_cast<std::uint32_t>(loop.generate_random());
+  }
+  previous_command_time_ = now;
+  previous_latest_time_ = latest_time;
+  if (applied_skip_time != outdated_skip_time_) return;
+  command.mutable_identifier_skip()->set_latest_time(protocol::encode_time(latest_time));
+  command.mutable_identifier_skip()->set_random_value(random_value_);
 }
 
 }  // namespace tetherfs::metadata

@@ -54,15 +54,17 @@ class PartitionReplica final : public Partition {
     shard_.clock.observe(protocol::decode_time(command.time()));
     AppliedCommand applied = apply_command(state_, index, command);
     const std::uint64_t recycled_count = state_.objects.take_recycled_count();
-    if (leader_) {
+    // One replica counts each entry, also if it commits during a change of leader.
+    if (recycled_count != 0 && replica_.get_applying_term() == last_led_term_) {
       shard_.counters.numbers_recycled += recycled_count;
-      leader_->on_command_applied(applied);
     }
+    if (leader_) leader_->on_command_applied(applied);
     parser_.forget_command();
     return std::move(applied.outcome);
   }
 
   void on_leadership_gained(Term term) override {
+    last_led_term_ = term;
     leader_ = std::make_shared<Leader>(shard_, replica_, state_, term);
     leader_->start();
   }
@@ -115,6 +117,7 @@ class PartitionReplica final : public Partition {
   PartitionState state_;
   CommandParser parser_;
   std::shared_ptr<Leader> leader_;
+  Term last_led_term_ = 0;
 };
 
 class ShardService final : public Service {
@@ -149,6 +152,7 @@ class ShardService final : public Service {
   void set_clock_correction(runtime::Duration correction) override {
     shard_.clock.set_correction(correction);
   }
+  void set_latest_peer_time(Timestamp time) override { shard_.clock.set_latest_peer_time(time); }
 
   std::map<std::string, std::uint64_t> get_counters() const override {
     const Counters& counters = shard_.counters;

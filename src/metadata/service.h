@@ -70,6 +70,8 @@ class Service {
   [[nodiscard]] virtual Timestamp get_time() = 0;
   // Sets the clock to the present wall time plus `correction`.
   virtual void set_clock_correction(runtime::Duration correction) = 0;
+  // `time` is the latest that the clock of another server shows now.
+  virtual void set_latest_peer_time(Timestamp time) = 0;
   [[nodiscard]] virtual std::map<std::string, std::uint64_t> get_counters() const = 0;
 };
 

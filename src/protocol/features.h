@@ -10,7 +10,7 @@ namespace tetherfs::protocol {
 // field of a command. The value is the feature version that introduced it.
 enum class Feature : std::uint32_t {
   kExtentCompaction = 2,  // ReplaceExtentsCommand and ClearWindowMarksCommand.
-  kIdentifierSkip = 3,    // PartitionCommand.skips_identifiers and MapUpdate.skipped_version_count.
+  kIdentifierSkip = 3,    // PartitionCommand.identifier_skip and MapUpdate.skipped_version_count.
   kLeases = 3,  // A new leader waits for the leases of earlier terms, and Plan.recalled is checked.
   kCycleProof = 3,  // Plan.cyclic_directory.
   // ExpireLeaseCommand.max_lock_count and InitializeCommand.defers_lock_erasure.

@@ -44,6 +44,9 @@ class GroupReplica final : public Replica {
 
   [[nodiscard]] GroupId get_group() const override { return group_; }
   [[nodiscard]] storage::GroupStore& get_store() override { return store_; }
+  [[nodiscard]] Term get_applying_term() const override {
+    return node_.get_log().get_entry(get_applied_index() + 1).term();
+  }
   [[nodiscard]] LogIndex get_applied_index() const override {
     return store_.get_applied_position().index;
   }

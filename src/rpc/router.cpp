@@ -127,6 +127,11 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
   for (MonotonicTime now; (now = loop_.get_monotonic_time()) < deadline;) {
     request->set_observed_time(
         std::max(request->observed_time(), causal_time_.time_since_epoch().count()));
+    if (request->has_mutation() || request->has_prepare()) {
+      const Timestamp time =
+          std::max(loop_.get_wall_time(), estimate_server_time().value_or(Timestamp()));
+      request->set_sender_time(std::max(request->sender_time(), time.time_since_epoch().count()));
+    }
     std::optional<Attempt> attempt = start_attempt(route, request, deadline);
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;

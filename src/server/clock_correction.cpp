@@ -47,8 +47,9 @@ std::vector<ServerId> choose_servers(const proto::ClusterMap& map, ServerId serv
   return servers;
 }
 
-Task<std::optional<Duration>> measure_median_offset(runtime::EventLoop& loop, rpc::Router& router,
-                                                    ServerId server) {
+// Returns the offsets of the clocks that answer, and that of the local one, in ascending order.
+Task<std::vector<Duration>> measure_offsets(runtime::EventLoop& loop, rpc::Router& router,
+                                            ServerId server) {
   std::vector<Task<std::optional<Duration>>> measurements;
   for (const ServerId other : choose_servers(*router.get_cluster_map(), server)) {
     measurements.push_back(measure_offset(loop, router, other));
@@ -57,30 +58,35 @@ Task<std::optional<Duration>> measure_median_offset(runtime::EventLoop& loop, rp
   for (const auto& offset : co_await runtime::when_all(loop, std::move(measurements))) {
     if (offset) offsets.push_back(*offset);
   }
-  if (offsets.size() < kMinClockCount) co_return std::nullopt;
   std::ranges::sort(offsets);
-  // Of two middle values, the one nearer to the local clock.
-  co_return std::clamp(Duration::zero(), offsets[(offsets.size() - 1) / 2],
-                       offsets[offsets.size() / 2]);
+  co_return offsets;
+}
+
+// Of two middle values, returns the one nearer to the local clock.
+Duration get_median(const std::vector<Duration>& offsets) {
+  return std::clamp(Duration::zero(), offsets[(offsets.size() - 1) / 2],
+                    offsets[offsets.size() / 2]);
 }
 
 }  // namespace
 
 Task<void> correct_clock_periodically(runtime::EventLoop& loop, rpc::Router& router,
                                       ServerId server, Duration tolerance,
-                                      std::function<void(Duration)> set_correction) {
+                                      metadata::Service& service) {
   bool was_wrong = false;
   for (Duration delay{};; delay = kInterval) {
     co_await runtime::sleep_for(loop, delay);
-    const auto offset = co_await measure_median_offset(loop, router, server);
-    if (!offset) continue;
-    const bool is_wrong = std::chrono::abs(*offset) > tolerance;
+    const std::vector<Duration> offsets = co_await measure_offsets(loop, router, server);
+    service.set_latest_peer_time(loop.get_wall_time() + offsets.back());
+    if (offsets.size() < kMinClockCount) continue;
+    const Duration offset = get_median(offsets);
+    const bool is_wrong = std::chrono::abs(offset) > tolerance;
     if (!std::exchange(was_wrong, is_wrong) && is_wrong) {
       hit_probe<"server.clock_corrected">();
       spdlog::warn("correcting timestamps by {} s to agree with the clocks of other servers",
-                   *offset / std::chrono::seconds(1));
+                   offset / std::chrono::seconds(1));
     }
-    set_correction(is_wrong ? *offset : Duration::zero());
+    service.set_clock_correction(is_wrong ? offset : Duration::zero());
   }
 }
 

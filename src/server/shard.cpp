@@ -85,9 +85,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   pool_.set_close_handler(
       std::bind_front(&replication::ReplicaHost::on_connection_closed, &replicas_));
   router_.set_map_handler(shared.adopt_cluster_map);
-  tasks_.spawn(correct_clock_periodically(
-      loop_, router_, identity.endpoint.server, options.metadata.max_clock_skew / 4,
-      std::bind_front(&metadata::Service::set_clock_correction, metadata_.get())));
+  tasks_.spawn(correct_clock_periodically(loop_, router_, identity.endpoint.server,
+                                          options.metadata.max_clock_skew / 4, *metadata_));
   if (shared.disk_state.is_old()) {
     tasks_.spawn(recover_shard(loop_, router_, cluster_map_, replica_manager_, shared.disk_state));
   } else {

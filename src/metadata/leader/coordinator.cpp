@@ -180,6 +180,7 @@ Task<Result<void>> Coordinator::prepare_steps(std::vector<proto::Step> steps) {
 
 Task<Result<void>> Coordinator::prepare_step(proto::Step step, bool is_only_lock) {
   proto::Request request = make_request(get_partition(ObjectId{step.object()}));
+  request.set_sender_time(protocol::encode_time(term_.skip_policy.get_remote_time()));
   proto::PrepareRequest& prepare = *request.mutable_prepare();
   *prepare.mutable_attempt() = plan_.attempt();
   encode(priority_, *prepare.mutable_priority());

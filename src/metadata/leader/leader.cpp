@@ -81,6 +81,10 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
                                           proto::Response& response) {
   if (!term_.state.is_initialized()) return fail_with(Error::kUnavailable);
   placement_.count_request();
+  if (request.sender_time() != 0) {
+    term_.skip_policy.observe_remote_time(protocol::decode_time(request.sender_time()),
+                                          term_.shard.clock.get_wall_time());
+  }
   for (const proto::LeaseRequest& lease : request.leases()) {
     if (GroupId{lease.partition()} != term_.state.partition) continue;
     return handle_with_lease(lease, request, response);

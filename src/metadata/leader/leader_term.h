@@ -3,6 +3,7 @@
 #include <any>
 #include <utility>
 
+#include "metadata/identifier_skip.h"
 #include "metadata/leader/wait_queue.h"
 #include "metadata/leases/lease_issuer.h"
 #include "metadata/state/partition_state.h"
@@ -22,8 +23,7 @@ class LeaderTerm {
         wait_queue(shard, state.intents),
         leases(shard, replica, state, term),
         replica_(replica),
-        term_(term),
-        inherited_skip_time_(state.header->skip_time()) {}
+        term_(term) {}
 
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] bool is_active() const { return is_active_; }
@@ -33,8 +33,7 @@ class LeaderTerm {
   // are dropped, because replicas of different releases would apply them differently.
   Task<Result<std::any>> propose(proto::PartitionCommand& command) {
     command.set_time(protocol::encode_time(shard.clock.get_time()));
-    command.set_skips_identifiers((command.has_mutate() || command.has_prepare()) &&
-                                  needs_identifier_skip());
+    add_identifier_skip(command);
     command.DiscardUnknownFields();
     return replica_.propose(term_, command.SerializeAsString());
   }
@@ -67,17 +66,19 @@ class LeaderTerm {
   const PartitionState& state;
   WaitQueue wait_queue;
   LeaseIssuer leases;
+  IdentifierSkipPolicy skip_policy;
 
  private:
-  // Holds until this term has applied a skip. Repeating one is harmless.
-  [[nodiscard]] bool needs_identifier_skip() const {
-    return state.header->skip_time() == inherited_skip_time_ &&
-           protocol::is_feature_active(shard.cluster_map, protocol::Feature::kIdentifierSkip);
+  void add_identifier_skip(proto::PartitionCommand& command) {
+    command.clear_identifier_skip();
+    if (!protocol::is_feature_active(shard.cluster_map, protocol::Feature::kIdentifierSkip)) return;
+    const Timestamp now = protocol::decode_time(command.time());
+    skip_policy.observe_remote_time(shard.clock.get_latest_peer_time(), now);
+    skip_policy.add_skip_if_needed(command, state.header->skip_time(), shard.loop);
   }
 
   replication::Replica& replica_;
   Term term_;
-  std::int64_t inherited_skip_time_;
   bool is_active_ = true;
   runtime::TaskScope background_tasks_;
 };

@@ -78,6 +78,16 @@ class FakeReplica final : public replication::Replica {
 
   Image capture_image() const { return {store_, applied_index_}; }
 
+  // Loses every entry after `image` within the term, as a snapshot that includes memory does.
+  void restore_image(const Image& image) {
+    store_ = image.store;
+    applied_index_ = image.applied_index;
+    state_machine_->load();
+  }
+
+  // Ends the leadership, but lets the pending proposals commit.
+  void step_down() { state_machine_->on_leadership_lost(); }
+
   // Loses every entry after `image`.
   void force_recovery(const Image& image, std::uint64_t epoch) {
     ++term_;
@@ -98,6 +108,7 @@ class FakeReplica final : public replication::Replica {
   GroupId get_group() const override { return group_; }
   MapRowStore& get_store() override { return store_; }
   LogIndex get_applied_index() const override { return applied_index_; }
+  Term get_applying_term() const override { return term_; }
   proto::Membership get_applied_membership() const override { return {}; }
   std::optional<ServerId> get_leader() const override { return ServerId{1}; }
   std::optional<Term> get_leader_term() const override { return term_; }

@@ -32,6 +32,25 @@ TEST_F(IdentityTest, RecycledNumberNeverMatchesAnOldId) {
   }
 }
 
+TEST_F(IdentityTest, EveryRecycledNumberIsCountedAcrossElections) {
+  std::set<std::uint64_t> numbers;
+  std::uint64_t recycled_count = 0;
+  for (int round = 0; round < 2 * kNumberCount; ++round) {
+    replicas_[0].fail_over();
+    const ObjectId file = create(make_create(kRootId, "file"));
+    recycled_count += numbers.insert(to_underlying(file) % kNumberCount).second ? 0 : 1;
+    ASSERT_EQ(get_counter("numbers_recycled"), recycled_count);
+    ASSERT_TRUE(send(make_remove(kRootId, "file")));
+    run_for(2 * kOrphanGrace);
+  }
+
+  const Call& pending = start(make_create(kRootId, "file"));
+  run_for(runtime::Duration(FakeReplica::kRoundTrip) / 2);
+  replicas_[0].step_down();
+  ASSERT_TRUE(wait_for(pending));
+  EXPECT_EQ(get_counter("numbers_recycled"), recycled_count + 1);
+}
+
 // The handle-storm benchmark relies on these counters to show that it caused no path lookup.
 TEST_F(IdentityTest, OnlyNamesAndPathsCountAsPathLookups) {
   const ObjectId file = create(make_create(kRootId, "file"));

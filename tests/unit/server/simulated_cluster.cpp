@@ -84,6 +84,7 @@ void SimulatedCluster::restart_server(std::uint32_t server, std::string old_disk
   const std::uint32_t shard_count = simulation_.get_random().generate_between(1U, 2U);
   simulation::Process& process = machine.process.emplace(
       simulation_, get_address(server), simulation::ProcessOptions{.loop_count = shard_count});
+  process.get_clock().set_wall_offset(machine.wall_offset);
   runtime::Executor& store_executor = process.create_executor();
   ServerRuntime runtime{
       .disk = machine.disk,

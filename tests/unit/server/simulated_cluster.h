@@ -25,6 +25,7 @@ struct Machine {
   simulation::SimulatedKeyValueStore store;
   std::optional<simulation::Process> process;
   std::optional<Server> server;
+  runtime::Duration wall_offset{};
 };
 
 // A block-level snapshot of a Machine.
@@ -57,6 +58,13 @@ class SimulatedCluster {
   [[nodiscard]] MachineImage capture_image(std::uint32_t server);
   // Stops the server and rolls its disk back, leaving no evidence of that.
   void restore_image(std::uint32_t server, const MachineImage& image);
+  // Takes effect when the server next starts.
+  void set_wall_offset(std::uint32_t server, runtime::Duration offset) {
+    machines_.at(server).wall_offset = offset;
+  }
+  void set_client_wall_offset(runtime::Duration offset) {
+    client_.get_clock().set_wall_offset(offset);
+  }
 
   Result<proto::Response> call_leader(GroupId group, proto::Request request);
   // Each repeats its request until the control group has accepted it.

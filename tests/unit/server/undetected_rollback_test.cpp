@@ -1,6 +1,7 @@
 // A rolled-back disk that no reachable server can detect loses entries, but reuses no identifier.
 #include <chrono>
 #include <string>
+#include <utility>
 
 #include <gtest/gtest.h>
 
@@ -101,6 +102,34 @@ TEST_F(UndetectedRollbackTest, RepeatedRollbackOfEveryServerReusesNoObjectId) {
     EXPECT_GT(file, lost_file);
     EXPECT_TRUE(is_stale(lost_file));
     lost_file = file;
+  }
+}
+
+// The rollback takes 5 s, so the clocks then show a time before that of the lost file.
+constexpr auto kClockRollback = -8s;
+
+TEST_F(UndetectedRollbackTest, ClockOfAClientReplacesThoseOfTheServers) {
+  const ObjectId lost_file = create_file("lost");
+  for (const std::uint32_t server : {2, 3}) cluster_.set_wall_offset(server, kClockRollback);
+  roll_back();
+  client_ = cluster_.create_client();
+  EXPECT_GT(create_file("new"), lost_file);
+}
+
+TEST_F(UndetectedRollbackTest, ClockOfAnyServerReplacesThoseOfTheLeaderAndTheClient) {
+  ObjectId lost_file = create_file("lost");
+  runtime::Duration offset{};
+  for (const std::uint32_t server : {2, 3}) {
+    offset += kClockRollback;
+    images_.try_emplace(3, cluster_.capture_image(3));
+    cluster_.restore_image(3, images_.at(3));
+    cluster_.set_wall_offset(2, {});
+    cluster_.set_wall_offset(server, offset);
+    cluster_.set_client_wall_offset(offset);
+    roll_back();
+    client_ = cluster_.create_client();
+    const ObjectId file = create_file("new");
+    EXPECT_GT(file, std::exchange(lost_file, file));
   }
 }
 

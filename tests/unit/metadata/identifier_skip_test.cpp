@@ -1,0 +1,82 @@
+#include "metadata/identifier_skip.h"
+
+#include <set>
+
+#include "protocol/conversions.h"
+#include "unit/metadata/partition_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kSerialsPerSecond = 128'000;
+
+class IdentifierSkipTest : public PartitionTest {
+ protected:
+  // Returns the serial of a new file from a client whose clock is `lead` ahead of the leader's.
+  std::uint64_t create_file(runtime::Duration lead = {}) {
+    proto::Request request = make_create(kRootId, std::to_string(++file_count_));
+    request.set_sender_time(protocol::encode_time(process_.get_loop().get_wall_time() + lead));
+    return to_underlying(create(std::move(request)));
+  }
+
+  // Returns the serial of a file that is then lost without a change of term.
+  std::uint64_t create_lost_file() {
+    create_file();
+    const FakeReplica::Image image = replicas_[0].capture_image();
+    const std::uint64_t serial = create_file();
+    replicas_[0].restore_image(image);
+    return serial;
+  }
+
+  int file_count_ = 0;
+};
+
+TEST_F(IdentifierSkipTest, RestoredLeaderSkipsWhenItsClockAdvances) {
+  const std::uint64_t lost_serial = create_lost_file();
+  process_.get_clock().set_wall_offset(2s);
+  EXPECT_GT(create_file(), lost_serial);
+}
+
+TEST_F(IdentifierSkipTest, RestoredLeaderWithARestoredClockSkipsByTheTimeOfItsClient) {
+  const std::uint64_t lost_serial = create_lost_file();
+  EXPECT_GT(create_file(1h), lost_serial + 3599 * kSerialsPerSecond);
+}
+
+TEST_F(IdentifierSkipTest, BusyPartitionIssuesConsecutiveSerials) {
+  std::uint64_t serial = create_file();
+  for (int round = 0; round < 10; ++round) {
+    run_for(500ms);
+    EXPECT_EQ(create_file(300ms), ++serial);
+  }
+}
+
+TEST_F(IdentifierSkipTest, WrongClientClocksConsumeTheirLeadOnce) {
+  const std::uint64_t first_serial = create_file();
+  for (int round = 0; round < 10; ++round) {
+    replicas_[0].fail_over();
+    create_file(1h);
+    create_file(std::chrono::years(2 + round));
+    run_for(2s);
+    create_file();
+  }
+  EXPECT_LT(create_file(), first_serial + 3700 * kSerialsPerSecond);
+}
+
+TEST_F(IdentifierSkipTest, HistoriesWithEqualClocksDifferByTheRandomValue) {
+  const Timestamp now = process_.get_loop().get_wall_time();
+  std::set<std::uint64_t> serials;
+  for (int round = 0; round < 3; ++round) {
+    proto::PartitionCommand command;
+    command.mutable_mutate();
+    command.set_time(protocol::encode_time(now));
+    IdentifierSkipPolicy().add_skip_if_needed(command, 0, process_.get_loop());
+    proto::PartitionHeader header;
+    skip_identifiers_by_time(header, cluster_map_.parameters(), now, command.identifier_skip());
+    EXPECT_TRUE(serials.insert(header.last_serial()).second);
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata
