@@ -68,12 +68,44 @@ symptom, and a trace of one failure showed another cause. The black-box run had 
 2. That job exceeded its lock timeout or was overtaken by the move. The lookup was answered, and only the move was cancelled.
 3. 8 ms later the job unhashed the dentry at its new entry, after the caller's `GETATTR` had confirmed it.
 
-Both jobs are now cancelled before the reply, and a cancelled walker's lookup gets `EINTR`, which keeps the dentry. The test
-depends on timing: on a loaded machine it failed 3 of 48 runs before the change and 0 of 48 after it. Another 2,541 rounds
-with tracing passed.
+Both jobs are now cancelled before the reply, and a cancelled walker's lookup gets `EINTR`, which keeps the dentry. That did not end
+the failure: seed 8000012 hit it again, the third time in about 100 minutes of runs.
 
-One race remains. `reconnect_node` continues after its lock timeout, so it can later take the entry from a second inode of the
-same directory. The traces show that takeover, but no failed `getcwd` was traced to it.
+## Every way to unhash a dentry that is in use
+
+So the causes were listed from the source instead of from traces. Which of them the black-box runs hit is unknown.
+
+| Cause | Test | Before the fix |
+| --- | --- | --- |
+| A move that outlasted its lock timeout took the entry from a second inode | `DelayedDentryJobKeepsTheWorkingDirectoryValid` | Failed |
+| An inode could take the entry back only once in 100 ms | `EachOfTwoInodesHasThePathAfterACallInIt` | Failed |
+| A revalidation of the old name started before a move and failed after it. The kernel unhashed the dentry at its new entry, and the model did not | `WorkingDirectoryIsValidAfterLookupsHaveRacedItsMove` | Failed once in 386 rounds |
+| A revalidation succeeded after the dentry had left. The model put it back, and the kernel did not | The same | |
+| The `ESTALE` that restarts a call, and `EINTR` or `ENOENT` from `rmdir` or `rename`, unhashed dentries without a record | None | |
+| A walker applied its reply after a later `GETATTR` had confirmed the dentry, or renamed it from an older observation | None | |
+| A working directory stayed below an unhashed inode, to which a later job gave its temporary name | None | |
+| `/proc/TID/syscall` said `running` for a preempted `stat`, which then waited only 1 s for a lock | None | |
+
+Two rules replace the special cases.
+
+1. **No earlier work changes a confirmed dentry.** A `GETATTR` stamps each dentry on its path. Every answer to a walker compares
+   the stamps of the dentry that it moves and of the one that it replaces, and reserves both until its system call returns. It may
+   replace another inode of the same directory only while a caller is held for that.
+2. **The model is trusted only while no upcall had an unknown effect.** A `LOOKUP` does not say which dentry it revalidates, so the
+   table remembers the last 256 entries that nodes have left. A repeated lookup, which follows each invalidation, makes all nodes that had
+   its entry suspect. The next `GETATTR` waits until a walker has reached the node again.
+
+`RenameLockHolder` makes the first two tests independent of timing. A `getdents64` faults on a mapping of a stopped mount while it has
+its directory's lock, and a `rename` waits behind it with the rename lock.
+
+Cancelling each job with its last waiter would be simpler than rule 1, but a process that only calls `getcwd` would then keep the
+temporary name. By the source, a `RENAME_EXCHANGE` of a name with itself could hash both inodes under one name. It was not tried.
+
+## Calls that end at `..` without an upcall
+
+The guess that a `GETATTR` comes from under a lock is checked by the caller's next upcall. `openat2` with `O_PATH` sends none, and
+`chmod("..")` sends only `SETATTR`, so both used the old parent. The guess is now made only for system calls that are known to check
+their last directory. Every other gets `ESTALE`, and its repetition waits before it takes a lock.
 
 ## Options that were weighed from the source and not built
 
@@ -104,10 +136,3 @@ same directory. The traces show that takeover, but no failed `getcwd` was traced
   inside a renamed directory.
 - A caller outside the daemon's PID namespace has no thread id, so the guess above cannot be checked. Its `GETATTR` gets `ESTALE`
   after 500 ms of lock waits: an error and not a wrong parent.
-
-## Open: `getcwd` still fails in the black-box test
-
-Cancelling the unhash job did not end the failure. At 41e0142, `tetherfs_black_box --duration-seconds 900 --seed 8000012` failed after
-150 s on a loaded machine: `getcwd` gave `ENOENT` in the scenario `working-directory`, 0.6 s after the same mount's previous `getcwd` had
-succeeded. It is the third such failure in about 100 minutes of runs, and one of them was on an idle machine. The takeover by a late
-`reconnect_node` is the suspected cause. That is not confirmed, and the check is unchanged.

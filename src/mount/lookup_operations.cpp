@@ -2,6 +2,7 @@
 #include <string>
 
 #include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
 
 #include "client/cache/cache_view.h"
 #include "mount/operations.h"
@@ -32,8 +33,8 @@ Task<Reply> lookup_handle(Upcall upcall, fuse_ino_t node) {
 // it.
 Task<Reply> lookup_parent(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
-  const bool is_connected =
-      co_await state.reconnector.reconnect_node(node, Reconnector::kLongLockTimeout);
+  const bool is_connected = co_await state.reconnector.reconnect_node(
+      node, Reconnector::kLongLockTimeout, Reconnector::Takeover::kAllowed);
   if (is_connected) co_return co_await lookup_handle(upcall, FUSE_ROOT_ID);
   const auto parent = co_await state.client.get_parent(upcall.get_context_without_groups(),
                                                        state.nodes.get_object(node));
@@ -109,6 +110,10 @@ Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& en
 Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
+  DentryTable::NodeList moved_nodes;
+  const absl::Cleanup finish_moves = [&] {
+    for (const fuse_ino_t node : moved_nodes) state.reconnector.finish_lookup(node);
+  };
   for (int remaining_count = kMaxPreparationCount;;) {
     const ObservationId observation = dentries.start_observation();
     const auto object = co_await lookup_object(upcall, entry);
@@ -125,30 +130,54 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry) {
     const auto moved_node = find_node_to_move(upcall, entry, object->id);
     if (moved_node && remaining_count > 0) {
       const DentryMove move{*moved_node, object->id, entry, observation};
+      moved_nodes.push_back(*moved_node);
       const bool is_prepared = co_await state.reconnector.prepare_lookup(move);
       remaining_count = is_prepared ? remaining_count - 1 : 0;
       continue;
     }
     const fuse_ino_t node = co_await choose_directory_node(upcall, entry, object->id);
-    Dentry& dentry = dentries.attach(node, object->id, entry);
-    dentry.confirmed_by = std::max(dentry.confirmed_by, observation);
+    Dentry& dentry = dentries.attach_lookup_result(node, object->id, entry);
+    dentry.confirm_entry(observation);
     if (upcall.get_thread() == kUnknownThread) dentry.is_pinned = true;
     co_return upcall.make_entry(*object, node);
   }
+}
+
+// Returns false if the LOOKUP must get ESTALE.
+//
+// The kernel repeats a lookup after it has unhashed a dentry, in which getcwd(2) then fails. The
+// repetition is held until that dentry has its new entry.
+Task<bool> start_lookup(const Upcall& upcall, const NodeEntry& entry) {
+  MountState& state = upcall.get_state();
+  DentryTable& dentries = state.nodes.get_directories();
+  CallState& call = upcall.get_call();
+  const std::optional<fuse_ino_t> previous_result = call.find_repeated_result(entry);
+  const bool is_valid = call.start_lookup(entry);
+  if (!previous_result) co_return is_valid;
+  fuse_ino_t node = dentries.suspect_entry(entry, *previous_result);
+  if (node == dentries.find_node(entry)) node = 0;
+  if (const fuse_ino_t invalidated_node = call.take_invalidated_node()) {
+    node = invalidated_node;
+    dentries.unhash_node(node);
+  }
+  if (node != 0) co_await state.reconnector.reconnect_node(node, Reconnector::kShortLockTimeout);
+  co_return is_valid;
 }
 
 Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   state.entry_timeouts.record_progress(upcall.get_thread());
-  if (!upcall.get_call().start_lookup(entry)) co_return Error::kStale;
-  // getcwd(2) fails in a directory that was looked up under its old name, until it has its new one.
-  if (const fuse_ino_t invalidated_node = upcall.get_call().take_invalidated_node()) {
-    dentries.unhash_node(invalidated_node);
-    co_await state.reconnector.reconnect_node(invalidated_node, Reconnector::kShortLockTimeout);
-  }
+  const bool is_valid = co_await start_lookup(upcall, entry);
   const std::optional<fuse_ino_t> cached_node = dentries.find_hashed_node(entry);
+  if (!is_valid) {
+    dentries.unhash_entry(entry);
+    upcall.get_call().finish_lookup(/*directory=*/0, cached_node.value_or(0));
+    co_return Error::kStale;
+  }
   auto reply = co_await resolve_entry(upcall, entry);
+  // Such callers share a CallState, which cannot recognize their repetitions.
+  if (upcall.get_thread() == kUnknownThread) dentries.suspect_entry(entry, reply ? reply->ino : 0);
   const ObjectId object{reply ? reply->attr.st_ino : 0};
   const bool is_directory = reply && S_ISDIR(reply->attr.st_mode);
   if (!is_directory) dentries.unhash_entry(entry);

@@ -2,6 +2,8 @@
 #include <fstream>
 #include <string>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
 #include "mount/tree/rename.h"
@@ -134,6 +136,10 @@ Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
       is_directory
           ? client.remove_directory_entry(upcall.get_context(), start_removal(upcall, entry))
           : client.unlink(upcall.get_context(), get_directory(upcall, entry), entry.name);
+  // After EINTR or ENOENT the kernel invalidates the entry.
+  const absl::Cleanup suspect_entry = [&, &dentries = upcall.get_state().nodes.get_directories()] {
+    if (is_directory) dentries.suspect_entry(entry);
+  };
   const auto status = co_await removal;
   if (!status) co_return to_removal_error(upcall, entry, status.error());
   upcall.get_state().nodes.record_removal(entry);

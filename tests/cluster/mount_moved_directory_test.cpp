@@ -1,15 +1,19 @@
 #include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdio>
 #include <thread>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <linux/openat2.h>
 
 #include "cluster/kernel_handle.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
+#include "cluster/rename_lock_holder.h"
 
 // Mount b moves directories whose dentries the kernel keeps for mount a.
 namespace tetherfs::cluster_test {
@@ -55,6 +59,18 @@ fs::path make_relative_path(const FileDescriptor& directory, std::string_view pa
   return fmt::format("/proc/self/fd/{}/{}", directory.get(), path);
 }
 
+// Returns whether a thread of the daemon has a descriptor on its own mount.
+bool has_dentry_job(const TestMount& mount) {
+  std::error_code error;
+  for (const auto& thread : fs::directory_iterator(fmt::format("/proc/{}/task", mount.get_pid()))) {
+    for (const auto& link : fs::directory_iterator(thread.path() / "fd", error)) {
+      if (fs::read_symlink(link, error).string().starts_with(mount.get_path().string()))
+        return true;
+    }
+  }
+  return false;
+}
+
 class MountMovedDirectoryTest : public MountTest, public testing::WithParamInterface<PidNamespace> {
  protected:
   MountMovedDirectoryTest() { pid_namespace = GetParam(); }
@@ -69,6 +85,22 @@ class MountMovedDirectoryTest : public MountTest, public testing::WithParamInter
           [this] { EXPECT_EQ(try_rename(a / "left/x", a / "right/x", RENAME_EXCHANGE), 0); }));
     }
     return threads;
+  }
+
+  // Runs `call` in a directory that has moved from "old" to "new", directly after a lookup in it,
+  // so that its first upcall looks like that of a mutation. The rename lock is taken at that time.
+  void run_under_rename_lock(const std::function<void()>& call) {
+    for (const char* name : {"old/job", "new"}) fs::create_directories(b / name);
+    std::optional<RenameLockHolder> lock(std::in_place, *cluster, a);
+    run_in_directory(a / "old/job", [&] {
+      ASSERT_EQ(try_stat("missing"), ENOENT);
+      fs::rename(b / "old/job", b / "new/job");
+      const std::jthread release([&] {
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));  // Exceeds the lock timeout.
+        lock.reset();
+      });
+      call();
+    });
   }
 
   // Moves a directory between two paths of mount b.
@@ -175,22 +207,75 @@ TEST_P(MountMovedDirectoryTest, ParentIsCurrentWhileKernelLocksAreBusy) {
 }
 
 // The lookup of the old name starts a move that outlasts its lock timeout, and the lookup of the
-// new name then creates a second inode of "job". That delays the job that unhashes "step".
+// new name then creates a second inode of "job".
 TEST_P(MountMovedDirectoryTest, DelayedDentryJobKeepsTheWorkingDirectoryValid) {
-  for (const char* name : {"0/job/step", "1"}) fs::create_directories(b / name);
-  const std::jthread contention = start_file_creation(a / "0");
-  run_in_directory(a / "0/job/step", [&] {
+  for (const char* name : {"old/job", "new"}) fs::create_directories(b / name);
+  const FileDescriptor first_inode = open_file(a / "old/job", O_PATH);
+  std::optional<RenameLockHolder> lock(std::in_place, *cluster, a);
+  fs::rename(b / "old/job", b / "new/job");
+  ASSERT_EQ(try_stat(a / "old/job"), ENOENT);
+  run_in_directory(a / "new/job", [&] {
+    ASSERT_EQ(try_stat(".."), 0);
+    lock.reset();
+    while (has_dentry_job(*mount_a)) std::this_thread::yield();
+    EXPECT_EQ(get_working_directory(), a / "new/job");
+  });
+}
+
+TEST_P(MountMovedDirectoryTest, EachOfTwoInodesHasThePathAfterACallInIt) {
+  for (const char* name : {"old/job", "new"}) fs::create_directories(b / name);
+  std::array<FileDescriptor, 2> inodes{open_file(a / "old/job", O_PATH)};
+  {
+    const RenameLockHolder lock(*cluster, a);
+    fs::rename(b / "old/job", b / "new/job");
+    inodes[1] = open_file(a / "new/job", O_PATH);
+  }
+  run_in_directory(a, [&] {
     for (int round = 0; round < kRoundCount; ++round) {
-      const fs::path old_path = fmt::format("{}/job", round % 2);
-      const fs::path new_path = fmt::format("{}/job", 1 - round % 2);
-      fs::rename(b / old_path, b / new_path);
-      ASSERT_EQ(try_stat(a / old_path), ENOENT) << "round " << round;
-      ASSERT_EQ(try_stat(a / new_path / "step"), 0) << "round " << round;
-      ASSERT_EQ(try_stat("../.."), 0) << "round " << round;
-      ASSERT_EQ(get_working_directory(), a / new_path / "step") << "round " << round;
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));  // Lets a delayed job finish.
-      ASSERT_EQ(get_working_directory(), a / new_path / "step") << "round " << round;
+      ASSERT_EQ(get_errno(fchdir(inodes.at(round % 2).get())), 0);
+      ASSERT_EQ(get_working_directory(), a / "new/job") << "round " << round;
     }
+  });
+}
+
+// A revalidation that starts before a move and fails after it unhashes the dentry at its new entry.
+TEST_P(MountMovedDirectoryTest, WorkingDirectoryIsValidAfterLookupsHaveRacedItsMove) {
+  fs::create_directory(b / "0");
+  run_in_directory(a / "0", [&] {
+    for (int round = 0; round < kRoundCount; ++round) {
+      const std::string old_name = std::to_string(round);
+      const std::string new_name = std::to_string(round + 1);
+      {
+        std::array<std::jthread, 3> polls;
+        for (auto& poll : polls) poll = start_loop([&] { std::ignore = try_stat(a / old_name); });
+        const fs::path& root = round % 2 == 0 ? a : b;
+        fs::rename(root / old_name, root / new_name);
+        ASSERT_EQ(try_stat("."), 0);
+      }
+      ASSERT_EQ(try_stat("."), 0);
+      ASSERT_EQ(get_working_directory(), a / new_name) << "round " << round;
+    }
+  });
+}
+
+// The kernel sends no GETATTR of the parent for these two calls. A caller without a thread id gets
+// ESTALE if the lock is taken for 1 s.
+TEST_P(MountMovedDirectoryTest, Openat2NeverOpensTheOldParent) {
+  run_under_rename_lock([&] {
+    open_how options{.flags = O_PATH};
+    const FileDescriptor parent(
+        static_cast<int>(syscall(SYS_openat2, AT_FDCWD, "..", &options, sizeof options)));
+    if (pid_namespace == PidNamespace::kOwn && get_errno(parent.get()) == ESTALE) return;
+    EXPECT_EQ(get_stat(make_relative_path(parent, ".")).st_ino, get_stat(b / "new").st_ino);
+  });
+}
+
+TEST_P(MountMovedDirectoryTest, ChmodNeverChangesTheOldParent) {
+  run_under_rename_lock([&] {
+    const int error = get_errno(chmod("..", S_IRWXU));
+    EXPECT_NE(fs::status(b / "old").permissions(), fs::perms::owner_all);
+    if (pid_namespace == PidNamespace::kOwn && error == ESTALE) return;
+    EXPECT_EQ(fs::status(b / "new").permissions(), fs::perms::owner_all);
   });
 }
 

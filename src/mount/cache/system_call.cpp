@@ -36,7 +36,19 @@ constexpr auto kCallsWithoutAttributes = std::to_array<long>({
 });
 
 constexpr auto kOtherLockFreeCalls =
-    std::to_array<long>({SYS_name_to_handle_at, SYS_chdir, SYS_fstat});
+    std::to_array<long>({SYS_name_to_handle_at, SYS_chdir, SYS_fchdir, SYS_fstat, SYS_statfs,
+                         SYS_faccessat, SYS_faccessat2});
+
+// Together with rename(2), stat(2) and open(2) without O_PATH.
+constexpr auto kCallsThatCheckTheLastDirectory = std::to_array<long>({
+#ifdef SYS_open
+    SYS_creat,   SYS_mkdir,   SYS_mknod,     SYS_rmdir,        SYS_link,      SYS_unlink,
+    SYS_symlink,
+#endif
+    SYS_mkdirat, SYS_mknodat, SYS_linkat,    SYS_unlinkat,     SYS_symlinkat, SYS_bind,
+    SYS_fchmod,  SYS_fchown,  SYS_fsetxattr, SYS_fremovexattr, SYS_fgetxattr, SYS_fstat,
+    SYS_chdir,   SYS_fchdir,  SYS_execve,    SYS_readlinkat,
+});
 
 // Returns the index of the path among the arguments of a call of the stat(2) family.
 std::optional<int> find_stat_path_index(long number) {
@@ -95,10 +107,13 @@ SystemCall parse_system_call(const std::string& line) {
   for (std::uintptr_t& argument : arguments) argument = std::strtoull(end, &end, /*base=*/16);
   const auto path_index = find_stat_path_index(number);
   const auto open_flags = find_open_flags(number, arguments);
-  const bool is_creating_open = open_flags && (*open_flags & O_CREAT) != 0;
+  const bool is_creating_open = open_flags && (*open_flags & (O_CREAT | O_PATH)) == O_CREAT;
   return {.may_return_attributes = !absl::c_linear_search(kCallsWithoutAttributes, number),
           .is_lock_free = path_index || (open_flags && !is_creating_open) ||
                           absl::c_linear_search(kOtherLockFreeCalls, number),
+          .checks_last_directory = is_rename(number) || path_index ||
+                                   (open_flags && (*open_flags & O_PATH) == 0) ||
+                                   absl::c_linear_search(kCallsThatCheckTheLastDirectory, number),
           .is_creating_open = is_creating_open,
           .is_rename = is_rename(number),
           .stat_path_address = path_index ? arguments.at(*path_index) : 0};
@@ -113,7 +128,7 @@ SystemCall read_system_call(pid_t thread) {
     const std::string line = read_bytes(file, kMaxLineBytes, /*offset=*/0);
     if (!line.starts_with("running")) return parse_system_call(line);
   }
-  return {};
+  return {.is_running = true};
 }
 
 std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address) {

@@ -15,6 +15,10 @@ struct SystemCall {
   bool may_return_attributes = true;
   // True only for a known call that holds no directory lock while it checks a permission.
   bool is_lock_free = false;
+  // True only for a known call that sends GETATTR for the directory in which its walk ends, or that
+  // walks no path.
+  bool checks_last_directory = false;
+  bool is_running = false;  // The thread is not yet asleep, so its call is unknown.
   bool is_creating_open = false;
   bool is_rename = false;
   std::uintptr_t stat_path_address = 0;  // 0 unless the call is a stat(2) of a path.

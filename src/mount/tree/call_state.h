@@ -42,6 +42,18 @@ class CallState {
   // Call if that GETATTR is answered although the directory has left the dentry `parent`.
   void record_outdated_parent(fuse_ino_t parent) { outdated_parent_ = parent; }
 
+  // Call if that GETATTR gets ESTALE instead.
+  void record_restart() {
+    finish_call();
+    is_repeating_walk_ = true;
+  }
+
+  // If the previous upcall was a LOOKUP of `entry`, which may have invalidated a dentry, returns
+  // its directory node or 0.
+  [[nodiscard]] std::optional<fuse_ino_t> find_repeated_result(const NodeEntry& entry) const {
+    return is_after_lookup_ && lookup_.entry == entry ? std::optional(lookup_.directory)
+                                                      : std::nullopt;
+  }
   // Returns false if the LOOKUP must get ESTALE.
   [[nodiscard]] bool start_lookup(const NodeEntry& entry);
   // `invalidated_node` is a directory that this reply makes the kernel unhash, or 0.

@@ -1,5 +1,6 @@
 #include "mount/tree/dentry_table.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
 namespace tetherfs::mount {
@@ -59,11 +60,21 @@ std::vector<fuse_ino_t> DentryTable::list_path(fuse_ino_t node) const {
   return path;
 }
 
+bool DentryTable::is_path_verified(fuse_ino_t node, ObservationId observation) const {
+  return std::ranges::all_of(list_path(node), [&](fuse_ino_t ancestor) {
+    const Dentry& dentry = dentries_.at(ancestor);
+    return dentry.is_verified() && ObservationId{dentry.version} < observation;
+  });
+}
+
 Dentry& DentryTable::attach(fuse_ino_t node, ObjectId object, const NodeEntry& entry) {
   Dentry& dentry = dentries_[node];
   if (dentry.entry == entry && dentry.is_hashed) return dentry;
   unhash_entry(entry);
-  if (dentry.entry != entry) dentry.is_pinned = false;
+  if (dentry.entry != entry) {
+    dentry.is_pinned = false;
+    if (dentry.entry.parent != 0) record_past_entry(node, dentry.entry);
+  }
   release_entry(node, dentry.entry);
   nodes_by_entry_[entry] = node;
   nodes_by_object_.emplace(object, node);
@@ -90,6 +101,43 @@ void DentryTable::remove_node(fuse_ino_t node) {
   if (!record) return;
   release_entry(node, record.mapped().entry);
   nodes_by_object_.erase({record.mapped().object, node});
+}
+
+void DentryTable::record_past_entry(fuse_ino_t node, const NodeEntry& entry) {
+  if (past_entries_.size() == kMaxPastEntryCount) past_entries_.pop_back();
+  past_entries_.push_front({entry, node, start_observation()});
+}
+
+DentryTable::NodeList DentryTable::list_past_nodes(const NodeEntry& entry,
+                                                   ObservationId observation) const {
+  NodeList nodes;
+  if (const auto node = find_node(entry)) nodes.push_back(*node);
+  for (const PastEntry& past : past_entries_) {
+    if (past.end < observation) break;
+    if (past.entry == entry && dentries_.contains(past.node)) nodes.push_back(past.node);
+  }
+  return nodes;
+}
+
+fuse_ino_t DentryTable::suspect_entry(const NodeEntry& entry, fuse_ino_t unaffected_node) {
+  fuse_ino_t latest_node = 0;
+  for (const fuse_ino_t node : list_past_nodes(entry)) {
+    if (node == unaffected_node) continue;
+    dentries_.at(node).suspected_by = start_observation();
+    if (latest_node == 0) latest_node = node;
+  }
+  return latest_node;
+}
+
+Dentry& DentryTable::attach_lookup_result(fuse_ino_t node, ObjectId object,
+                                          const NodeEntry& entry) {
+  Dentry* dentry = find(node);
+  if (dentry != nullptr &&
+      (dentry->entry == entry ? !dentry->is_hashed
+                              : absl::c_linear_search(list_past_nodes(entry), node))) {
+    dentry->suspected_by = start_observation();
+  }
+  return attach(node, object, entry);
 }
 
 void DentryTable::release_entry(fuse_ino_t node, const NodeEntry& entry) {

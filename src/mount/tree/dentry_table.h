@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <string>
 #include <utility>
@@ -32,6 +34,16 @@ enum class ObservationId : std::uint64_t {};
 // Where the kernel has one directory node. It keeps a single dentry per directory inode, whose
 // parent decides "..", getcwd(2) and the cycle checks of lookup and rename(2).
 struct Dentry {
+  // Records that `observation` found the object at `entry`.
+  void confirm_entry(ObservationId observation) {
+    confirmed_by = std::max(confirmed_by, observation);
+    name_confirmed_by = std::max(name_confirmed_by, observation);
+  }
+  // Returns whether the kernel is known to have it hashed at `entry`.
+  [[nodiscard]] bool is_verified() const {
+    return is_hashed && mover == nullptr && verified_by >= suspected_by;
+  }
+
   ObjectId object{};
   NodeEntry entry;
   // False once a lookup of `entry` had another result. The dentry keeps its parent and its name,
@@ -41,14 +53,18 @@ struct Dentry {
   bool is_pinned = false;
   // Was given to one system call, and must be given to no other.
   bool is_private = false;
-  // The thread whose system call may be changing `entry`.
+  // The thread whose system call may be changing `entry` or `is_hashed`.
   const SyscallThread* mover = nullptr;
   // Changes with `entry` and `is_hashed`.
   std::uint64_t version = 0;
   // The newest observation that agreed with the parent. An older one must not move the dentry.
   ObservationId confirmed_by{};
-  // Before this time it must not take `entry` from another node of its object.
-  runtime::MonotonicTime next_takeover_time{};
+  // The same for the parent and the name. An older one must neither rename nor replace the dentry.
+  ObservationId name_confirmed_by{};
+  // The last upcall whose effect on the dentry is unknown, and the start of the last lookup by
+  // which a DentryWalker reached it.
+  ObservationId suspected_by{};
+  ObservationId verified_by{};
   runtime::MonotonicTime last_lookup_time{};
 };
 
@@ -75,6 +91,9 @@ class DentryTable {
   // Returns `node` and its ancestors below the root, upwards.
   [[nodiscard]] std::vector<fuse_ino_t> list_path(fuse_ino_t node) const;
 
+  // Returns whether `node` and its ancestors are verified, and unchanged since `observation`.
+  [[nodiscard]] bool is_path_verified(fuse_ino_t node, ObservationId observation) const;
+
   // Call before the first request of an observation.
   [[nodiscard]] ObservationId start_observation() { return ObservationId{++last_sequence_}; }
 
@@ -84,6 +103,20 @@ class DentryTable {
   void unhash_entry(const NodeEntry& entry);
   void remove_node(fuse_ino_t node);
 
+  // A LOOKUP does not say whether it revalidates a dentry, or which one. Its caller may have found
+  // any node that was recently at the entry. Another result then unhashes that node wherever it is
+  // by now, and the same result does not bring it back.
+  //
+  // Records that the kernel may have had `node` at `entry`. attach does so for the entry it leaves.
+  void record_past_entry(fuse_ino_t node, const NodeEntry& entry);
+  // Returns the nodes that have `entry` or have had it since `observation`, the latest first.
+  [[nodiscard]] NodeList list_past_nodes(const NodeEntry& entry,
+                                         ObservationId observation = {}) const;
+  // Makes those nodes unverified, except for `unaffected_node`. Returns the latest of them, or 0.
+  fuse_ino_t suspect_entry(const NodeEntry& entry, fuse_ino_t unaffected_node = 0);
+  // Like attach, for the reply to a caller's LOOKUP.
+  Dentry& attach_lookup_result(fuse_ino_t node, ObjectId object, const NodeEntry& entry);
+
  private:
   struct EntryHash {
     std::size_t operator()(const NodeEntry& entry) const {
@@ -91,12 +124,21 @@ class DentryTable {
     }
   };
 
+  struct PastEntry {
+    NodeEntry entry;
+    fuse_ino_t node = 0;
+    ObservationId end{};
+  };
+
+  static constexpr std::size_t kMaxPastEntryCount = 256;
+
   void release_entry(fuse_ino_t node, const NodeEntry& entry);
 
   std::uint64_t last_sequence_ = 0;
   absl::flat_hash_map<fuse_ino_t, Dentry> dentries_;
   absl::flat_hash_map<NodeEntry, fuse_ino_t, EntryHash> nodes_by_entry_;
   absl::btree_set<std::pair<ObjectId, fuse_ino_t>> nodes_by_object_;
+  std::deque<PastEntry> past_entries_;  // The latest first.
 };
 
 }  // namespace tetherfs::mount

@@ -10,6 +10,7 @@
 #include <ranges>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/openat2.h>
 
 #include "runtime/file_descriptor.h"
@@ -32,20 +33,24 @@ SyscallThread::Function make_open_function(int directory, std::string name) {
 
 DentryWalker::DentryWalker(Client& client, NodeTable& nodes, EntryTimeouts& timeouts,
                            SyscallThreadPool& threads, SyscallThreadPool::Handle thread,
-                           client::Notifier& move_finished)
+                           client::Notifier& move_finished, const WalkerControl& control)
     : client_(client),
       nodes_(nodes),
       dentries_(nodes.get_directories()),
       timeouts_(timeouts),
       threads_(threads),
       thread_(std::move(thread)),
-      move_finished_(move_finished) {}
+      move_finished_(move_finished),
+      control_(control) {}
 
 bool DentryWalker::is_waiting_for_lock() const {
   return (awaited_mover_ != nullptr ? *awaited_mover_ : *thread_).is_waiting_for_lock();
 }
 
 Task<int> DentryWalker::move_by_lookup(DentryMove move) {
+  // Also lets the caller that started the job allow a takeover.
+  if (open_node_ == 0) co_await open_node(FUSE_ROOT_ID);
+  if (is_takeover_refused(move)) co_return EEXIST;
   // A timeout must not move with the dentry, and one at the target would prevent the lookup.
   const Dentry* dentry = dentries_.find(move.node);
   const fuse_ino_t moved_node = dentry != nullptr && dentry->entry != move.target ? move.node : 0;
@@ -95,10 +100,16 @@ Task<int> DentryWalker::unhash_node(fuse_ino_t node) {
   if (error != 0) co_return error;
   if (dentries_.find_hashed_node(entry) != node) co_return EINTR;
   open_node_ = 0;
-  Script script{.absent_entry = entry};
+  Script script{.version = get_version(node), .absent_entry = entry};
   auto open = make_open_function(std::exchange(descriptor_, -1), entry.name);
   co_await run_script(std::move(script), std::move(open));
   co_return 0;
+}
+
+bool DentryWalker::is_takeover_refused(const DentryMove& move) const {
+  const auto owner = dentries_.find_hashed_node(move.target);
+  return control_.takeover_count == 0 && owner && owner != move.node &&
+         nodes_.get_object(*owner) == move.object;
 }
 
 Task<void> DentryWalker::close_descriptors() {
@@ -109,15 +120,22 @@ Task<void> DentryWalker::close_descriptors() {
 
 Task<Result<DentryWalker::LookupAnswer>> DentryWalker::answer_lookup(NodeEntry entry) {
   script_.has_answered = true;
+  const absl::Cleanup record_answer = [this] {
+    script_.last_answer = dentries_.start_observation();
+  };
   if (entry == script_.absent_entry) {
-    if (is_cancelled_) co_return Error::kInterrupted;
-    dentries_.unhash_entry(entry);
+    const auto node = dentries_.find_hashed_node(entry);
+    const bool is_valid = script_.rename ? is_permitted(*script_.rename)
+                                         : !node || get_version(*node) == script_.version;
+    if (control_.is_cancelled || !is_valid || !is_entry_stable(entry))
+      co_return Error::kInterrupted;
+    replace_entry(entry);
     co_return Error::kNotFound;
   }
   if (!script_.lookup || entry != script_.lookup->target) co_return Error::kInterrupted;
   const DentryMove move = *script_.lookup;
   const auto attributes = co_await answer_get_attributes(move.object);
-  if (!attributes || !is_permitted(move)) co_return Error::kInterrupted;
+  if (!attributes || !is_permitted(move) || !is_entry_stable(entry)) co_return Error::kInterrupted;
   const Dentry* dentry = dentries_.find(move.node);
   if (dentry != nullptr && dentry->entry != entry) {
     if (dentry->version != script_.version) co_return Error::kInterrupted;
@@ -127,8 +145,8 @@ Task<Result<DentryWalker::LookupAnswer>> DentryWalker::answer_lookup(NodeEntry e
       co_return LookupAnswer{move.node, *attributes};
     }
   }
-  Dentry& attached = dentries_.attach(move.node, move.object, entry);
-  attached.confirmed_by = std::max(attached.confirmed_by, move.observation);
+  if (dentries_.find_node(entry) != move.node) replace_entry(entry);
+  dentries_.attach(move.node, move.object, entry).confirm_entry(move.observation);
   co_return LookupAnswer{move.node, *attributes};
 }
 
@@ -172,11 +190,14 @@ Task<int> DentryWalker::open_child(DentryMove move) {
   open_node_ = 0;
   Script script{.lookup = move, .version = get_version(move.node)};
   auto open = make_open_function(std::exchange(descriptor_, -1), move.target.name);
+  const ObservationId start = dentries_.start_observation();
   const int result = co_await run_script(std::move(script), std::move(open));
   if (result < 0) co_return -result;
   descriptor_ = result;
   // The kernel sends no lookup for a name with a timeout.
   if (dentries_.find_hashed_node(move.target) != move.node) co_return EINTR;
+  Dentry& dentry = *dentries_.find(move.node);
+  dentry.verified_by = std::max(dentry.verified_by, start);
   open_node_ = move.node;
   co_return 0;
 }
@@ -190,11 +211,37 @@ std::optional<DentryMove> DentryWalker::make_stationary_move(fuse_ino_t node) {
 }
 
 bool DentryWalker::is_permitted(const DentryMove& move) {
-  if (is_cancelled_ || nodes_.get_object(move.node) != move.object) return false;
+  if (control_.is_cancelled || nodes_.get_object(move.node) != move.object) return false;
+  if (is_takeover_refused(move)) return false;
+  const Dentry* replaced = dentries_.find(dentries_.find_hashed_node(move.target).value_or(0));
+  if (replaced != nullptr && replaced->object != move.object &&
+      replaced->name_confirmed_by > move.observation) {
+    return false;
+  }
   const Dentry* dentry = dentries_.find(move.node);
-  return dentry == nullptr ||
-         ((dentry->mover == nullptr || dentry->mover == thread_.get()) &&
-          (dentry->entry.parent == move.target.parent || dentry->confirmed_by < move.observation));
+  if (dentry == nullptr) return true;
+  if (dentry->mover != nullptr && dentry->mover != thread_.get()) return false;
+  if (dentry->entry.parent != move.target.parent) return dentry->confirmed_by < move.observation;
+  return !dentry->is_hashed || dentry->entry == move.target ||
+         dentry->name_confirmed_by < move.observation;
+}
+
+bool DentryWalker::is_entry_stable(const NodeEntry& entry) {
+  return std::ranges::all_of(
+      dentries_.list_past_nodes(entry, script_.last_answer), [&](fuse_ino_t node) {
+        const Dentry& dentry = *dentries_.find(node);
+        return dentry.mover != nullptr ? dentry.mover == thread_.get() : dentry.entry == entry;
+      });
+}
+
+// The thread unhashes the dentry only when it next runs.
+void DentryWalker::replace_entry(const NodeEntry& entry) {
+  const auto node = dentries_.find_hashed_node(entry);
+  if (!node) return;
+  dentries_.unhash_node(*node);
+  Dentry& dentry = *dentries_.find(*node);
+  if (dentry.mover == nullptr) dentry.mover = thread_.get();
+  script_.replaced_nodes.push_back(*node);
 }
 
 std::uint64_t DentryWalker::get_version(fuse_ino_t node) {
@@ -204,7 +251,8 @@ std::uint64_t DentryWalker::get_version(fuse_ino_t node) {
 
 void DentryWalker::start_move(const DentryMove& move) {
   if (Dentry* dentry = dentries_.find(move.node)) dentry->mover = thread_.get();
-  dentries_.unhash_entry(move.target);
+  replace_entry(move.target);
+  dentries_.record_past_entry(move.node, move.target);
   script_.started_move = move;
 }
 
@@ -219,6 +267,7 @@ Task<void> DentryWalker::wait_for_mover(fuse_ino_t node) {
 
 Task<int> DentryWalker::run_script(Script script, SyscallThread::Function function) {
   script_ = std::move(script);
+  script_.last_answer = dentries_.start_observation();
   const int result = co_await thread_->run(std::move(function));
   script = std::exchange(script_, {});
   const std::optional<DentryMove>& move = script.started_move;
@@ -227,11 +276,15 @@ Task<int> DentryWalker::run_script(Script script, SyscallThread::Function functi
     dentry->mover = nullptr;
     // EXDEV follows a successful lookup of a mountpoint.
     if (result >= 0 || result == -EXDEV) {
-      dentry->confirmed_by = std::max(dentry->confirmed_by, move->observation);
+      dentry->confirm_entry(move->observation);
       dentries_.attach(move->node, move->object, move->target);
     }
   }
-  if (move) move_finished_.notify_all();
+  for (const fuse_ino_t node : script.replaced_nodes) {
+    Dentry* replaced = dentries_.find(node);
+    if (replaced != nullptr && replaced->mover == thread_.get()) replaced->mover = nullptr;
+  }
+  if (move || !script.replaced_nodes.empty()) move_finished_.notify_all();
   // If the upcalls arrive with another thread id, a rename would reach the servers.
   co_return !script.has_answered && result == -ESTALE ? -ENODEV : result;
 }

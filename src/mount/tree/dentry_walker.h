@@ -19,9 +19,21 @@ struct DentryMove {
   ObservationId observation{};
 };
 
+// What the upcalls that wait for a DentryWalker allow it to do.
+struct WalkerControl {
+  // Makes every move and every unhash_node fail that has not yet changed a dentry.
+  bool is_cancelled = false;
+  // The number of held callers whose system call starts in the node. Only for them may it take the
+  // entry from another node of its directory, in which getcwd(2) then fails.
+  int takeover_count = 0;
+};
+
 // Changes the kernel's dentry tree, and nothing on the servers. FUSE has no notification for that,
 // so a SyscallThread makes lookups and renames on the mount, and this class answers their upcalls
 // from the DentryTable.
+//
+// A walker can be delayed for any time, so each answer checks again that it changes no dentry that
+// a newer observation has confirmed, and reserves those that it changes with Dentry::mover.
 //
 // Functions that return an int return 0 or an errno value. EINTR means that the table changed.
 class DentryWalker {
@@ -34,7 +46,7 @@ class DentryWalker {
   // Notifies `move_finished` whenever it resets a Dentry::mover.
   DentryWalker(Client& client, NodeTable& nodes, EntryTimeouts& timeouts,
                SyscallThreadPool& threads, SyscallThreadPool::Handle thread,
-               client::Notifier& move_finished);
+               client::Notifier& move_finished, const WalkerControl& control);
 
   [[nodiscard]] pid_t get_thread() const { return thread_->get_id(); }
   [[nodiscard]] bool is_waiting_for_lock() const;
@@ -46,8 +58,8 @@ class DentryWalker {
   Task<int> move_by_rename(DentryMove move);
   // Unhashes `node` without a lock. The kernel then forgets it, unless it is in use.
   Task<int> unhash_node(fuse_ino_t node);
-  // Makes every move and every unhash_node that has not yet changed a dentry fail.
-  void cancel() { is_cancelled_ = true; }
+  // Returns whether `move` needs a takeover that WalkerControl does not allow.
+  [[nodiscard]] bool is_takeover_refused(const DentryMove& move) const;
   Task<void> close_descriptors();
 
   // These answer the thread's upcalls. Error::kInterrupted stands for EINTR, after which the
@@ -65,6 +77,8 @@ class DentryWalker {
     std::optional<DentryMove> rename;
     std::optional<DentryMove> started_move;
     bool has_answered = false;
+    ObservationId last_answer{};  // Or the start of the call.
+    DentryTable::NodeList replaced_nodes{};
   };
 
   // These two make `descriptor_` refer to a node.
@@ -75,6 +89,9 @@ class DentryWalker {
   [[nodiscard]] std::optional<DentryMove> make_stationary_move(fuse_ino_t node);
   [[nodiscard]] bool is_permitted(const DentryMove& move);
   [[nodiscard]] std::uint64_t get_version(fuse_ino_t node);
+  // Returns whether the dentry that the thread may have found at `entry` is still there.
+  [[nodiscard]] bool is_entry_stable(const NodeEntry& entry);
+  void replace_entry(const NodeEntry& entry);
   void start_move(const DentryMove& move);
   Task<void> wait_for_mover(fuse_ino_t node);
   // `function` returns a negated errno value on failure, and so does this.
@@ -87,10 +104,10 @@ class DentryWalker {
   SyscallThreadPool& threads_;
   SyscallThreadPool::Handle thread_;
   client::Notifier& move_finished_;
+  const WalkerControl& control_;
   int descriptor_ = -1;  // In the table of `thread_`.
   fuse_ino_t open_node_ = 0;
   const SyscallThread* awaited_mover_ = nullptr;
-  bool is_cancelled_ = false;
   Script script_;
 };
 

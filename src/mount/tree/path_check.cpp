@@ -18,13 +18,15 @@ constexpr std::size_t kMaxCheckedDepth = 64;
 // Not unlimited, because the kernel does not repeat every call.
 constexpr std::chrono::seconds kRepeatedWalkLockTimeout{60};
 constexpr std::chrono::milliseconds kUnknownPhaseLockTimeout{500};
-// Two nodes of one directory that are both in use take its entry from each other.
-constexpr std::chrono::milliseconds kTakeoverInterval{100};
+constexpr std::chrono::microseconds kSleepPollInterval{200};
+constexpr int kMaxSleepPollCount = 50'000;
 
 // Returns Error::kNotFound if the directory of `node` no longer has the entry of its dentry.
 Task<Result<void>> check_entry(MountState& state, fuse_ino_t node) {
-  const Dentry* dentry = state.nodes.get_directories().find(node);
+  DentryTable& dentries = state.nodes.get_directories();
+  Dentry* dentry = dentries.find(node);
   if (dentry == nullptr) co_return Result<void>();
+  const ObservationId observation = dentries.start_observation();
   const ObjectId object = dentry->object;
   const ObjectId directory = state.nodes.get_object(dentry->entry.parent);
   const Context context{.timeout = std::nullopt};
@@ -34,7 +36,12 @@ Task<Result<void>> check_entry(MountState& state, fuse_ino_t node) {
     const auto parent = co_await state.client.get_parent(context, object);
     is_current = parent && *parent == directory;
   }
-  co_return is_current ? Result<void>() : Error::kNotFound;
+  if (!is_current) co_return Error::kNotFound;
+  dentry = dentries.find(node);
+  if (dentry != nullptr && ObservationId{dentry->version} < observation) {
+    dentry->confirm_entry(observation);
+  }
+  co_return Result<void>();
 }
 
 // Returns the first error of check_entry for `nodes`.
@@ -49,29 +56,22 @@ Task<Result<void>> check_entries(MountState& state, std::vector<fuse_ino_t> node
   co_return Result<void>();
 }
 
-// Returns whether getcwd(2) in `node`, whose parent is current, would fail or give an old path.
+// Returns whether getcwd(2) in `node`, whose parent is current, may fail or give an old path.
 Task<bool> is_path_outdated(MountState& state, fuse_ino_t node) {
   DentryTable& dentries = state.nodes.get_directories();
-  Dentry& dentry = *dentries.find(node);
-  const runtime::MonotonicTime now = state.loop.get_monotonic_time();
-  if (!dentry.is_hashed) {
-    const auto owner = dentries.find_hashed_node(dentry.entry);
-    if (!owner || state.nodes.get_object(*owner) != dentry.object) co_return true;
-    if (now < dentry.next_takeover_time) co_return false;
-    dentry.next_takeover_time = now + kTakeoverInterval;
-    co_return true;
-  }
+  const ObservationId observation = dentries.start_observation();
+  if (!dentries.is_path_verified(node, observation)) co_return true;
   std::vector<fuse_ino_t> path = dentries.list_path(node);
   path.resize(std::min(path.size(), kMaxCheckedDepth));
-  co_return !co_await check_entries(state, std::move(path));
+  const Result<void> status = co_await check_entries(state, std::move(path));
+  co_return !status || !dentries.is_path_verified(node, observation);
 }
 
 // Returns how long the caller may wait for a kernel lock: the less, the likelier it holds one.
-runtime::Duration get_lock_timeout(const Upcall& upcall, bool is_phase_known, Phase phase) {
-  const bool is_visible = upcall.get_thread() != kUnknownThread && has_own_proc_file_system();
-  const SystemCall call = is_visible ? read_system_call(upcall.get_thread()) : SystemCall{};
+runtime::Duration get_lock_timeout(const Upcall& upcall, const SystemCall& call,
+                                   std::optional<Phase> phase) {
   if (call.is_lock_free) return runtime::Duration::max();
-  if (!is_phase_known) return kUnknownPhaseLockTimeout;
+  if (!phase) return kUnknownPhaseLockTimeout;
   const CallState& progress = upcall.get_call();
   if (call.is_rename && progress.is_after_final_lookup() && !progress.is_repeating_walk()) {
     return Reconnector::kShortLockTimeout;
@@ -85,21 +85,42 @@ runtime::Duration get_lock_timeout(const Upcall& upcall, bool is_phase_known, Ph
   return may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
 }
 
+// A caller that was preempted after queueing its upcall is not yet asleep, and /proc shows nothing.
+Task<SystemCall> wait_for_system_call(const Upcall& upcall) {
+  if (upcall.get_thread() == kUnknownThread || !has_own_proc_file_system()) co_return SystemCall{};
+  for (int count = 0; count < kMaxSleepPollCount; ++count) {
+    const SystemCall call = read_system_call(upcall.get_thread());
+    if (!call.is_running) co_return call;
+    co_await runtime::sleep_for(upcall.get_state().loop, kSleepPollInterval);
+  }
+  co_return SystemCall{};
+}
+
+// Returns the system call of the caller, once the path is current or the caller can wait no longer.
+Task<SystemCall> reconnect_path(const Upcall& upcall, fuse_ino_t node, std::optional<Phase> phase) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  co_await upcall.get_state().reconnector.reconnect_node(
+      node, get_lock_timeout(upcall, call, phase), Reconnector::Takeover::kAllowed);
+  co_return call;
+}
+
 }  // namespace
 
 bool is_path_cached(MountState& state, fuse_ino_t node) {
   DentryTable& dentries = state.nodes.get_directories();
+  const ObservationId observation = dentries.start_observation();
   const Credentials root;
   client::CacheView view(state.client.get_cache(), root);
   for (std::size_t depth = 0; depth < kMaxCheckedDepth && node != FUSE_ROOT_ID; ++depth) {
-    const Dentry* dentry = dentries.find(node);
-    if (dentry == nullptr || !dentry->is_hashed || dentry->mover != nullptr) return false;
+    Dentry* dentry = dentries.find(node);
+    if (dentry == nullptr || !dentry->is_verified()) return false;
     const auto link = view.find_permissions(dentry->object);
     node = dentry->entry.parent;
     if (!link || link->value->parent != state.nodes.get_object(node) ||
         link->value->name != dentry->entry.name) {
       return false;
     }
+    dentry->confirm_entry(observation);
   }
   return true;
 }
@@ -108,40 +129,38 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   if (state.syscall_threads.contains(upcall.get_thread())) co_return Result<void>();
+  std::optional<Phase> phase = upcall.get_call().record_get_attributes(node);
   // CallState needs all GETATTRs of one thread.
-  const bool is_phase_known =
-      upcall.get_thread() != kUnknownThread && !state.attribute_timeouts.is_enabled();
-  Phase phase = upcall.get_call().record_get_attributes(node);
-  if (!is_phase_known) phase = Phase::kUnlocked;
+  if (upcall.get_thread() == kUnknownThread || state.attribute_timeouts.is_enabled()) phase.reset();
   if (phase == Phase::kRestart) co_return Error::kStale;
   Dentry* dentry = dentries.find(node);
   if (dentry == nullptr || dentry->is_private) co_return Result<void>();
 
   const ObservationId observation = dentries.start_observation();
-  if (is_path_cached(state, node)) {
-    dentry->confirmed_by = observation;
-    co_return Result<void>();
-  }
+  if (is_path_cached(state, node)) co_return Result<void>();
   const auto parent =
       co_await state.client.get_parent(upcall.get_context_without_groups(), dentry->object);
   dentry = dentries.find(node);
   if (!parent) co_return Result<void>();  // The directory was removed.
   if (dentry->mover == nullptr && state.nodes.get_object(dentry->entry.parent) == *parent) {
     dentry->confirmed_by = std::max(dentry->confirmed_by, observation);
-    if (phase == Phase::kAfterLookup || phase == Phase::kUnderRenameLock) co_return Result<void>();
+    // A walk that only passes through the node must not take the entry from another one.
+    const bool is_passing =
+        phase == Phase::kAfterLookup && (dentry->is_verified() || !dentry->is_hashed);
+    if (is_passing || phase == Phase::kUnderRenameLock) co_return Result<void>();
     const bool is_outdated = co_await is_path_outdated(state, node);
-    if (is_outdated) {
-      co_await state.reconnector.reconnect_node(node,
-                                                get_lock_timeout(upcall, is_phase_known, phase));
-    }
+    if (is_outdated) co_await reconnect_path(upcall, node, phase);
     co_return Result<void>();
   }
-  co_await state.reconnector.reconnect_node(node, get_lock_timeout(upcall, is_phase_known, phase));
+  const SystemCall call = co_await reconnect_path(upcall, node, phase);
   dentry = dentries.find(node);
   if (dentry->confirmed_by >= observation) co_return Result<void>();
   // The caller may hold the lock that the move needs. Its next upcall shows whether it follows
-  // "..".
-  if (!is_phase_known) co_return Error::kStale;
+  // "..". A call that may end there without an upcall is repeated, and then waits before it locks.
+  if (!phase || !call.checks_last_directory) {
+    upcall.get_call().record_restart();
+    co_return Error::kStale;
+  }
   upcall.get_call().record_outdated_parent(dentry->entry.parent);
   co_return Result<void>();
 }

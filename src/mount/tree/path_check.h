@@ -8,6 +8,8 @@ namespace tetherfs::mount {
 // Await this before each reply to GETATTR, which the kernel sends before it follows "..". Moves the
 // dentry of `node` and those above it if another client has moved their directories. Returns
 // Error::kStale if the kernel must repeat the system call.
+//
+// Once it has confirmed those dentries, no work that the daemon started earlier changes them.
 Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node);
 
 // Returns whether the client's cache confirms the dentries of `node` and its ancestors.

@@ -81,16 +81,15 @@ DentryWalker* Reconnector::find_walker(pid_t thread) const {
   return walker != walkers_.end() ? walker->second : nullptr;
 }
 
-Task<bool> Reconnector::reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout) {
+Task<bool> Reconnector::reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout,
+                                       Takeover takeover) {
   const ObservationId start = dentries_.start_observation();
   const auto is_forgotten = [&] { return !nodes_.contains(node); };
   while (!is_forgotten()) {
-    const auto running = reconnections_.find(node);
-    const JobPointer job =
-        running != reconnections_.end()
-            ? running->second
-            : start_job([this, node](DentryWalker& walker) { return try_reconnect(walker, node); });
-    if (!job->error) reconnections_[node] = job;
+    const JobPointer job = start_reconnection(node);
+    const int takeover_count = takeover == Takeover::kAllowed ? 1 : 0;
+    job->control.takeover_count += takeover_count;
+    const absl::Cleanup end_takeover = [&] { job->control.takeover_count -= takeover_count; };
     if (!co_await wait_for_job(job, lock_timeout, is_forgotten)) break;
     // An earlier job may have read the path before the rename that this caller must see.
     if (job->start > start) co_return job->error == 0;
@@ -115,7 +114,7 @@ Task<bool> Reconnector::prepare_lookup(DentryMove move) {
   temporary_move.target.name = DentryTable::make_temporary_name(move.node);
   const JobPointer job = start_job(
       [temporary_move](DentryWalker& walker) { return walker.move_by_lookup(temporary_move); });
-  const absl::Cleanup cancel_job = [&job] { job->cancel_attempts(); };
+  const absl::Cleanup cancel_job = [&job] { job->control.is_cancelled = true; };
   runtime::Duration lock_timeout = kLookupLockTimeout;
   co_await wait_for_job(job, lock_timeout, is_done);
   if (is_done()) co_return true;
@@ -123,7 +122,7 @@ Task<bool> Reconnector::prepare_lookup(DentryMove move) {
   const JobPointer eviction =
       start_job([node = move.node](DentryWalker& walker) { return walker.unhash_node(node); });
   // After the reply, an attempt would unhash the dentry at its new entry and make getcwd(2) fail.
-  const absl::Cleanup cancel_eviction = [&eviction] { eviction->cancel_attempts(); };
+  const absl::Cleanup cancel_eviction = [&eviction] { eviction->control.is_cancelled = true; };
   lock_timeout = kLookupLockTimeout;
   co_await wait_for_job(eviction, lock_timeout, is_done);
   // The FORGET may still be queued.
@@ -131,9 +130,21 @@ Task<bool> Reconnector::prepare_lookup(DentryMove move) {
   co_return is_done();
 }
 
-void Reconnector::Job::cancel_attempts() {
-  is_cancelled = true;
-  if (walker) walker->cancel();
+void Reconnector::finish_lookup(fuse_ino_t node) {
+  const Dentry* dentry = dentries_.find(node);
+  if (dentry != nullptr && ((dentry->is_hashed && dentry->mover != nullptr) ||
+                            dentry->entry.name == DentryTable::make_temporary_name(node))) {
+    start_reconnection(node);
+  }
+}
+
+Reconnector::JobPointer Reconnector::start_reconnection(fuse_ino_t node) {
+  const auto running = reconnections_.find(node);
+  if (running != reconnections_.end()) return running->second;
+  JobPointer job =
+      start_job([this, node](DentryWalker& walker) { return try_reconnect(walker, node); });
+  if (!job->error) reconnections_[node] = job;
+  return job;
 }
 
 Reconnector::JobPointer Reconnector::start_job(Attempt attempt) {
@@ -145,10 +156,10 @@ Reconnector::JobPointer Reconnector::start_job(Attempt attempt) {
 
 Task<void> Reconnector::run_job(JobPointer job, Attempt attempt) {
   int error = EAGAIN;
-  for (int count = 0; count < kMaxAttemptCount && !job->is_cancelled; ++count) {
+  for (int count = 0; count < kMaxAttemptCount && !job->control.is_cancelled; ++count) {
     if (auto thread = threads_.try_acquire()) {
-      DentryWalker& walker =
-          job->walker.emplace(client_, nodes_, timeouts_, threads_, std::move(thread), progress_);
+      DentryWalker& walker = job->walker.emplace(client_, nodes_, timeouts_, threads_,
+                                                 std::move(thread), progress_, job->control);
       walkers_[walker.get_thread()] = &walker;
       error = co_await attempt(walker);
       co_await walker.close_descriptors();
@@ -196,6 +207,14 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node) {
                       .value_or(nodes.empty() ? to_underlying(move.object) : nodes.front());
     }
     int error = co_await walker.move_by_lookup(move);
+    if (error != 0 && walker.is_takeover_refused(move)) {
+      // getcwd(2) must fail rather than return the temporary name.
+      const auto temporary_name = DentryTable::make_temporary_name(move.node);
+      const Dentry* dentry = dentries_.find(move.node);
+      if (dentry != nullptr && dentry->entry.name == temporary_name)
+        co_await walker.unhash_node(move.node);
+      co_return EEXIST;
+    }
     // A rename also needs write permission and fails for a mountpoint, so lookups are repeated.
     if (error == ESTALE) {
       const int rename_error = co_await walker.move_by_rename(move);

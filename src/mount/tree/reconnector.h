@@ -20,6 +20,8 @@ namespace tetherfs::mount {
 // the time for which the move is blocked by a lock. Waits for servers and processors do not count.
 class Reconnector {
  public:
+  enum class Takeover : std::uint8_t { kRefused, kAllowed };
+
   // For a caller that is likely to hold a lock, or whose result does not depend on the move.
   static constexpr std::chrono::milliseconds kShortLockTimeout{10};
   static constexpr std::chrono::milliseconds kLongLockTimeout{1000};
@@ -32,7 +34,12 @@ class Reconnector {
 
   // Gives `node` and its ancestors the entries that their directories had at some time during the
   // call. Returns false on failure, or after `lock_timeout`, in which case the work continues.
-  Task<bool> reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout);
+  // With Takeover::kAllowed, and only until it returns, it may unhash other nodes of them.
+  Task<bool> reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout,
+                            Takeover takeover = Takeover::kRefused);
+  // Starts that work if `node` still has its temporary name. Call when the LOOKUP of prepare_lookup
+  // ends.
+  void finish_lookup(fuse_ino_t node);
 
   // Call while a LOOKUP of `move.target` is held. Tries to give `move.node` that parent, or else to
   // make the kernel forget it. The reply can then use the node without risking ESTALE or ELOOP.
@@ -44,17 +51,17 @@ class Reconnector {
 
  private:
   struct Job {
-    void cancel_attempts();
-
     ObservationId start{};
+    WalkerControl control;
     std::optional<DentryWalker> walker;
     bool is_backing_off = false;
-    bool is_cancelled = false;
     std::optional<int> error;  // Set at the end, to 0 on success.
   };
   using JobPointer = std::shared_ptr<Job>;
   using Attempt = absl::AnyInvocable<Task<int>(DentryWalker&)>;
 
+  // Returns the job in progress for `node`, or a new one.
+  JobPointer start_reconnection(fuse_ino_t node);
   JobPointer start_job(Attempt attempt);
   Task<void> run_job(JobPointer job, Attempt attempt);
   // Waits until `job` has ended or `is_done` holds, and subtracts the time for which it was blocked

@@ -1,5 +1,7 @@
 #include "mount/tree/rename.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/cache/cache_view.h"
 
 namespace tetherfs::mount {
@@ -12,11 +14,12 @@ fuse_ino_t find_operand_node(const Upcall& upcall, const NodeEntry& entry) {
   return upcall.get_call().find_result(entry).value_or(dentries.find_node(entry).value_or(0));
 }
 
-void move_dentry(MountState& state, fuse_ino_t node, const NodeEntry& entry) {
+void move_dentry(MountState& state, fuse_ino_t node, const NodeEntry& entry,
+                 ObservationId observation) {
   DentryTable& dentries = state.nodes.get_directories();
   const Dentry* dentry = dentries.find(node);
   if (dentry == nullptr) return;
-  dentries.attach(node, dentry->object, entry);
+  dentries.attach(node, dentry->object, entry).confirm_entry(observation);
   if (state.entry_timeouts.has_timeout(node)) state.entry_timeouts.record_move(node);
 }
 
@@ -59,6 +62,12 @@ Task<Result<void>> rename_and_move_dentries(Upcall upcall, RenameOperand source,
   const fuse_ino_t source_node = find_operand_node(upcall, source.entry);
   const fuse_ino_t target_node = find_operand_node(upcall, target.entry);
   upcall.get_call().finish_call();
+  DentryTable& dentries = state.nodes.get_directories();
+  // After EINTR or ENOENT the kernel invalidates both entries.
+  absl::Cleanup unhash_entries = [&] {
+    dentries.unhash_entry(source.entry);
+    dentries.unhash_entry(target.entry);
+  };
   const auto source_suspension = timeouts.suspend_timeouts(source_node);
   const auto target_suspension = timeouts.suspend_timeouts(target_node);
   if (mode == RenameMode::kExchange) co_await timeouts.wait_for_expiry(target_node);
@@ -67,14 +76,18 @@ Task<Result<void>> rename_and_move_dentries(Upcall upcall, RenameOperand source,
   if (status && timeouts.has_timeout(source_node)) {
     co_await validate_target(state, upcall.get_context(), source_node, target.entry);
   }
-  // After ENOENT the kernel invalidates both entries.
-  if (!status && to_entry_error(status.error()) != Error::kNotFound) co_return status;
-  for (const NodeEntry* entry : {&source.entry, &target.entry}) {
-    state.nodes.get_directories().unhash_entry(*entry);
-    timeouts.record_removal(upcall.get_thread(), *entry);
+  if (!status && to_entry_error(status.error()) != Error::kNotFound) {
+    std::move(unhash_entries).Cancel();
+    co_return status;
   }
-  if (status) move_dentry(state, source_node, target.entry);
-  if (status && mode == RenameMode::kExchange) move_dentry(state, target_node, source.entry);
+  std::move(unhash_entries).Invoke();
+  timeouts.record_removal(upcall.get_thread(), source.entry);
+  timeouts.record_removal(upcall.get_thread(), target.entry);
+  // An observation that started during the rename may have seen the old entries.
+  const ObservationId observation = dentries.start_observation();
+  if (status) move_dentry(state, source_node, target.entry, observation);
+  if (status && mode == RenameMode::kExchange)
+    move_dentry(state, target_node, source.entry, observation);
   co_return status;
 }
 

@@ -27,6 +27,13 @@ TEST(SystemCallTest, RegistersOfAnIoUringWorkerAreIgnored) {
       parse_system_call(fmt::format("{} 0xffffff9c 0x1234 0x0 0x0 0x0 0x0 0x0 0x0\n", SYS_openat));
   EXPECT_TRUE(call.may_return_attributes);
   EXPECT_FALSE(call.is_lock_free);
+  EXPECT_FALSE(call.checks_last_directory);
+}
+
+TEST(SystemCallTest, CallsWithHiddenOpenFlagsMayEndWithoutAnUpcall) {
+  EXPECT_TRUE(parse_call(SYS_mkdirat).checks_last_directory);
+  EXPECT_FALSE(parse_call(SYS_openat2).checks_last_directory);
+  EXPECT_FALSE(parse_call(SYS_io_uring_enter).checks_last_directory);
 }
 
 TEST(SystemCallTest, OnlyAStatHasAPathAddress) {
