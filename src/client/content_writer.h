@@ -17,7 +17,8 @@ struct WriteTarget {
   Via via = Via::kDescriptor;
   std::uint64_t lease = 0;  // See WriteRequest.
   bool appends = false;
-  std::optional<Timestamp> expected_change_time;  // See WriteRequest.
+  std::optional<Timestamp> expected_change_time;                   // See WriteRequest.
+  const proto::SetAttributesRequest* attribute_changes = nullptr;  // See WriteRequest.
 };
 
 // Ranges of one file whose bytes are stored together: inline, or as one chunk.

@@ -33,6 +33,8 @@ class ExtendedClient : public Client {
  public:
   // For a CacheView.
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
+  // Returns the current attributes if they are cached and `object` has no buffered writes.
+  [[nodiscard]] virtual std::optional<Attributes> find_flushed_attributes(ObjectId object) = 0;
 
   // Client::remove_directory and Client::rename with a condition.
   virtual Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) = 0;

@@ -122,12 +122,7 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<Attributes>> set_attributes(Context context, ObjectId object,
                                           AttributeChanges changes, Via via) override {
-    const Call call = start_call(context);
-    auto attributes = co_await files_.mutate(
-        call, object,
-        client::set_attributes(session_, call, object, changes, via, files_.get_lease(object)));
-    if (attributes && changes.size == 0) files_.clear_failure(object);
-    co_return attributes;
+    return files_.set_attributes(start_call(context), object, changes, via);
   }
   Task<Result<Attributes>> check_access(Context context, ObjectId object,
                                         std::uint32_t access_mask) override {
@@ -155,8 +150,10 @@ class ClusterClient final : public ExtendedClient {
                                  std::optional<std::uint64_t> offset, std::string data,
                                  Via via) override {
     const Call call = start_call(context);
-    const WriteTarget target{
-        .file = file, .via = via, .lease = files_.get_lease(file), .appends = !offset};
+    const WriteTarget target{.file = file,
+                             .via = via,
+                             .lease = files_.get_lock_leases().get_lease(file),
+                             .appends = !offset};
     co_return co_await files_.mutate(
         call, file, client::write(session_, call, target, offset.value_or(0), std::move(data)));
   }
@@ -227,6 +224,12 @@ class ClusterClient final : public ExtendedClient {
   }
 
   [[nodiscard]] MetadataCache& get_cache() override { return session_.get_cache(); }
+  [[nodiscard]] std::optional<Attributes> find_flushed_attributes(ObjectId object) override {
+    const auto state = files_.find(object);
+    if (state && !state->buffer.is_empty()) return std::nullopt;
+    const auto hit = session_.view_cache({}).find_attributes(object);
+    return hit ? std::optional(hit->value) : std::nullopt;
+  }
   Task<void> close_cache() override { return session_.close_cache(); }
   [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }
 

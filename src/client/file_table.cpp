@@ -4,9 +4,9 @@
 #include <utility>
 #include <vector>
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "client/mutations.h"
 #include "client/queries.h"
 #include "runtime/when_all.h"
 
@@ -42,31 +42,6 @@ Task<void> FileTable::refresh_external_cache(ObjectId file) const {
   if (const auto refresh = state->external_caches.front().refresh) co_await refresh();
 }
 
-void FileTable::set_lease(ObjectId file, std::uint64_t lease) {
-  if (lease == 0) {
-    leases_.erase(file);
-  } else {
-    leases_[file] = lease;
-  }
-}
-
-std::uint64_t FileTable::get_lease(ObjectId file) const {
-  const auto entry = leases_.find(file);
-  return entry != leases_.end() ? entry->second : 0;
-}
-
-bool FileTable::is_lease_pinned(GroupId partition) const {
-  const auto pin = lease_pins_.find(partition);
-  return pin != lease_pins_.end() && pin->second.use_count() > 1;
-}
-
-LeasePin FileTable::pin_lease(ObjectId file) {
-  if (get_lease(file) == 0) return nullptr;
-  LeasePin& pin = lease_pins_[get_partition(file)];
-  if (!pin) pin = std::make_shared<const GroupId>(get_partition(file));
-  return pin;
-}
-
 void FileTable::merge_attributes(Attributes& attributes) {
   if (attributes.type != ObjectType::kFile) return;
   for (const auto* commits : {&new_commits_, &old_commits_}) {
@@ -84,15 +59,13 @@ std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
   if (auto state = find(file.id)) return state;
   const auto remove_state = [this](FileState* state) {
     states_.erase(state->attributes.id);
-    unflushed_.erase(state->attributes.id);
-    open_reporter_.release(state->attributes.id);
     std::default_delete<FileState>()(state);
   };
-  std::shared_ptr<FileState> state(
-      new FileState{.attributes = file, .buffer = {session_, content_, budget_, file.id}},
-      remove_state);
+  std::shared_ptr<FileState> state(new FileState{.attributes = file,
+                                                 .buffer = {session_, content_, budget_, file.id},
+                                                 .retention = {open_reporter_, file.id}},
+                                   remove_state);
   states_.emplace(file.id, state);
-  open_reporter_.retain(file.id);
   return state;
 }
 
@@ -115,14 +88,14 @@ void FileTable::remove_external_cache(FileState& state, CacheRegistration regist
 Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState> state,
                                     std::uint64_t offset, std::string_view data,
                                     std::string_view baseline) {
-  const std::uint64_t lease = get_lease(state->attributes.id);
+  const std::uint64_t lease = lock_leases_.get_lease(state->attributes.id);
   if (lease == kExpiredLease) co_return Error::kLockLost;
-  const LeasePin lease_pin = pin_lease(state->attributes.id);
+  const LockLeases::Pin lease_pin = lock_leases_.pin_lease(state->attributes.id);
   while (!data.empty()) {
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     const std::size_t byte_count =
         state->buffer.write(call.credentials, lease, offset, data, baseline);
-    if (lease_pin) state->lease_pin = lease_pin;
+    if (lease_pin) state->lease_pin = LockLeases::copy_pin(lease_pin);
     offset += byte_count;
     data.remove_prefix(byte_count);
     if (!baseline.empty()) baseline.remove_prefix(byte_count);
@@ -158,7 +131,7 @@ Task<Result<void>> FileTable::flush_for_publication(const Call& call, ObjectId f
 
 Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
                                            Task<Result<Attributes>> mutation) {
-  const LeasePin lease_pin = pin_lease(file);
+  const LockLeases::Pin lease_pin = lock_leases_.pin_lease(file);
   if (const auto drained = co_await drain(call, file); !drained) co_return drained.error();
   auto attributes = co_await mutation;
   if (const auto state = find(file)) {
@@ -168,6 +141,26 @@ Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
       state->buffer.apply_to(*attributes);
     }
   }
+  co_return attributes;
+}
+
+Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
+                                                   AttributeChanges changes, Via via) {
+  const std::uint64_t lease = lock_leases_.get_lease(object);
+  const auto state = find(object);
+  if (state && !changes.size &&
+      session_.is_feature_active(protocol::Feature::kWriteWithAttributes)) {
+    const auto drained = co_await state->buffer.drain_with_changes(
+        call, make_attribute_request(object, changes, via));
+    if (!drained) co_return drained.error();
+    if (std::optional<Attributes> attributes = *drained) {
+      state->buffer.apply_to(*attributes);
+      co_return *attributes;
+    }
+  }
+  auto attributes = co_await mutate(
+      call, object, client::set_attributes(session_, call, object, changes, via, lease));
+  if (attributes && changes.size == 0) clear_failure(object);
   co_return attributes;
 }
 
@@ -209,7 +202,7 @@ void FileTable::record_failure(const std::shared_ptr<FileState>& state, Error er
 }
 
 void FileTable::update_unflushed(const FileState& state) {
-  if (state.is_writing_back || state.failure ||
+  if (state.is_writing_back || (state.failure && state.is_watching_failure) ||
       std::ranges::any_of(state.external_caches, &ExternalCache::is_writable)) {
     unflushed_.insert(state.attributes.id);
   } else {
@@ -236,12 +229,13 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
 // Keeps `state` while it has a failure and the file has a name that a rename could publish.
 Task<void> FileTable::watch_failure(std::shared_ptr<FileState> state) {
   state->is_watching_failure = true;
-  const absl::Cleanup end_watch = [&state] { state->is_watching_failure = false; };
   while (state->failure) {
     co_await runtime::sleep_for(session_.get_loop(), kFailurePollInterval);
     const auto file = co_await get_attributes(session_, {}, state->attributes.id, Via::kHandle);
-    if (file.has_error(Error::kStale)) co_return;
+    if (file.has_error(Error::kStale)) break;
   }
+  state->is_watching_failure = false;
+  update_unflushed(*state);
 }
 
 }  // namespace tetherfs::client

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <list>
 #include <memory>
 #include <optional>
@@ -10,17 +9,12 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "client/lock_leases.h"
 #include "client/open_reporter.h"
 #include "client/write_buffer.h"
 #include "tetherfs/file.h"
 
 namespace tetherfs::client {
-
-// Takes the place of a lock lease that is known to have expired. No partition issues this number.
-inline constexpr std::uint64_t kExpiredLease = std::numeric_limits<std::uint64_t>::max();
-
-// While one exists, the client renews its lock lease in a partition, even if it has no lock there.
-using LeasePin = std::shared_ptr<const GroupId>;
 
 // What the Files of one client share for one object. It exists while the object is open, has
 // buffered writes, or has lost some and still has a name.
@@ -33,8 +27,9 @@ struct FileState {
 
   Attributes attributes;  // The newest committed ones that the client has seen.
   WriteBuffer buffer;
+  OpenReporter::Guard retention;
   bool is_writing_back = false;
-  LeasePin lease_pin;                   // For the buffered writes.
+  LockLeases::Pin lease_pin;            // For the buffered writes.
   std::optional<WriteFailure> failure;  // Cleared when this client truncates the file to zero.
   bool is_watching_failure = false;
   std::uint64_t cache_epoch = 0;  // Increases whenever cached extents may be out of date.
@@ -57,12 +52,7 @@ class FileTable {
   Task<Result<void>> synchronize(const Call& call, ObjectId file);
   // Call after synchronize if a lock was granted.
   Task<void> refresh_external_cache(ObjectId file) const;
-  // Later writes and truncations of `file` fail with Error::kLockLost unless `lease` is still the
-  // client's lock lease. Buffered writes keep the lease that they had. 0 removes the condition.
-  void set_lease(ObjectId file, std::uint64_t lease);
-  [[nodiscard]] std::uint64_t get_lease(ObjectId file) const;
-  // True while a write that carries a lease of `partition` is in progress. It may outlast its lock.
-  [[nodiscard]] bool is_lease_pinned(GroupId partition) const;
+  [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
 
   // Attributes
 
@@ -92,17 +82,17 @@ class FileTable {
   // Runs `mutation`, which changes `file` without buffering, after the writes that are buffered.
   Task<Result<Attributes>> mutate(const Call& call, ObjectId file,
                                   Task<Result<Attributes>> mutation);
-  // Forgets that writes to `file` were lost.
-  void clear_failure(ObjectId file);
+  // Implements Client::set_attributes, in one mutation with the last buffered writes if possible.
+  Task<Result<Attributes>> set_attributes(Call call, ObjectId object, AttributeChanges changes,
+                                          Via via);
 
  private:
   enum class EvictedCaches : std::uint8_t { kAll, kWritable };
 
-  // Returns null if `file` has no lease.
-  [[nodiscard]] LeasePin pin_lease(ObjectId file);
   Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches);
   void record_commit(FileState& state, const Attributes& attributes);
   void record_failure(const std::shared_ptr<FileState>& state, Error error);
+  void clear_failure(ObjectId file);
   void update_unflushed(const FileState& state);
   Task<void> write_back(std::shared_ptr<FileState> state);
   Task<void> watch_failure(std::shared_ptr<FileState> state);
@@ -110,11 +100,10 @@ class FileTable {
   Session& session_;
   ContentReader& content_;
   OpenReporter& open_reporter_;
+  LockLeases lock_leases_;
   BufferBudget budget_{Notifier(session_.get_loop())};
   absl::flat_hash_map<ObjectId, std::weak_ptr<FileState>> states_;
   absl::btree_set<ObjectId> unflushed_;
-  absl::flat_hash_map<ObjectId, std::uint64_t> leases_;
-  absl::flat_hash_map<GroupId, LeasePin> lease_pins_;
   // The replies to the latest commits, in two generations. They outlive their FileStates.
   absl::flat_hash_map<ObjectId, Attributes> new_commits_;
   absl::flat_hash_map<ObjectId, Attributes> old_commits_;

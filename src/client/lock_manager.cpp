@@ -270,7 +270,7 @@ void LockManager::set_lease(LockedFile& file, std::uint64_t lease) {
     spdlog::warn("the locks on object {} have expired", to_underlying(file.id));
   }
   file.lease = lease;
-  files_.set_lease(file.id, lease);
+  files_.get_lock_leases().set_lease(file.id, lease);
 }
 
 Task<void> LockManager::renew_while_locked(GroupId partition) {
@@ -281,7 +281,8 @@ Task<void> LockManager::renew_while_locked(GroupId partition) {
   runtime::MonotonicTime next_time = loop.get_monotonic_time() + interval;
   while (true) {
     co_await runtime::sleep_for(loop, next_time - std::min(next_time, loop.get_monotonic_time()));
-    if (partitions_[partition].empty() && !files_.is_lease_pinned(partition)) break;
+    if (partitions_[partition].empty() && !files_.get_lock_leases().is_lease_pinned(partition))
+      break;
     next_time = loop.get_monotonic_time() + interval;
     co_await renew_lease(partition, next_time);
   }
@@ -294,7 +295,7 @@ Task<void> LockManager::renew_lease(GroupId partition, runtime::MonotonicTime de
   for (const auto& [id, file] : partitions_[partition]) {
     if (file.lease != kExpiredLease) newest_lease = std::max(newest_lease, file.lease);
   }
-  if (newest_lease == 0 && !files_.is_lease_pinned(partition)) co_return;
+  if (newest_lease == 0 && !files_.get_lock_leases().is_lease_pinned(partition)) co_return;
   proto::Request request;
   request.mutable_renew_lease()->set_client(session_.get_client_id());
   const auto response = co_await session_.send_request(partition, std::move(request), deadline);

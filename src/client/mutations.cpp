@@ -152,14 +152,20 @@ Task<Result<Attributes>> clear_privilege_bits(Session& session, Call call, Objec
   co_return co_await mutate_object(session, call, object, std::move(mutation));
 }
 
-Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,
-                                        AttributeChanges changes, Via via, std::uint64_t lease) {
-  proto::Mutation mutation;
-  proto::SetAttributesRequest& request = *mutation.mutable_set_attributes();
+proto::SetAttributesRequest make_attribute_request(ObjectId object, const AttributeChanges& changes,
+                                                   Via via) {
+  proto::SetAttributesRequest request;
   request.set_object(to_underlying(object));
   request.set_via_descriptor(via == Via::kDescriptor);
   protocol::encode(changes, request);
-  if (changes.size) request.set_lease(lease);
+  return request;
+}
+
+Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,
+                                        AttributeChanges changes, Via via, std::uint64_t lease) {
+  proto::Mutation mutation;
+  *mutation.mutable_set_attributes() = make_attribute_request(object, changes, via);
+  if (changes.size) mutation.mutable_set_attributes()->set_lease(lease);
   co_return co_await mutate_object(session, call, object, std::move(mutation));
 }
 

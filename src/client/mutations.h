@@ -31,6 +31,9 @@ struct RenamedEntry : EntryOperand {
 Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, RenamedEntry target,
                           RenameMode mode);
 Task<Result<Attributes>> clear_privilege_bits(Session& session, Call call, ObjectId object);
+[[nodiscard]] proto::SetAttributesRequest make_attribute_request(ObjectId object,
+                                                                 const AttributeChanges& changes,
+                                                                 Via via);
 // A truncation requires `lease`, as in WriteRequest.
 Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,
                                         AttributeChanges changes, Via via, std::uint64_t lease);

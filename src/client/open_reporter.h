@@ -16,6 +16,21 @@ namespace tetherfs::client {
 // two thirds of the grace period.
 class OpenReporter {
  public:
+  // Retains an object during its lifetime.
+  class Guard {
+   public:
+    Guard(OpenReporter& reporter, ObjectId object) : reporter_(reporter), object_(object) {
+      reporter_.retain(object_);
+    }
+    Guard(const Guard&) = delete;
+    Guard& operator=(const Guard&) = delete;
+    ~Guard() { reporter_.release(object_); }
+
+   private:
+    OpenReporter& reporter_;
+    const ObjectId object_;
+  };
+
   explicit OpenReporter(Session& session) : session_(session) {}
 
   void retain(ObjectId object);

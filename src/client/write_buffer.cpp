@@ -103,6 +103,21 @@ Task<Result<void>> WriteBuffer::drain(runtime::MonotonicTime deadline) {
   co_return {};
 }
 
+Task<Result<std::optional<Attributes>>> WriteBuffer::drain_with_changes(
+    Call call, proto::SetAttributesRequest changes) {
+  if (open_block_.is_empty() || call.credentials.uid != credentials_.uid) {
+    co_return std::optional<Attributes>();
+  }
+  const auto attached = std::make_shared<AttachedChanges>(
+      AttachedChanges{.credentials = call.credentials, .request = std::move(changes)});
+  seal();
+  sealed_blocks_.back().changes = attached;
+  const auto drained = co_await drain(call.deadline);
+  if (attached->may_be_applied && !attached->result) co_return Error::kOutcomeUnknown;
+  if (!drained && !attached->result) co_return drained.error();
+  co_return attached->result;
+}
+
 Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
   while (sealed_blocks_.empty() || !sealed_blocks_.front().upload_status) co_await progress_.wait();
   const SealedBlock& first = sealed_blocks_.front();
@@ -110,11 +125,7 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
   const Result<void> upload_status = first.upload_status.value();
   Result<Attributes> attributes;
   if (upload_status) {
-    const Call call{.credentials = first.credentials};
-    const WriteTarget target{.file = file_, .lease = first.lease};
-    attributes = co_await (first.baseline.empty() ? commit_blocks(session_, call, target, batch)
-                                                  : commit_changes(session_, content_, call, target,
-                                                                   first.block, first.baseline));
+    attributes = co_await commit_batch(batch);
   } else {
     attributes = upload_status.error();
   }
@@ -163,8 +174,31 @@ std::vector<WriteBlock*> WriteBuffer::select_batch() {
       break;
     }
     batch.push_back(&sealed.block);
+    if (!sealed.changes.expired()) break;
   }
   return batch;
+}
+
+Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> batch) {
+  const SealedBlock& first = sealed_blocks_.front();
+  const Call call{.credentials = first.credentials};
+  const WriteTarget target{.file = file_, .lease = first.lease};
+  if (!first.baseline.empty()) {
+    co_return co_await commit_changes(session_, content_, call, target, first.block,
+                                      first.baseline);
+  }
+  if (const auto changes = sealed_blocks_[batch.size() - 1].changes.lock()) {
+    const Call changing_call{.credentials = changes->credentials};
+    WriteTarget changed_target = target;
+    changed_target.attribute_changes = &changes->request;
+    changes->may_be_applied = true;
+    const auto attributes = co_await commit_blocks(session_, changing_call, changed_target, batch);
+    if (attributes) changes->result = *attributes;
+    if (attributes || attributes.has_error(Error::kOutcomeUnknown)) co_return attributes;
+    // The error does not say which part was refused, so each is sent again by itself.
+    changes->may_be_applied = false;
+  }
+  co_return co_await commit_blocks(session_, call, target, batch);
 }
 
 void WriteBuffer::remove_blocks(std::size_t block_count) {

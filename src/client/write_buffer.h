@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -53,23 +55,36 @@ class WriteBuffer {
 
   // Waits until the writes so far are committed or discarded. Fails only at `deadline`.
   Task<Result<void>> drain(runtime::MonotonicTime deadline);
+  // Like drain, but commits `changes` in the mutation of the last block. Returns nothing if they
+  // were not applied, because every block was already sealed or that mutation was refused.
+  Task<Result<std::optional<Attributes>>> drain_with_changes(Call call,
+                                                             proto::SetAttributesRequest changes);
 
   // Commits the oldest blocks once they are uploaded, and waits without limit for servers. The
   // owner calls it, one call at a time, while the buffer is not empty.
   Task<Result<Attributes>> commit_next_batch();
 
  private:
+  struct AttachedChanges {
+    Credentials credentials;
+    proto::SetAttributesRequest request;
+    bool may_be_applied = false;
+    std::optional<Attributes> result;
+  };
+
   struct SealedBlock {
     WriteBlock block;
     std::string baseline;  // If not empty, only the changes against it are stored.
     Credentials credentials;
     std::uint64_t lease = 0;
     std::optional<Result<void>> upload_status;
+    std::weak_ptr<AttachedChanges> changes;  // Expires when their caller stops waiting.
   };
 
   void seal();
   Task<void> upload(SealedBlock& sealed);
   [[nodiscard]] std::vector<WriteBlock*> select_batch();
+  Task<Result<Attributes>> commit_batch(std::span<WriteBlock* const> batch);
   void remove_blocks(std::size_t block_count);
 
   Session& session_;

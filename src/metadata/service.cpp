@@ -93,6 +93,8 @@ class PartitionReplica final : public Partition {
     if (request.has_mutation() &&
         !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kMountConditions)) {
       clear_mount_conditions(*downgraded.emplace(request).mutable_mutation());
+      if (status && request.mutation().write().has_attribute_changes())
+        status = Error::kUnsupported;
     }
     const proto::Request& effective_request = downgraded ? *downgraded : request;
     for (int round = 0;

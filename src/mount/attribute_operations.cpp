@@ -105,6 +105,7 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   }
   upcall.get_state().threads.record_get_attributes(upcall.get_thread());
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
+  if (!created) upcall.get_state().change_filter.remove_file(object);
   Client& client = upcall.get_client();
   const Context context = upcall.get_context_without_groups();
   const auto size_limit = upcall.get_state().truncations.find_size_limit(upcall.get_thread());
@@ -142,6 +143,22 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   co_return *attributes;
 }
 
+Task<Result<Attributes>> change_attributes(Upcall upcall, ObjectId object, AttributeChanges changes,
+                                           Via via) {
+  client::ExtendedClient& client = upcall.get_client();
+  if (changes == AttributeChanges{}) {
+    co_return co_await client.clear_privilege_bits(upcall.get_context(), object);
+  }
+  RedundantChangeFilter& filter = upcall.get_state().change_filter;
+  const uid_t caller = upcall.get_context_without_groups().credentials.uid;
+  const auto cached = client.find_flushed_attributes(object);
+  if (cached && filter.is_redundant(caller, *cached, changes)) co_return *cached;
+  const auto attributes =
+      co_await client.set_attributes(upcall.get_context(), object, changes, via);
+  if (attributes) filter.record_change(*attributes);
+  co_return attributes;
+}
+
 // With FUSE_HANDLE_KILLPRIV the kernel sends no mode to clear setuid and setgid, which would undo a
 // concurrent chmod. Servers clear them in the write, truncation or chown itself. A SETATTR without
 // fields remains: before a write to such a file, and for chown(path, -1, -1).
@@ -155,14 +172,11 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
   const absl::Cleanup finish_truncation = [&, thread = upcall.get_thread()] {
     if (changes.size) truncations.finish_truncation(object, thread);
   };
-  Task<Result<Attributes>> mutation =
-      changes == AttributeChanges{}
-          ? upcall.get_client().clear_privilege_bits(upcall.get_context(), object)
-          : upcall.get_client().set_attributes(upcall.get_context(), object, changes, via);
-  const auto attributes = co_await mutation;
+  const auto attributes = co_await change_attributes(upcall, object, changes, via);
   if (!attributes) co_return attributes.error();
   upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), node,
                                                        to_stat(*attributes));
+  upcall.get_state().change_filter.record_change(*attributes);
   if (!changes.size) co_return *attributes;
   PageCache& page_cache = upcall.get_state().page_cache;
   page_cache.get_size_bounds().confirm_writes(object);

@@ -142,6 +142,7 @@ Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
   };
   const auto status = co_await removal;
   if (!status) co_return to_removal_error(upcall, entry, status.error());
+  upcall.get_state().prefetcher.record_removal({get_directory(upcall, entry), entry.name});
   upcall.get_state().nodes.record_removal(entry);
   upcall.get_state().entry_timeouts.record_removal(upcall.get_thread(), entry);
   co_return EmptyReply{};
@@ -162,9 +163,12 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
   RenameOperand source_operand{source, {get_directory(upcall, source), source.name}};
   RenameOperand target_operand{target, start_removal(upcall, target)};
   if (*mode != RenameMode::kReplace) target_operand.operand.required_object.reset();
-  const auto status = co_await rename_and_move_dentries(upcall, std::move(source_operand),
-                                                        std::move(target_operand), *mode);
+  const auto status =
+      co_await rename_and_move_dentries(upcall, source_operand, target_operand, *mode);
   if (!status) co_return to_removal_error(upcall, target, status.error());
+  upcall.get_state().prefetcher.record_rename(
+      upcall.get_permitted_context(target_operand.operand.directory, kAccessExecute).credentials,
+      source_operand.operand, target_operand.operand);
   upcall.get_state().nodes.record_rename(source, target, *mode == RenameMode::kExchange);
   co_return EmptyReply{};
 }

@@ -18,7 +18,8 @@ enum class Feature : std::uint32_t {
   // RemoveRequest.required_object, RenameRequest.required_target and
   // SetAttributesRequest.clears_privilege_bits.
   kMountConditions = 3,
-  kConditionalWrite = 3,  // The change times in WriteRequest and RenameRequest.
+  kConditionalWrite = 3,     // The change times in WriteRequest and RenameRequest.
+  kWriteWithAttributes = 3,  // WriteRequest.attribute_changes.
 };
 
 // The range of ClusterMap.feature_version that this release supports.

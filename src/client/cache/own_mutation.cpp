@@ -8,10 +8,22 @@ namespace tetherfs::client {
 
 using protocol::LeaseItem;
 
+namespace {
+
+// Returns the inline bytes at offset 0, unless `mutation` also writes others.
+const std::string& get_written_prefix(const proto::Mutation& mutation) {
+  const proto::WriteRequest& write = mutation.write();
+  const bool writes_prefix =
+      write.extents_size() == 1 && write.extents(0).offset() == 0 && !write.appends();
+  return writes_prefix ? write.extents(0).data() : mutation.create().content();
+}
+
+}  // namespace
+
 OwnMutation::OwnMutation(MetadataCache& cache, const proto::Mutation& mutation) : cache_(cache) {
   if (!cache_.is_enabled()) return;
-  if (const std::string& content = mutation.create().content(); !content.empty()) {
-    created_content_ = protocol::make_inline_page(content);
+  if (const std::string& content = get_written_prefix(mutation); !content.empty()) {
+    written_prefix_ = protocol::make_inline_page(content);
   }
   release_items(mutation);
   if (cache_.observer_ == nullptr) return;
@@ -27,7 +39,14 @@ OwnMutation::~OwnMutation() {
 
 void OwnMutation::record_success(const proto::MutationReply& reply) {
   if (reply.has_existing()) return;
-  if (created_content_) cache_.store_content(reply.attributes(), *created_content_);
+  if (written_prefix_ && written_prefix_->end_offset() == reply.attributes().size()) {
+    cache_.store_content(reply.attributes(), *written_prefix_);
+  }
+  if (created_entry_) {
+    // A later change of the attributes drops the content. A copy of the tree then prefetches it.
+    CachedObject* created = cache_.find_object(ObjectId{reply.attributes().id()});
+    if (created != nullptr) created->listed_at = created_entry_;
+  }
   if (names_.empty()) return;
   CachedObject* directory = cache_.find_object(directory_);
   if (directory != nullptr && !listing_.expired()) {
@@ -46,6 +65,8 @@ void OwnMutation::release_changed_entry(const Request& request, ListingChange ch
 void OwnMutation::release_items(const proto::Mutation& mutation) {
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate:
+      created_entry_ = {ObjectId{mutation.create().directory()},
+                        protocol::compute_cookie(mutation.create().name(), cache_.name_hash_seed_)};
       return release_changed_entry(mutation.create(), ListingChange::kInsert);
     case proto::Mutation::kLink:
       release_item({ObjectId{mutation.link().object()}});

@@ -26,7 +26,7 @@ class OwnMutation {
   [[nodiscard]] const Items& get_released_items() const { return released_items_; }
 
   // Call after the update in the response. Applies the mutation to a cached listing, and stores the
-  // content of a new file.
+  // content of a file that it has written whole.
   void record_success(const proto::MutationReply& reply);
 
  private:
@@ -49,7 +49,8 @@ class OwnMutation {
 
   MetadataCache& cache_;
   Items released_items_;
-  std::optional<proto::ExtentPage> created_content_;
+  std::optional<proto::ExtentPage> written_prefix_;
+  std::optional<EntryPosition> created_entry_;
 
   ObjectId directory_{};
   // Expires if the cache replaces the listing with one that may already include the mutation.

@@ -26,6 +26,10 @@ struct LocalMutation {
   Result<void> check_lease(std::uint64_t lease) const;
 };
 
+// Returns the object, or the error with which apply_set_attributes would refuse the caller.
+Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
+                                    const LocalMutation& mutation);
+
 // These change the state once nothing can fail any more.
 MutationResult apply_create(const proto::CreateRequest& request, const LocalMutation& mutation);
 MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,

@@ -48,7 +48,7 @@ Timestamp get_new_time(const proto::TimeChange& change, const Object& object) {
 
 }  // namespace
 
-MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
+Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
                                     const LocalMutation& mutation) {
   View& view = mutation.execution;
   const ObjectId id{request.object()};
@@ -59,7 +59,13 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
   const auto permitted = check_permissions(request, view.get_caller(), *object);
   if (!permitted) return permitted.error();
   if (const auto status = mutation.check_lease(request.lease()); !status) return status.error();
+  return object;
+}
 
+MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
+                                    const LocalMutation& mutation) {
+  auto object = check_set_attributes(request, mutation);
+  if (!object) return object.error();
   if (request.has_size()) {
     const auto status = mutation.state.trims.resize(*object, request.size(), mutation.point.index);
     if (!status) return status.error();
@@ -67,7 +73,7 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
   } else {
     mark_changed(*object, mutation.point.time);
   }
-  change_owner_and_mode(request, view.get_caller(), *object);
+  change_owner_and_mode(request, mutation.execution.get_caller(), *object);
   if (request.has_access_time()) object->access_time = get_new_time(request.access_time(), *object);
   if (request.has_modification_time()) {
     object->modification_time = get_new_time(request.modification_time(), *object);

@@ -108,6 +108,10 @@ class Validator {
     }
     require(std::cmp_less_equal(request.extents_size(), kMaxExtentsPerWrite) &&
             inline_bytes <= kMaxInlineBytes && total_bytes <= kMaxWriteBytes);
+    if (!request.has_attribute_changes()) return;
+    const proto::SetAttributesRequest& changes = request.attribute_changes();
+    require(changes.object() == request.object() && !changes.has_size() &&
+            !request.extents().empty());
   }
 
   void check_xattr_name(std::string_view name) {

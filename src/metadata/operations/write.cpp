@@ -18,6 +18,10 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
       request.expected_change_time() != protocol::encode_time(file->change_time)) {
     return Error::kWouldBlock;
   }
+  if (request.has_attribute_changes()) {
+    const auto permitted = check_set_attributes(request.attribute_changes(), mutation);
+    if (!permitted) return permitted.error();
+  }
   if (request.extents().empty()) return make_attributes_reply(*file);
 
   const std::uint64_t base_offset = request.appends() ? file->size : 0;
@@ -38,6 +42,9 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
   if (!is_root(caller)) clear_privilege_bits(caller, *file);
   mark_modified(*file, mutation.point.time);
   state.objects.put(*file);
+  if (request.has_attribute_changes()) {
+    return apply_set_attributes(request.attribute_changes(), mutation);
+  }
   return make_attributes_reply(*file);
 }
 

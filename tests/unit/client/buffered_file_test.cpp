@@ -291,6 +291,22 @@ TEST_F(BufferedFileTest, RenameLinkAndAttributeChangesFollowEarlierWrites) {
               ElementsAre(true, false, true, false, true, false, true, false, true, false));
 }
 
+TEST_F(BufferedFileTest, TimedOutAttributeChangeIsAppliedOnlyIfItsOutcomeWasUnknown) {
+  feature_version = protocol::kMaxFeatureVersion;
+  ASSERT_TRUE(write(*file) && flush(*file));
+  for (const bool needs_upload : {true, false}) {
+    ASSERT_TRUE(write(*file, 0, needs_upload ? kMaxInlineBytes + 1 : 1));
+    const auto serve = std::exchange(
+        answer, [](const proto::Request&) { return make_error(Error::kInterrupted); });
+    const auto changed = simulation.run_task(
+        client->set_attributes({.timeout = 1s}, kFile, {.mode = 0}, Via::kHandle));
+    EXPECT_TRUE(changed.has_error(needs_upload ? Error::kUnavailable : Error::kOutcomeUnknown));
+    answer = serve;
+    ASSERT_TRUE(flush(*file));
+    EXPECT_EQ(mutations.back().write().has_attribute_changes(), !needs_upload);
+  }
+}
+
 TEST_F(BufferedFileTest, RenameFlushesAFileThatReplacedItsSourceAfterTheLookup) {
   ASSERT_TRUE(write(*file));
   proto::Response& old_entry = script.emplace_back();

@@ -108,6 +108,43 @@ TEST_F(ClientCacheTest, PathCostsOneRequestPerPartitionAndBringsTheContent) {
   EXPECT_EQ(reader_.take_request_count(), 0);
 }
 
+TEST_F(ClientCacheTest, WriterCachesOnlyContentThatItHasWrittenWhole) {
+  ASSERT_TRUE(run(writer_->write({}, file_, 0, "whole", Via::kHandle)));
+  writer_.take_request_count();
+  EXPECT_EQ(run(writer_->read({}, file_, 0, 9, Via::kHandle)).value().data, "whole");
+  EXPECT_EQ(writer_.take_request_count(), 0);
+  ASSERT_TRUE(run(writer_->write({}, file_, 0, "W", Via::kHandle)));
+  EXPECT_EQ(read_file(writer_), "Whole");
+}
+
+TEST_F(ClientCacheTest, BufferedWritesAndAnAttributeChangeShareOneRequest) {
+  const auto file = writer_->open_file(run(writer_->lookup({}, leaf_, "file")).value(), {});
+  ASSERT_TRUE(run(file->write({}, 0, "new")));
+  const Timestamp time{1000s};
+  writer_.take_request_count();
+  const AttributeChanges changes{.mode = 0400, .modification_time = TimeChange{time}};
+  const Attributes changed = run(writer_->set_attributes({}, file_, changes, Via::kHandle)).value();
+  EXPECT_TRUE(run(file->flush({})));
+  EXPECT_EQ(writer_.take_request_count(), 1);
+  EXPECT_EQ(changed.mode, 0400);
+  EXPECT_EQ(changed.modification_time, time);
+  EXPECT_EQ(run(reader_->lookup_path({}, kPath)).value(), changed);
+  EXPECT_EQ(read_file(reader_), "new");
+}
+
+TEST_F(ClientCacheTest, RefusedAttributeChangeKeepsTheBufferedWrites) {
+  set_mode(file_, 0666);
+  const auto file = writer_->open_file(run(writer_->lookup({}, leaf_, "file")).value(), {});
+  for (const std::string& data : {std::string("new"), std::string(kMaxInlineBytes + 1, 'x')}) {
+    ASSERT_TRUE(run(file->write(kUser, 0, data)));
+    EXPECT_TRUE(run(writer_->set_attributes(kUser, file_, {.mode = 0}, Via::kHandle))
+                    .has_error(Error::kNotPermitted));
+    EXPECT_EQ(read_file(reader_), data);
+    EXPECT_TRUE(run(file->flush(kUser)));
+  }
+  EXPECT_EQ(run(reader_->lookup_path({}, kPath)).value().mode, 0666);
+}
+
 TEST_F(ClientCacheTest, DisabledCacheSendsEveryQuery) {
   ClientHost uncached(cluster_, "uncached:1", {.cache_bytes = 0});
   for (int count = 0; count < 2; ++count) {

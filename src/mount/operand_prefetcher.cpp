@@ -1,0 +1,62 @@
+#include "mount/operand_prefetcher.h"
+
+#include <algorithm>
+#include <chrono>
+#include <tuple>
+#include <utility>
+
+#include <absl/hash/hash.h>
+
+#include "base/ids.h"
+
+namespace tetherfs::mount {
+namespace {
+
+constexpr std::size_t kMaxLookupCount = 256;
+constexpr std::chrono::seconds kLookupTimeout{1};
+constexpr std::size_t kTargetsPerRemoval = 2;
+constexpr std::size_t kMaxRemainingTargetCount = 64;
+
+std::size_t compute_hash(const client::EntryOperand& entry) {
+  return absl::HashOf(entry.directory, entry.name);
+}
+
+Task<void> run_lookup(Client& client, Context context, client::EntryOperand entry) {
+  std::ignore = co_await client.lookup(std::move(context), entry.directory, std::move(entry.name));
+}
+
+}  // namespace
+
+void OperandPrefetcher::record_creation(const Credentials& caller, ObjectId directory,
+                                        std::string_view name) {
+  if (auto target = predictor_.predict_target(directory, name)) {
+    start_lookup(caller, std::move(*target));
+  }
+}
+
+void OperandPrefetcher::record_rename(const Credentials& caller, const client::EntryOperand& source,
+                                      const client::EntryOperand& target) {
+  predictor_.record_rename(source, target);
+  record_removal(source);
+  if (get_partition(source.directory) == get_partition(target.directory)) return;
+  const std::size_t hash = compute_hash(target);
+  target_hashes_[hash % kTargetHashCount] = hash;
+  if (remaining_target_count_ == 0) return;
+  --remaining_target_count_;
+  start_lookup(caller, target);
+}
+
+void OperandPrefetcher::record_removal(const client::EntryOperand& entry) {
+  const std::size_t hash = compute_hash(entry);
+  if (target_hashes_[hash % kTargetHashCount] != hash) return;
+  remaining_target_count_ =
+      std::min(remaining_target_count_ + kTargetsPerRemoval, kMaxRemainingTargetCount);
+}
+
+void OperandPrefetcher::start_lookup(const Credentials& caller, client::EntryOperand entry) {
+  if (lookups_.get_task_count() >= kMaxLookupCount) return;
+  lookups_.spawn(
+      run_lookup(client_, {.credentials = caller, .timeout = kLookupTimeout}, std::move(entry)));
+}
+
+}  // namespace tetherfs::mount
