@@ -1,0 +1,109 @@
+#!/usr/bin/env bash
+# Measures the slowest `mix` operation through each fault of one of three local servers, and through
+# its return, at 70% of the peak load of the other two. Needs root, for a private network namespace.
+# Usage: [RATE=N] [CLIENTS=N] [OUTAGE_SECONDS=N] bench_stalls.sh TETHERFS [kill|pause|cut-off|drain...]
+set -euo pipefail
+
+[[ -v IS_NETWORK_PRIVATE ]] || IS_NETWORK_PRIVATE=1 exec unshare --net "$0" "$@"
+
+faults=("${@:2}")
+((${#faults[@]})) || faults=(kill pause cut-off drain)
+readonly kFaultSecond=2 kRecoverySeconds=7 kServerUid=64003
+return_second=$((kFaultSecond + ${OUTAGE_SECONDS:-3}))
+scratch=$(mktemp -d)
+tetherfs=$scratch/tetherfs
+cluster=$scratch/cluster
+server=$cluster/server-3
+
+clean_up() {
+  signal_server CONT || true
+  "$tetherfs" cluster stop "$cluster" >/dev/null
+  rm -rf "$scratch"
+}
+
+signal_server() { kill "-$1" "$(<"$server/pid")"; }
+
+# The server has a uid of its own, so that a routing rule can select its packets.
+start_server() {
+  chown -R "$kServerUid" "$server"
+  setpriv --reuid "$kServerUid" --inh-caps +dac_override --ambient-caps +dac_override \
+    "$tetherfs" server --config "$server/server.toml" &>>"$server/server.log" &
+  echo $! >"$server/pid"
+  disown
+}
+
+change_drop_rule() {
+  ip rule "$1" priority 1 uidrange "$kServerUid-$kServerUid" blackhole
+}
+
+wait_until_healthy() {
+  for _ in {1..300}; do
+    if "$tetherfs" status --config "$cluster/admin.toml" &>/dev/null; then return; fi
+    sleep 0.2
+  done
+  echo "the cluster is not healthy after 60 s" >&2
+  return 1
+}
+
+run_mix() {
+  "$tetherfs" bench mix --config "$cluster/client.toml" --no-cache --clients "${CLIENTS:-1024}" --threads 8 \
+    --files 20000 --no-server-figures --json "$@" 2>"$scratch/log" || { cat "$scratch/log" >&2 && false; }
+}
+
+inject_fault() {
+  case $1 in
+    kill) signal_server KILL ;;
+    pause) signal_server STOP ;;
+    cut-off) change_drop_rule add ;;
+    drain) "$tetherfs" drain --config "$cluster/admin.toml" 3 >/dev/null ;;
+    *) echo "unknown fault '$1'" >&2 && false ;;
+  esac
+}
+
+end_fault() {
+  case $1 in
+    kill) start_server ;;
+    pause) signal_server CONT ;;
+    cut-off) change_drop_rule delete ;;
+    drain) "$tetherfs" undrain --config "$cluster/admin.toml" 3 >/dev/null ;;
+  esac
+}
+
+sleep_until() { perl -MTime::HiRes=time,sleep -e 'sleep $ARGV[0] - time if $ARGV[0] > time' "$1"; }
+
+measure_fault() {
+  local start_time=$((EPOCHSECONDS + 5))
+  run_mix --rate "$RATE" --start-time "$start_time" --seconds $((return_second + kRecoverySeconds)) \
+    --timeline-ms 500 >"$scratch/report" &
+  local bench_pid=$!
+  sleep_until $((start_time + kFaultSecond))
+  inject_fault "$1"
+  sleep_until $((start_time + return_second))
+  end_fault "$1"
+  wait "$bench_pid"
+  perl -MJSON::PP -MList::Util=max -0777 -sne '
+    my @timeline = @{decode_json($_)->{timeline}};
+    my @phases;
+    push @{$phases[($_->{start_s} >= $start) + ($_->{start_s} >= $end)]}, $_->{max_ms} for @timeline;
+    printf "%s: slowest operation %.0f ms before, %.0f ms during, %.0f ms after the return\n",
+      $fault, map { max @$_ } @phases;
+    print "  per 500 ms:", (map { sprintf " %.0f", $_->{max_ms} } @timeline), "\n"' \
+    -- -fault="$1" -start="$kFaultSecond" -end="$return_second" "$scratch/report"
+}
+
+cp "$1" "$tetherfs"
+ip link set lo up
+# The drop rule must precede the rule for local addresses.
+ip rule add priority 2 table local
+ip rule delete priority 0
+"$tetherfs" cluster start "$cluster" --cores 4 --orphan-grace-seconds 10 >/dev/null
+trap clean_up EXIT
+signal_server KILL
+RATE=${RATE:-$(run_mix --seconds 4 | perl -MJSON::PP -0777 -ne 'print int 0.7 * decode_json($_)->{ops_per_s}')}
+echo "load: $RATE operations/s"
+sleep 0.5
+start_server
+for fault in "${faults[@]}"; do
+  wait_until_healthy
+  measure_fault "$fault"
+done
