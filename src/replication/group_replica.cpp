@@ -152,8 +152,10 @@ Result<void> GroupReplica::force_recovery(const proto::ForceRecoveryRequest& req
 }
 
 runtime::Future<Result<std::any>> GroupReplica::await_entry(LogIndex index) {
-  proposals_.push_back(
-      {index, shard_.loop.get_monotonic_time(), runtime::Promise<Result<std::any>>(shard_.loop)});
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  shard_.commits.record_proposal(proposals_.size(), now);
+  has_unsent_proposals_ = true;
+  proposals_.push_back({index, now, runtime::Promise<Result<std::any>>(shard_.loop)});
   shard_.schedule_output(group_);
   return proposals_.back().result.get_future();
 }
@@ -256,6 +258,7 @@ void GroupReplica::handle_link_event(ServerId peer, LinkEvent event) {
     case LinkEvent::kReachable:
     case LinkEvent::kUnreachable:
       node_.set_reachable(peer, event == LinkEvent::kReachable);
+      compactor_.record_reachability_change();
       break;
     case LinkEvent::kSuspected:
       node_.suspect_peer(peer);
@@ -303,6 +306,7 @@ bool GroupReplica::hedge_if_late(runtime::MonotonicTime now) {
 }
 
 std::optional<raft::WriteId> GroupReplica::write_output() {
+  has_unsent_proposals_ = false;
   track_peers();
   if (node_.is_leader() && won_term_ != node_.get_term()) record_election();
   raft::Output output = node_.take_output();

@@ -89,6 +89,7 @@ class GroupReplica final : public Replica {
 
   // Returns true if a proposal or a read round is late, so that the node has new output.
   [[nodiscard]] bool hedge_if_late(runtime::MonotonicTime now);
+  [[nodiscard]] bool has_unsent_proposals() const { return has_unsent_proposals_ && is_leading(); }
   // Adds the node's output to the shard's batches. Returns the write to report once it is
   // durable.
   [[nodiscard]] std::optional<raft::WriteId> write_output();
@@ -139,6 +140,7 @@ class GroupReplica final : public Replica {
   std::deque<Proposal> proposals_;
   std::deque<Barrier> barriers_;
   HedgePolicy hedge_policy_;
+  bool has_unsent_proposals_ = false;
 
   LeadershipLease lease_{get_parts()};
   runtime::Timer leadership_timer_{shard_.loop};

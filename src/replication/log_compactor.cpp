@@ -17,6 +17,20 @@ void LogCompactor::enforce_retention() {
   }
 }
 
+void LogCompactor::record_reachability_change() {
+  retention_end_time_ =
+      replica_.shard.loop.get_monotonic_time() + replica_.shard.options.absent_member_retention;
+}
+
+// Followers keep the entries too, because one of them may lead when the member returns.
+bool LogCompactor::is_needed_by_absent_member(runtime::MonotonicTime now) const {
+  const auto is_absent = [&](ServerId member) { return !replica_.node.is_reachable(member); };
+  return now < retention_end_time_ && replica_.shard.log.can_retain_entries() &&
+         std::ranges::any_of(raft::get_members(replica_.node.get_log().get_membership()),
+                             is_absent) &&
+         replica_.shard.has_spare_disk_space();
+}
+
 bool LogCompactor::needs_tick() const {
   return target_index_ > replica_.node.get_log().get_base_index();
 }
@@ -27,6 +41,10 @@ void LogCompactor::tick() {
   if (!needs_tick()) return;
   if (replica_.store.get_durable_position().index < target_index_) {
     replica_.store.request_sync(target_index_);
+    return;
+  }
+  if (is_needed_by_absent_member(now)) {
+    postponed_since_.reset();
     return;
   }
   if (is_needed_by_live_member(target_index_)) {

@@ -22,6 +22,8 @@ class LogCompactor {
   // allows.
   void enforce_retention();
 
+  void record_reachability_change();
+
   [[nodiscard]] bool needs_tick() const;
   // Also call while a snapshot is being sent.
   void tick();
@@ -30,11 +32,13 @@ class LogCompactor {
   void extend_catch_up_period(runtime::MonotonicTime now);
   [[nodiscard]] std::optional<LogIndex> find_resume_index(ServerId member) const;
   [[nodiscard]] bool is_needed_by_live_member(LogIndex index) const;
+  [[nodiscard]] bool is_needed_by_absent_member(runtime::MonotonicTime now) const;
 
   ReplicaParts replica_;
   const std::map<ServerId, SnapshotSender>& snapshot_senders_;
   LogIndex target_index_ = 0;
   std::optional<runtime::MonotonicTime> postponed_since_;
+  runtime::MonotonicTime retention_end_time_ = runtime::MonotonicTime::min();
   // Until then, the receiver of a snapshot may take the entries that were written during it.
   runtime::MonotonicTime catch_up_end_time_ = runtime::MonotonicTime::min();
 };

@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "raft/node.h"
+#include "replication/commit_policy.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::replication {
@@ -20,6 +21,7 @@ struct ReplicationOptions {
   // A remote shard that is silent for longer than this is considered dead.
   std::uint32_t peer_timeout_ticks = 8;
   raft::Options raft{.max_deferred_entries = 256};
+  CommitOptions commits;
 
   // Leadership returns to the preferred leader once it has been in sync for this long.
   runtime::Duration preferred_leader_delay = std::chrono::seconds(3);
@@ -44,6 +46,9 @@ struct ReplicationOptions {
   // A leader postpones compaction for at most this long for a live member that needs the entries.
   // A snapshot extends that by twice its own duration.
   runtime::Duration max_compaction_delay = std::chrono::minutes(1);
+  // Every replica postpones compaction for this long after a member has become unreachable, so that
+  // a reboot needs no snapshot, unless WriteAheadLog::can_retain_entries is false. It may be 0.
+  runtime::Duration absent_member_retention = std::chrono::minutes(5);
   // Entries per group and loop iteration, so that a replay does not delay liveness messages. Groups
   // that replay at the same time divide it among themselves.
   std::uint32_t max_apply_batch = 512;

@@ -128,10 +128,12 @@ void PeerLinks::send(ServerId server, GroupId group, proto::RaftMessage message)
   queue_link(*endpoint, link);
 }
 
-void PeerLinks::flush() {
+void PeerLinks::flush(bool requests_polling) {
   for (const rpc::Endpoint endpoint : queued_endpoints_) {
     Link* link = find_link(endpoint);
-    if (link != nullptr && std::exchange(link->is_queued, false)) send_batch(endpoint, *link);
+    if (link == nullptr || !std::exchange(link->is_queued, false)) continue;
+    link->batch.set_requests_polling(requests_polling && !link->batch.messages().empty());
+    send_batch(endpoint, *link);
   }
   queued_endpoints_.clear();
 }

@@ -72,7 +72,7 @@ class PeerLinks {
 
   // Queues `message` for the next flush, or drops it if there is no link yet.
   void send(ServerId server, GroupId group, proto::RaftMessage message);
-  void flush();
+  void flush(bool requests_polling);
 
   // Expires silent links, and queues the batches and beacons that are due.
   void tick(runtime::MonotonicTime now);

@@ -13,8 +13,9 @@ namespace tetherfs::replication {
 ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
                          std::uint32_t shard_count, storage::WriteAheadLog& log,
                          storage::ShardStore& store, PeerTransport& transport,
-                         ServerLiveness& liveness, SnapshotLimiters& limiters,
-                         DiskStateOwner& disk_state, const ReplicationOptions& options,
+                         ServerLiveness& liveness, CommitPolicy& commit_policy,
+                         SnapshotLimiters& limiters, DiskStateOwner& disk_state,
+                         const ReplicationOptions& options,
                          StateMachineFactory create_state_machine)
     : endpoint_(endpoint),
       shard_count_(shard_count),
@@ -29,6 +30,7 @@ ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
              .links = PeerLinks(transport, liveness, shard_.counters, DiskVersions(disk_state, log),
                                 loop.generate_random(), options,
                                 std::bind_front(&ReplicaHost::handle_link_event, this)),
+             .commits = CommitScheduler(loop, log, commit_policy, [this] { release_proposals(); }),
              .schedule_output = [this](GroupId group) { schedule_output(slots_.at(group)); }},
       tick_timer_(loop),
       apply_timer_(loop) {
@@ -54,7 +56,7 @@ std::unique_ptr<GroupReplica> ReplicaHost::close_replica(GroupId group) {
   slot->replica->close();
   // Its last records must precede the one that removes the group.
   write_log_batch({});
-  for (auto* slots : {&scheduled_slots_, &ticking_slots_, &unapplied_slots_}) {
+  for (auto* slots : {&scheduled_slots_, &ticking_slots_, &unapplied_slots_, &held_slots_}) {
     std::erase(*slots, slot);
   }
   return std::move(slots_.extract(group).mapped().replica);
@@ -73,6 +75,7 @@ bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) 
   if (!shard_.links.accept_batch(sender, inbound_batch_)) return true;
   schedule_flush();
   if (shard_.links.is_starting()) return true;
+  if (inbound_batch_.requests_polling()) shard_.commits.start_polling();
   for (proto::RaftMessage& message : *inbound_batch_.mutable_messages()) {
     const GroupId group{message.group()};
     Slot* slot = find_slot(group);
@@ -119,6 +122,7 @@ void ReplicaHost::handle_link_event(rpc::Endpoint endpoint, LinkEvent event) {
 void ReplicaHost::tick() {
   tick_timer_.start_after(shard_.options.tick_interval, [this] { tick(); });
   tick_disk_monitor();
+  shard_.commits.tick();
   shard_.links.set_catching_up(is_catching_up());
   for (Slot* slot : std::exchange(ticking_slots_, {})) {
     slot->is_ticking = false;
@@ -173,14 +177,29 @@ void ReplicaHost::flush() {
   GroupWrites writes;
   for (Slot* slot : slots) {
     slot->is_scheduled = false;
-    if (const auto write = slot->replica->write_output()) {
+    if (shard_.commits.is_holding_proposals() && slot->replica->has_unsent_proposals()) {
+      if (!std::exchange(slot->is_held, true)) held_slots_.push_back(slot);
+    } else if (const auto write = slot->replica->write_output()) {
       writes.emplace_back(slot->replica->get_group(), *write);
     }
   }
   // The sync and the messages are under way while entries are applied.
   write_log_batch(std::move(writes));
-  shard_.links.flush();
+  shard_.links.flush(shard_.commits.take_polling_request());
+  apply_entries(slots);
+}
 
+// Flushes at once, because the next proposal starts another interval.
+void ReplicaHost::release_proposals() {
+  for (Slot* slot : held_slots_) {
+    slot->is_held = false;
+    schedule_output(*slot);
+  }
+  held_slots_.clear();
+  flush();
+}
+
+void ReplicaHost::apply_entries(const std::vector<Slot*>& slots) {
   const std::size_t sharing_count = std::max<std::size_t>(std::exchange(replaying_count_, 0), 1);
   const std::uint64_t apply_count =
       (shard_.options.max_apply_batch + sharing_count - 1) / sharing_count;

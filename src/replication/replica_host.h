@@ -33,8 +33,9 @@ class ReplicaHost {
   // The references must outlive the host, which takes over the drain callback of `store`.
   ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint, std::uint32_t shard_count,
               storage::WriteAheadLog& log, storage::ShardStore& store, PeerTransport& transport,
-              ServerLiveness& liveness, SnapshotLimiters& limiters, DiskStateOwner& disk_state,
-              const ReplicationOptions& options, StateMachineFactory create_state_machine);
+              ServerLiveness& liveness, CommitPolicy& commit_policy, SnapshotLimiters& limiters,
+              DiskStateOwner& disk_state, const ReplicationOptions& options,
+              StateMachineFactory create_state_machine);
   ReplicaHost(const ReplicaHost&) = delete;
   ReplicaHost& operator=(const ReplicaHost&) = delete;
 
@@ -74,6 +75,7 @@ class ReplicaHost {
     bool is_scheduled = false;
     bool is_ticking = false;
     bool is_unapplied = false;
+    bool is_held = false;
   };
 
   using GroupWrites = std::vector<std::pair<GroupId, raft::WriteId>>;
@@ -86,6 +88,8 @@ class ReplicaHost {
   void schedule_output(Slot& slot);
   void schedule_flush();
   void flush();
+  void release_proposals();
+  void apply_entries(const std::vector<Slot*>& slots);
   void write_log_batch(GroupWrites writes);
   void resume_applying();
 
@@ -97,6 +101,7 @@ class ReplicaHost {
   std::vector<Slot*> scheduled_slots_;
   std::vector<Slot*> ticking_slots_;
   std::vector<Slot*> unapplied_slots_;
+  std::vector<Slot*> held_slots_;    // Their output waits for the end of the commit interval.
   std::size_t replaying_count_ = 0;  // The slots that resume_applying scheduled for the next flush.
   bool is_flush_scheduled_ = false;
   proto::PeerBatch inbound_batch_;

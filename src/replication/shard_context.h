@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include "base/ids.h"
+#include "replication/commit_scheduler.h"
 #include "replication/counters.h"
 #include "replication/disk_monitor.h"
 #include "replication/options.h"
@@ -31,8 +32,11 @@ struct ShardContext {
   // The host writes and sends what these two have collected when it processes a replica's output.
   storage::LogBatch log_batch;
   PeerLinks links;
+  CommitScheduler commits;
   // Has the host process the group's output before the loop polls again.
   absl::AnyInvocable<void(GroupId)> schedule_output;
+  // False if the disk is too full to keep entries for an unreachable member.
+  absl::AnyInvocable<bool()> has_spare_disk_space = [] { return true; };
 };
 
 }  // namespace tetherfs::replication

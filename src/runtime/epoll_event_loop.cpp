@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "runtime/descriptor_watcher.h"
+#include "runtime/processor_load.h"
 #include "runtime/thread_main.h"
 
 namespace tetherfs::runtime {
@@ -110,6 +111,11 @@ bool EpollEventLoop::prepare_to_sleep(MonotonicTime deadline) {
   const MonotonicTime now = get_monotonic_time();
   const MonotonicTime expiry = std::min(deadline, timers_.get_next_expiry());
   if (expiry <= now) return false;
+  if (now < polling_end_time_.load() && has_idle_processor()) {
+    // The kernel may have queued a thread that this one has woken on this processor.
+    std::this_thread::yield();
+    return false;
+  }
   if (alarm_expiry_ <= now) alarm_expiry_ = kNoDeadline;
   if (expiry < alarm_expiry_) arm_alarm(expiry);
   const std::scoped_lock lock(post_mutex_);

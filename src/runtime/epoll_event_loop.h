@@ -46,6 +46,7 @@ class EpollEventLoop final : public EventLoop {
   void run_iteration(MonotonicTime deadline = kNoDeadline);
 
   void post(Callback callback) override;
+  void poll_until(MonotonicTime end_time) override { polling_end_time_ = end_time; }
   [[nodiscard]] MonotonicTime get_monotonic_time() const override;
   [[nodiscard]] Timestamp get_wall_time() const override;
   [[nodiscard]] std::uint64_t generate_random() override;
@@ -90,6 +91,7 @@ class EpollEventLoop final : public EventLoop {
   std::vector<Callback> deferred_;
   std::vector<Callback> deferred_until_idle_;
   std::vector<Callback> running_batch_;
+  std::atomic<MonotonicTime> polling_end_time_;
   std::atomic<bool> is_stopped_ = false;
   std::thread thread_;
 };

@@ -28,6 +28,13 @@ class Executor {
 
   // Thread-safe. Never runs `callback` before returning.
   virtual void post(Callback callback) = 0;
+
+  // A thread-safe hint that work is imminent. If the machine has an idle processor, the thread does
+  // not go to sleep before `end_time`, because waking it takes tens of microseconds.
+  virtual void poll_until(MonotonicTime /*end_time*/) {}
+  // A hint, for a callback of a blocking executor: sleeps until the wall clock is `offset` past a
+  // multiple of `period`.
+  virtual void sleep_until_phase(Duration /*period*/, Duration /*offset*/) {}
 };
 
 // One thread's scheduler, clocks and randomness. Code above this layer has no other source of

@@ -21,6 +21,11 @@ class MonitoredExecutor final : public Executor {
     });
   }
 
+  void poll_until(MonotonicTime end_time) override { executor_.poll_until(end_time); }
+  void sleep_until_phase(Duration period, Duration offset) override {
+    executor_.sleep_until_phase(period, offset);
+  }
+
   [[nodiscard]] std::uint64_t get_posted_count() const { return posted_count_; }
   [[nodiscard]] std::uint64_t get_finished_count() const { return finished_count_; }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "runtime/processor_load.h"
 #include "runtime/thread_main.h"
 
 namespace tetherfs::runtime {
@@ -16,8 +17,20 @@ void ThreadExecutor::post(Callback callback) {
   {
     const std::scoped_lock lock(mutex_);
     posted_.push_back(std::move(callback));
+    has_callbacks_ = true;
   }
   work_available_.notify_one();
+}
+
+void ThreadExecutor::sleep_until_phase(Duration period, Duration offset) {
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  std::this_thread::sleep_for(period - (now - offset) % period);
+}
+
+void ThreadExecutor::poll_for_callbacks() const {
+  while (!has_callbacks_ && BootClock::now() < polling_end_time_.load() && has_idle_processor()) {
+    std::this_thread::yield();
+  }
 }
 
 void ThreadExecutor::stop() {
@@ -31,10 +44,12 @@ void ThreadExecutor::stop() {
 
 void ThreadExecutor::run_callbacks() {
   for (std::vector<Callback> batch; !is_stopped_; batch.clear()) {
+    poll_for_callbacks();
     {
       std::unique_lock lock(mutex_);
       work_available_.wait(lock, [this] { return is_stopped_ || !posted_.empty(); });
       if (!is_stopped_) batch.swap(posted_);
+      has_callbacks_ = false;
     }
     for (Callback& callback : batch) {
       if (!is_stopped_) std::exchange(callback, nullptr)();

@@ -66,7 +66,7 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
       path, {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
              "cache_mebibytes", "wal_mebibytes", "scrub_period_seconds",
              "scrub_mebibytes_per_second", "log_level", "feature_version", "directory_spread_depth",
-             "batching_microseconds", "test_duplicate_delay_ms"});
+             "batching_microseconds", "commit_interval_microseconds", "test_duplicate_delay_ms"});
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
@@ -94,6 +94,10 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   batching_interval = std::chrono::microseconds(
       table.get_integer<std::int64_t>("batching_microseconds", 0, kMaxBatchingMicroseconds,
                                       batching_interval / std::chrono::microseconds(1)));
+  runtime::Duration& commit_interval = config.options.replication.commits.max_interval;
+  commit_interval = std::chrono::microseconds(
+      table.get_integer<std::int64_t>("commit_interval_microseconds", 0, kMaxBatchingMicroseconds,
+                                      commit_interval / std::chrono::microseconds(1)));
   load_budgets(table, config);
   load_scrub_options(table, config.options);
   return config;

@@ -29,6 +29,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
            runtime_.shards.front().loop.generate_random()),
       store_writer_(runtime_.store, executors_.store_writer, runtime_.store_sync_executor,
                     executors_.store_reads),
+      commit_policy_(options.replication.commits),
       snapshot_limiters_(options.replication),
       stored_map_version_(cluster_map.version()),
       feature_version_(options.feature_version) {
@@ -39,6 +40,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       store_writer_,
       *chunk_disk_,
       liveness_,
+      commit_policy_,
       snapshot_limiters_,
       disk_state_,
       executors_,

@@ -11,6 +11,7 @@
 #include "chunk/options.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/space.pb.h"
+#include "replication/commit_policy.h"
 #include "replication/server_liveness.h"
 #include "replication/transfer_limiter.h"
 #include "rpc/notification.h"
@@ -98,6 +99,7 @@ class Server final : private rpc::NotificationSender {
   storage::WriteAheadLog log_;
   storage::StoreWriter store_writer_;
   replication::ServerLiveness liveness_;
+  replication::CommitPolicy commit_policy_;
   replication::SnapshotLimiters snapshot_limiters_;
   std::uint64_t stored_map_version_;  // Used only on the log's executor.
   std::uint32_t feature_version_;

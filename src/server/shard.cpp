@@ -73,13 +73,16 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       control_context_{.loop = loop_, .pool = pool_, .options = options.control},
       store_(loop_, shared.store_writer, options.store),
       replicas_(loop_, identity.endpoint, identity.shard_count, shared.log, store_, transport_,
-                shared.liveness, shared.snapshot_limiters, shared.disk_state, options.replication,
-                std::bind_front(&Shard::create_state_machine, this)),
+                shared.liveness, shared.commit_policy, shared.snapshot_limiters, shared.disk_state,
+                options.replication, std::bind_front(&Shard::create_state_machine, this)),
       replica_manager_(replicas_, *this, cluster_map_),
       relay_(loop_, *this, shared.find_relay, options.pool.silence_timeout),
       rpc_server_(loop_, runtime.shards[identity.endpoint.shard].network, identity, *this,
                   options.rpc_server) {
   shared.executors.add_to_monitor(replicas_.get_context().disk_monitor);
+  replicas_.get_context().has_spare_disk_space = [this, min_bytes = 8 * options.log.budget_bytes] {
+    return runtime_.get_disk_space().available_bytes() >= min_bytes;
+  };
   router_.set_local_handler(local_requests_,
                             std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
   pool_.set_close_handler(
@@ -152,6 +155,10 @@ void Shard::offer_applied_map(const proto::ClusterMap& cluster_map) {
 }
 
 Task<proto::Response> Shard::handle_request(proto::Request& request) {
+  if (request.has_mutation()) {
+    shared_.commit_policy.record_mutation(request.mutation().id().client(),
+                                          request.follows_response());
+  }
   ++request_count_;
   switch (request.body_case()) {
     case proto::Request::kResolvePaths:

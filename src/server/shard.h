@@ -36,6 +36,7 @@ struct SharedServices {
   storage::StoreWriter& store_writer;
   runtime::Disk& chunk_disk;
   replication::ServerLiveness& liveness;
+  replication::CommitPolicy& commit_policy;
   replication::SnapshotLimiters& snapshot_limiters;
   DiskStateFile& disk_state;
   const DiskExecutors& executors;

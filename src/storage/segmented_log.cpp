@@ -27,6 +27,9 @@ constexpr int kMaxReleasesPerCommit = 2;
 // The log keeps growing between a compaction request and the compaction.
 constexpr std::size_t kExtraFileCount = 2;
 
+// A restart reads the whole log into memory, which limits how far it may exceed its budget.
+constexpr std::size_t kMaxRetainedBudgetCount = 8;
+
 // Commits wait behind a read, so it stops here even if other groups filled most of those bytes.
 constexpr std::uint64_t kMaxScannedBytes = kMebibyte;
 
@@ -224,6 +227,10 @@ std::vector<CompactionRequest> SegmentedLog::get_compaction_requests() const {
   if (segments_.size() <= budget_segment_count_) return {};
   hit_probe<"storage.log_budget_exceeded">();
   return catalog_.find_entries_up_to(get_newest_number() - budget_segment_count_);
+}
+
+bool SegmentedLog::can_retain_entries() const {
+  return segments_.size() < kMaxRetainedBudgetCount * budget_segment_count_;
 }
 
 }  // namespace tetherfs::storage

@@ -44,6 +44,7 @@ class SegmentedLog {
   void release_segments();
 
   [[nodiscard]] std::vector<CompactionRequest> get_compaction_requests() const;
+  [[nodiscard]] bool can_retain_entries() const;
 
  private:
   void open_files();

@@ -4,11 +4,18 @@
 #include <utility>
 
 #include "base/planted_bug.h"
-#include "storage/background.h"
 #include "storage/segmented_log.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::storage {
+namespace {
+
+// Batches from distant leaders arrive later in a commit interval than those of this server.
+constexpr int kSyncsPerInterval = 2;
+// The first sync starts after the reciprocal of this of an interval.
+constexpr int kIntervalPerSyncOffset = 5;
+
+}  // namespace
 
 WriteAheadLog::WriteAheadLog(runtime::Disk& disk, runtime::Executor& executor,
                              const LogOptions& options, std::uint64_t random_seed)
@@ -62,9 +69,25 @@ runtime::Future<std::vector<LogEntry>> WriteAheadLog::read_entries(runtime::Even
                                                                    LogIndex first_index,
                                                                    LogIndex last_index,
                                                                    std::size_t max_bytes) {
-  return run_in_background(executor_, loop, [=, this] {
-    return log_->read_entries(group, first_index, last_index, max_bytes);
+  const runtime::Promise<std::vector<LogEntry>> promise(loop);
+  auto read = [=, this, &loop] {
+    loop.post([promise,
+               entries = log_->read_entries(group, first_index, last_index, max_bytes)]() mutable {
+      promise.set_value(std::move(entries));
+    });
+  };
+  executor_.post([this, read = std::move(read)]() mutable {
+    reads_.emplace_back(std::move(read));
+    if (reads_.size() == 1) executor_.post([this] { run_next_read(); });
   });
+  return promise.get_future();
+}
+
+// Reads are posted one at a time, so a commit does not wait for those of all groups.
+void WriteAheadLog::run_next_read() {
+  reads_.front()();
+  reads_.pop_front();
+  if (!reads_.empty()) executor_.post([this] { run_next_read(); });
 }
 
 std::vector<CompactionRequest> WriteAheadLog::get_compaction_requests() const {
@@ -73,10 +96,18 @@ std::vector<CompactionRequest> WriteAheadLog::get_compaction_requests() const {
 }
 
 void WriteAheadLog::write_commit() {
+  if (const runtime::Duration interval = commit_interval_; interval > runtime::Duration()) {
+    executor_.sleep_until_phase(interval / kSyncsPerInterval, interval / kIntervalPerSyncOffset);
+  }
   {
     const std::scoped_lock lock(mutex_);
     std::swap(current_commit_, next_commit_);
   }
+  if (current_commit_.waiters.empty()) {
+    ++empty_commit_count_;
+    return continue_committing();
+  }
+  empty_commit_count_ = 0;
   if (!current_commit_.records.empty()) log_->append_records(current_commit_.records);
   if (is_planted(PlantedBug::kAcknowledgeBeforeSync)) notify_waiters();
   executor_.post([this] { sync_commit(); });
@@ -94,11 +125,21 @@ void WriteAheadLog::sync_commit() {
 
   log_->release_segments();
   std::vector<CompactionRequest> requests = log_->get_compaction_requests();
+  can_retain_entries_ = log_->can_retain_entries();
+  {
+    const std::scoped_lock lock(mutex_);
+    compaction_requests_.swap(requests);
+  }
+  continue_committing();
+}
 
+void WriteAheadLog::continue_committing() {
+  // Sleeping until the next sync at once saves the wake-up by its first batch.
+  const bool expects_batch =
+      commit_interval_.load() > runtime::Duration() && empty_commit_count_ < kSyncsPerInterval;
   std::unique_lock lock(mutex_);
-  compaction_requests_.swap(requests);
-  const bool has_next_commit = is_committing_ = !next_commit_.waiters.empty();
-  const bool has_next_frame = !next_commit_.records.empty();
+  const bool has_next_commit = is_committing_ = expects_batch || !next_commit_.waiters.empty();
+  const bool has_next_frame = expects_batch || !next_commit_.records.empty();
   lock.unlock();
   // The next frame proves this sync as well as a marker does.
   if (!has_next_frame) log_->write_sync_marker();

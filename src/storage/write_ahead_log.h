@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -62,6 +63,12 @@ class WriteAheadLog {
   // batches are durable. Callbacks are posted in the order of the calls. `batch` may be empty.
   void write_batch(const LogBatch& batch, runtime::EventLoop& loop, runtime::Callback on_durable);
 
+  // Announces that batches arrive at the multiples of `interval` on the wall clock, or at any time
+  // if it is 0. Syncs then wait for those of all shards.
+  void set_commit_interval(runtime::Duration interval) { commit_interval_ = interval; }
+  // As in runtime::Executor.
+  void poll_until(runtime::MonotonicTime end_time) { executor_.poll_until(end_time); }
+
   // Covers every batch that was reported durable. It never decreases, even across a crash.
   [[nodiscard]] std::uint64_t get_durable_position() const { return durable_position_; }
   [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
@@ -83,6 +90,8 @@ class WriteAheadLog {
   // GroupStore::request_sync(index), then compact_log once the durable position has advanced.
   // Segments are freed only by compaction, and a group without entries holds none.
   [[nodiscard]] std::vector<CompactionRequest> get_compaction_requests() const;
+  // True while the log is small enough that these requests may be postponed.
+  [[nodiscard]] bool can_retain_entries() const { return can_retain_entries_; }
 
  private:
   struct Waiter {
@@ -99,12 +108,16 @@ class WriteAheadLog {
   void write_commit();
   void sync_commit();
   void notify_waiters();
+  void continue_committing();
+  void run_next_read();
 
   runtime::Executor& executor_;
   const std::size_t backlog_bytes_;
   std::atomic<std::size_t> unsynced_bytes_ = 0;
   std::atomic<std::uint64_t> durable_position_ = 0;
   std::atomic<std::uint64_t> sync_count_ = 0;
+  std::atomic<runtime::Duration> commit_interval_{};
+  std::atomic<bool> can_retain_entries_ = true;
 
   mutable std::mutex mutex_;  // Guards the next four members.
   std::map<GroupId, RecoveredLog> recovered_logs_;
@@ -115,6 +128,8 @@ class WriteAheadLog {
   // Used only on `executor_`.
   std::unique_ptr<SegmentedLog> log_;
   Commit current_commit_;
+  int empty_commit_count_ = 0;           // Consecutive ones.
+  std::deque<runtime::Callback> reads_;  // Raft starts at most one per group and member.
 };
 
 }  // namespace tetherfs::storage

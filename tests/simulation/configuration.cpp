@@ -62,6 +62,7 @@ replication::ReplicationOptions generate_replication_options(Random& random) {
   options.retained_entry_count =
       random.choose_value<std::uint64_t>({1, 4, 16, options.retained_entry_count});
   options.max_compaction_delay = vary_option(random, options.max_compaction_delay, {50ms, 1s});
+  options.commits.min_interval = vary_option(random, options.commits.min_interval, {500us, 2ms});
   options.max_apply_batch = vary_option(random, options.max_apply_batch, {1, 3});
   options.snapshot_chunk_bytes =
       vary_option(random, options.snapshot_chunk_bytes, {100, kKibibyte});

@@ -142,13 +142,13 @@ class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwne
  public:
   Shard(TestCluster& cluster, simulation::Process& process, rpc::Endpoint endpoint,
         storage::WriteAheadLog& log, storage::StoreWriter& writer, ServerLiveness& liveness,
-        SnapshotLimiters& limiters, StateOwner& state_owner)
+        CommitPolicy& commit_policy, SnapshotLimiters& limiters, StateOwner& state_owner)
       : loop_(process.get_loop(endpoint.shard)),
         pool_(loop_, process.get_network(endpoint.shard), {.endpoint = endpoint}),
         transport_(pool_),
         store_(loop_, writer, cluster.options_.store),
         host_(loop_, endpoint, process.get_loop_count(), log, store_, transport_, liveness,
-              limiters, state_owner, cluster.options_.replication,
+              commit_policy, limiters, state_owner, cluster.options_.replication,
               [this, &cluster, endpoint](Replica& replica) {
                 return std::make_unique<RecordingStateMachine>(
                     loop_, endpoint.server, replica, cluster.histories_[replica.get_group()],
@@ -188,7 +188,7 @@ class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwne
   Task<void> release_state_machine(GroupId /*group*/) override {
     co_await runtime::sleep_for(loop_, 1ms);
   }
-  Task<void> remove_files(GroupId /*group*/) override { co_return; }
+  void release_files(GroupId /*group*/) override {}
 
   runtime::EventLoop& loop_;
   rpc::ConnectionPool pool_;
@@ -209,11 +209,12 @@ struct TestCluster::Instance {
         store_executor(process.create_executor()),
         writer(cluster.get_machine(server).store, monitored_store_executor,
                process.create_executor()),
+        commit_policy(cluster.options_.replication.commits),
         limiters(cluster.options_.replication),
         state_owner(cluster, server, process, log) {
     for (ShardIndex shard = 0; shard < shard_count; ++shard) {
       shards.emplace_back(cluster, process, rpc::Endpoint{server, shard}, log, writer, liveness,
-                          limiters, state_owner);
+                          commit_policy, limiters, state_owner);
       DiskMonitor& monitor = shards.back().get_host().get_context().disk_monitor;
       monitor.watch_executor(DiskRole::kLog, monitored_log_executor);
       monitor.watch_executor(DiskRole::kStore, monitored_store_executor);
@@ -230,6 +231,7 @@ struct TestCluster::Instance {
   runtime::MonitoredExecutor monitored_store_executor{store_executor};
   storage::StoreWriter writer;
   ServerLiveness liveness;
+  CommitPolicy commit_policy;
   SnapshotLimiters limiters;
   StateOwner state_owner;
   std::deque<Shard> shards;
@@ -248,6 +250,7 @@ ClusterOptions make_tiny_options() {
                           .cached_entry_bytes = 1,
                           .retained_entry_count = 8,
                           .max_compaction_delay = 1s,
+                          .absent_member_retention = 0s,
                           .max_apply_batch = 3,
                           .snapshot_chunk_bytes = 200},
           .log = {.segment_bytes = 4 * kKibibyte, .budget_bytes = 8 * kKibibyte},

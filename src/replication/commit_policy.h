@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <bitset>
+#include <chrono>
+#include <cstdint>
+#include <mutex>
+
+#include "runtime/event_loop.h"
+
+namespace tetherfs::replication {
+
+// The limits of CommitPolicy::get_interval.
+struct CommitOptions {
+  runtime::Duration min_interval{};  // Tests raise it, because they have few clients.
+  runtime::Duration max_interval = std::chrono::milliseconds(2);
+};
+
+// Chooses between the latency and the CPU cost of a server's commits, from the clients that have
+// sent it mutations recently. Thread-safe. See journal/commit-path.md.
+class CommitPolicy {
+ public:
+  explicit CommitPolicy(CommitOptions options) : options_(options) {}
+
+  // `is_latency_bound` means that the client sent the mutation directly after a response.
+  void record_mutation(std::uint64_t client, bool is_latency_bound);
+  // Call on each tick of each shard.
+  void update(runtime::MonotonicTime now);
+
+  // Proposals wait for the next multiple of this on the wall clock, so that all shards and servers
+  // share their messages and syncs. 0 means that they do not wait.
+  [[nodiscard]] runtime::Duration get_interval() const { return interval_; }
+  // True if so few clients are active that their commits may be awaited by polling.
+  [[nodiscard]] bool permits_polling() const { return permits_polling_; }
+
+ private:
+  struct Window {
+    runtime::MonotonicTime start_time;
+    std::bitset<1021> clients;  // Hashed, so the count is too low if it is large.
+    std::int64_t mutation_count = 0;
+    std::int64_t latency_bound_count = 0;
+  };
+
+  [[nodiscard]] runtime::Duration choose_interval(runtime::Duration window_length) const;
+
+  const CommitOptions options_;
+  std::atomic<runtime::Duration> interval_{};
+  std::atomic<bool> permits_polling_ = true;
+  std::mutex mutex_;
+  Window window_;
+};
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,63 @@
+#include "replication/commit_policy.h"
+
+#include "cluster_fixture.h"
+
+namespace tetherfs::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CommitPolicyTest : public testing::Test {
+ protected:
+  void run_window(int client_count, int mutation_count, bool is_latency_bound) {
+    for (int index = 0; index < mutation_count; ++index) {
+      policy.record_mutation(index % client_count, is_latency_bound);
+    }
+    now += 100ms;
+    policy.update(now);
+  }
+
+  CommitPolicy policy{CommitOptions()};
+  runtime::MonotonicTime now;
+};
+
+TEST_F(CommitPolicyTest, OneClientNeverWaitsAndMayBePolledFor) {
+  run_window(1, 10'000, /*is_latency_bound=*/false);
+  EXPECT_EQ(policy.get_interval(), 0ms);
+  EXPECT_TRUE(policy.permits_polling());
+}
+
+TEST_F(CommitPolicyTest, IntervalGrowsWithTheNumberOfLatencyBoundClients) {
+  for (const auto& [client_count, interval] :
+       {std::pair{20, 0us}, {50, 500us}, {100, 1000us}, {4000, 2000us}}) {
+    run_window(client_count, 10'000, /*is_latency_bound=*/true);
+    EXPECT_EQ(policy.get_interval(), interval) << client_count;
+    EXPECT_FALSE(policy.permits_polling());
+  }
+}
+
+TEST_F(CommitPolicyTest, OtherClientsWaitOnlyIfThatFillsBatches) {
+  run_window(20, 200, /*is_latency_bound=*/false);
+  EXPECT_EQ(policy.get_interval(), 2ms);
+  run_window(20, 20, /*is_latency_bound=*/false);
+  EXPECT_EQ(policy.get_interval(), 0ms);
+}
+
+using CommitIntervalTest = ClusterTest;
+
+TEST_F(CommitIntervalTest, ProposalsOfOneIntervalShareTheirMessages) {
+  start_cluster({.replication = {.commits = {.min_interval = 2ms}}});
+  const std::uint64_t message_count = cluster->sum_counter(&Counters::raft_messages_sent);
+  std::optional<Result<void>> last_result;
+  for (int index = 1; index <= 1000; ++index) {
+    cluster->start_proposal(kServer1, kGroup, index == 1000 ? &last_result : nullptr);
+    run_for(100us);
+  }
+  ASSERT_TRUE(cluster->wait_until([&] { return last_result.has_value(); }, 5ms));
+  EXPECT_TRUE(last_result.value());
+  // An append and its acknowledgement for each of 50 intervals, and those of the spare member.
+  EXPECT_LT(cluster->sum_counter(&Counters::raft_messages_sent) - message_count, 150);
+}
+
+}  // namespace
+}  // namespace tetherfs::replication
