@@ -47,8 +47,7 @@ void wait_for_all(std::vector<std::future<Outcome>>& futures, const std::functio
 }
 
 Task<void> process_items(Backend& backend, std::atomic<std::size_t>& next_index,
-                         std::size_t item_count,
-                         const std::function<Task<void>(Backend&, std::size_t)>& create_task) {
+                         std::size_t item_count, const ClientPool::ItemTaskFactory& create_task) {
   for (std::size_t index = next_index++; index < item_count; index = next_index++) {
     co_await create_task(backend, index);
   }
@@ -110,14 +109,22 @@ void ClientPool::run_on_each_client(const std::function<Task<void>(ClientContext
   wait_for_all(futures, poll);
 }
 
-void ClientPool::run_pipelined(
-    std::size_t item_count, const std::function<Task<void>(Backend&, std::size_t)>& create_task) {
-  const std::size_t worker_count = std::min(item_count, std::max(kPipelineDepth, clients_.size()));
+void ClientPool::run_pipelined(std::size_t item_count, const ItemTaskFactory& create_task) {
+  run_on_first_clients(clients_.size(), item_count, create_task);
+}
+
+void ClientPool::run_bulk_load(std::size_t item_count, const ItemTaskFactory& create_task) {
+  run_on_first_clients(threads_.size(), item_count, create_task);
+}
+
+void ClientPool::run_on_first_clients(std::size_t client_count, std::size_t item_count,
+                                      const ItemTaskFactory& create_task) {
+  const std::size_t worker_count = std::min(item_count, std::max(kPipelineDepth, client_count));
   std::atomic<std::size_t> next_index = 0;
   std::vector<std::future<Outcome>> futures;
   futures.reserve(worker_count);
   for (std::size_t worker = 0; worker < worker_count; ++worker) {
-    const ClientContext& client = clients_[worker % clients_.size()];
+    const ClientContext& client = clients_[worker % client_count];
     futures.push_back(threads_[client.thread_index].submit(
         process_items(*client.backend, next_index, item_count, create_task)));
   }

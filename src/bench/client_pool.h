@@ -40,12 +40,18 @@ class ClientPool {
   void run_on_each_client(const std::function<Task<void>(ClientContext&)>& create_task,
                           const std::function<void()>& poll = {});
 
+  using ItemTaskFactory = std::function<Task<void>(Backend&, std::size_t index)>;
+
   // Runs one task for each index below `item_count`, on any client, with many in flight at once.
-  void run_pipelined(std::size_t item_count,
-                     const std::function<Task<void>(Backend&, std::size_t index)>& create_task);
+  void run_pipelined(std::size_t item_count, const ItemTaskFactory& create_task);
+  // The same on one client per thread, so that many requests share each network message.
+  void run_bulk_load(std::size_t item_count, const ItemTaskFactory& create_task);
 
  private:
   struct LoopThread;
+
+  void run_on_first_clients(std::size_t client_count, std::size_t item_count,
+                            const ItemTaskFactory& create_task);
 
   std::vector<LoopThread> threads_;
   std::vector<ClientContext> clients_;

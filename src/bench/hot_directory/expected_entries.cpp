@@ -40,7 +40,7 @@ void ExpectedEntries::preload(ClientPool& pool, const Directory& root) {
   pool.run_pipelined(1, [&](Backend& backend, std::size_t /*index*/) {
     return create_checked_directory(backend, {&root, "hot"}, directory_);
   });
-  pool.run_pipelined(preloaded_ids_.size(), [this](Backend& backend, std::size_t index) {
+  pool.run_bulk_load(preloaded_ids_.size(), [this](Backend& backend, std::size_t index) {
     return create_file(backend, index);
   });
   pool.run_pipelined(

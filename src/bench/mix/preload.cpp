@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <random>
 
 #include <fmt/format.h>
 
@@ -19,13 +20,20 @@ struct EntryRange {
   std::size_t end = 0;
 };
 
+// A project lies in few partitions, so in the tree's order one event loop would work at a time.
+template <typename Item>
+void shuffle_items(std::vector<Item>& items) {
+  std::ranges::shuffle(items, std::mt19937_64(items.size()));
+}
+
 void create_directories(ClientPool& pool, Tree& tree) {
   std::map<std::size_t, std::vector<std::size_t>> nodes_by_depth;
   for (std::size_t node = 1; node < tree.nodes.size(); ++node) {
     nodes_by_depth[tree.nodes[node].depth].push_back(node);
   }
-  for (const auto& [depth, nodes] : nodes_by_depth) {
-    pool.run_pipelined(nodes.size(), [&](Backend& backend, std::size_t index) {
+  for (auto& [depth, nodes] : nodes_by_depth) {
+    shuffle_items(nodes);
+    pool.run_bulk_load(nodes.size(), [&](Backend& backend, std::size_t index) {
       Tree::Node& node = tree.nodes[nodes[index]];
       return create_checked_directory(
           backend, {&tree.nodes[node.parent].directory, fmt::format("run-{}", nodes[index])},
@@ -63,7 +71,8 @@ void preload_tree(ClientPool& pool, const Directory& root, Tree& tree) {
   for (const Tree::Project& project : tree.projects) {
     for (const WorkingDirectory& directory : project.directories) append_ranges(directory, ranges);
   }
-  pool.run_pipelined(ranges.size(), [&](Backend& backend, std::size_t index) {
+  shuffle_items(ranges);
+  pool.run_bulk_load(ranges.size(), [&](Backend& backend, std::size_t index) {
     return create_entries(backend, tree, ranges[index]);
   });
 }
