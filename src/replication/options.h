@@ -42,7 +42,7 @@ struct ReplicationOptions {
   std::uint64_t cached_entry_bytes = 2 * kMebibyte;
   // A group's log is compacted to this many applied entries when it has twice as many, and sooner
   // if the write-ahead log exceeds its budget.
-  std::uint64_t retained_entry_count = 100'000;
+  std::uint64_t retained_entry_count = 500'000;
   // A leader postpones compaction for at most this long for a live member that needs the entries.
   // A snapshot extends that by twice its own duration.
   runtime::Duration max_compaction_delay = std::chrono::minutes(1);

@@ -17,6 +17,8 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 // Release 0.1.0 counts generations in steps of 1, also after a downgrade, and never reaches ours.
 constexpr std::uint32_t kGenerationStep = 1024;
+// A table scan that has to merge more changed pages starts a flush, so that the next one is cheap.
+constexpr std::size_t kMaxMergedPageCount = 16384;
 
 std::string get_manifest_key(GroupId group) { return KeySpace{group, 0}.get_first_key(); }
 
@@ -53,13 +55,13 @@ GroupStore::GroupStore(ShardStore& shard, GroupId group)
   // Any other generation is an unfinished snapshot.
   erase_in_background(KeySpace{group, 1}.get_first_key(), keys_.get_first_key());
   erase_in_background(keys_.get_end_key(), get_group_end_key(group));
+  changes_ = shard_.cache_.begin_change_set();
   check(shard_.groups_.emplace(group, this).second, "a group is opened only once");
 }
 
 GroupStore::~GroupStore() {
   shard_.groups_.erase(keys_.group);
-  shard_.cache_.discard_changes(take_dirty_pages());
-  shard_.flushing_bytes_ -= flushing_bytes_;
+  discard_changes();
 }
 
 Task<void> GroupStore::erase_group(ShardStore& shard, GroupId group) {
@@ -142,28 +144,36 @@ void GroupStore::erase(RowKey row, std::string_view column) {
 
 void GroupStore::set_cell(CellKey key, std::optional<std::string_view> value) {
   is_applying_ = true;
-  RowPage& page = acquire_page(key.row, key.column);
+  shard_.unflushed_bytes_ -= changes_->get_byte_count();
+  RowPage& page = shard_.cache_.make_writable(acquire_page(key.row, key.column), *changes_);
   const RowPage::SearchResult position = page.search_column(key.column);
   const std::optional<std::string_view> old_value = page.find_value(position);
   cell_bytes_ += count_cell_bytes(key.column, value) - count_cell_bytes(key.column, old_value);
-
-  shard_.unflushed_bytes_ -= dirty_pages_.byte_count;
   if (value) {
-    shard_.cache_.put_cell(page, position, key.column, *value, dirty_pages_);
+    shard_.cache_.put_cell(page, position, key.column, *value, *changes_);
   } else if (old_value) {
-    RowCache::erase_cell(page, position, dirty_pages_);
+    page.erase_cell(position.index);
   }
-  shard_.unflushed_bytes_ += dirty_pages_.byte_count;
+  shard_.unflushed_bytes_ += changes_->get_byte_count();
 }
 
 void GroupStore::declare_row_empty(RowKey row) {
   const CachedRowKey key(cache_namespace_, row);
   if (const RowPage* page = shard_.cache_.find_page(key, {})) {
-    check(page->visit_cells({}, [](auto /*column*/, auto /*value*/) { return false; }),
-          "a row that is declared empty has no cell");
+    check(page->is_empty(), "a row that is declared empty has no cell");
   } else if (!shard_.cache_.is_large_row(key)) {
     shard_.cache_.insert_empty_row(key);
   }
+}
+
+void GroupStore::release_row(RowKey row) {
+  RowPage* page = shard_.cache_.find_page({cache_namespace_, row}, {});
+  if (page == nullptr || !changes_->contains(*page)) return;
+  page->cache_state.is_released = true;
+  // The KeyValueStore may still show cells that a flush in progress erases.
+  if (page->get_cell_count() > 0 || is_flushing()) return;
+  shard_.unflushed_bytes_ -= page->get_capacity();
+  shard_.cache_.drop_unchanged_page(*page, *changes_);
 }
 
 // Each miss loads as many cells as the scan has visited, so a long scan needs few reads.
@@ -180,23 +190,25 @@ void GroupStore::scan_row(RowKey row, std::string_view first_column, CellVisitor
 }
 
 void GroupStore::scan_table(RowKey first_row, std::string_view first_column, TableVisitor visitor) {
-  scan_rows(
+  const std::size_t merged_page_count = scan_rows(
       {first_row, first_column}, {first_row.table, kLastRow.id},
       [&](CellKey key, std::string_view value) { return visitor(key.row.id, key.column, value); });
+  if (merged_page_count > kMaxMergedPageCount && !is_applying_ && !is_flushing()) start_flush();
 }
 
-void GroupStore::scan_rows(CellKey first, RowKey last_row, CellKeyVisitor visitor) const {
+std::size_t GroupStore::scan_rows(CellKey first, RowKey last_row, CellKeyVisitor visitor) const {
   std::vector<RowKey> changed_rows;
-  const auto add_rows = [&](const DirtyPages& pages) {
-    for (const DirtyPages::Entry& entry : pages.entries) {
-      const RowKey row = entry.row.get_row();
-      if (first.row <= row && row <= last_row) changed_rows.push_back(row);
+  const auto add_rows = [&](const ChangeSet& changes) {
+    for (const ChangeSet::Entry& entry : changes.get_entries()) {
+      if (first.row <= entry.row && entry.row <= last_row) changed_rows.push_back(entry.row);
     }
   };
-  add_rows(dirty_pages_);
-  std::ranges::for_each(flushing_pages_, add_rows);
+  add_rows(*changes_);
+  for (const auto& flush : flushes_) add_rows(*flush->changes);
+  const std::size_t page_count = changed_rows.size();
   MergedScan(shard_.cache_, cache_namespace_, std::move(changed_rows), first, last_row)
       .visit_cells(shard_.writer_.get_store(), keys_, visitor);
+  return page_count;
 }
 
 bool GroupStore::prefetch_cells(RowKey row, std::string_view column, std::size_t cell_count) {
@@ -221,7 +233,7 @@ void GroupStore::set_applied_position(LogPosition position) {
   applied_position_ = position;
   is_applying_ = false;
   // A slow store gets fewer and larger batches, so that its queue does not delay snapshots.
-  if (dirty_pages_.byte_count >= shard_.options_.flush_bytes && flushing_pages_.empty()) {
+  if (changes_->get_byte_count() >= shard_.options_.flush_bytes && !is_flushing()) {
     start_flush();
   }
   shard_.limit_unflushed_bytes();
@@ -235,9 +247,9 @@ void GroupStore::set_replica_metadata(std::string metadata) {
 
 LogPosition GroupStore::get_durable_position() {
   const WriteSequence durable_sequence = shard_.writer_.get_durable_sequence();
-  while (!written_positions_.empty() && written_positions_.front().sequence <= durable_sequence) {
-    durable_position_ = written_positions_.front().position;
-    written_positions_.pop_front();
+  while (!flushes_.empty() && flushes_.front()->sequence.value_or(UINT64_MAX) <= durable_sequence) {
+    durable_position_ = flushes_.front()->position;
+    flushes_.pop_front();
   }
   return durable_position_;
 }
@@ -256,42 +268,20 @@ Task<void> GroupStore::sync_applied_state() {
 
 void GroupStore::start_flush() {
   check(!is_applying_, "a flush does not start in the middle of a command");
-  if (flushed_position_ == applied_position_) return;
-
-  flush_tasks_.spawn(flush_pages(take_dirty_pages()));
+  if (flushed_position_ != applied_position_) flush_with_manifest({});
 }
 
-DirtyPages GroupStore::take_dirty_pages() {
-  shard_.unflushed_bytes_ -= dirty_pages_.byte_count;
-  return std::exchange(dirty_pages_, {});
+void GroupStore::flush_with_manifest(WriteBatch mutations) {
+  flushed_position_ = applied_position_;
+  mutations.push_back(encode_manifest());
+  flushes_.push_back(std::make_shared<ShardStore::Flush>(
+      applied_position_, std::exchange(changes_, shard_.cache_.begin_change_set())));
+  shard_.flush_tasks_.spawn(shard_.run_flush(flushes_.back(), keys_, std::move(mutations)));
 }
 
-Task<void> GroupStore::flush_pages(DirtyPages pages) {
-  const std::size_t byte_count = pages.byte_count;
-  shard_.flushing_bytes_ += byte_count;
-  flushing_bytes_ += byte_count;
-  ChangeBuffer changes = shard_.cache_.start_flush(flushing_pages_.emplace_back(std::move(pages)));
-  const RowCache::FlushNumber number = shard_.cache_.get_started_flush_number();
-  co_await write_with_manifest([changes = std::move(changes), keys = keys_]() mutable {
-    return changes.encode_batch(keys);
-  });
-
-  shard_.cache_.finish_flush(number, flushing_pages_.front());
-  flushing_pages_.pop_front();
-  flushing_bytes_ -= byte_count;
-  shard_.release_flushing_bytes(byte_count);
-}
-
-// Writes the batch atomically with the manifest of the current applied position.
-Task<void> GroupStore::write_with_manifest(absl::AnyInvocable<WriteBatch()> build_batch) {
-  const LogPosition position = flushed_position_ = applied_position_;
-  const WriteSequence sequence = co_await shard_.writer_.write(
-      shard_.loop_, [build_batch = std::move(build_batch), manifest = encode_manifest()]() mutable {
-        WriteBatch batch = build_batch();
-        batch.push_back(std::move(manifest));
-        return batch;
-      });
-  written_positions_.push_back({sequence, position});
+void GroupStore::discard_changes() {
+  shard_.unflushed_bytes_ -= changes_->get_byte_count();
+  shard_.cache_.end_change_set(*changes_);
 }
 
 std::unique_ptr<SnapshotReader> GroupStore::create_snapshot_reader() {
@@ -338,15 +328,15 @@ Task<Result<void>> GroupStore::write_snapshot_chunk(std::string data) {
 void GroupStore::commit_snapshot(LogPosition position, std::string replica_metadata) {
   check(received_keys_.has_value(), "begin_snapshot precedes commit_snapshot");
   check(position.index >= applied_position_.index, "a snapshot is not older than the state");
-  shard_.cache_.discard_changes(take_dirty_pages());
+  discard_changes();
+  changes_ = shard_.cache_.begin_change_set();
   cache_namespace_ = shard_.cache_.create_namespace();
 
   const KeySpace old_keys = std::exchange(keys_, *std::exchange(received_keys_, std::nullopt));
   applied_position_ = position;
   cell_bytes_ = std::exchange(received_cell_bytes_, 0);
   replica_metadata_ = std::move(replica_metadata);
-  flush_tasks_.spawn(
-      write_with_manifest([old_keys] { return WriteBatch{erase_generation(old_keys)}; }));
+  flush_with_manifest({erase_generation(old_keys)});
 }
 
 std::uint64_t GroupStore::compute_digest() const {

@@ -9,7 +9,6 @@
 #include <string_view>
 
 #include "base/ids.h"
-#include "runtime/task_scope.h"
 #include "storage/log_types.h"
 #include "storage/merged_scan.h"
 #include "storage/row_store.h"
@@ -44,6 +43,7 @@ class GroupStore final : public RowStore {
   void put(RowKey row, std::string_view column, std::string_view value) override;
   void erase(RowKey row, std::string_view column) override;
   void declare_row_empty(RowKey row) override;
+  void release_row(RowKey row) override;
   void scan_row(RowKey row, std::string_view first_column, CellVisitor visitor) override;
   void scan_table(RowKey first_row, std::string_view first_column, TableVisitor visitor) override;
   bool prefetch_cells(RowKey row, std::string_view column, std::size_t cell_count) override;
@@ -94,11 +94,6 @@ class GroupStore final : public RowStore {
  private:
   friend class ShardStore;
 
-  struct WrittenPosition {
-    WriteSequence sequence = 0;
-    LogPosition position;
-  };
-
   void load_manifest();
   [[nodiscard]] Mutation encode_manifest() const;
   // Returns a generation that the group has never used on this server.
@@ -108,12 +103,14 @@ class GroupStore final : public RowStore {
   // Returns the page that contains `column`. A miss also loads up to `cell_count` cells from there.
   RowPage& acquire_page(RowKey row, std::string_view column, std::size_t cell_count = 1);
   void set_cell(CellKey key, std::optional<std::string_view> value);
-  void scan_rows(CellKey first, RowKey last_row, CellKeyVisitor visitor) const;
+  // Returns the number of changed pages that it had to merge.
+  std::size_t scan_rows(CellKey first, RowKey last_row, CellKeyVisitor visitor) const;
 
   void start_flush();
-  DirtyPages take_dirty_pages();
-  Task<void> flush_pages(DirtyPages pages);
-  Task<void> write_with_manifest(absl::AnyInvocable<WriteBatch()> build_batch);
+  // Writes the changes and `mutations` atomically with the manifest of the applied position.
+  void flush_with_manifest(WriteBatch mutations);
+  void discard_changes();
+  [[nodiscard]] bool is_flushing() const { return !flushes_.empty() && !flushes_.back()->sequence; }
 
   ShardStore& shard_;
   KeySpace keys_;
@@ -125,17 +122,13 @@ class GroupStore final : public RowStore {
   std::uint64_t received_cell_bytes_ = 0;
   bool is_applying_ = false;
 
-  DirtyPages dirty_pages_;
-  std::deque<DirtyPages> flushing_pages_;  // Of each flush in progress, oldest first.
-  std::size_t flushing_bytes_ = 0;
+  std::shared_ptr<ChangeSet> changes_;  // Since the last flush.
 
   // A position passes through these in order.
   LogPosition applied_position_;
   LogPosition flushed_position_;
-  std::deque<WrittenPosition> written_positions_;
+  std::deque<std::shared_ptr<ShardStore::Flush>> flushes_;
   LogPosition durable_position_;
-
-  runtime::TaskScope flush_tasks_;
 };
 
 }  // namespace tetherfs::storage

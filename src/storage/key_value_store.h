@@ -27,6 +27,13 @@ struct Mutation {
 
 // Applied in order and atomically.
 using WriteBatch = std::vector<Mutation>;
+// Appends the fields of a Mutation to a batch.
+using BatchWriter =
+    absl::FunctionRef<void(Mutation::Type type, std::string_view key, std::string_view operand)>;
+
+inline void append_mutations(const WriteBatch& mutations, BatchWriter batch) {
+  for (const Mutation& mutation : mutations) batch(mutation.type, mutation.key, mutation.operand);
+}
 
 // Ordered by key bytes. Every method is thread-safe and may block. An I/O error or damaged data
 // stops the process, and is never reported as an absent key.
@@ -47,8 +54,11 @@ class KeyValueReader {
 // The applied state of all groups of a server.
 class KeyValueStore : public KeyValueReader {
  public:
-  // `batch` is visible on return. A crash keeps a prefix of the sequence of batches.
-  virtual void write(const WriteBatch& batch) = 0;
+  // The batch is visible on return. A crash keeps a prefix of the sequence of batches.
+  virtual void write_batch(absl::FunctionRef<void(BatchWriter)> build_batch) = 0;
+  void write(const WriteBatch& mutations) {
+    write_batch([&](BatchWriter batch) { append_mutations(mutations, batch); });
+  }
 
   // Makes every batch durable whose write has returned. Slow: StoreWriter coalesces the calls.
   virtual void sync() = 0;

@@ -43,7 +43,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   database.keep_log_file_num = 4;
   database.max_open_files = options.max_open_files;
   database.write_buffer_size = options.memtable_bytes;
-  database.max_write_buffer_number = 4;
+  database.max_write_buffer_number = kMaxMemtableCount;
   database.max_background_jobs = 4;
   // Bounds the dirty pages that a sync of the write-ahead log may have to wait for.
   database.bytes_per_sync = kMebibyte;
@@ -114,14 +114,15 @@ bool has_range_deletions(rocksdb::DB& database, const rocksdb::Range& range) {
       tables, [](const auto& table) { return table.second->num_range_deletions > 0; });
 }
 
-rocksdb::Status add_mutation(rocksdb::WriteBatch& batch, const Mutation& mutation) {
-  switch (mutation.type) {
+rocksdb::Status add_mutation(rocksdb::WriteBatch& batch, Mutation::Type type, std::string_view key,
+                             std::string_view operand) {
+  switch (type) {
     case Mutation::Type::kPut:
-      return batch.Put(mutation.key, mutation.operand);
+      return batch.Put(key, operand);
     case Mutation::Type::kErase:
-      return batch.Delete(mutation.key);
+      return batch.Delete(key);
     case Mutation::Type::kEraseRange:
-      return batch.DeleteRange(mutation.key, mutation.operand);
+      return batch.DeleteRange(key, operand);
   }
   abort_process("a mutation has a valid type");
 }
@@ -161,11 +162,11 @@ class RocksDbStore final : public KeyValueStore {
     scan_range(*database_, nullptr, first_key, end_key, visitor);
   }
 
-  void write(const WriteBatch& batch) override {
+  void write_batch(absl::FunctionRef<void(BatchWriter)> build_batch) override {
     rocksdb::WriteBatch encoded;
-    for (const Mutation& mutation : batch) {
-      check_status(*database_, add_mutation(encoded, mutation), "encoding a batch");
-    }
+    build_batch([&](Mutation::Type type, std::string_view key, std::string_view operand) {
+      check_status(*database_, add_mutation(encoded, type, key, operand), "encoding a batch");
+    });
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     check_status(*database_, database_->Write(options, &encoded), "write");

@@ -10,10 +10,12 @@
 
 namespace tetherfs::storage {
 
+inline constexpr int kMaxMemtableCount = 3;
+
 struct RocksDbOptions {
   // Shared by all groups. Includes index and filter blocks.
   std::size_t block_cache_bytes = 256 * kMebibyte;
-  // Up to four memtables exist at once.
+  // Up to kMaxMemtableCount memtables exist at once.
   std::size_t memtable_bytes = 64 * kMebibyte;
   int max_open_files = -1;  // -1 means no limit.
   // Called when the disk is full. If it returns true, the failed operation is tried again.

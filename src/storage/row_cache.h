@@ -1,33 +1,22 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <functional>
+#include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "storage/change_buffer.h"
+#include "storage/change_set.h"
 #include "storage/row_page.h"
+#include "storage/row_table.h"
 
 namespace tetherfs::storage {
-
-// The pages of one store that have changed since its last flush.
-struct DirtyPages {
-  struct Entry {
-    CachedRowKey row;
-    std::uint32_t page_id = 0;
-  };
-
-  std::vector<Entry> entries;
-  std::size_t byte_count = 0;  // An upper bound on their memory.
-};
 
 // Consecutive pages of one row.
 struct PageRun {
@@ -45,23 +34,21 @@ class RowCache {
   using FlushNumber = std::uint64_t;
 
   explicit RowCache(std::size_t budget_bytes) : budget_bytes_(budget_bytes) {}
+  RowCache(const RowCache&) = delete;
+  RowCache& operator=(const RowCache&) = delete;
+  ~RowCache();
 
   // The pages of a disused namespace age out.
   [[nodiscard]] CacheNamespace create_namespace() { return CacheNamespace{next_namespace_++}; }
 
   // Returns the page whose range contains `column`, or null.
-  [[nodiscard]] RowPage* find_page(CachedRowKey row, std::string_view column) {
-    if (last_whole_row_ != nullptr && last_whole_row_->cache_state.row == row) {
-      return last_whole_row_;
-    }
-    return search_page(row, column);
-  }
+  [[nodiscard]] RowPage* find_page(CachedRowKey row, std::string_view column);
   // Returns the end of the page or the uncached range that contains `column`, or nothing if that
   // extends to the end of the row.
   [[nodiscard]] std::optional<std::string> find_range_end(CachedRowKey row,
-                                                          std::string_view column) const;
+                                                          std::string_view column);
   // True if `row` has a page that is not the whole row.
-  [[nodiscard]] bool is_large_row(CachedRowKey row) const { return large_rows_.contains(row); }
+  [[nodiscard]] bool is_large_row(CachedRowKey row) { return find_row(row).index != nullptr; }
 
   // Adds those pages of `run` whose ranges are not cached.
   void insert_pages(CachedRowKey row, PageRun run);
@@ -70,18 +57,22 @@ class RowCache {
   // Evicts until `byte_count` more bytes fit in the budget, or for a bounded number of steps.
   void evict_pages(std::size_t byte_count);
 
-  // Each changes the cell at `position` of `page`, and adds the changed pages to `dirty_pages`.
+  // The pages of the result are pinned until it is passed to end_change_set.
+  [[nodiscard]] std::shared_ptr<ChangeSet> begin_change_set();
+  // Call once the KeyValueStore shows `changes`, or if their namespace is no longer used.
+  void end_change_set(ChangeSet& changes);
+  // Adds `page` to `changes`, or a copy of it if it is frozen, and returns the page to change.
+  [[nodiscard]] RowPage& make_writable(RowPage& page, ChangeSet& changes);
+  // Sets the cell at `position` of `page`, which is in `changes`.
   void put_cell(RowPage& page, RowPage::SearchResult position, std::string_view column,
-                std::string_view value, DirtyPages& dirty_pages);
-  static void erase_cell(RowPage& page, RowPage::SearchResult position, DirtyPages& dirty_pages);
+                std::string_view value, ChangeSet& changes);
+  // Frees `page`, which is in `changes` but does not differ from the KeyValueStore.
+  void drop_unchanged_page(RowPage& page, ChangeSet& changes);
+  // Frees those of `ids` that are still empty, and are released or part of a large row.
+  void drop_empty_pages(std::span<const PageId> ids);
 
-  // Lets `dirty_pages`, whose namespace is no longer used, be evicted.
-  void discard_changes(const DirtyPages& dirty_pages);
-
-  // Starts the next flush: returns the changes of `dirty_pages`, and marks those pages clean.
-  [[nodiscard]] ChangeBuffer start_flush(const DirtyPages& dirty_pages);
-  // Records that the KeyValueStore shows flush `number`, which was started with `dirty_pages`.
-  void finish_flush(FlushNumber number, const DirtyPages& dirty_pages);
+  FlushNumber start_flush() { return ++started_flush_number_; }
+  void finish_flush(FlushNumber number);
   [[nodiscard]] FlushNumber get_started_flush_number() const { return started_flush_number_; }
   [[nodiscard]] FlushNumber get_visible_flush_number() const { return visible_flush_number_; }
 
@@ -89,28 +80,19 @@ class RowCache {
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
-  using RowTable = absl::flat_hash_map<CachedRowKey, RowPage*>;
-  // The ranges of a row by their first columns, from "" on. An uncached range has a null page.
-  using PageIndex = absl::btree_map<std::string, RowPage*, std::less<>>;
-
-  // One table of millions of rows would stall the loop whenever it is rehashed.
-  static constexpr std::size_t kTableCount = 251;
-
-  RowTable& get_table(CachedRowKey row) { return whole_rows_[row.id % kTableCount]; }
-  RowPage* search_page(CachedRowKey row, std::string_view column);
-  [[nodiscard]] bool is_pinned(const RowPage& page) const;
+  RowTable::Row find_row(CachedRowKey row);
+  [[nodiscard]] bool is_pinned(const RowPage& page) const {
+    return change_sets_.contains(page.cache_state.change_set_number);
+  }
 
   void insert_page(CachedRowKey row, RowPage::Pointer page,
                    std::optional<std::string_view> end_column);
+  PageIndex& find_or_create_index(CachedRowKey row);
   RowPage& adopt_page(RowPage::Pointer page);
-  RowPage& replace_page(RowPage::Pointer page);
-  void link_page(RowPage& page);
+  RowPage::Pointer replace_page(RowPage::Pointer page);
   void free_page(RowPage& page);
   void evict_page(RowPage& page);
-  void split_page(RowPage& page, DirtyPages& dirty_pages);
-  void merge_if_empty(RowPage& page);
-  void flush_page(RowPage& page, ChangeBuffer& changes);
-  [[nodiscard]] RowPage* find_listed_page(const DirtyPages::Entry& entry) const;
+  void split_page(RowPage& page, ChangeSet& changes);
 
   const std::size_t budget_bytes_;
   std::size_t byte_count_ = 0;
@@ -118,13 +100,16 @@ class RowCache {
   FlushNumber started_flush_number_ = 0;
   FlushNumber visible_flush_number_ = 0;
 
-  // A cached row is in one of these two.
-  std::array<RowTable, kTableCount> whole_rows_;
-  absl::flat_hash_map<CachedRowKey, PageIndex> large_rows_;
-  RowPage* last_whole_row_ = nullptr;  // The last such result of find_page.
+  RowTable rows_;
+  // The last result of find_row, unless `rows_` has changed since.
+  std::optional<CachedRowKey> last_key_;
+  RowTable::Row last_row_;
+
+  std::uint64_t last_change_set_number_ = 0;
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<ChangeSet>> change_sets_;
 
   std::deque<RowPage::Pointer> pages_;  // By id, which is also the CLOCK order.
-  std::vector<std::uint32_t> free_ids_;
+  std::deque<PageId> free_ids_;
   std::size_t clock_hand_ = 0;
 };
 

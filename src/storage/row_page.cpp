@@ -15,20 +15,11 @@ std::size_t round_to_size_class(std::size_t byte_count) {
   return (byte_count + step - 1) & ~(step - 1);
 }
 
-// Returns the first 4 bytes of `column`, padded with zeros, as a big-endian number.
-std::uint32_t get_prefix(std::string_view column) {
-  std::uint32_t prefix = 0;
-  for (std::size_t index = 0; index < sizeof prefix; ++index) {
-    prefix = prefix << 8 | (index < column.size() ? static_cast<unsigned char>(column[index]) : 0);
-  }
-  return prefix;
-}
-
 }  // namespace
 
 RowPage::RowPage(std::string_view first_column, std::size_t capacity)
-    : capacity_(capacity),
-      first_column_size_(first_column.size()),
+    : first_column_size_(first_column.size()),
+      capacity_(capacity),
       data_offset_(capacity - first_column.size()) {
   std::ranges::copy(first_column, get_bytes() + data_offset_);
 }
@@ -36,7 +27,8 @@ RowPage::RowPage(std::string_view first_column, std::size_t capacity)
 RowPage::Pointer RowPage::create_page(std::string_view first_column, std::size_t free_bytes) {
   const std::size_t capacity =
       round_to_size_class(sizeof(RowPage) + first_column.size() + free_bytes);
-  check(capacity <= UINT32_MAX, "a page is smaller than 4 GiB");
+  check(first_column.size() >> kColumnSizeBits == 0, "a column is shorter than 1 KiB");
+  check(capacity >> kOffsetBits == 0, "a page is smaller than 64 MiB");
   return Pointer(new (::operator new(capacity)) RowPage(first_column, capacity));
 }
 
@@ -67,7 +59,7 @@ RowPage::SearchResult RowPage::search_column(std::string_view column) const {
   // The empty column is the most used one, and its slot shares a cache line with the header.
   if (column.empty()) return {0, cell_count_ > 0 && get_slots()[0].column_size == 0};
 
-  const std::uint32_t prefix = get_prefix(column);
+  const std::uint64_t prefix = get_column_prefix(column);
   std::size_t begin_index = 0;
   for (std::size_t end_index = cell_count_; begin_index < end_index;) {
     const std::size_t index = (begin_index + end_index) / 2;
@@ -83,6 +75,11 @@ RowPage::SearchResult RowPage::search_column(std::string_view column) const {
   return {begin_index, false};
 }
 
+bool RowPage::is_empty() const {
+  return std::all_of(get_slots(), get_slots() + cell_count_,
+                     [](const Slot& slot) { return slot.state == CellState::kErased; });
+}
+
 bool RowPage::visit_cells(std::string_view first_column, RowStore::CellVisitor visitor) const {
   for (std::size_t index = search_column(first_column).index; index < cell_count_; ++index) {
     if (get_state(index) == CellState::kErased) continue;
@@ -95,7 +92,7 @@ bool RowPage::try_set_cell(SearchResult position, std::string_view column, std::
                            CellState state) {
   Slot* const slot = get_slots() + position.index;
   if (!position.is_match || value.size() > slot->value_size) {
-    check(column.size() <= UINT16_MAX, "a column is shorter than 64 KiB");
+    check(column.size() >> kColumnSizeBits == 0, "a column is shorter than 1 KiB");
     const std::size_t slot_count = cell_count_ + (position.is_match ? 0 : 1);
     const std::size_t byte_count = column.size() + value.size();
     if (sizeof(RowPage) + slot_count * sizeof(Slot) + byte_count > data_offset_) return false;
@@ -105,7 +102,7 @@ bool RowPage::try_set_cell(SearchResult position, std::string_view column, std::
     }
     cell_count_ = slot_count;
     data_offset_ -= byte_count;
-    slot->column_prefix = get_prefix(column);
+    slot->column_prefix = get_column_prefix(column);
     slot->offset = data_offset_;
     slot->column_size = column.size();
     std::ranges::copy(column, get_bytes() + slot->offset);
@@ -118,6 +115,20 @@ bool RowPage::try_set_cell(SearchResult position, std::string_view column, std::
 
 void RowPage::append_cell(std::string_view column, std::string_view value, CellState state) {
   check(try_set_cell({.index = cell_count_}, column, value, state), "an appended cell fits");
+}
+
+void RowPage::erase_cell(std::size_t index) {
+  if (get_state(index) == CellState::kInserted) return remove_cell(index);
+  get_slots()[index].state = CellState::kErased;
+  get_slots()[index].value_size = 0;
+}
+
+void RowPage::mark_cells_clean() {
+  Slot* const end = std::remove_if(get_slots(), get_slots() + cell_count_, [](const Slot& slot) {
+    return slot.state == CellState::kErased;
+  });
+  cell_count_ = end - get_slots();
+  std::for_each(get_slots(), end, [](Slot& slot) { slot.state = CellState::kClean; });
 }
 
 // The bytes of a cell become free only if they adjoin the free space. A copy reclaims the others.

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <endian.h>
+
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -33,7 +37,23 @@ struct CachedRowKey {
   std::uint8_t table = 0;
 };
 
-// How a cached cell relates to the KeyValueStore, with all started flushes counted as written.
+using PageId = std::uint32_t;
+
+// Returns the first 8 bytes of `column`, padded with zeros, as a big-endian number. It orders most
+// columns without a read of their bytes.
+[[nodiscard]] inline std::uint64_t get_column_prefix(std::string_view column) {
+  std::uint64_t prefix = 0;
+  if (column.size() >= sizeof prefix) {
+    std::memcpy(&prefix, column.data(), sizeof prefix);
+    return be64toh(prefix);
+  }
+  for (unsigned shift = 64; const char byte : column) {
+    prefix |= std::uint64_t{static_cast<unsigned char>(byte)} << (shift -= 8);
+  }
+  return prefix;
+}
+
+// How a cached cell relates to the KeyValueStore as it is before the flush of the page's ChangeSet.
 enum class CellState : std::uint8_t {
   kClean,
   kInserted,  // The store lacks the cell.
@@ -50,14 +70,15 @@ class RowPage {
   };
   using Pointer = std::unique_ptr<RowPage, Deleter>;
 
-  // Changed only by RowCache.
+  // Changed only by the cache. In a frozen page, only `is_referenced` changes.
   struct CacheState {
     CachedRowKey row;
-    std::uint64_t flush_number = 0;  // Of the last flush that has changes of this page.
-    std::uint32_t id = 0;
+    std::uint64_t change_set_number = 0;  // Of the last ChangeSet that had this page.
+    std::uint32_t change_set_index = 0;
+    PageId id = 0;
     bool is_whole_row = false;
-    bool is_dirty = false;
     bool is_referenced = false;
+    bool is_released = false;  // See RowStore::release_row.
   };
 
   // Returns a page whose range begins at `first_column`, with at least `free_bytes` for cells.
@@ -74,6 +95,14 @@ class RowPage {
   // Returns the size of the allocation.
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
 
+  // Makes the processor load the start of the page. Reads nothing, so it does not wait.
+  void prefetch_bytes(std::size_t byte_count) const {
+    const std::size_t end_offset = std::min(byte_count, kMaxPrefetchBytes);
+    for (std::size_t offset = 0; offset < end_offset; offset += kCacheLineBytes) {
+      __builtin_prefetch(get_bytes() + offset);
+    }
+  }
+
   [[nodiscard]] std::string_view get_first_column() const {
     return {get_bytes() + capacity_ - first_column_size_, first_column_size_};
   }
@@ -89,7 +118,8 @@ class RowPage {
     return {get_bytes() + slot.offset + slot.column_size, slot.value_size};
   }
   [[nodiscard]] CellState get_state(std::size_t index) const { return get_slots()[index].state; }
-  void set_state(std::size_t index, CellState state) { get_slots()[index].state = state; }
+  // True if every cell is erased.
+  [[nodiscard]] bool is_empty() const;
 
   struct SearchResult {
     std::size_t index = 0;  // Of the first cell at or after the column.
@@ -109,19 +139,28 @@ class RowPage {
                                   std::string_view value, CellState state);
   // The cell must fit and follow all others.
   void append_cell(std::string_view column, std::string_view value, CellState state);
+  // Keeps the cell as CellState::kErased if the KeyValueStore has it.
+  void erase_cell(std::size_t index);
   void remove_cell(std::size_t index);
+  // Forgets the changes, because a flush has taken them.
+  void mark_cells_clean();
   // Removes the cells from `index` on.
   void truncate_cells(std::size_t index) { cell_count_ = index; }
 
-  CacheState cache_state;
+  [[no_unique_address]] CacheState cache_state;
 
  private:
+  static constexpr std::size_t kCacheLineBytes = 64;
+  static constexpr std::size_t kMaxPrefetchBytes = 12 * kCacheLineBytes;
+  static constexpr unsigned kOffsetBits = 26;
+  static constexpr unsigned kColumnSizeBits = 10;
+
   struct Slot {
-    std::uint32_t column_prefix;  // Orders most columns without a read of their bytes.
-    std::uint32_t offset;         // Of the column, which the value follows.
-    std::uint32_t value_size;
-    std::uint16_t column_size;
-    CellState state;
+    std::uint64_t column_prefix;
+    std::uint64_t offset : kOffsetBits;  // Of the column, which the value follows.
+    std::uint64_t value_size : kOffsetBits;
+    std::uint64_t column_size : kColumnSizeBits;
+    CellState state : 2;
   };
 
   RowPage(std::string_view first_column, std::size_t capacity);
@@ -131,13 +170,16 @@ class RowPage {
   [[nodiscard]] const Slot* get_slots() const { return reinterpret_cast<const Slot*>(this + 1); }
   [[nodiscard]] Slot* get_slots() { return reinterpret_cast<Slot*>(this + 1); }
 
+  std::uint32_t cell_count_ : 32 - kColumnSizeBits = 0;
+  std::uint32_t first_column_size_ : kColumnSizeBits;
   std::uint32_t capacity_;
-  std::uint32_t first_column_size_;
   std::uint32_t data_offset_;  // The end of the free space.
-  std::uint32_t cell_count_ = 0;
 };
 
+// The header and the first slot share a cache line.
+static_assert(sizeof(RowPage) == 48);
+
 // A page whose cells exceed this size is split, unless it has only one.
-inline constexpr std::size_t kMaxPageBytes = 2048;
+inline constexpr std::size_t kMaxPageBytes = 1792;
 
 }  // namespace tetherfs::storage

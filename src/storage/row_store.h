@@ -43,6 +43,8 @@ class RowStore {
 
   // Declares that `row` has no cell, so that reads of it need no disk access while it is cached.
   virtual void declare_row_empty(RowKey row) = 0;
+  // A hint that `row`, whose last cell has just been erased, is unlikely to be used again.
+  virtual void release_row(RowKey /*row*/) {}
 
   // Visits the cells of `row` from `first_column` on.
   virtual void scan_row(RowKey row, std::string_view first_column, CellVisitor visitor) = 0;

@@ -1,12 +1,18 @@
 #include "storage/shard_store.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 #include <utility>
 
 #include "storage/group_store.h"
 
 namespace tetherfs::storage {
+namespace {
+
+constexpr std::size_t kMaxDroppedPagesPerIteration = 256;
+
+}  // namespace
 
 ShardStore::ShardStore(runtime::EventLoop& loop, StoreWriter& writer, const StoreOptions& options)
     : loop_(loop),
@@ -28,11 +34,36 @@ std::map<std::string, std::uint64_t> ShardStore::get_counters() const {
           {"store_blocking_loads", loader_.get_blocking_load_count()}};
 }
 
+Task<void> ShardStore::run_flush(std::shared_ptr<Flush> flush, KeySpace keys,
+                                 WriteBatch mutations) {
+  const std::size_t byte_count = flush->changes->get_byte_count();
+  unflushed_bytes_ -= byte_count;
+  flushing_bytes_ += byte_count;
+  const RowCache::FlushNumber number = cache_.start_flush();
+  const auto empty_pages = std::make_shared<std::vector<PageId>>();
+  flush->sequence =
+      co_await writer_.write_batch(loop_, [empty_pages, keys, changes = flush->changes,
+                                           mutations = std::move(mutations)](BatchWriter batch) {
+        *empty_pages = changes->write_changes(keys, batch);
+        append_mutations(mutations, batch);
+      });
+
+  cache_.finish_flush(number);
+  cache_.end_change_set(*flush->changes);
+  release_flushing_bytes(byte_count);
+  for (std::span<const PageId> ids = *empty_pages; !ids.empty();) {
+    const std::size_t id_count = std::min(ids.size(), kMaxDroppedPagesPerIteration);
+    cache_.drop_empty_pages(ids.first(id_count));
+    ids = ids.subspan(id_count);
+    co_await runtime::sleep_for(loop_, {});
+  }
+}
+
 // Leaves half of the budget to flushes in progress, so that applying need not wait for them.
 void ShardStore::limit_unflushed_bytes() {
   while (unflushed_bytes_ > options_.dirty_bytes / 2) {
     const auto largest = std::ranges::max_element(
-        groups_, {}, [](const auto& group) { return group.second->dirty_pages_.byte_count; });
+        groups_, {}, [](const auto& group) { return group.second->changes_->get_byte_count(); });
     largest->second->start_flush();
   }
 }

@@ -3,12 +3,15 @@
 #include <chrono>
 #include <cstddef>
 #include <map>
+#include <memory>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
 #include "base/limits.h"
 #include "runtime/event_loop.h"
 #include "runtime/timer.h"
+#include "storage/log_types.h"
 #include "storage/page_loader.h"
 #include "storage/row_cache.h"
 #include "storage/store_writer.h"
@@ -20,13 +23,13 @@ class GroupStore;
 // Every budget is per shard, and any value is correct.
 struct StoreOptions {
   // For cached rows, with their bookkeeping.
-  std::size_t cache_bytes = 256 * kMebibyte;
+  std::size_t cache_bytes = 768 * kMebibyte;
   // For the cached pages whose changes have not reached the KeyValueStore, and which therefore
   // cannot be evicted. See ShardStore::is_backlogged.
-  std::size_t dirty_bytes = 128 * kMebibyte;
-  // A group starts a flush when its changed pages reach this size. Copying their changes blocks
-  // the loop.
-  std::size_t flush_bytes = 8 * kMebibyte;
+  std::size_t dirty_bytes = 256 * kMebibyte;
+  // A group starts a flush when its changed pages reach this size. Cells that are erased sooner are
+  // never written.
+  std::size_t flush_bytes = 64 * kMebibyte;
   // GroupStore::request_sync waits for the next multiple of this interval, so that the groups of
   // all shards share one sync.
   runtime::Duration sync_interval = std::chrono::milliseconds(500);
@@ -51,6 +54,14 @@ class ShardStore {
  private:
   friend class GroupStore;
 
+  struct Flush {
+    LogPosition position;
+    std::shared_ptr<ChangeSet> changes;     // Cleared once they are written.
+    std::optional<WriteSequence> sequence;  // Set then.
+  };
+
+  // Writes the changes of `flush` atomically with `mutations`.
+  Task<void> run_flush(std::shared_ptr<Flush> flush, KeySpace keys, WriteBatch mutations);
   void limit_unflushed_bytes();
   void release_flushing_bytes(std::size_t byte_count);
   void schedule_sync();
@@ -65,6 +76,7 @@ class ShardStore {
   std::size_t flushing_bytes_ = 0;
   runtime::Callback drain_callback_;
   runtime::Timer sync_timer_;
+  runtime::TaskScope flush_tasks_;  // They outlast their groups, whose pages must stay until then.
 };
 
 }  // namespace tetherfs::storage

@@ -16,10 +16,15 @@ std::string KeySpace::encode_key(CellKey cell) const {
   std::string key;
   key.reserve(kKeyPrefixBytes + cell.column.size());
   append_big_endian(key, std::uint64_t{to_underlying(group)} << 32 | generation);
+  replace_cell_key(key, cell);
+  return key;
+}
+
+void replace_cell_key(std::string& key, CellKey cell) {
+  key.resize(kTableOffset);
   key.push_back(static_cast<char>(cell.row.table));
   append_big_endian(key, cell.row.id);
   key.append(cell.column);
-  return key;
 }
 
 std::string KeySpace::get_row_end_key(RowKey row) const {

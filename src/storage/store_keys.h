@@ -41,6 +41,9 @@ struct KeySpace {
 // Returns generation 0 if none was reserved.
 [[nodiscard]] KeySpace read_last_generation(const KeyValueReader& store, GroupId group);
 
+// Turns `key`, a result of KeySpace::encode_key, into that of `cell` in the same KeySpace.
+void replace_cell_key(std::string& key, CellKey cell);
+
 // The result refers to `key`.
 [[nodiscard]] CellKey decode_key(std::string_view key);
 

@@ -1,5 +1,6 @@
 #include "storage/store_writer.h"
 
+#include <functional>
 #include <utility>
 
 #include "storage/background.h"
@@ -8,9 +9,16 @@ namespace tetherfs::storage {
 
 runtime::Future<WriteSequence> StoreWriter::write(runtime::EventLoop& loop,
                                                   absl::AnyInvocable<WriteBatch()> build_batch) {
+  return write_batch(loop, [build_batch = std::move(build_batch)](BatchWriter batch) mutable {
+    append_mutations(build_batch(), batch);
+  });
+}
+
+runtime::Future<WriteSequence> StoreWriter::write_batch(
+    runtime::EventLoop& loop, absl::AnyInvocable<void(BatchWriter)> build_batch) {
   return run_in_background(write_executor_, loop,
                            [this, build_batch = std::move(build_batch)]() mutable {
-                             store_.write(build_batch());
+                             store_.write_batch(std::ref(build_batch));
                              return ++written_sequence_;
                            });
 }

@@ -42,6 +42,8 @@ class StoreWriter {
   // Calls `build_batch` on the write executor and writes the result.
   runtime::Future<WriteSequence> write(runtime::EventLoop& loop,
                                        absl::AnyInvocable<WriteBatch()> build_batch);
+  runtime::Future<WriteSequence> write_batch(runtime::EventLoop& loop,
+                                             absl::AnyInvocable<void(BatchWriter)> build_batch);
 
   // Completes once all earlier calls of write are durable. Concurrent calls share one sync.
   runtime::Future<WriteSequence> sync(runtime::EventLoop& loop);

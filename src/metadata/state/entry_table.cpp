@@ -3,8 +3,23 @@
 #include <algorithm>
 
 #include "protocol/lease.h"
+#include "storage/wire_record.h"
 
 namespace tetherfs::metadata {
+namespace {
+
+using Record = proto::EntryRecord;
+
+EntryTarget decode_target(std::string_view bytes) {
+  storage::RecordReader record(bytes);
+  const EntryTarget target{
+      ObjectId{record.read_varint(Record::kTargetFieldNumber)},
+      static_cast<ObjectType>(record.read_varint(Record::kTargetTypeFieldNumber))};
+  record.check_end();
+  return target;
+}
+
+}  // namespace
 
 EntryTable::EntryTable(storage::RowStore& store, ObjectTable& objects, EntryHistory& history,
                        std::uint64_t name_hash_seed)
@@ -15,29 +30,29 @@ std::uint64_t EntryTable::compute_cookie(std::string_view name) const {
 }
 
 std::optional<EntryTarget> EntryTable::find(ObjectId directory, std::string_view name) const {
-  const auto record =
-      find_record<proto::EntryRecord>(store_, objects_.get_row(directory), get_column(name));
-  if (!record) return std::nullopt;
-  return EntryTarget{ObjectId{record->target()}, static_cast<ObjectType>(record->target_type())};
+  const auto bytes = store_.get(objects_.get_row(directory), get_column(name));
+  if (!bytes) return std::nullopt;
+  return decode_target(*bytes);
 }
 
 void EntryTable::set(Object& directory, std::string_view name, std::optional<EntryTarget> target,
                      Timestamp time) {
   const std::uint64_t cookie = compute_cookie(name);
-  const auto previous = find(directory.id, name);
+  const storage::RowKey row = objects_.get_row(directory.id);
+  const ColumnBuffer column(kEntryPrefix, {cookie, name});
+  std::optional<EntryTarget> previous;
+  if (const auto bytes = store_.get(row, column)) previous = decode_target(*bytes);
   history_.record_change(directory, cookie, name, previous, time);
   ++directory.entry_version;
   if (previous) {
     --directory.size;
     if (previous->is_directory()) --directory.link_count;
   }
-  const storage::RowKey row = objects_.get_row(directory.id);
-  const ColumnBuffer column(kEntryPrefix, {cookie, name});
   if (target) {
-    proto::EntryRecord record;
-    record.set_target(to_underlying(target->id));
-    record.set_target_type(to_underlying(target->type));
-    put_record(store_, row, column, record);
+    storage::RecordWriter record(Record::kTargetTypeFieldNumber, 0);
+    record.add_varint(Record::kTargetFieldNumber, to_underlying(target->id));
+    record.add_varint(Record::kTargetTypeFieldNumber, to_underlying(target->type));
+    store_.put(row, column, record.get_bytes());
     ++directory.size;
     if (target->is_directory()) ++directory.link_count;
   } else {
@@ -80,17 +95,17 @@ std::vector<ObjectId> EntryTable::list_targets(ObjectId directory, std::string_v
   store_.scan_row(objects_.get_row(directory), first_column,
                   [&](std::string_view column, std::string_view value) {
                     if (!column.starts_with(kEntryPrefix)) return false;
-                    targets.push_back(ObjectId{parse_record<proto::EntryRecord>(value).target()});
+                    targets.push_back(decode_target(value).id);
                     return targets.size() < max_count;
                   });
   return targets;
 }
 
 void decode_entry_cell(NamedColumn column, std::string_view value, proto::Entry& entry) {
-  const auto record = parse_record<proto::EntryRecord>(value);
-  entry.set_name(column.name.data(), column.name.size());
-  entry.set_id(record.target());
-  entry.set_type(record.target_type());
+  const EntryTarget target = decode_target(value);
+  entry.mutable_name()->assign(column.name);
+  entry.set_id(to_underlying(target.id));
+  entry.set_type(to_underlying(target.type));
   entry.set_cookie(column.number);
 }
 

@@ -1,71 +1,88 @@
 #include "metadata/state/object.h"
 
-#include <utility>
+#include <google/protobuf/wire_format_lite.h>
 
 #include "base/ids.h"
 #include "protocol/conversions.h"
+#include "storage/wire_record.h"
 
 namespace tetherfs::metadata {
 namespace {
 
+using google::protobuf::internal::WireFormatLite;
+using Record = proto::ObjectRecord;
+
 // Callers may set any 64-bit time, so the arithmetic on offsets wraps.
-std::int64_t encode_offset(Timestamp time, Timestamp base) {
-  return static_cast<std::int64_t>(static_cast<std::uint64_t>(protocol::encode_time(time)) -
-                                   static_cast<std::uint64_t>(protocol::encode_time(base)));
+std::uint64_t encode_offset(Timestamp time, std::uint64_t base) {
+  return WireFormatLite::ZigZagEncode64(
+      static_cast<std::int64_t>(static_cast<std::uint64_t>(protocol::encode_time(time)) - base));
 }
 
-Timestamp decode_offset(std::int64_t offset, std::int64_t base) {
-  return protocol::decode_time(static_cast<std::int64_t>(static_cast<std::uint64_t>(base) +
-                                                         static_cast<std::uint64_t>(offset)));
+Timestamp decode_offset(std::uint64_t offset, std::uint64_t base) {
+  return protocol::decode_time(static_cast<std::int64_t>(
+      base + static_cast<std::uint64_t>(WireFormatLite::ZigZagDecode64(offset))));
 }
 
 }  // namespace
 
-proto::ObjectRecord encode_record(const Object& object, std::uint64_t generation) {
-  proto::ObjectRecord record;
-  record.set_generation(generation);
-  record.set_type(to_underlying(object.type));
-  record.set_mode(object.mode);
-  record.set_uid(object.uid);
-  record.set_gid(object.gid);
-  record.set_link_count(object.link_count);
-  record.set_size(object.size);
-  record.set_change_time(protocol::encode_time(object.change_time));
-  record.set_modification_time_offset(encode_offset(object.modification_time, object.change_time));
-  record.set_access_time_offset(encode_offset(object.access_time, object.change_time));
-  record.set_parent(to_underlying(object.first_link.directory));
-  record.set_name(object.first_link.name);
-  record.set_link_version(object.link_version);
-  record.set_depth(object.depth);
-  if (!object.is_directory()) record.set_hole_bytes(object.size - object.allocated_bytes);
-  record.set_device(object.device);
-  record.set_entry_version(object.entry_version);
-  record.set_has_dead_extents(object.has_dead_extents);
-  record.set_is_deleted(object.is_deleted);
-  return record;
+void encode_record(const Object& object, unsigned number_bits,
+                   absl::FunctionRef<void(std::string_view)> store_bytes) {
+  const std::uint64_t change_time = protocol::encode_time(object.change_time);
+  storage::RecordWriter record(Record::kIsDeletedFieldNumber, object.first_link.name.size());
+  record.add_varint(Record::kGenerationFieldNumber,
+                    (to_underlying(object.id) & kMaxSerial) >> number_bits);
+  record.add_varint(Record::kTypeFieldNumber, to_underlying(object.type));
+  record.add_varint(Record::kModeFieldNumber, object.mode);
+  record.add_varint(Record::kUidFieldNumber, object.uid);
+  record.add_varint(Record::kGidFieldNumber, object.gid);
+  record.add_varint(Record::kLinkCountFieldNumber, object.link_count);
+  record.add_varint(Record::kSizeFieldNumber, object.size);
+  record.add_fixed64(Record::kChangeTimeFieldNumber, change_time);
+  record.add_varint(Record::kModificationTimeOffsetFieldNumber,
+                    encode_offset(object.modification_time, change_time));
+  record.add_varint(Record::kAccessTimeOffsetFieldNumber,
+                    encode_offset(object.access_time, change_time));
+  record.add_varint(Record::kParentFieldNumber, to_underlying(object.first_link.directory));
+  record.add_bytes(Record::kNameFieldNumber, object.first_link.name);
+  record.add_varint(Record::kLinkVersionFieldNumber, object.link_version);
+  record.add_varint(Record::kDepthFieldNumber, object.depth);
+  record.add_varint(Record::kHoleBytesFieldNumber,
+                    object.is_directory() ? 0 : object.size - object.allocated_bytes);
+  record.add_varint(Record::kDeviceFieldNumber, object.device);
+  record.add_varint(Record::kEntryVersionFieldNumber, object.entry_version);
+  record.add_varint(Record::kHasDeadExtentsFieldNumber, object.has_dead_extents ? 1 : 0);
+  record.add_varint(Record::kIsDeletedFieldNumber, object.is_deleted ? 1 : 0);
+  store_bytes(record.get_bytes());
 }
 
-Object decode_record(proto::ObjectRecord record, ObjectId id) {
-  Object object;
-  object.id = id;
-  object.type = static_cast<ObjectType>(record.type());
-  object.mode = record.mode();
-  object.uid = record.uid();
-  object.gid = record.gid();
-  object.link_count = record.link_count();
-  object.size = record.size();
-  object.change_time = protocol::decode_time(record.change_time());
-  object.modification_time = decode_offset(record.modification_time_offset(), record.change_time());
-  object.access_time = decode_offset(record.access_time_offset(), record.change_time());
-  object.first_link = {ObjectId{record.parent()}, std::move(*record.mutable_name())};
-  object.link_version = record.link_version();
-  object.depth = record.depth();
-  if (!object.is_directory()) object.allocated_bytes = record.size() - record.hole_bytes();
-  object.device = record.device();
-  object.entry_version = record.entry_version();
-  object.has_dead_extents = record.has_dead_extents();
-  object.is_deleted = record.is_deleted();
-  return object;
+void decode_record(std::string_view bytes, ObjectId first_id, unsigned number_bits,
+                   Object& object) {
+  storage::RecordReader record(bytes);
+  object.id = ObjectId{to_underlying(first_id) | record.read_varint(Record::kGenerationFieldNumber)
+                                                     << number_bits};
+  object.type = static_cast<ObjectType>(record.read_varint(Record::kTypeFieldNumber));
+  object.mode = record.read_varint(Record::kModeFieldNumber);
+  object.uid = record.read_varint(Record::kUidFieldNumber);
+  object.gid = record.read_varint(Record::kGidFieldNumber);
+  object.link_count = record.read_varint(Record::kLinkCountFieldNumber);
+  object.size = record.read_varint(Record::kSizeFieldNumber);
+  const std::uint64_t change_time = record.read_fixed64(Record::kChangeTimeFieldNumber);
+  object.change_time = decode_offset(0, change_time);
+  object.modification_time =
+      decode_offset(record.read_varint(Record::kModificationTimeOffsetFieldNumber), change_time);
+  object.access_time =
+      decode_offset(record.read_varint(Record::kAccessTimeOffsetFieldNumber), change_time);
+  object.first_link.directory = ObjectId{record.read_varint(Record::kParentFieldNumber)};
+  object.first_link.name = std::string(record.read_bytes(Record::kNameFieldNumber));
+  object.link_version = record.read_varint(Record::kLinkVersionFieldNumber);
+  object.depth = record.read_varint(Record::kDepthFieldNumber);
+  const std::uint64_t hole_bytes = record.read_varint(Record::kHoleBytesFieldNumber);
+  object.allocated_bytes = object.is_directory() ? 0 : object.size - hole_bytes;
+  object.device = record.read_varint(Record::kDeviceFieldNumber);
+  object.entry_version = record.read_varint(Record::kEntryVersionFieldNumber);
+  object.has_dead_extents = record.read_varint(Record::kHasDeadExtentsFieldNumber) != 0;
+  object.is_deleted = record.read_varint(Record::kIsDeletedFieldNumber) != 0;
+  record.check_end();
 }
 
 void encode(const Link& link, proto::ParentLink& message) {

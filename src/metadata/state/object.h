@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cstdint>
 #include <string>
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
 
 #include "protocol/partition.pb.h"
 #include "tetherfs/types.h"
@@ -48,8 +51,11 @@ inline void mark_created(Attributes& attributes, Timestamp time) {
   attributes.access_time = attributes.modification_time = attributes.change_time = time;
 }
 
-[[nodiscard]] proto::ObjectRecord encode_record(const Object& object, std::uint64_t generation);
-[[nodiscard]] Object decode_record(proto::ObjectRecord record, ObjectId id);
+// These convert from and to the bytes of an ObjectRecord, which holds the id's generation.
+// `first_id` is the id with the object's number and generation 0.
+void encode_record(const Object& object, unsigned number_bits,
+                   absl::FunctionRef<void(std::string_view)> store_bytes);
+void decode_record(std::string_view bytes, ObjectId first_id, unsigned number_bits, Object& object);
 
 void encode(const Link& link, proto::ParentLink& message);
 [[nodiscard]] Link decode(const proto::ParentLink& message);

@@ -16,8 +16,8 @@ constexpr std::uint64_t kOccupiedRunStride = std::uint64_t{1} << 20;
 // A scan for the next live number costs more than a probe, so it pays only in a long free run.
 constexpr int kFreeProbesBeforeScan = 8;
 
-std::string make_link_column(const Link& link) {
-  return make_column(kLinkPrefix, {to_underlying(link.directory), link.name});
+ColumnBuffer make_link_column(const Link& link) {
+  return {kLinkPrefix, {to_underlying(link.directory), link.name}};
 }
 
 }  // namespace
@@ -31,29 +31,35 @@ storage::RowKey ObjectTable::get_row(ObjectId id) const {
 }
 
 Object ObjectTable::parse_object(std::uint64_t number, std::string_view record_bytes) const {
-  auto record = parse_record<proto::ObjectRecord>(record_bytes);
-  const ObjectId id = make_object_id(partition_, record.generation() << number_bits_ | number);
-  return decode_record(std::move(record), id);
+  Object object;
+  decode_record(record_bytes, make_object_id(partition_, number), number_bits_, object);
+  return object;
 }
 
+// Each of these two has one result variable, so that the Object is never moved.
 Result<Object> ObjectTable::find(ObjectId id) const {
-  auto object = find_including_deleted(id);
-  if (object && object->is_deleted) return Error::kStale;
+  Result<Object> object = find_including_deleted(id);
+  if (object && object->is_deleted) object = Error::kStale;
   return object;
 }
 
 Result<Object> ObjectTable::find_including_deleted(ObjectId id) const {
   const storage::RowKey row = get_row(id);
   const auto record_bytes = store_.get(row, kRecordColumn);
-  if (!record_bytes) return Error::kStale;
-  Object object = parse_object(row.id, *record_bytes);
-  if (object.id != id && !is_planted(PlantedBug::kNoGenerationCheck)) return Error::kStale;
+  Result<Object> object(tl::in_place);
+  if (record_bytes) {
+    decode_record(*record_bytes, make_object_id(partition_, row.id), number_bits_, *object);
+  }
+  if (!record_bytes || (object->id != id && !is_planted(PlantedBug::kNoGenerationCheck))) {
+    object = Error::kStale;
+  }
   return object;
 }
 
 void ObjectTable::put(const Object& object) {
-  const std::uint64_t generation = (to_underlying(object.id) & kMaxSerial) >> number_bits_;
-  put_record(store_, get_row(object.id), kRecordColumn, encode_record(object, generation));
+  encode_record(object, number_bits_, [&](std::string_view bytes) {
+    store_.put(get_row(object.id), kRecordColumn, bytes);
+  });
 }
 
 Result<ObjectId> ObjectTable::allocate() {
@@ -102,6 +108,7 @@ bool ObjectTable::is_number_free(std::uint64_t serial) {
 
 void ObjectTable::erase(ObjectId id) {
   store_.erase(get_row(id), kRecordColumn);
+  store_.release_row(get_row(id));
   header_.update(
       [](proto::PartitionHeader& header) { header.set_object_count(header.object_count() - 1); });
 }

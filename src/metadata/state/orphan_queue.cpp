@@ -5,7 +5,7 @@
 namespace tetherfs::metadata {
 
 void OrphanQueue::push(Item item) {
-  store_.put(kOrphanRow, make_column({item.index, to_underlying(item.object)}), {});
+  store_.put(kOrphanRow, NumericColumn(item.index, to_underlying(item.object)), {});
 }
 
 std::vector<OrphanQueue::Item> OrphanQueue::list(Item after, LogIndex max_index,
@@ -23,7 +23,7 @@ std::vector<OrphanQueue::Item> OrphanQueue::list(Item after, LogIndex max_index,
 
 void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex index) {
   for (const auto& orphan : command.orphans()) {
-    const std::string column = make_column({orphan.queue_index(), orphan.object()});
+    const NumericColumn column(orphan.queue_index(), orphan.object());
     if (!store_.get(kOrphanRow, column)) continue;
     store_.erase(kOrphanRow, column);
     if (orphan.is_open()) {

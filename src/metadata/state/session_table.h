@@ -30,11 +30,20 @@ class SessionTable {
   void expire(const proto::ExpireSessionsCommand& command);
 
  private:
-  [[nodiscard]] std::optional<proto::SessionRecord> find_session(std::uint64_t client) const;
+  // The fields of a SessionRecord.
+  struct Session {
+    std::uint64_t watermark = 0;
+    std::int64_t latest_send_time = 0;
+    std::int64_t horizon = 0;
+    std::uint64_t reply_count = 0;
+  };
+
+  [[nodiscard]] static Session decode_session(std::string_view bytes);
+  [[nodiscard]] std::optional<Session> find_session(std::uint64_t client) const;
+  void put_session(std::uint64_t client, const Session& session);
   // Erases the replies with a sequence number in [first, last], and returns their number.
   std::size_t erase_replies(std::uint64_t client, std::uint64_t first, std::uint64_t last);
-  void raise_watermark(std::uint64_t client, proto::SessionRecord& session,
-                       std::uint64_t watermark);
+  void raise_watermark(std::uint64_t client, Session& session, std::uint64_t watermark);
 
   storage::RowStore& store_;
   Header& header_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <concepts>
 #include <cstdint>
 #include <initializer_list>
 #include <optional>
@@ -51,6 +52,24 @@ inline constexpr std::string_view kExtentPrefix = "x";    // Followed by the ext
   for (const std::uint64_t number : numbers) append_big_endian(column, number);
   return column;
 }
+
+// As make_column, without an allocation.
+template <std::size_t kNumberCount>
+class NumericColumn {
+ public:
+  explicit NumericColumn(std::same_as<std::uint64_t> auto... numbers)
+      : numbers_{htobe64(numbers)...} {}
+
+  operator std::string_view() const {
+    return {reinterpret_cast<const char*>(numbers_.data()), sizeof numbers_};
+  }
+
+ private:
+  std::array<std::uint64_t, kNumberCount> numbers_;
+};
+
+template <typename... Numbers>
+NumericColumn(Numbers...) -> NumericColumn<sizeof...(Numbers)>;
 
 // Returns number `index` of a column from make_column.
 [[nodiscard]] inline std::uint64_t get_column_number(std::string_view column, std::size_t index) {

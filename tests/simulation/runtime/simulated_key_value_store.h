@@ -21,7 +21,7 @@ class SimulatedKeyValueStore final : public storage::KeyValueStore {
 
   [[nodiscard]] std::optional<std::string> get(std::string_view key) const override;
   void scan(std::string_view first_key, std::string_view end_key, Visitor visitor) const override;
-  void write(const storage::WriteBatch& batch) override;
+  void write_batch(absl::FunctionRef<void(storage::BatchWriter)> build_batch) override;
   void sync() override;
   // Here kEraseRange removes its keys at once.
   void purge_erased_ranges(std::string_view /*first_key*/, std::string_view /*end_key*/) override {}

@@ -76,6 +76,42 @@ TEST_F(GroupStoreTest, CellErasedBeforeAFlushIsNeverWritten) {
   EXPECT_EQ(store.get_mutation_count(), mutation_count + 1);  // The manifest.
 }
 
+TEST_F(GroupStoreTest, ReleasedRowsLeaveTheCache) {
+  const auto erase_row = [&] {
+    get_group().erase(kRow, make_column(0));
+    get_group().release_row(kRow);
+    finish_command(get_group());
+  };
+  put_cells(get_group(), 1);
+  erase_row();
+  EXPECT_EQ(server->get_shard().get_cached_bytes(), 0);
+
+  put_cells(get_group(), 1);
+  sync_group();
+  erase_row();
+  // The flush of the erasure is in progress while the row is used and released again.
+  get_group().request_sync(get_group().get_applied_position().index);
+  put_cells(get_group(), 1);
+  erase_row();
+  EXPECT_EQ(get_group().get(kRow, make_column(0)), std::nullopt);
+  sync_group();
+  EXPECT_EQ(server->get_shard().get_cached_bytes(), 0);
+  EXPECT_EQ(server->get_shard().get_dirty_bytes(), 0);
+}
+
+TEST_F(GroupStoreTest, RowsStayReachableWhenOthersLeaveTheCache) {
+  constexpr std::uint64_t kRowCount = 20000;
+  server.emplace(simulation, store, StoreOptions());
+  for (std::uint64_t id = 0; id < kRowCount; ++id) get_group().put({1, id}, "", "value");
+  for (std::uint64_t id = 0; id < kRowCount; id += 2) {
+    get_group().erase({1, id}, "");
+    get_group().release_row({1, id});
+  }
+  for (std::uint64_t id = 0; id < kRowCount; ++id) {
+    ASSERT_EQ(get_group().get({1, id}, "").has_value(), id % 2 == 1);
+  }
+}
+
 TEST_F(GroupStoreTest, RowDeclaredEmptyIsNeverRead) {
   run_background_work();
   const std::uint64_t read_count = store.get_read_count();

@@ -1,0 +1,40 @@
+#include "storage/page_index.h"
+
+namespace tetherfs::storage {
+
+PageIndex::PageIndex(CachedRowKey row) : row_(row) { set_range({}, nullptr); }
+
+std::optional<std::string_view> PageIndex::find_range_end(std::string_view column) const {
+  const auto next_range = ranges_.upper_bound(Probe(column));
+  if (next_range == ranges_.end()) return std::nullopt;
+  return next_range->first.get_column();
+}
+
+void PageIndex::set_range(std::string_view first_column, RowPage* page) {
+  if (first_column.empty()) first_page_ = page;
+  const Probe probe(first_column);
+  if (const auto range = ranges_.find(probe); range != ranges_.end()) {
+    range->second = page;
+  } else {
+    ranges_.emplace(Boundary{probe.prefix, std::make_shared<std::string>(first_column)}, page);
+  }
+}
+
+void PageIndex::remove_page(const RowPage& page) {
+  if (first_page_ == &page) first_page_ = nullptr;
+  auto range = ranges_.find(Probe(page.get_first_column()));
+  range->second = nullptr;
+  if (const auto next = std::next(range); next != ranges_.end() && next->second == nullptr) {
+    range = std::prev(ranges_.erase(next));
+  }
+  if (range != ranges_.begin() && std::prev(range)->second == nullptr) ranges_.erase(range);
+}
+
+bool PageIndex::merge_into_previous(const RowPage& page) {
+  const auto range = ranges_.find(Probe(page.get_first_column()));
+  if (range == ranges_.begin() || std::prev(range)->second == nullptr) return false;
+  ranges_.erase(range);
+  return true;
+}
+
+}  // namespace tetherfs::storage

@@ -1,0 +1,119 @@
+// Direct access to the Protocol Buffers encoding of the records that every command reads or writes.
+// It gives the bytes of the generated code without constructing a message.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include <absl/container/fixed_array.h>
+#include <google/protobuf/io/coded_stream.h>
+
+#include "base/check.h"
+
+namespace tetherfs::storage {
+
+enum class WireType : std::uint8_t { kVarint = 0, kFixed64 = 1, kBytes = 2 };
+
+[[nodiscard]] constexpr std::uint32_t make_wire_tag(int field_number, WireType type) {
+  return static_cast<std::uint32_t>(field_number) << 3 | static_cast<std::uint32_t>(type);
+}
+
+// Fields must be added in the order of their numbers. Default values are omitted.
+class RecordWriter {
+ public:
+  // `string_bytes` is the total size of the arguments of add_bytes.
+  RecordWriter(std::size_t max_field_count, std::size_t string_bytes)
+      : buffer_(max_field_count * kMaxFieldBytes + string_bytes), end_(buffer_.data()) {}
+  RecordWriter(const RecordWriter&) = delete;
+  RecordWriter& operator=(const RecordWriter&) = delete;
+
+  [[gnu::always_inline]] void add_varint(int field_number, std::uint64_t value) {
+    if (value == 0) return;
+    end_ = Stream::WriteVarint64ToArray(value, write_tag(field_number, WireType::kVarint));
+  }
+  void add_fixed64(int field_number, std::uint64_t value) {
+    if (value == 0) return;
+    end_ = Stream::WriteLittleEndian64ToArray(value, write_tag(field_number, WireType::kFixed64));
+  }
+  void add_bytes(int field_number, std::string_view bytes) {
+    if (bytes.empty()) return;
+    end_ = Stream::WriteVarint64ToArray(bytes.size(), write_tag(field_number, WireType::kBytes));
+    end_ = Stream::WriteRawToArray(bytes.data(), static_cast<int>(bytes.size()), end_);
+  }
+
+  [[nodiscard]] std::string_view get_bytes() const {
+    return {reinterpret_cast<const char*>(buffer_.data()), reinterpret_cast<const char*>(end_)};
+  }
+
+ private:
+  using Stream = google::protobuf::io::CodedOutputStream;
+
+  static constexpr std::size_t kMaxFieldBytes = 12;
+
+  std::uint8_t* write_tag(int field_number, WireType type) {
+    return Stream::WriteTagToArray(make_wire_tag(field_number, type), end_);
+  }
+
+  absl::FixedArray<std::uint8_t, 512> buffer_;
+  std::uint8_t* end_;
+};
+
+// Every field must be read, in the order of their numbers. An absent one gives its default value.
+class RecordReader {
+ public:
+  explicit RecordReader(std::string_view bytes) : bytes_(bytes) {}
+
+  [[gnu::always_inline]] std::uint64_t read_varint(int field_number) {
+    return consume_tag(make_wire_tag(field_number, WireType::kVarint)) ? consume_varint() : 0;
+  }
+  [[gnu::always_inline]] std::uint64_t read_fixed64(int field_number) {
+    if (!consume_tag(make_wire_tag(field_number, WireType::kFixed64))) return 0;
+    std::uint64_t value = 0;
+    google::protobuf::io::CodedInputStream::ReadLittleEndian64FromArray(
+        reinterpret_cast<const std::uint8_t*>(consume_bytes(sizeof value).data()), &value);
+    return value;
+  }
+  [[gnu::always_inline]] std::string_view read_bytes(int field_number) {
+    if (!consume_tag(make_wire_tag(field_number, WireType::kBytes))) return {};
+    return consume_bytes(consume_varint());
+  }
+
+  // The store is checksummed, so bytes that remain are a broken invariant.
+  void check_end() const { check(bytes_.empty(), "a record has only known fields"); }
+
+ private:
+  [[gnu::always_inline]] bool consume_tag(std::uint32_t tag) {
+    const std::size_t size = tag < 0x80 ? 1 : 2;
+    if (bytes_.size() < size ||
+        google::protobuf::io::CodedInputStream::ExpectTagFromArray(
+            reinterpret_cast<const std::uint8_t*>(bytes_.data()), tag) == nullptr) {
+      return false;
+    }
+    bytes_.remove_prefix(size);
+    return true;
+  }
+
+  std::uint64_t consume_varint() {
+    std::uint64_t value = 0;
+#pragma clang loop unroll(disable)
+    for (unsigned shift = 0; shift < 64 && !bytes_.empty(); shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(bytes_.front());
+      bytes_.remove_prefix(1);
+      value |= std::uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
+    }
+    abort_process("a record has an incomplete integer");
+  }
+
+  std::string_view consume_bytes(std::size_t size) {
+    check(size <= bytes_.size(), "a field ends within its record");
+    const std::string_view field(bytes_.data(), size);
+    bytes_.remove_prefix(size);
+    return field;
+  }
+
+  std::string_view bytes_;
+};
+
+}  // namespace tetherfs::storage
