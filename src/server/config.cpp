@@ -9,11 +9,11 @@
 
 #include "base/config_file.h"
 #include "base/limits.h"
+#include "server/memory_budget.h"
 
 namespace tetherfs::server {
 namespace {
 
-constexpr std::size_t kDefaultCacheMebibytes = 1024;
 constexpr std::size_t kMaxMebibytes = std::size_t{1} << 24;
 constexpr std::size_t kSegmentsPerLogBudget = 8;
 constexpr std::uint32_t kMaxSpreadDepth = 1000;
@@ -38,12 +38,8 @@ std::size_t get_bytes(const ConfigTable& table, std::string_view key,
 }
 
 void load_budgets(const ConfigTable& table, ServerConfig& config) {
-  const std::size_t cache_bytes = get_bytes(table, "cache_mebibytes", kDefaultCacheMebibytes);
-  config.rocksdb.block_cache_bytes = cache_bytes / 4;
-  config.options.store.cache_bytes =
-      (cache_bytes - config.rocksdb.block_cache_bytes) / config.shard_count;
-  config.options.store.dirty_bytes =
-      std::min(config.options.store.dirty_bytes, config.options.store.cache_bytes / 2);
+  const std::size_t default_mebibytes = get_default_memory_budget(config.shard_count) / kMebibyte;
+  divide_memory_budget(get_bytes(table, "cache_mebibytes", default_mebibytes), config);
 
   storage::LogOptions& log = config.options.log;
   log.budget_bytes = get_bytes(table, "wal_mebibytes", log.budget_bytes / kMebibyte);

@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "server/memory_budget.h"
 #include "tetherfs/result.h"
 #include "unit/storage/scratch_directory.h"
 
@@ -45,13 +46,35 @@ TEST_F(ServerConfigTest, RequiredKeysRoundTripWithDataBesideTheFile) {
   EXPECT_GE(config.shard_count, 1);
 }
 
-TEST_F(ServerConfigTest, CacheBudgetCoversAllShardsAndTheBlockCache) {
+TEST_F(ServerConfigTest, MemoryBudgetCoversEveryCacheAndBuffer) {
   write_config("cores = 3\ncache_mebibytes = 400\nwal_mebibytes = 8");
   const ServerConfig config = load_server_config(path_);
-  EXPECT_EQ(3 * config.options.store.cache_bytes + config.rocksdb.block_cache_bytes,
-            400 * kMebibyte);
+  const ServerOptions& options = config.options;
+  const std::size_t shard_bytes =
+      options.store.cache_bytes + options.metadata.entry_history.max_bytes +
+      64 * options.metadata.max_grant_count + 16 * options.replication.cached_entry_bytes;
+  const std::size_t total_bytes = 3 * shard_bytes + config.rocksdb.block_cache_bytes +
+                                  storage::kMaxMemtableCount * config.rocksdb.memtable_bytes +
+                                  2 * options.store.flush_bytes;
+  EXPECT_LE(total_bytes, 400 * kMebibyte);
+  EXPECT_GE(total_bytes, 350 * kMebibyte);
   EXPECT_EQ(config.options.log.budget_bytes, 8 * kMebibyte);
   EXPECT_EQ(config.options.log.segment_bytes, kMebibyte);
+}
+
+TEST_F(ServerConfigTest, MemoryLimitIsTheLowestOfTheControlGroups) {
+  const std::filesystem::path root = scratch_.get_path();
+  const auto write_file = [&](const std::filesystem::path& path, const char* content) {
+    std::filesystem::create_directories(root / path.parent_path());
+    std::ofstream(root / path) << content;
+  };
+  EXPECT_GT(get_memory_limit(root), 100 * kMebibyte);
+  write_file("proc/self/cgroup", "4:memory:/old\n0::/slice/service\n");
+  write_file("sys/fs/cgroup/slice/service/memory.max", "max\n");
+  write_file("sys/fs/cgroup/slice/memory.max", "5000\n");
+  EXPECT_EQ(get_memory_limit(root), 5000);
+  write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "4000\n");
+  EXPECT_EQ(get_memory_limit(root), 4000);
 }
 
 TEST_F(ServerConfigTest, ChangingTheShardCountKeepsOtherValues) {
