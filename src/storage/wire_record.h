@@ -108,7 +108,7 @@ class RecordReader {
 
   std::string_view consume_bytes(std::size_t size) {
     check(size <= bytes_.size(), "a field ends within its record");
-    const std::string_view field(bytes_.data(), size);
+    const std::string_view field = bytes_.substr(0, size);
     bytes_.remove_prefix(size);
     return field;
   }
