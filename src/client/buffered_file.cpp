@@ -30,6 +30,7 @@ class BufferedFile final : public File {
   BufferedFile& operator=(const BufferedFile&) = delete;
   ~BufferedFile() override {
     if (cache_registration_) files_.remove_external_cache(*state_, *cache_registration_);
+    session_.get_cache().get_release_policy().record_use(id_);
   }
 
   Task<Result<std::string>> read(Context context, std::uint64_t offset,

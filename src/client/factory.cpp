@@ -144,7 +144,9 @@ class ClusterClient final : public ExtendedClient {
       const auto drained = co_await files_.drain(call, entry->id);
       if (!drained) co_return drained.error();
     }
-    co_return co_await content_.read_file(call, directory, name);
+    auto file = co_await content_.read_file(call, directory, name);
+    if (file) get_cache().get_release_policy().record_use(file->attributes.id);
+    co_return file;
   }
   Task<Result<Attributes>> write(Context context, ObjectId file,
                                  std::optional<std::uint64_t> offset, std::string data,

@@ -126,13 +126,17 @@ Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call,
     if (!target || get_partition(target->id) == get_partition(directory)) {
       auto reply = co_await send_lookup(session, call, directory, {&name, 1}, detail);
       if (!reply) co_return reply.error();
+      target = decode_target(reply->entry());
+      if (target->type == ObjectType::kFile && session.get_cache().is_enabled()) {
+        session.get_cache().get_release_policy().record_fetch({directory, target->cookie},
+                                                              target->id);
+      }
       if (reply->has_attributes()) {
         proto::ReadReply object;
         object.set_allocated_attributes(reply->release_attributes());
         object.set_allocated_content(reply->release_content());
         co_return object;
       }
-      target = decode_target(reply->entry());
     }
     // Only a damaged tree has an entry that outlives its object. Retrying would never end.
     if (target->id == stale_object) co_return Error::kStale;

@@ -72,6 +72,7 @@ proto::LeaseRequest& LeaseClient::add_session(proto::Request& request, GroupId p
 void LeaseClient::request_grants(proto::Request& request) {
   request_times_[GroupId{request.group()}] = loop_.get_monotonic_time();
   proto::LeaseRequest& lease = add_session(request, GroupId{request.group()});
+  cache_.release_unused_items(lease);
   lease.set_accepts_grants(true);
   lease.set_renews_lease(true);
 }

@@ -81,6 +81,7 @@ MetadataCache::Effects MetadataCache::update_session(const proto::LeaseUpdate& u
     for (const proto::Recall& recall : update.recalls()) {
       if (recall.sequence() <= session.applied_sequence) continue;
       ++recall_count_;
+      release_policy_.record_recall(ObjectId{recall.item().object()});
       drop_item(effects.dropped_items.emplace_back(protocol::decode(recall.item())));
     }
     install_grants(update, session.epoch);
@@ -120,6 +121,14 @@ std::vector<GroupId> MetadataCache::close_sessions() {
     if (observer_ != nullptr) observer_->on_partition_dropped(partition);
   }
   return partitions;
+}
+
+void MetadataCache::release_unused_items(proto::LeaseRequest& request) {
+  for (const protocol::LeaseItem item : release_policy_.take_items(GroupId{request.partition()})) {
+    if (!drop_item(item)) continue;
+    protocol::encode(item, *request.add_released_items());
+    if (observer_ != nullptr) observer_->on_item_dropped(item);
+  }
 }
 
 void MetadataCache::request_renewal(GroupId partition) {

@@ -11,6 +11,7 @@
 #include "client/cache/cache_observer.h"
 #include "client/cache/lease_session.h"
 #include "client/cache/object_cache.h"
+#include "client/cache/release_policy.h"
 #include "tetherfs/client_counters.h"
 
 namespace tetherfs::client {
@@ -43,6 +44,10 @@ class MetadataCache {
   // Drops all grants and disables the cache. Returns the partitions where a change could still have
   // to wait for this client.
   [[nodiscard]] std::vector<GroupId> close_sessions();
+
+  [[nodiscard]] ReleasePolicy& get_release_policy() { return release_policy_; }
+  // Drops the items that the policy has chosen in the partition of `request`, and lists them there.
+  void release_unused_items(proto::LeaseRequest& request);
 
   // Calls the RenewalHandler, unless finish_renewal has not followed its last call.
   void request_renewal(GroupId partition);
@@ -85,6 +90,7 @@ class MetadataCache {
 
   absl::flat_hash_map<GroupId, LeaseSession> sessions_;
   ObjectCache objects_;
+  ReleasePolicy release_policy_;
   std::uint64_t name_hash_seed_ = 0;
   bool squashes_root_ = false;
   std::uint64_t last_version_ = 0;

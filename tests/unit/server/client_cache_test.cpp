@@ -145,6 +145,26 @@ TEST_F(ClientCacheTest, RefusedAttributeChangeKeepsTheBufferedWrites) {
   EXPECT_EQ(run(reader_->lookup_path({}, kPath)).value().mode, 0666);
 }
 
+TEST_F(ClientCacheTest, ReaderReleasesFilesThatAreRemovedAfterOneReadUntilItNeedsOneAgain) {
+  constexpr int kFileCount = 200;
+  for (int index = 0; index < kFileCount; ++index) {
+    create_file(std::to_string(index));
+    EXPECT_EQ(read_file(reader_, std::to_string(index)), "old");
+    if (index > 0) ASSERT_TRUE(run(writer_->unlink({}, leaf_, std::to_string(index - 1))));
+  }
+  EXPECT_LE(reader_->get_counters().acknowledgement_count, kFileCount / 10);
+  for (int index = 0; index < kFileCount - 1; ++index) {
+    EXPECT_TRUE(run(reader_->lookup({}, leaf_, std::to_string(index))).has_error(Error::kNotFound));
+  }
+
+  create_file("other");
+  for (int round = 0; round < 4; ++round) {
+    reader_.take_request_count();
+    for (const char* name : {"file", "other"}) read_file(reader_, name);
+  }
+  EXPECT_EQ(reader_.take_request_count(), 0);
+}
+
 TEST_F(ClientCacheTest, DisabledCacheSendsEveryQuery) {
   ClientHost uncached(cluster_, "uncached:1", {.cache_bytes = 0});
   for (int count = 0; count < 2; ++count) {
