@@ -46,3 +46,16 @@ The collapse is gone, but the targets of 80% and 2 s are missed. The first guess
 phase, taken on the loaded machine, sending them does not appear. Store writes have 10% and searches of cached pages another 10%. A likely
 cause, not confirmed: the workload deletes a file only once its creation is acknowledged, so a backlog makes the directories grow.
 Late calls also keep the servers saturated until their deadlines, 2 s after the overload. Holding them back was not tried.
+
+## A busy loop lost its leaderships
+
+`OverloadTest.LargeWritesOnManyConnections` saw elections in 6 of 6 runs on two CPUs beside three or seven busy processes. The guess was
+that the leader got no CPU. A log of long iterations showed one of 663 ms, of which 235 ms were its own CPU time: it served 30 ready
+connections, each with a frame of 4 MiB, before it ran a timer. The time slice of `RpcServer` still let every connection deliver one frame.
+
+| Option | Result |
+| --- | --- |
+| Stop after a time slice, and poll again | epoll returns the same descriptors first, so the others starve. Not built |
+| Keep the remaining events for the next iteration | The loop then ticks, but reads its peers too late and finds them silent. Not built |
+| Send beacons from another thread | Hides a stuck loop, unless it measures progress, and appends still go unanswered. Not built |
+| Inbound connections without replication traffic wait in a queue that gets 2 ms per iteration | Chosen. Large responses wait there too |

@@ -54,6 +54,7 @@ Session::Session(RpcServer& server, std::uint64_t id,
       handshake_timer_(server.loop_),
       pause_timer_(server.loop_) {
   handshake_timer_.start_after(server_.options_.handshake_timeout, [this] { on_close(); });
+  connection_->set_low_priority(true);
   connection_->start(*this);
 }
 
@@ -114,6 +115,7 @@ void Session::close() {
 
 bool Session::process_frame(std::string_view frame) {
   if (const std::optional<std::string_view> payload = find_peer_batch(frame); payload && sender_) {
+    connection_->set_low_priority(false);
     return is_peer_removed() || server_.handler_.handle_peer_batch(*sender_, *payload);
   }
   proto::Envelope envelope;

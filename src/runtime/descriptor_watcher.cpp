@@ -6,6 +6,7 @@ namespace tetherfs::runtime {
 
 DescriptorWatcher::~DescriptorWatcher() {
   set_interest({});
+  if (unhandled_events_ != 0) std::erase(loop_.low_priority_queue_, this);
   for (epoll_event& event : loop_.pending_events_) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
@@ -23,6 +24,13 @@ void DescriptorWatcher::set_interest(Readiness interest) {
 }
 
 void DescriptorWatcher::report_events(std::uint32_t events) {
+  if (std::exchange(unhandled_events_, events) != 0) return;
+  if (has_low_priority_) return loop_.low_priority_queue_.push_back(this);
+  call_handler();
+}
+
+void DescriptorWatcher::call_handler() {
+  const std::uint32_t events = std::exchange(unhandled_events_, 0);
   const auto has_event = [events](std::uint32_t event) {
     return (events & (event | EPOLLERR | EPOLLHUP)) != 0;
   };

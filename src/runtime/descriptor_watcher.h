@@ -33,15 +33,21 @@ class DescriptorWatcher {
 
   // Only a change costs a system call.
   void set_interest(Readiness interest);
+  // A busy loop may then postpone the handler to a later iteration. It must tolerate EAGAIN.
+  void set_low_priority(bool has_low_priority) { has_low_priority_ = has_low_priority; }
+  [[nodiscard]] bool has_low_priority() const { return has_low_priority_; }
 
  private:
   friend class EpollEventLoop;
 
   void report_events(std::uint32_t events);
+  void call_handler();
 
   EpollEventLoop& loop_;
   int descriptor_;
   Readiness interest_;
+  bool has_low_priority_ = false;
+  std::uint32_t unhandled_events_ = 0;  // Not 0 while the watcher is in the loop's queue.
   Handler handler_;
 };
 

@@ -20,6 +20,7 @@ namespace {
 
 // Callbacks that keep deferring further callbacks yield to I/O after this many batches.
 constexpr int kMaxBatchesPerIteration = 256;
+constexpr Duration kTimeSlice = std::chrono::milliseconds(2);
 
 std::mt19937_64 create_seeded_generator() {
   std::random_device device;
@@ -95,18 +96,32 @@ void EpollEventLoop::run_iteration(MonotonicTime deadline) {
     received_.swap(posted_);
   }
   if (!pending_events_.empty() || !received_.empty()) last_input_time_ = now;
+  slice_end_time_ = now + kTimeSlice;
+  dispatch_events();
+  run_batch(received_);
+  while (timers_.get_next_expiry() <= now && !is_stopped_) timers_.take_next()();
+  run_deferred_callbacks();
+}
+
+void EpollEventLoop::dispatch_events() {
   while (!pending_events_.empty() && !is_stopped_) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
     if (auto* watcher = static_cast<DescriptorWatcher*>(event.data.ptr))
       watcher->report_events(event.events);
   }
-  run_batch(received_);
-  while (timers_.get_next_expiry() <= now && !is_stopped_) timers_.take_next()();
-  run_deferred_callbacks();
+  // They get a whole slice, however long the other descriptors have taken.
+  if (!low_priority_queue_.empty()) slice_end_time_ = get_monotonic_time() + kTimeSlice;
+  while (!low_priority_queue_.empty() && !is_stopped_) {
+    DescriptorWatcher* const watcher = low_priority_queue_.front();
+    low_priority_queue_.pop_front();
+    watcher->call_handler();
+    if (has_time_slice_ended()) break;
+  }
 }
 
 bool EpollEventLoop::prepare_to_sleep(MonotonicTime deadline) {
+  if (!low_priority_queue_.empty()) return false;
   if (!deferred_.empty() || !deferred_until_idle_.empty()) return false;
   const MonotonicTime now = get_monotonic_time();
   const MonotonicTime expiry = std::min(deadline, timers_.get_next_expiry());

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <mutex>
 #include <random>
 #include <span>
@@ -17,11 +18,14 @@
 
 namespace tetherfs::runtime {
 
+class DescriptorWatcher;
+
 // The real event loop. Before it runs and after it has finished, the owner's thread may call every
 // method, so objects can be built on it and destroyed without posting.
 //
 // An iteration makes one epoll_wait, and then runs the callbacks of ready descriptors, posted
-// callbacks, expired timers and deferred callbacks, in that order.
+// callbacks, expired timers and deferred callbacks, in that order. Descriptors of low priority
+// follow the others, and share one time slice. Those that it does not reach come first in the next.
 //
 // An exception that escapes a callback is logged, and the process exits with status 1.
 class EpollEventLoop final : public EventLoop {
@@ -56,14 +60,20 @@ class EpollEventLoop final : public EventLoop {
   TimerId add_timer(MonotonicTime expiry, Callback callback) override;
   void cancel_timer(TimerId id) override;
 
+  // Whether the current iteration has run for so long that work of low priority should wait.
+  [[nodiscard]] bool has_time_slice_ended() const {
+    return get_monotonic_time() >= slice_end_time_;
+  }
+
  private:
   friend class DescriptorWatcher;
 
-  static constexpr std::size_t kMaxEventsPerPoll = 256;
+  static constexpr std::size_t kMaxEventsPerPoll = 1024;
 
   // Returns whether the loop has no work. post then wakes it.
   [[nodiscard]] bool prepare_to_sleep(MonotonicTime deadline);
   void poll_descriptors(bool may_sleep);
+  void dispatch_events();
   void wake_up() const;
   void run_deferred_callbacks();
   void run_batch(std::vector<Callback>& queue);
@@ -76,6 +86,8 @@ class EpollEventLoop final : public EventLoop {
   FileDescriptor alarm_;
   std::array<epoll_event, kMaxEventsPerPoll> events_{};
   std::span<epoll_event> pending_events_;
+  std::deque<DescriptorWatcher*> low_priority_queue_;
+  MonotonicTime slice_end_time_;
   MonotonicTime last_input_time_;
   Duration pacing_interval_{};
   MonotonicTime pacing_end_time_;

@@ -51,6 +51,8 @@ class Connection {
   [[nodiscard]] virtual std::size_t get_input_buffer_bytes() const { return 0; }
   // While paused, no frame is delivered and the peer eventually blocks.
   virtual void set_receive_paused(bool is_paused) = 0;
+  // A busy loop postpones such a connection in favor of its timers and its other connections.
+  virtual void set_low_priority(bool /*has_low_priority*/) {}
 
   // Returns what the peer has proved to be. Valid from the accept handler or the first on_frame on.
   // No frame is sent to or received from a peer that has not authenticated.

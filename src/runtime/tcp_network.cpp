@@ -67,6 +67,9 @@ class TcpNetwork::TcpConnection final : public Connection {
   }
   std::size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   std::size_t get_input_buffer_bytes() const override { return stream_->get_input_buffer_bytes(); }
+  void set_low_priority(bool has_low_priority) override {
+    stream_->set_low_priority(has_low_priority);
+  }
   void set_receive_paused(bool is_paused) override { stream_->set_receive_paused(is_paused); }
   Principal get_peer() const override { return stream_->get_peer(); }
   bool is_own_key_revoked() const override { return stream_->is_own_key_revoked(); }

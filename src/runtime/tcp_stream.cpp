@@ -120,6 +120,10 @@ void TcpStream::set_receive_paused(bool is_paused) {
   if (std::exchange(is_receive_paused_, is_paused) && !is_paused) schedule_receive();
 }
 
+void TcpStream::set_low_priority(bool has_low_priority) {
+  if (watcher_) watcher_->set_low_priority(has_low_priority);
+}
+
 void TcpStream::schedule_receive() {
   loop_.defer([self = shared_from_this()] { self->receive(); });
 }
@@ -188,7 +192,7 @@ void TcpStream::send_in_place(std::size_t size, FrameWriter write_frame) {
   get_bytes(prefix).copy(output_.append(sizeof prefix).data(), sizeof prefix);
   write_frame(output_.append(size));
   if (state_ != State::kOpen || std::exchange(is_flush_pending_, true)) return;
-  loop_.defer_until_idle([self = shared_from_this()] { self->flush(); });
+  loop_.defer_until_idle([self = shared_from_this()] { self->flush_or_postpone(); });
 }
 
 std::size_t TcpStream::get_queued_bytes() const {
@@ -199,6 +203,14 @@ void TcpStream::encrypt_slice() {
   const std::string_view slice = output_.peek().substr(0, kSliceBytes);
   session_->encrypt(slice);
   output_.consume(slice.size());
+}
+
+void TcpStream::flush_or_postpone() {
+  const bool must_yield = output_.get_size() > kMaxRecordBytes && watcher_ &&
+                          watcher_->has_low_priority() && loop_.has_time_slice_ended();
+  if (!must_yield) return flush();
+  is_output_blocked_ = true;
+  update_interest();
 }
 
 void TcpStream::flush() {

@@ -35,6 +35,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   [[nodiscard]] std::size_t get_queued_bytes() const;
   [[nodiscard]] std::size_t get_input_buffer_bytes() const { return input_.get_capacity(); }
   void set_receive_paused(bool is_paused);
+  void set_low_priority(bool has_low_priority);
   [[nodiscard]] Principal get_peer() const;
   [[nodiscard]] const std::string& get_refusal() const { return session_->get_refusal(); }
   [[nodiscard]] bool is_own_key_revoked() const { return session_->is_own_key_revoked(); }
@@ -65,6 +66,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   [[nodiscard]] bool deliver_frames();
   [[nodiscard]] bool read_input();
   void encrypt_slice();
+  void flush_or_postpone();
   void flush();
 
   EpollEventLoop& loop_;

@@ -118,6 +118,28 @@ TEST_F(EventLoopTest, WatcherThatAnotherHandlerDestroysGetsNoPendingEvent) {
   EXPECT_EQ(values.size(), 1);
 }
 
+TEST_F(EventLoopTest, SlowWatchersOfLowPriorityAlternateAndYieldToOtherWork) {
+  constexpr int kNormalIndex = 3;
+  constexpr int kTimerValue = 9;
+  std::array<FileDescriptor, kNormalIndex + 1> events;
+  std::array<std::optional<DescriptorWatcher>, kNormalIndex + 1> watchers;
+  for (int index = 0; index <= kNormalIndex; ++index) {
+    events[index] = FileDescriptor(eventfd(1, EFD_CLOEXEC));
+    const auto handler = [&, index](Readiness /*readiness*/) {
+      values.push_back(index);
+      while (!loop.has_time_slice_ended()) std::this_thread::yield();
+    };
+    watchers[index].emplace(loop, events[index].get(), Readiness{.is_readable = true}, handler);
+    watchers[index]->set_low_priority(index != kNormalIndex);
+  }
+  loop.add_timer({}, [&] { values.push_back(kTimerValue); });
+  loop.run_iteration();
+  watchers[1].reset();
+  loop.run_iteration();
+  loop.run_iteration();
+  EXPECT_EQ(values, (std::vector{kNormalIndex, 0, kTimerValue, kNormalIndex, 2, kNormalIndex, 0}));
+}
+
 TEST(TimerQueueTest, RandomOperationsMatchAnOrderedMap) {
   std::mt19937 random(1);
   TimerQueue queue;
