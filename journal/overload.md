@@ -59,3 +59,6 @@ connections, each with a frame of 4 MiB, before it ran a timer. The time slice o
 | Keep the remaining events for the next iteration | The loop then ticks, but reads its peers too late and finds them silent. Not built |
 | Send beacons from another thread | Hides a stuck loop, unless it measures progress, and appends still go unanswered. Not built |
 | Inbound connections without replication traffic wait in a queue that gets 2 ms per iteration | Chosen. Large responses wait there too |
+
+Half of the runs still failed. When a connection to another replica finished its handshake, it serialized all waiting requests at once:
+32 MiB into new memory, which took up to 320 ms of CPU time in page faults. A connection now sends one large request per iteration.

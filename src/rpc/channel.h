@@ -88,6 +88,7 @@ class Channel final : private runtime::ConnectionHandler {
   runtime::MonotonicTime connect_time_;
   ServerClock server_clock_;
   std::optional<SendWindow> window_;  // Only for a client, and a server that echoes pings.
+  runtime::Timer yield_timer_{loop_};
   runtime::Timer idle_timer_{loop_};
   bool has_input_since_idle_check_ = false;
   // The relayed calls so far would end at this time if they came at the highest rate that is

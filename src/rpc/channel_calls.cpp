@@ -15,6 +15,8 @@ using runtime::MonotonicTime;
 
 // Above this a request is late because the link is busy, and sending it again would add to that.
 constexpr std::size_t kCongestedQueueBytes = 256 * kKibibyte;
+// After a request of this size, further ones wait for the next iteration of the loop.
+constexpr std::size_t kLargeRequestBytes = 256 * kKibibyte;
 // A call is late after waiting for the reciprocal of this of its timeout.
 constexpr int kTimeoutPerWaitingTime = 8;
 // For Request.follows_response.
@@ -79,7 +81,8 @@ Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTi
 
 // A request waits for the handshake, so that a failure to connect proves it undelivered.
 void Channel::submit_call(PendingCall& call) {
-  if (is_established_ && (is_urgent(call.request) || (!has_waiting_calls() && !is_window_full()))) {
+  const bool must_wait = has_waiting_calls() || is_window_full() || yield_timer_.is_pending();
+  if (is_established_ && (is_urgent(call.request) || !must_wait)) {
     watch_deadline(call, call.start_time);
     return send_call(call, call.start_time);
   }
@@ -91,7 +94,7 @@ void Channel::submit_call(PendingCall& call) {
 }
 
 void Channel::send_waiting_calls(MonotonicTime now) {
-  while (is_established_ && has_waiting_calls() && !is_queue_full()) {
+  while (is_established_ && has_waiting_calls() && !is_queue_full() && !yield_timer_.is_pending()) {
     if (is_window_full()) {
       if (window_->start_probe(last_call_id_, now)) send_ping();
       return;
@@ -123,6 +126,9 @@ void Channel::transmit(PendingCall& call, MonotonicTime now) {
   call.request.set_deadline_milliseconds(server_clock_.encode_deadline(call.deadline));
   if (!send_request(*connection_, call.request)) return finish_call(call, Error::kInvalidArgument);
   call.transmit_time = now;
+  if (std::cmp_greater_equal(call.request.GetCachedSize(), kLargeRequestBytes)) {
+    yield_timer_.start_at(now, [this] { send_waiting_calls(loop_.get_monotonic_time()); });
+  }
 }
 
 // Most calls finish long before their deadline, so a call gets a timer only when that is near.

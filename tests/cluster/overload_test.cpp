@@ -111,7 +111,10 @@ class OverloadTest : public testing::Test {
     }
     load.wait_for_progress();
     RecordProperty("progress_count", progress_count);
-    EXPECT_EQ(count_elections(), election_count);
+    EXPECT_EQ(count_elections(), election_count)
+        << "disk stalls of server 1: " << get_counter(1, "disk_stalls")
+        << ", peer timeouts of servers 1 and 2: " << get_counter(1, "peer_timeouts") << ", "
+        << get_counter(2, "peer_timeouts");
     for (int server = 1; server <= cluster_.get_server_count() && !kIsSanitized; ++server) {
       const std::size_t resident_bytes = read_peak_resident_bytes(cluster_.get_pid(server));
       RecordProperty(fmt::format("resident_mebibytes_{}", server),
