@@ -167,6 +167,7 @@ INSTANTIATE_TEST_SUITE_P(, TlsInteroperabilityTest,
 
 TEST_P(TlsInteroperabilityTest, ExchangesPaddedRecordsAndKeyUpdates) {
   ASSERT_EQ(session.get_state(), State::kEstablished);
+  const int ticket_count = GetParam() == Side::kAcceptor ? 1 : 0;
   SSL_set_block_padding(peer.get(), 64);
   for (int size = 1; size < 1000; ++size) {
     if (size == 400) SSL_key_update(peer.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
@@ -178,7 +179,9 @@ TEST_P(TlsInteroperabilityTest, ExchangesPaddedRecordsAndKeyUpdates) {
 
     session.encrypt(message);
     const bool has_key_update = session.get_output().size() > size + kRecordOverheadBytes;
-    ASSERT_EQ(has_key_update, size == 301 || size == 601 || size == 800) << "size " << size;
+    ASSERT_EQ(has_key_update,
+              size + ticket_count == 301 || size + ticket_count == 601 || size == 800)
+        << "size " << size;
     send_to_peer();
     std::string echo(size, '?');
     ASSERT_EQ(SSL_read(peer.get(), echo.data(), size), size);
