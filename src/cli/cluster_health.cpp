@@ -23,6 +23,7 @@ using namespace std::chrono_literals;
 constexpr runtime::Duration kRequestTimeout = 5s;
 constexpr auto kPollInterval = 100ms;
 constexpr auto kProgressInterval = 1s;
+constexpr auto kElectionWaitTime = 2s;
 
 struct MapSearch {
   rpc::SharedClusterMap newest_map;
@@ -86,6 +87,10 @@ std::string describe_problem(const GroupHealth& group) {
       return "unavailable: a majority of the replicas had an empty, old or damaged disk, so "
              "acknowledged changes may be lost; run force-recovery";
     }
+    if (group.has_answering_majority()) {
+      return "unavailable: a majority of the replicas answer but no leader reaches them; check the "
+             "network between their servers, and their disks";
+    }
     return fmt::format("unavailable: no leader has a majority of the replicas{}", kAdvice);
   }
   if (group.digests.has_conflict) {
@@ -118,6 +123,18 @@ std::string describe_groups(std::span<const std::string> names) {
 ClusterHealth collect_cluster_health(const client::ClientConfig& config) {
   AdminConnection connection(config);
   return connection.run_task(query_cluster(connection, config));
+}
+
+ClusterHealth confirm_cluster_health(const client::ClientConfig& config) {
+  ClusterHealth health = collect_cluster_health(config);
+  const auto deadline = std::chrono::steady_clock::now() + kElectionWaitTime;
+  while (health.is_awaiting_election() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    ClusterHealth next = collect_cluster_health(config);
+    next.keep_recent_leaders(health);
+    health = std::move(next);
+  }
+  return health;
 }
 
 std::vector<std::string> describe_problems(const ClusterHealth& health) {

@@ -17,6 +17,11 @@ using control::ServerHealth;
 // accepts connections but does not answer delays the result by about two seconds.
 [[nodiscard]] ClusterHealth collect_cluster_health(const client::ClientConfig& config);
 
+// As collect_cluster_health, but asks again for up to two seconds about each group that has an
+// answering majority and no leader. The servers answer at different instants, so one poll can miss
+// both leaders of a handover.
+[[nodiscard]] ClusterHealth confirm_cluster_health(const client::ClientConfig& config);
+
 // Returns one sentence per server or set of groups that needs attention.
 [[nodiscard]] std::vector<std::string> describe_problems(const ClusterHealth& health);
 

@@ -193,7 +193,7 @@ int print_status(const StatusArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
   const ClusterHealth health =
       arguments.should_wait ? wait_for_cluster(config, arguments.timeout_seconds, describe_progress)
-                            : collect_cluster_health(config);
+                            : confirm_cluster_health(config);
   const std::string file_system_id = format_config_id(to_underlying(config.file_system));
   (arguments.is_json ? print_json : print_text)(file_system_id, health);
   return health.is_fully_replicated() && !has_full_disk(health) ? kExitSuccess : kExitFailure;

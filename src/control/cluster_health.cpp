@@ -24,30 +24,39 @@ void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
   for (const auto& [name, value] : shard.counters()) (*total.mutable_counters())[name] += value;
 }
 
-Task<Result<proto::ShardStatus>> query_shard(rpc::ConnectionPool& pool, rpc::Endpoint endpoint,
-                                             runtime::MonotonicTime deadline) {
+struct StatusQuery {
+  runtime::EventLoop& loop;
+  rpc::ConnectionPool& pool;
+  runtime::MonotonicTime deadline;
+  Counters counters;
+};
+
+Task<Result<proto::ShardStatus>> query_shard(StatusQuery query, rpc::Endpoint endpoint) {
   proto::Request request;
-  request.mutable_get_shard_status();
-  Result<proto::Response> response = co_await pool.call(endpoint, request, deadline);
+  request.mutable_get_shard_status()->set_omits_counters(query.counters == Counters::kOmit);
+  Result<proto::Response> response = co_await query.pool.call(endpoint, request, query.deadline);
   if (!response) co_return response.error();
   if (response->error() != 0) co_return decode_error(response->error());
   co_return std::move(*response->mutable_shard_status());
 }
 
-Task<ServerHealth> query_server(rpc::ConnectionPool& pool, proto::ServerInfo info,
-                                runtime::MonotonicTime deadline) {
+Task<ServerHealth> query_server(StatusQuery query, proto::ServerInfo info) {
   const ServerId id{info.id()};
-  pool.set_address(id, info.address());
-  ServerHealth server{.info = std::move(info)};
-  for (ShardIndex shard = 0; shard == 0 || shard < server.status.shard_count(); ++shard) {
-    Result<proto::ShardStatus> status = co_await query_shard(pool, {id, shard}, deadline);
-    if (!status) co_return ServerHealth{.info = std::move(server.info), .error = status.error()};
-    if (shard == 0) {
-      server.status = std::move(*status);
-    } else {
-      merge_status(*status, server.status);
-    }
+  query.pool.set_address(id, info.address());
+  Result<proto::ShardStatus> total = co_await query_shard(query, {id, 0});
+  if (!total) co_return ServerHealth{.info = std::move(info), .error = total.error()};
+
+  std::vector<Task<Result<proto::ShardStatus>>> queries;
+  for (ShardIndex shard = 1; shard < total->shard_count(); ++shard) {
+    queries.push_back(query_shard(query, {id, shard}));
   }
+  const auto statuses = co_await runtime::when_all(query.loop, std::move(queries));
+  for (const Result<proto::ShardStatus>& status : statuses) {
+    if (!status) co_return ServerHealth{.info = std::move(info), .error = status.error()};
+    merge_status(*status, *total);
+  }
+
+  ServerHealth server{.info = std::move(info), .status = std::move(*total)};
   for (const proto::ReplicaStatus& replica : server.status.replicas()) {
     server.leader_count += replica.is_serving() ? 1 : 0;
     server.missing_chunk_count += replica.missing_chunk_count();
@@ -59,6 +68,10 @@ Task<ServerHealth> query_server(rpc::ConnectionPool& pool, proto::ServerInfo inf
 bool has_every_recoverable_chunk(const proto::ReplicaStatus& replica) {
   return replica.missing_chunk_count() == replica.lost_chunk_count() &&
          !replica.is_reconciling_chunks();
+}
+
+bool can_become_available(const GroupHealth& group) {
+  return !group.is_available() && group.has_answering_majority();
 }
 
 void add_recovery(const proto::ReplicaStatus& replica, GroupHealth& group) {
@@ -98,6 +111,7 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
       const auto replica = replicas.find({placement->group(), server});
       if (replica != replicas.end()) placed_replicas.emplace(server, replica->second);
     }
+    group.answering_replica_count = static_cast<int>(placed_replicas.size());
     group.digests = compare_digests(*placement, placed_replicas);
     if (!leaders.contains(placement->group())) continue;
     group.leader = *leaders[placement->group()];
@@ -126,6 +140,21 @@ bool ClusterHealth::is_fully_replicated() const {
                              [](const auto& server) { return server.lost_chunk_count == 0; });
 }
 
+bool ClusterHealth::is_awaiting_election() const {
+  return std::ranges::any_of(groups, can_become_available);
+}
+
+void ClusterHealth::keep_recent_leaders(const ClusterHealth& earlier) {
+  const auto get_id = [](const GroupHealth& group) { return group.placement.group(); };
+  for (GroupHealth& group : groups) {
+    if (!can_become_available(group)) continue;
+    const auto old = std::ranges::lower_bound(earlier.groups, get_id(group), {}, get_id);
+    if (old != earlier.groups.end() && get_id(*old) == get_id(group) && old->is_available()) {
+      group = *old;
+    }
+  }
+}
+
 const ServerHealth* ClusterHealth::find_server(ServerId id) const {
   const auto found = std::ranges::find(
       servers, id, [](const ServerHealth& server) { return ServerId{server.info.id()}; });
@@ -133,11 +162,11 @@ const ServerHealth* ClusterHealth::find_server(ServerId id) const {
 }
 
 Task<ClusterHealth> query_cluster_health(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
-                                         rpc::SharedClusterMap map,
-                                         runtime::MonotonicTime deadline) {
+                                         rpc::SharedClusterMap map, runtime::MonotonicTime deadline,
+                                         Counters counters) {
   std::vector<Task<ServerHealth>> queries;
   for (const proto::ServerInfo& server : map->servers())
-    queries.push_back(query_server(pool, server, deadline));
+    queries.push_back(query_server({loop, pool, deadline, counters}, server));
   ClusterHealth health{.map = std::move(map)};
   health.servers = co_await runtime::when_all(loop, std::move(queries));
   if (health.map->version() != 0) health.groups = evaluate_groups(*health.map, health.servers);

@@ -41,6 +41,7 @@ struct GroupHealth {
   std::vector<std::uint32_t> caught_up_servers;
   // Those of them that also hold every chunk, and whose servers are not recovering.
   std::vector<std::uint32_t> in_sync_servers;
+  int answering_replica_count = 0;  // Among those of `placement.servers`.
   // The servers whose logs a recovering replica has yet to see.
   std::set<std::uint32_t> awaited_servers;
   // A recovering replica has seen all logs, and too few of them are intact to cover every commit.
@@ -49,6 +50,11 @@ struct GroupHealth {
 
   [[nodiscard]] bool is_available() const {
     return leader && 2 * std::ssize(caught_up_servers) > leader->membership().voters_size();
+  }
+  // True if an election can make the group available without any server returning.
+  [[nodiscard]] bool has_answering_majority() const {
+    return 2 * answering_replica_count > placement.servers_size() && awaited_servers.empty() &&
+           !has_lost_majority;
   }
   [[nodiscard]] bool is_fully_replicated() const {
     return std::ssize(in_sync_servers) >= required_replica_count &&
@@ -64,13 +70,19 @@ struct ClusterHealth {
 
   [[nodiscard]] bool is_available() const;
   [[nodiscard]] bool is_fully_replicated() const;
+  // True if some group is unavailable although it has an answering majority.
+  [[nodiscard]] bool is_awaiting_election() const;
+  // Gives each such group its state of the `earlier` poll, if it was available then.
+  void keep_recent_leaders(const ClusterHealth& earlier);
   // Returns null if the map has no such server.
   [[nodiscard]] const ServerHealth* find_server(ServerId id) const;
 };
 
-// Asks every shard of every server of `map` once, the servers concurrently.
+enum class Counters : std::uint8_t { kInclude, kOmit };
+
+// Asks every shard of every server of `map` once, in two round trips.
 Task<ClusterHealth> query_cluster_health(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
-                                         rpc::SharedClusterMap map,
-                                         runtime::MonotonicTime deadline);
+                                         rpc::SharedClusterMap map, runtime::MonotonicTime deadline,
+                                         Counters counters = Counters::kInclude);
 
 }  // namespace tetherfs::control

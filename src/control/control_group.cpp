@@ -4,8 +4,8 @@
 
 #include "base/check.h"
 #include "base/error_table.h"
-#include "control/map_update.h"
 #include "control/trust_policy.h"
+#include "protocol/map_update.h"
 #include "protocol/recovery_epoch.h"
 
 namespace tetherfs::control {
@@ -103,7 +103,7 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
         "a committed control command is well formed");
   Result<void> status;
   if (decoded.has_update_map()) {
-    status = apply_map_update(decoded.update_map(), *map_);
+    status = protocol::apply_map_update(decoded.update_map(), *map_);
   } else if (decoded.has_add_trust_policy()) {
     status = add_trust_policy(decoded.add_trust_policy(), *map_);
   } else if (decoded.has_recovered_map()) {

@@ -82,9 +82,9 @@ Task<Result<bool>> Controller::run_round() {
   if (const Result<void> barrier = co_await group_.wait_for_current_map(); !barrier)
     co_return barrier.error();
   const auto map = std::make_shared<const proto::ClusterMap>(group_.get_map());
-  const ClusterHealth health =
-      co_await query_cluster_health(shard_.loop, shard_.pool, map,
-                                    shard_.loop.get_monotonic_time() + shard_.options.poll_timeout);
+  const ClusterHealth health = co_await query_cluster_health(
+      shard_.loop, shard_.pool, map, shard_.loop.get_monotonic_time() + shard_.options.poll_timeout,
+      Counters::kOmit);
   const ClusterObservation& observation =
       monitor_.record_poll(health, shard_.loop.get_monotonic_time());
 

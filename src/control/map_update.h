@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "protocol/cluster.pb.h"
-#include "tetherfs/result.h"
 
 namespace tetherfs::control {
 
@@ -11,9 +10,6 @@ namespace tetherfs::control {
 // only in their versions.
 [[nodiscard]] std::optional<proto::MapUpdate> make_map_update(const proto::ClusterMap& map,
                                                               proto::ClusterMap next);
-
-// Returns Error::kInterrupted, with no effect, if `update` was made for another version of `map`.
-Result<void> apply_map_update(const proto::MapUpdate& update, proto::ClusterMap& map);
 
 // Logs one line per server whose state differs, and a summary of the groups that differ.
 void log_map_update(const proto::ClusterMap& map, const proto::MapUpdate& update);

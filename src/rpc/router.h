@@ -150,6 +150,7 @@ class Router final : public Caller {
   runtime::EventLoop& loop_;
   ConnectionPool& pool_;
   SharedClusterMap cluster_map_;
+  std::uint64_t map_checksum_ = 0;
   RouterOptions options_;
   absl::flat_hash_map<GroupId, ServerId> leaders_;
   // Modulo the server count, the index in the map of the server that call_any_server tries first.

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/cluster_map.h"
+#include "protocol/map_update.h"
 #include "rpc/router.h"
 #include "runtime/timer.h"
 
@@ -43,6 +44,7 @@ SharedClusterMap make_seed_map(std::span<const SeedServer> seeds) {
 
 void Router::set_cluster_map(SharedClusterMap cluster_map) {
   cluster_map_ = std::move(cluster_map);
+  map_checksum_ = protocol::compute_map_checksum(*cluster_map_);
   // Spreads the clients that started from the same seed server.
   any_server_index_ = static_cast<std::uint32_t>(loop_.generate_random());
   pool_.set_servers(*cluster_map_);
@@ -55,10 +57,19 @@ void Router::set_cluster_map(SharedClusterMap cluster_map) {
 proto::Request Router::make_map_request() const {
   proto::Request request;
   request.mutable_get_cluster_map()->set_known_version(cluster_map_->version());
+  request.mutable_get_cluster_map()->set_known_checksum(map_checksum_);
   return request;
 }
 
 Result<void> Router::adopt_cluster_map(proto::Response& response) {
+  if (response.has_map_update()) {
+    // Another request has changed the map meanwhile. The next response reveals a newer one.
+    if (response.map_update().base_checksum() != map_checksum_) return {};
+    proto::ClusterMap updated_map = *cluster_map_;
+    if (!protocol::apply_map_update(response.map_update(), updated_map))
+      return Error::kIncompatible;
+    *response.mutable_cluster_map() = std::move(updated_map);
+  }
   const proto::ClusterMap& map = response.cluster_map();
   const bool has_groups = !cluster_map_->partitions().empty();
   if (has_groups && !response.has_cluster_map()) return {};

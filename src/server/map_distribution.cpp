@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 #include <tuple>
 #include <vector>
 
 #include <absl/cleanup/cleanup.h>
 
 #include "protocol/cluster_map.h"
+#include "protocol/map_update.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::server {
@@ -16,6 +18,8 @@ namespace {
 // Also bounds how long a server follows a control replica that is cut off from its group.
 constexpr runtime::Duration kMaxWaitTime = std::chrono::seconds(1);
 constexpr runtime::Duration kRetryDelay = std::chrono::milliseconds(20);
+// Covers the versions of a repair that an idle client misses between two of its polls.
+constexpr std::size_t kMaxUpdateCount = 64;
 
 // Returns `self` only if it is the only host of the control group.
 ServerId choose_control_host(runtime::EventLoop& loop, const proto::ClusterMap& map,
@@ -33,8 +37,8 @@ ServerId choose_any_server(runtime::EventLoop& loop, const proto::ClusterMap& ma
 
 }  // namespace
 
-Task<void> MapWaiters::answer_request(const proto::GetClusterMapRequest& request,
-                                      proto::Response& response) {
+Task<void> MapPublisher::answer_request(const proto::GetClusterMapRequest& request,
+                                        proto::Response& response) {
   const auto is_newer = [&] { return cluster_map_.version() > request.known_version(); };
   if (!is_newer() && request.wait_milliseconds() > 0) {
     const auto waiter = waiters_.emplace(waiters_.end(), loop_);
@@ -45,10 +49,42 @@ Task<void> MapWaiters::answer_request(const proto::GetClusterMapRequest& request
                         [waiter] { waiter->set_value({}); });
     co_await waiter->get_future();
   }
-  if (is_newer()) *response.mutable_cluster_map() = cluster_map_;
+  if (is_newer()) fill_response(request.known_checksum(), response);
 }
 
-void MapWaiters::wake_all() {
+void MapPublisher::fill_response(std::uint64_t known_checksum, proto::Response& response) const {
+  const auto first = std::ranges::find(updates_, known_checksum, &proto::MapUpdate::base_checksum);
+  if (first == updates_.end()) {
+    *response.mutable_cluster_map() = cluster_map_;
+    return;
+  }
+  std::set<GroupId> changed_groups;
+  for (auto update = first; update != updates_.end(); ++update) {
+    for (const proto::GroupPlacement& group : update->groups()) {
+      changed_groups.insert(GroupId{group.group()});
+    }
+  }
+  proto::MapUpdate& update = *response.mutable_map_update();
+  *update.mutable_header() = updates_.back().header();
+  update.set_base_checksum(known_checksum);
+  update.set_skipped_version_count(first->skipped_version_count() + cluster_map_.version() -
+                                   first->header().version());
+  for (const GroupId group : changed_groups) {
+    *update.add_groups() = *protocol::find_group(cluster_map_, group);
+  }
+}
+
+void MapPublisher::publish_map(const proto::ClusterMap& next) {
+  // A forced recovery of the control group can lose groups, which an update cannot express.
+  if (next.partitions_size() < cluster_map_.partitions_size() ||
+      next.chunk_groups_size() < cluster_map_.chunk_groups_size()) {
+    updates_.clear();
+  } else {
+    if (updates_.size() == kMaxUpdateCount) updates_.pop_front();
+    updates_.push_back(protocol::compute_map_update(cluster_map_, next));
+    updates_.back().set_base_checksum(protocol::compute_map_checksum(cluster_map_));
+  }
+  cluster_map_ = next;
   for (const auto& waiter : waiters_) waiter.set_value({});
 }
 

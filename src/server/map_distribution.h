@@ -3,6 +3,8 @@
 // soon as it has a newer map. An unchanged map costs each server one request per wait period.
 #pragma once
 
+#include <cstdint>
+#include <deque>
 #include <list>
 #include <variant>
 
@@ -15,21 +17,25 @@
 
 namespace tetherfs::server {
 
-// The requests of one shard that wait for a newer map.
-class MapWaiters {
+// Answers one shard's requests for the map.
+class MapPublisher {
  public:
-  // The references must outlive this object. The owner updates `cluster_map` in place.
-  MapWaiters(runtime::EventLoop& loop, const proto::ClusterMap& cluster_map)
+  // The references must outlive this object.
+  MapPublisher(runtime::EventLoop& loop, proto::ClusterMap& cluster_map)
       : loop_(loop), cluster_map_(cluster_map) {}
 
-  // Sets the map of `response` if it is, or becomes in time, newer than the one `request` knows.
+  // If the map is, or becomes in time, newer than the one that `request` knows, sets `response` to
+  // the update from that one, or to the whole map if that one is not among the recent ones.
   Task<void> answer_request(const proto::GetClusterMapRequest& request, proto::Response& response);
-  // Call after each update of the map.
-  void wake_all();
+  // Assigns `next`, which has a higher version, to the map.
+  void publish_map(const proto::ClusterMap& next);
 
  private:
+  void fill_response(std::uint64_t known_checksum, proto::Response& response) const;
+
   runtime::EventLoop& loop_;
-  const proto::ClusterMap& cluster_map_;
+  proto::ClusterMap& cluster_map_;
+  std::deque<proto::MapUpdate> updates_;  // Consecutive. The last one led to `cluster_map_`.
   std::list<runtime::Promise<std::monostate>> waiters_;
 };
 

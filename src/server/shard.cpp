@@ -217,9 +217,11 @@ Task<proto::Response> Shard::start_scrub(GroupId group) {
 Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
   proto::Response response;
   if (request.has_get_cluster_map()) {
-    co_await map_waiters_.answer_request(request.get_cluster_map(), response);
+    co_await map_publisher_.answer_request(request.get_cluster_map(), response);
   } else if (request.has_get_shard_status()) {
     *response.mutable_shard_status() = get_status();
+    if (request.get_shard_status().omits_counters())
+      response.mutable_shard_status()->clear_counters();
   } else if (request.has_get_wall_time()) {
     response.set_wall_time(protocol::encode_time(loop_.get_wall_time()));
   } else {
@@ -238,11 +240,10 @@ bool Shard::is_server_removed(ServerId server) const {
 }
 
 void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
-  cluster_map_ = *cluster_map;
+  map_publisher_.publish_map(*cluster_map);
   if (cluster_map->version() > router_.get_cluster_map()->version()) {
     router_.set_cluster_map(std::move(cluster_map));
   }
-  map_waiters_.wake_all();
   replica_manager_.follow_cluster_map();
 }
 

@@ -87,7 +87,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   rpc::ServerIdentity identity_;
   SharedServices shared_;
   proto::ClusterMap cluster_map_;  // The stored one. That of `router_` may be newer.
-  MapWaiters map_waiters_{loop_, cluster_map_};
+  MapPublisher map_publisher_{loop_, cluster_map_};
   std::uint64_t request_count_ = 0;
   std::uint64_t start_id_ = loop_.generate_random();
   std::uint32_t feature_version_;

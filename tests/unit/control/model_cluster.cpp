@@ -11,6 +11,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
 #include "protocol/group_placement.h"
+#include "protocol/map_update.h"
 
 namespace tetherfs::control {
 
@@ -179,10 +180,10 @@ bool ModelCluster::commit_map(proto::ClusterMap next) {
   check_invariants(next);
   const std::optional<proto::MapUpdate> update = make_map_update(map_, next);
   if (!update) return false;
-  EXPECT_TRUE(apply_map_update(*update, map_));
+  EXPECT_TRUE(protocol::apply_map_update(*update, map_));
   next.set_version(map_.version());
   EXPECT_TRUE(map_.SerializeAsString() == next.SerializeAsString());
-  EXPECT_FALSE(apply_map_update(*update, map_)) << "an update applies only once";
+  EXPECT_FALSE(protocol::apply_map_update(*update, map_)) << "an update applies only once";
   return true;
 }
 
