@@ -9,30 +9,18 @@
 #include "verify/fsck/chunk_references.h"
 #include "verify/fsck/cluster_reader.h"
 #include "verify/fsck/confirmation.h"
-#include "verify/fsck/object_records.h"
+#include "verify/fsck/object_sums.h"
 #include "verify/fsck/scan_summary.h"
 #include "verify/history_format.h"
 
 namespace tetherfs::verify {
-namespace {
-
-Task<std::vector<ObjectId>> find_suspect_objects(ClusterReader& reader, const BucketSet& buckets) {
-  const std::map<ObjectId, ObjectRecords> objects = co_await collect_records(
-      reader, [&buckets](ObjectId id) { return buckets[get_bucket_index(id)]; });
-  std::vector<ObjectId> suspects;
-  for (const auto& [id, records] : objects) {
-    if (!find_defects(id, records).empty()) suspects.push_back(id);
-  }
-  co_return suspects;
-}
-
-}  // namespace
 
 Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
                           FsckOptions options) {
   ClusterReader reader(loop, caller, map, options.request_timeout);
   FsckReport report;
-  ScanSummary summary(report);
+  ObjectSums sums(options.max_suspect_count, options.spill_directory);
+  ScanSummary summary(report, sums);
   co_await reader.scan_partitions(
       [&summary](GroupId partition, const proto::ScanReply& page) {
         summary.add_page(partition, page);
@@ -40,9 +28,10 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
       [&](const proto::ScanReply& page) { return check_chunk_references(reader, page, report); });
   co_await count_listed_chunks(reader, report);
 
-  for (const BucketSet& buckets : summary.group_suspect_buckets(options.max_suspect_record_count)) {
-    if (reader.has_failed()) break;
-    co_await confirm_object_defects(reader, co_await find_suspect_objects(reader, buckets), report);
+  while (!reader.has_failed()) {
+    std::vector<ObjectId> suspects = sums.take_nonzero_objects();
+    if (suspects.empty()) break;
+    co_await confirm_object_defects(reader, std::move(suspects), report);
   }
   co_await confirm_unreachable_directories(reader, summary.find_detached_directories(), report);
 
@@ -52,6 +41,7 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
   // Several extents may reference the same defective chunk.
   report.defects.erase(std::ranges::unique(report.defects).begin(), report.defects.end());
   report.scan_count = reader.get_scan_count();
+  report.has_spill_failed = sums.has_failed();
   report.unavailable_groups = reader.get_unavailable_groups();
   co_return report;
 }
@@ -105,6 +95,7 @@ std::string format_report(const FsckReport& report) {
     text += fmt::format("{}: object {}: {}\n", get_name(defect.kind), format_id(defect.object),
                         defect.description);
   }
+  if (report.has_spill_failed) text += "a temporary file failed, so the check is incomplete\n";
   for (const GroupId group : report.unavailable_groups) {
     text += fmt::format("{} {} is unavailable\n", is_partition(group) ? "partition" : "group",
                         to_underlying(group));

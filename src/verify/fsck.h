@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -47,8 +48,9 @@ struct Defect {
 struct FsckOptions {
   // How long to retry one request before its group counts as unavailable.
   runtime::Duration request_timeout = std::chrono::seconds(30);
-  // Bounds the records held in memory at once. More suspect records than this cost more scans.
-  std::uint64_t max_suspect_record_count = 4'000'000;
+  // Bounds the suspect objects in memory. Each further such number costs one more scan.
+  std::size_t max_suspect_count = 4'000'000;
+  std::filesystem::path spill_directory = "/var/tmp";
 };
 
 struct FsckReport {
@@ -64,28 +66,30 @@ struct FsckReport {
   std::uint64_t referenced_chunk_count = 0;
   // Objects whose records disagreed but which changed during the check, and so were not judged.
   std::uint64_t changed_count = 0;
-  // 1 if all records agreed, 2 if no object was suspect in the second scan, and otherwise more.
+  // 1 if all records agreed, and otherwise more.
   std::uint64_t scan_count = 0;
 
   std::vector<Defect> defects;
   // If any group is listed, the check is incomplete.
   std::vector<GroupId> unavailable_groups;
+  bool has_spill_failed = false;  // The check is then incomplete too.
 
   // Returns the number of chunks that await their write's commit or their collection.
   [[nodiscard]] std::uint64_t get_unreferenced_chunk_count() const {
     return chunk_count - std::min(chunk_count, referenced_chunk_count);
   }
 
-  [[nodiscard]] bool is_consistent() const { return defects.empty() && unavailable_groups.empty(); }
+  [[nodiscard]] bool is_consistent() const {
+    return defects.empty() && unavailable_groups.empty() && !has_spill_failed;
+  }
 };
 
 // Scans every partition of `map` in parallel and checks the tree. Changes nothing, and reports no
 // false defect while clients change the tree. Memory is proportional to the number of directories.
 //
-// 1. A scan sums up the records in hash buckets, in which those that agree cancel out. It
-//    looks up the chunks of each page in their groups. The bytes of chunks are not read.
-// 2. If a bucket has a remainder, a second scan collects its records and finds the suspect objects.
-// 3. A third scan and a lookup of each name judge the suspects again, between two linearizable
+// 1. A scan sums up the records of each object so that those that agree cancel out. It looks up
+//    the chunks of each page in their groups. The bytes of chunks are not read.
+// 2. Another scan and a lookup of each name judge the other objects, between two linearizable
 //    reads of their change times. A defect is reported only if that time has not changed
 //    and no extent was written during that scan.
 Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,

@@ -82,14 +82,13 @@ nlohmann::json get_consistent_report(const TestCluster& cluster) {
 }
 
 // Only a run that saw records disagree could report a false defect, so several must need
-// `min_scan_count` scans. Such a run skips objects that change, so the last is without the load.
-void expect_consistent_under_load(const TestCluster& cluster, ConcurrentLoad& load,
-                                  int min_scan_count) {
+// a second scan. Such a run skips objects that change, so the last is without the load.
+void expect_consistent_under_load(const TestCluster& cluster, ConcurrentLoad& load) {
   int racing_run_count = 0;
   const auto run_under_load = [&] {
     load.wait_for_progress();
     for (int run = 0; run < 10; ++run) {
-      if (get_consistent_report(cluster)["scan_count"] >= min_scan_count) ++racing_run_count;
+      if (get_consistent_report(cluster)["scan_count"] > 1) ++racing_run_count;
     }
     return racing_run_count >= 5;
   };
@@ -107,7 +106,7 @@ TEST(FsckCommandTest, ReportsNoFalseDefectDuringConflictingOperations) {
   ConcurrentLoad load(cluster);
   recorded_load.add_workers(load);
   // One page holds each partition, so an object is rarely suspect in two scans.
-  expect_consistent_under_load(cluster, load, 2);
+  expect_consistent_under_load(cluster, load);
 }
 
 TEST(FsckCommandTest, ReportsNoFalseDefectWhileEntriesMoveBetweenPages) {
@@ -126,7 +125,7 @@ TEST(FsckCommandTest, ReportsNoFalseDefectWhileEntriesMoveBetweenPages) {
       if (step_index % 8 != 0) get_value(client.unlink(first, name));
     });
   }
-  expect_consistent_under_load(cluster, load, 3);
+  expect_consistent_under_load(cluster, load);
 }
 
 // Each file has more extents than a page holds. Its end gains inline extents and chunks, and then
@@ -150,7 +149,7 @@ TEST(FsckCommandTest, ReportsNoFalseDefectWhileExtentsChangeBetweenPages) {
       get_value(client.write(id, kBaseSize + position * kMebibyte, data));
     });
   }
-  expect_consistent_under_load(cluster, load, 3);
+  expect_consistent_under_load(cluster, load);
 }
 
 TEST(FsckCommandTest, DistinguishesUnavailablePartitionsFromDefects) {

@@ -28,7 +28,7 @@ Task<void> FsckNode::run_check() {
   }
   last_report_ =
       co_await verify::run_fsck(process_.get_loop(), router_, *router_.get_cluster_map());
-  if (last_report_.scan_count > 2) hit_probe<"simulator.fsck_confirmed_suspects">();
+  if (last_report_.scan_count > 1) hit_probe<"simulator.fsck_confirmed_suspects">();
 }
 
 }  // namespace tetherfs::simulation

@@ -26,12 +26,10 @@ std::uint64_t hash_fact(Fact fact, ObjectId object, std::uint64_t detail = 0,
 
 }  // namespace
 
-std::size_t get_bucket_index(ObjectId object) { return hash_fields({}, object) % kBucketCount; }
-
 // The root has no entry, so its reference is added here.
-ScanSummary::ScanSummary(FsckReport& counts) : counts_(counts), buckets_(kBucketCount) {
-  get_bucket(kRootId).sum +=
-      hash_fact(Fact::kReference, kRootId, to_underlying(ObjectType::kDirectory));
+ScanSummary::ScanSummary(FsckReport& counts, ObjectSums& sums) : counts_(counts), sums_(sums) {
+  sums_.add_term(kRootId,
+                 hash_fact(Fact::kReference, kRootId, to_underlying(ObjectType::kDirectory)));
 }
 
 void ScanSummary::add_page(GroupId partition, const proto::ScanReply& page) {
@@ -40,15 +38,14 @@ void ScanSummary::add_page(GroupId partition, const proto::ScanReply& page) {
   add_content(partition, page);
   for (const proto::ScanReply::Link& item : page.links()) {
     const ObjectId object{item.object()};
-    Bucket& bucket = get_bucket(object);
-    ++bucket.record_count;
-    bucket.sum -= hash_fact(Fact::kName, object, item.link().directory(), item.link().name());
+    sums_.add_term(object,
+                   -(hash_fact(Fact::kName, object, item.link().directory(), item.link().name())));
   }
   for (const proto::ScanReply::DirectoryEntry& item : page.entries()) {
     const ObjectId directory{item.directory()};
     add_entry(directory, item.entry());
     if (!cookie_order_.accept_entry(partition, item)) {
-      get_bucket(directory).sum += hash_fact(Fact::kBadCookie, directory);
+      sums_.add_term(directory, hash_fact(Fact::kBadCookie, directory));
     }
   }
 }
@@ -58,69 +55,48 @@ void ScanSummary::add_object(const proto::ScanReply::Object& object) {
   const ObjectId id = attributes.id;
   const std::uint64_t link_count = attributes.link_count;
   const std::uint64_t reference = hash_fact(Fact::kReference, id, to_underlying(attributes.type));
-  Bucket& bucket = get_bucket(id);
-  ++bucket.record_count;
   ++counts_.object_count;
   if (link_count == 0) ++counts_.orphan_count;
   if (attributes.type != ObjectType::kDirectory) {
     counts_.allocated_bytes += attributes.allocated_bytes;
-    bucket.sum -=
-        link_count * reference + attributes.allocated_bytes * hash_fact(Fact::kContentByte, id);
+    sums_.add_term(id, -(link_count * reference +
+                         attributes.allocated_bytes * hash_fact(Fact::kContentByte, id)));
     return;
   }
   ++counts_.directory_count;
   if (link_count == 0) {
     // Nothing cancels an entry of a removed directory, or its size.
-    bucket.sum += attributes.size * hash_fact(Fact::kEntry, id);
+    sums_.add_term(id, attributes.size * hash_fact(Fact::kEntry, id));
     return;
   }
   parents_.try_emplace(id);
-  bucket.sum -= reference + attributes.size * hash_fact(Fact::kEntry, id) +
-                (link_count - 2) * hash_fact(Fact::kSubdirectory, id);
+  sums_.add_term(id, -(reference + attributes.size * hash_fact(Fact::kEntry, id) +
+                       (link_count - 2) * hash_fact(Fact::kSubdirectory, id)));
 }
 
 void ScanSummary::add_content(GroupId partition, const proto::ScanReply& page) {
   extent_inspector_.inspect_page(
       partition, page, [this](const auto& item, ExtentFindings findings) {
         const ObjectId object{item.object()};
-        Bucket& bucket = get_bucket(object);
-        bucket.sum +=
-            item.extent().length() * hash_fact(Fact::kContentByte, object) + hash_chunk_use(item);
-        if (findings.has_defect()) bucket.sum += hash_fact(Fact::kBadExtent, object);
+        sums_.add_term(object, item.extent().length() * hash_fact(Fact::kContentByte, object) +
+                                   hash_chunk_use(item));
+        if (findings.has_defect()) sums_.add_term(object, hash_fact(Fact::kBadExtent, object));
       });
   for (const proto::ScanReply::ChunkUse& item : page.chunk_uses()) {
-    get_bucket(ObjectId{item.object()}).sum += hash_chunk_use(item);
+    sums_.add_term(ObjectId{item.object()}, hash_chunk_use(item));
   }
   counts_.referenced_chunk_count += page.chunk_uses_size();
 }
 
 void ScanSummary::add_entry(ObjectId directory, const proto::Entry& entry) {
   const ObjectId child{entry.id()};
-  Bucket& child_bucket = get_bucket(child);
-  ++child_bucket.record_count;
   ++counts_.entry_count;
-  child_bucket.sum += hash_fact(Fact::kName, child, to_underlying(directory), entry.name()) +
-                      hash_fact(Fact::kReference, child, entry.type());
-  get_bucket(directory).sum += hash_fact(Fact::kEntry, directory);
+  sums_.add_term(child, hash_fact(Fact::kName, child, to_underlying(directory), entry.name()) +
+                            hash_fact(Fact::kReference, child, entry.type()));
+  sums_.add_term(directory, hash_fact(Fact::kEntry, directory));
   if (entry.type() != to_underlying(ObjectType::kDirectory)) return;
-  get_bucket(directory).sum += hash_fact(Fact::kSubdirectory, directory);
+  sums_.add_term(directory, hash_fact(Fact::kSubdirectory, directory));
   parents_[child] = directory;
-}
-
-std::vector<BucketSet> ScanSummary::group_suspect_buckets(std::uint64_t max_record_count) const {
-  std::vector<BucketSet> groups;
-  std::uint64_t record_count = 0;
-  for (std::size_t index = 0; index < kBucketCount; ++index) {
-    const Bucket& bucket = buckets_[index];
-    if (bucket.sum == 0) continue;
-    if (groups.empty() || record_count + bucket.record_count > max_record_count) {
-      groups.emplace_back(kBucketCount);
-      record_count = 0;
-    }
-    groups.back()[index] = true;
-    record_count += bucket.record_count;
-  }
-  return groups;
 }
 
 std::vector<ObjectId> ScanSummary::find_detached_directories() const {

@@ -225,7 +225,7 @@ TEST_F(FsckTest, FindsEveryDefectWhenSuspectsExceedTheMemoryLimit) {
     ++get_attributes(partitions_.create_object(outer_, std::to_string(index), ObjectType::kFile, 0))
           .allocated_bytes;
   }
-  EXPECT_EQ(find_defects({.max_suspect_record_count = 10}).size(), kDefectCount);
+  EXPECT_EQ(find_defects({.max_suspect_count = 3}).size(), kDefectCount);
 }
 
 TEST_F(FsckTest, IgnoresEntryThatOnlyAPendingTransactionKeeps) {
