@@ -80,6 +80,7 @@ inline constexpr std::size_t kDefaultClientCount = 64;
 struct WorkloadOptions {
   std::size_t client_count = kDefaultClientCount;
   std::size_t file_count = 100'000;
+  std::size_t open_file_count = 0;           // Per client of `mix`.
   std::optional<std::size_t> content_bytes;  // Empty selects the workload's default.
   std::uint64_t seed = 0;
   // Makes a server fail. Throws SetupError. May be empty.

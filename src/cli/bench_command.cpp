@@ -175,6 +175,9 @@ void add_target_options(CLI::App& command, BenchArguments& arguments) {
   command.add_flag("--paths", arguments.uses_paths, "Library: use full paths, as mounts do");
   command.add_flag("--no-cache", arguments.disables_cache, "Library: send every call to a server")
       ->excludes(mount);
+  add_number_option(command, "--open-files", arguments.workload.open_file_count, 0, 1e8,
+                    "Library, mix: preloaded files that each client keeps open")
+      ->excludes(mount);
   add_number_option(command, "--threads", arguments.thread_count, 1, 1024,
                     "Library: event loops; default half of the cores")
       ->excludes(mount);

@@ -6,6 +6,8 @@
 #include <random>
 #include <utility>
 
+#include <fmt/format.h>
+
 #include "bench/mix/model.h"
 #include "bench/mix/tree.h"
 
@@ -44,12 +46,14 @@ class MixClient final : public WorkloadClient {
   MixClient(const Tree& tree, const WorkloadOptions& options, ClientContext& context)
       : tree_(tree),
         options_(options),
+        context_(context),
         project_index_(options.get_project(context.index)),
         project_(tree.projects[project_index_]),
         model_(tree, options, context),
         random_(options.derive_seed({project_index_, context.index})) {}
 
   Task<void> prepare() override {
+    open_preloaded_files();
     select_hot_set({});
     while (model_.get_files().size() < kInitialOwnedFiles) co_await generate_create().task;
     co_await generate_mkdir_or_rmdir().task;
@@ -89,6 +93,15 @@ class MixClient final : public WorkloadClient {
     Location location;
     OwnedObject object;
   };
+
+  // They stay open until the client is destroyed, so it reports them to their partitions.
+  void open_preloaded_files() {
+    const std::vector<ObjectId>& ids = tree_.entry_ids;
+    const std::size_t first_entry = context_.index * ids.size() / options_.client_count;
+    for (std::size_t index = 0; index < options_.open_file_count; ++index) {
+      context_.backend->get_library()->get_client().retain(ids[(first_entry + index) % ids.size()]);
+    }
+  }
 
   Operation generate_stat() {
     const auto& entries = draw_chance(0.1) ? model_.get_directories() : model_.get_files();
@@ -272,6 +285,7 @@ class MixClient final : public WorkloadClient {
 
   const Tree& tree_;
   const WorkloadOptions& options_;
+  ClientContext& context_;
   std::size_t project_index_;
   const Tree::Project& project_;
   MixModel model_;
@@ -303,6 +317,10 @@ class MixWorkload final : public Workload {
 }  // namespace
 
 std::unique_ptr<Workload> create_mix_workload(const WorkloadOptions& options) {
+  if (options.open_file_count > options.file_count) {
+    throw SetupError(fmt::format("--open-files is {}; expected at most --files, which is {}",
+                                 options.open_file_count, options.file_count));
+  }
   return std::make_unique<MixWorkload>(options);
 }
 

@@ -212,6 +212,7 @@ std::vector<SimulatedNetwork::SocketPointer> SimulatedNetwork::choose_sockets(
 
 void SimulatedNetwork::send_frame(const SocketPointer& receiver, std::string_view frame) {
   scheduler_.add_to_trace_hash(frame);
+  sent_bytes_ += frame.size();
   if (receiver->close_time) return;
   Random& random = scheduler_.get_random();
   Duration arrival_time = generate_arrival_time(*receiver);

@@ -64,6 +64,7 @@ class SimulatedNetwork {
   explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void set_options(const NetworkOptions& options) { options_ = options; }
+  [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
   // Holds back what `source` sends to `target`. As with TCP, it arrives after heal_partitions.
   void block_direction(const std::string& source, const std::string& target);
@@ -121,6 +122,7 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   NetworkOptions options_;
   std::uint64_t socket_count_ = 0;
+  std::uint64_t sent_bytes_ = 0;
   std::map<std::string, std::vector<NetworkEndpoint*>> hosts_;
   std::map<std::string, runtime::Principal> principals_;
   std::set<std::string> powered_off_hosts_;

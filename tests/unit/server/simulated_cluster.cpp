@@ -15,10 +15,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t kPartitionCount = 3;
 constexpr int kMaxRefusalCount = 100;
 
-proto::ClusterMap make_map(std::uint32_t server_count) {
+proto::ClusterMap make_map(std::uint32_t server_count, const GroupLayout& layout) {
   std::vector<proto::ServerInfo> servers(server_count);
   for (std::uint32_t id = 1; id <= servers.size(); ++id) {
     servers[id - 1].set_id(id);
@@ -28,7 +27,8 @@ proto::ClusterMap make_map(std::uint32_t server_count) {
   parameters.set_format_time(protocol::encode_time(simulation::SimulatedClock::kWallEpoch));
   parameters.set_object_number_bits(kDefaultObjectNumberBits);
   parameters.set_orphan_grace_milliseconds(60'000);
-  return control::make_initial_map(servers, server_count, kPartitionCount, parameters);
+  return control::make_initial_map(servers, layout.replica_count.value_or(server_count),
+                                   layout.partition_count, parameters);
 }
 
 proto::ClusterMap read_map(runtime::Disk& disk) {
@@ -40,9 +40,10 @@ proto::ClusterMap read_map(runtime::Disk& disk) {
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(std::uint64_t seed, const ServerOptions& options,
-                                   std::uint32_t server_count)
+                                   std::uint32_t server_count, const GroupLayout& layout)
     : simulation_(seed), options_(options) {
-  for (std::uint32_t id = 1; id <= server_count; ++id) create_server(id, make_map(server_count));
+  const proto::ClusterMap map = make_map(server_count, layout);
+  for (std::uint32_t id = 1; id <= server_count; ++id) create_server(id, map);
   simulation_.run_for(5s);
 }
 

@@ -34,6 +34,11 @@ struct MachineImage {
   simulation::SimulatedKeyValueStore::Contents store_contents;
 };
 
+struct GroupLayout {
+  std::optional<std::uint32_t> replica_count;  // By default, one per server.
+  std::uint32_t partition_count = 3;
+};
+
 // Whole simulated servers whose set changes. By default it starts with servers 1 to 3, and with 3
 // partitions whose preferred leaders are those servers in order.
 class SimulatedCluster {
@@ -41,7 +46,8 @@ class SimulatedCluster {
   static constexpr std::uint32_t kInitialServerCount = 3;
 
   explicit SimulatedCluster(std::uint64_t seed = 1, const ServerOptions& options = {},
-                            std::uint32_t server_count = kInitialServerCount);
+                            std::uint32_t server_count = kInitialServerCount,
+                            const GroupLayout& layout = {});
   ~SimulatedCluster();
 
   [[nodiscard]] simulation::Simulation& get_simulation() { return simulation_; }
