@@ -17,6 +17,7 @@
 #include "control/membership_change.h"
 #include "protocol/cluster_map.h"
 #include "protocol/recovery_epoch.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -24,6 +25,8 @@ namespace {
 using control::ForcedRecovery;
 
 constexpr runtime::Duration kRequestTimeout = std::chrono::seconds(10);
+constexpr runtime::Duration kLeaderLossTimeout = std::chrono::seconds(3);
+constexpr runtime::Duration kRetryDelay = std::chrono::milliseconds(50);
 
 constexpr const char* kWarning =
     R"(Acknowledged changes that these logs lack are lost permanently:
@@ -108,6 +111,21 @@ void print_plan(const std::vector<ForcedRecovery>& recoveries, bool is_json) {
   }
 }
 
+// The survivor refuses with Error::kConflict until it has noticed that its leader is gone.
+Task<Result<proto::Response>> call_survivor(AdminConnection& connection, rpc::Endpoint survivor,
+                                            proto::Request& request) {
+  const runtime::MonotonicTime start_time = connection.loop.get_monotonic_time();
+  while (true) {
+    Result<proto::Response> response =
+        co_await connection.pool.call(survivor, request, start_time + kRequestTimeout);
+    if (!response || response->error() != to_underlying(Error::kConflict) ||
+        connection.loop.get_monotonic_time() > start_time + kLeaderLossTimeout) {
+      co_return response;
+    }
+    co_await runtime::sleep_for(connection.loop, kRetryDelay);
+  }
+}
+
 // Returns the message of the first failure, or "".
 Task<std::string> send_requests(AdminConnection& connection, const ClusterHealth& health,
                                 const std::vector<ForcedRecovery>& recoveries) {
@@ -117,9 +135,9 @@ Task<std::string> send_requests(AdminConnection& connection, const ClusterHealth
     proto::Request request;
     request.set_group(to_underlying(recovery.group));
     *request.mutable_force_recovery() = recovery.request;
-    const Result<proto::Response> response = co_await connection.pool.call(
-        {recovery.survivor, get_shard(recovery.group, server.status.shard_count())}, request,
-        connection.loop.get_monotonic_time() + kRequestTimeout);
+    const Result<proto::Response> response = co_await call_survivor(
+        connection, {recovery.survivor, get_shard(recovery.group, server.status.shard_count())},
+        request);
     if (response && response->error() == 0) continue;
     const Error error = response ? decode_error(response->error()) : response.error();
     if (error == Error::kNotPermitted) co_return "this command needs an admin key";

@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 // `release_time`.
 class KernelLocksTest : public client::ClientTest, public testing::WithParamInterface<LockKind> {
  protected:
+  // There is no kernel whose queue a thread could probe.
+  void SetUp() override { simulation.run_task(threads.stop()); }
+
   Task<proto::Response> handle_request(proto::Request& request) override {
     if (request.has_query()) {
       const auto now = simulation.get_time();
@@ -37,7 +40,9 @@ class KernelLocksTest : public client::ClientTest, public testing::WithParamInte
   }
 
   runtime::Duration release_time{};
-  KernelLocks locks{client_process.get_loop(), *client};
+  DescriptorTable descriptors{*client};
+  SyscallThreadPool threads{client_process.get_loop(), {}};
+  KernelLocks locks{client_process.get_loop(), *client, descriptors, threads};
 };
 
 INSTANTIATE_TEST_SUITE_P(, KernelLocksTest, testing::Values(LockKind::kFlock, LockKind::kFcntl));
