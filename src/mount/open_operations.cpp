@@ -67,7 +67,8 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
 Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
                             int flags) {
   const Context context = upcall.get_context();
-  upcall.get_state().prefetcher.record_creation(context.credentials, directory, name);
+  upcall.get_state().prefetcher.record_creation(context.credentials, upcall.get_thread(), directory,
+                                                name);
   const auto result = co_await upcall.get_client().create_file(
       context, directory, std::move(name),
       {.mode = mode & ALLPERMS, .exclusive = (flags & O_EXCL) != 0});

@@ -27,16 +27,19 @@ Task<void> run_lookup(Client& client, Context context, client::EntryOperand entr
 
 }  // namespace
 
-void OperandPrefetcher::record_creation(const Credentials& caller, ObjectId directory,
+void OperandPrefetcher::record_creation(const Credentials& caller, pid_t thread, ObjectId directory,
                                         std::string_view name) {
-  if (auto target = predictor_.predict_target(directory, name)) {
+  if (auto target = renames_.predict_target(directory, name)) {
     start_lookup(caller, std::move(*target));
+  }
+  if (auto next_name = names_.predict_next_name(thread, directory, name)) {
+    start_lookup(caller, {directory, std::move(*next_name)});
   }
 }
 
 void OperandPrefetcher::record_rename(const Credentials& caller, const client::EntryOperand& source,
                                       const client::EntryOperand& target) {
-  predictor_.record_rename(source, target);
+  renames_.record_rename(source, target);
   record_removal(source);
   if (get_partition(source.directory) == get_partition(target.directory)) return;
   const std::size_t hash = compute_hash(target);

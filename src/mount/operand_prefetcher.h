@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "client/extended_client.h"
+#include "mount/name_predictor.h"
 #include "mount/rename_predictor.h"
 #include "runtime/task_scope.h"
 
@@ -17,8 +18,10 @@ class OperandPrefetcher {
  public:
   explicit OperandPrefetcher(Client& client) : client_(client) {}
 
-  // Call before the request that creates a file. Fetches the predicted target of its rename.
-  void record_creation(const Credentials& caller, ObjectId directory, std::string_view name);
+  // Call before the request that creates a file. Fetches the predicted target of its rename, and
+  // the name that `thread` is predicted to create next.
+  void record_creation(const Credentials& caller, pid_t thread, ObjectId directory,
+                       std::string_view name);
   // Call after a rename. Its reply cannot grant a target in another partition, so that is fetched
   // if recent targets were removed or renamed again.
   void record_rename(const Credentials& caller, const client::EntryOperand& source,
@@ -31,7 +34,8 @@ class OperandPrefetcher {
   void start_lookup(const Credentials& caller, client::EntryOperand entry);
 
   Client& client_;
-  RenamePredictor predictor_;
+  NamePredictor names_;
+  RenamePredictor renames_;
   std::array<std::size_t, kTargetHashCount> target_hashes_{};  // Direct-mapped.
   std::size_t remaining_target_count_ = 0;                     // That may be fetched.
   runtime::TaskScope lookups_;
