@@ -1,7 +1,10 @@
 #include "metadata/state/entry_history.h"
 
 #include <algorithm>
-#include <limits>
+#include <string>
+#include <utility>
+
+#include <absl/container/btree_map.h>
 
 #include "base/ids.h"
 #include "base/planted_bug.h"
@@ -9,7 +12,43 @@
 namespace tetherfs::metadata {
 namespace {
 
-constexpr std::size_t kRecordOverheadBytes = 160;
+constexpr std::size_t kRecordOverheadBytes = 136;
+constexpr std::size_t kDirectoryOverheadBytes = 768;
+
+struct EntryState {
+  std::uint64_t version = 0;
+  std::optional<EntryTarget> target;
+};
+
+// By cookie and name.
+using RestoredEntries = absl::btree_map<std::pair<std::uint64_t, std::string_view>, EntryState>;
+
+// Returns the state at `version` of the names in the range of `page` that have changed since.
+// Shortens that range if it has more than about `max_entries` of them.
+RestoredEntries find_changed_entries(const UndoLog& log, std::uint64_t version,
+                                     std::uint64_t after_cookie, std::uint32_t max_entries,
+                                     proto::ReadDirectoryReply& page) {
+  RestoredEntries entries;
+  if (after_cookie == UINT64_MAX) return entries;
+  const auto get_last_cookie = [&] { return page.is_last() ? UINT64_MAX : page.last_cookie(); };
+  const auto add_record = [&](std::uint64_t record_version, const UndoRecord& record) {
+    // The first change to a name at or after `version` holds its state at that version.
+    const EntryState state{record_version, record.previous_target};
+    EntryState& first_state =
+        entries.try_emplace({record.cookie, record.name}, state).first->second;
+    if (record_version < first_state.version) first_state = state;
+
+    const std::uint64_t highest_cookie = entries.rbegin()->first.first;
+    if (entries.size() > max_entries && entries.begin()->first.first != highest_cookie) {
+      entries.erase(entries.lower_bound({highest_cookie, {}}), entries.end());
+      page.set_is_last(false);
+      page.set_last_cookie(highest_cookie - 1);
+    }
+    return get_last_cookie();
+  };
+  log.visit_records(version, after_cookie + 1, get_last_cookie(), add_record);
+  return entries;
+}
 
 }  // namespace
 
@@ -17,18 +56,12 @@ void EntryHistory::record_change(const Object& directory, std::uint64_t cookie,
                                  std::string_view name, std::optional<EntryTarget> previous_target,
                                  Timestamp time) {
   if (is_recorded(directory)) {
-    DirectoryHistory& history = directories_[directory.id];
-    // The history is new, or a Raft snapshot has skipped some changes.
-    if (history.next_version != directory.entry_version) {
-      history.oldest_version = directory.entry_version;
-    }
-    history.next_version = directory.entry_version + 1;
-    const auto [record, is_new] = history.records.try_emplace(
-        {cookie, directory.entry_version}, UndoRecord{std::string(name), previous_target});
-    if (is_new) {
-      eviction_queue_.push_back({directory.id, record, time});
-      byte_count_ += kRecordOverheadBytes + name.size();
-    }
+    const auto [history, is_new] = directories_.try_emplace(directory.id);
+    history->second.append_record(directory.entry_version,
+                                  {cookie, std::string(name), previous_target});
+    const auto byte_count = static_cast<std::uint32_t>(kRecordOverheadBytes + name.size());
+    eviction_queue_.push_back({directory.id, byte_count, directory.entry_version, time});
+    byte_count_ += byte_count + (is_new ? kDirectoryOverheadBytes : 0);
   }
   while (!eviction_queue_.empty() && (byte_count_ > options_.max_bytes ||
                                       eviction_queue_.front().time + options_.max_age < time)) {
@@ -39,19 +72,22 @@ void EntryHistory::record_change(const Object& directory, std::uint64_t cookie,
 void EntryHistory::evict_oldest() {
   const QueuedRecord oldest = eviction_queue_.front();
   eviction_queue_.pop_front();
-  DirectoryHistory& history = directories_.at(oldest.directory);
-  history.oldest_version = std::max(history.oldest_version, oldest.record->first.second + 1);
-  byte_count_ -= kRecordOverheadBytes + oldest.record->second.name.size();
-  history.records.erase(oldest.record);
-  if (history.records.empty()) directories_.erase(oldest.directory);
+  byte_count_ -= oldest.byte_count;
+  const auto history = directories_.find(oldest.directory);
+  if (history == directories_.end() || history->second.get_oldest_version() != oldest.version)
+    return;
+  history->second.remove_oldest_record();
+  if (!history->second.is_empty()) return;
+  directories_.erase(history);
+  byte_count_ -= kDirectoryOverheadBytes;
 }
 
 bool EntryHistory::can_restore(const Object& directory, std::uint64_t version) const {
   if (version == directory.entry_version) return true;
   const auto history = directories_.find(directory.id);
-  return history != directories_.end() && history->second.oldest_version <= version &&
+  return history != directories_.end() && history->second.get_oldest_version() <= version &&
          version < directory.entry_version &&
-         history->second.next_version == directory.entry_version;
+         history->second.get_next_version() == directory.entry_version;
 }
 
 void EntryHistory::restore_page(ObjectId directory, std::uint64_t version,
@@ -61,31 +97,17 @@ void EntryHistory::restore_page(ObjectId directory, std::uint64_t version,
   page.set_version(version);
   if (is_planted(PlantedBug::kNoListingSnapshot)) return;
 
-  // The first change to a name at or after `version` holds its state at that version.
-  using Key = std::pair<std::uint64_t, std::string_view>;
-  std::map<Key, std::optional<EntryTarget>> targets;
-  const UndoRecords& records = directories_.at(directory).records;
-  for (auto record = records.upper_bound({after_cookie, std::numeric_limits<std::uint64_t>::max()});
-       record != records.end(); ++record) {
-    const auto [cookie, record_version] = record->first;
-    if (!page.is_last() && cookie > page.last_cookie()) break;
-    if (targets.size() >= max_entries && cookie != targets.rbegin()->first.first) {
-      page.set_is_last(false);
-      page.set_last_cookie(targets.rbegin()->first.first);
-      break;
-    }
-    if (record_version >= version) {
-      targets.try_emplace({cookie, record->second.name}, record->second.previous_target);
-    }
-  }
+  RestoredEntries targets =
+      find_changed_entries(directories_.at(directory), version, after_cookie, max_entries, page);
   for (const proto::Entry& entry : page.entries()) {
     if (!page.is_last() && entry.cookie() > page.last_cookie()) break;
-    targets.try_emplace({entry.cookie(), entry.name()},
+    targets.try_emplace({entry.cookie(), entry.name()}, version,
                         EntryTarget{ObjectId{entry.id()}, static_cast<ObjectType>(entry.type())});
   }
 
   google::protobuf::RepeatedPtrField<proto::Entry> entries;
-  for (const auto& [key, target] : targets) {
+  for (const auto& [key, state] : targets) {
+    const std::optional<EntryTarget>& target = state.target;
     if (!target) continue;
     if (std::cmp_greater_equal(entries.size(), max_entries) &&
         key.first != entries.rbegin()->cookie()) {

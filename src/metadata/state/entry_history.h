@@ -4,25 +4,15 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
-#include <string>
 #include <string_view>
-#include <utility>
 
 #include <absl/container/node_hash_map.h>
 
 #include "metadata/state/object.h"
+#include "metadata/state/undo_log.h"
 
 namespace tetherfs::metadata {
-
-// The object that a directory entry points to.
-struct EntryTarget {
-  ObjectId id{};
-  ObjectType type = ObjectType::kFile;
-
-  [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
-};
 
 struct EntryHistoryOptions {
   // A smaller directory has no history, because one page lists it.
@@ -55,30 +45,17 @@ class EntryHistory {
                     std::uint32_t max_entries, proto::ReadDirectoryReply& page) const;
 
  private:
-  struct UndoRecord {
-    std::string name;
-    std::optional<EntryTarget> previous_target;
-  };
-  // By cookie and by the directory's version before the change.
-  using UndoRecords = std::map<std::pair<std::uint64_t, std::uint64_t>, UndoRecord>;
-
-  // Has a record for each version in [oldest_version, next_version).
-  struct DirectoryHistory {
-    std::uint64_t oldest_version = 0;
-    std::uint64_t next_version = 0;
-    UndoRecords records;
-  };
-
   struct QueuedRecord {
     ObjectId directory{};
-    UndoRecords::iterator record;
+    std::uint32_t byte_count = 0;
+    std::uint64_t version = 0;
     Timestamp time;
   };
 
   void evict_oldest();
 
   EntryHistoryOptions options_;
-  absl::node_hash_map<ObjectId, DirectoryHistory> directories_;
+  absl::node_hash_map<ObjectId, UndoLog> directories_;
   std::deque<QueuedRecord> eviction_queue_;
   std::size_t byte_count_ = 0;
 };
