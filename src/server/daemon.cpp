@@ -175,6 +175,7 @@ class Threads {
             .store_write_executor = store_write_executor_,
             .store_sync_executor = store_sync_executor_,
             .store_read_executors = store_readers_.get_executors(),
+            .store_snapshot_executor = &store_snapshot_executor_,
             .chunk_executors = {chunk_writers_.get_executors(), chunk_readers_.get_executors()},
             .get_cpu_time = get_process_cpu_time,
             .get_disk_space = [&reserve] { return reserve.get_space(); }};
@@ -194,6 +195,7 @@ class Threads {
     log_executor_.stop();
     store_write_executor_.stop();
     store_sync_executor_.stop();
+    store_snapshot_executor_.stop();
     store_readers_.stop_all();
     chunk_writers_.stop_all();
     chunk_readers_.stop_all();
@@ -214,6 +216,7 @@ class Threads {
   runtime::ThreadExecutor log_executor_{"wal"};
   runtime::ThreadExecutor store_write_executor_{"store-write"};
   runtime::ThreadExecutor store_sync_executor_{"store-sync"};
+  runtime::ThreadExecutor store_snapshot_executor_{"store-snapshot"};
   ExecutorPool store_readers_{"store-read", kStoreReadThreadCount};
   ExecutorPool chunk_writers_{"chunk-write", kChunkThreadCount};
   ExecutorPool chunk_readers_{"chunk-read", kChunkThreadCount};

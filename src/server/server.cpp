@@ -28,7 +28,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       log_(runtime_.disk, executors_.log, options.log,
            runtime_.shards.front().loop.generate_random()),
       store_writer_(runtime_.store, executors_.store_writer, runtime_.store_sync_executor,
-                    executors_.store_reads),
+                    executors_.store_reads, runtime_.store_snapshot_executor),
       commit_policy_(options.replication.commits),
       snapshot_limiters_(options.replication),
       stored_map_version_(cluster_map.version()),

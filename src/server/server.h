@@ -47,6 +47,7 @@ struct ServerRuntime {
   runtime::Executor& store_write_executor;
   runtime::Executor& store_sync_executor;
   std::vector<runtime::Executor*> store_read_executors;  // If empty, store_write_executor reads.
+  runtime::Executor* store_snapshot_executor = nullptr;  // Likewise.
   chunk::Executors chunk_executors;
   // Returns the CPU time of the process, for ShardStatus. Must be thread-safe.
   std::function<runtime::Duration()> get_cpu_time = [] { return runtime::Duration::zero(); };

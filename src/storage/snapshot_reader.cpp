@@ -69,22 +69,31 @@ struct SnapshotReader::Cursor {
 SnapshotReader::SnapshotReader(runtime::EventLoop& loop, StoreWriter& writer, KeySpace keys,
                                LogPosition position, std::string replica_metadata)
     : loop_(loop),
-      executor_(writer.get_write_executor()),
+      executor_(writer.get_snapshot_executor()),
       position_(position),
       replica_metadata_(std::move(replica_metadata)),
       cursor_(std::make_shared<Cursor>(nullptr, keys.get_first_key(), keys.get_end_key())) {
-  executor_.post(
-      [cursor = cursor_, &writer] { cursor->snapshot = writer.get_store().create_snapshot(); });
+  pending_open_.emplace(
+      run_in_background(writer.get_write_executor(), loop, [cursor = cursor_, &writer] {
+        cursor->snapshot = writer.get_store().create_snapshot();
+        return std::monostate();
+      }));
 }
 
-runtime::Future<SnapshotChunk> SnapshotReader::read_chunk(std::size_t max_bytes) {
-  return run_in_background(executor_, loop_,
-                           [cursor = cursor_, max_bytes] { return cursor->read_chunk(max_bytes); });
+Task<void> SnapshotReader::wait_until_open() {
+  if (pending_open_) co_await *pending_open_;
+  pending_open_.reset();
 }
 
-runtime::Future<DigestProgress> SnapshotReader::extend_digest(std::uint64_t digest,
-                                                              std::size_t max_bytes) {
-  return run_in_background(executor_, loop_, [cursor = cursor_, digest, max_bytes] {
+Task<SnapshotChunk> SnapshotReader::read_chunk(std::size_t max_bytes) {
+  co_await wait_until_open();
+  co_return co_await run_in_background(
+      executor_, loop_, [cursor = cursor_, max_bytes] { return cursor->read_chunk(max_bytes); });
+}
+
+Task<DigestProgress> SnapshotReader::extend_digest(std::uint64_t digest, std::size_t max_bytes) {
+  co_await wait_until_open();
+  co_return co_await run_in_background(executor_, loop_, [cursor = cursor_, digest, max_bytes] {
     return cursor->extend_digest(digest, max_bytes);
   });
 }

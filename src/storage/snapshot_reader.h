@@ -6,12 +6,14 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
 #include "storage/log_types.h"
 #include "storage/store_keys.h"
 #include "storage/store_writer.h"
+#include "tetherfs/task.h"
 
 namespace tetherfs::storage {
 
@@ -41,19 +43,22 @@ class SnapshotReader {
   [[nodiscard]] const std::string& get_replica_metadata() const { return replica_metadata_; }
 
   // Reads the next chunk in the background. It exceeds `max_bytes` by at most one cell. An empty
-  // group has one chunk.
-  runtime::Future<SnapshotChunk> read_chunk(std::size_t max_bytes);
+  // group has one chunk. Only one read runs at a time, and none follows a cancelled one.
+  Task<SnapshotChunk> read_chunk(std::size_t max_bytes);
   // Like read_chunk, but adds the cells to `digest`. The result does not depend on `max_bytes`.
-  runtime::Future<DigestProgress> extend_digest(std::uint64_t digest, std::size_t max_bytes);
+  Task<DigestProgress> extend_digest(std::uint64_t digest, std::size_t max_bytes);
 
  private:
   struct Cursor;
+
+  Task<void> wait_until_open();
 
   runtime::EventLoop& loop_;
   runtime::Executor& executor_;
   LogPosition position_;
   std::string replica_metadata_;
-  std::shared_ptr<Cursor> cursor_;  // Used only on `executor_`.
+  std::shared_ptr<Cursor> cursor_;  // Used only on `executor_` once it is open.
+  std::optional<runtime::Future<std::monostate>> pending_open_;
 };
 
 // Returns the batch that stores a SnapshotChunk::data under `keys`, or nothing if it is malformed.

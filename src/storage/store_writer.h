@@ -21,12 +21,15 @@ using WriteSequence = std::uint64_t;
 class StoreWriter {
  public:
   // A sync takes up to seconds, so in production each executor is a thread of its own. They may be
-  // the same executor. Without `read_executors`, reads run on `write_executor`.
+  // the same executor. Without `read_executors` or `snapshot_executor`, their work runs on
+  // `write_executor`.
   StoreWriter(KeyValueStore& store, runtime::Executor& write_executor,
-              runtime::Executor& sync_executor, std::vector<runtime::Executor*> read_executors = {})
+              runtime::Executor& sync_executor, std::vector<runtime::Executor*> read_executors = {},
+              runtime::Executor* snapshot_executor = nullptr)
       : store_(store),
         write_executor_(write_executor),
         sync_executor_(sync_executor),
+        snapshot_executor_(snapshot_executor != nullptr ? *snapshot_executor : write_executor),
         read_executors_(std::move(read_executors)) {
     if (read_executors_.empty()) read_executors_.push_back(&write_executor);
   }
@@ -35,6 +38,8 @@ class StoreWriter {
 
   // A callback posted here sees every earlier write and no later one.
   [[nodiscard]] runtime::Executor& get_write_executor() const { return write_executor_; }
+  // For long scans, which must delay neither flushes nor cache misses.
+  [[nodiscard]] runtime::Executor& get_snapshot_executor() const { return snapshot_executor_; }
   [[nodiscard]] const std::vector<runtime::Executor*>& get_read_executors() const {
     return read_executors_;
   }
@@ -56,6 +61,7 @@ class StoreWriter {
   KeyValueStore& store_;
   runtime::Executor& write_executor_;
   runtime::Executor& sync_executor_;
+  runtime::Executor& snapshot_executor_;
   std::vector<runtime::Executor*> read_executors_;
   std::atomic<WriteSequence> written_sequence_ = 0;
   std::atomic<WriteSequence> durable_sequence_ = 0;

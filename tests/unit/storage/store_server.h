@@ -22,7 +22,8 @@ class StoreServer {
   StoreServer(simulation::Simulation& simulation, KeyValueStore& store, const StoreOptions& options)
       : process_(simulation, "server:1"),
         writer_(store, process_.create_executor(), process_.create_executor(),
-                {&process_.create_executor(), &process_.create_executor()}),
+                {&process_.create_executor(), &process_.create_executor()},
+                &process_.create_executor()),
         shard_(process_.get_loop(), writer_, options) {
     for (std::uint32_t group = 0; group < kGroupCount; ++group) {
       groups_.emplace_back(shard_, GroupId{group});
