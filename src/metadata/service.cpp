@@ -5,7 +5,7 @@
 
 #include "base/error_table.h"
 #include "metadata/apply.h"
-#include "metadata/command_parser.h"
+#include "metadata/command_window.h"
 #include "metadata/leader/leader.h"
 #include "metadata/operations/validation.h"
 #include "metadata/path_resolver.h"
@@ -45,12 +45,19 @@ class PartitionReplica final : public Partition {
 
   void load() override { state_.load(); }
 
+  void announce_commands(LogIndex first_index,
+                         std::span<const std::string_view> commands) override {
+    commands_.announce_commands(state_, first_index, commands);
+  }
+
   bool preload_rows(LogIndex index, std::string_view command_bytes) override {
-    return metadata::preload_rows(state_, parser_.parse_command(index, command_bytes));
+    return metadata::preload_rows(state_,
+                                  commands_.get_parser(index).parse_command(index, command_bytes));
   }
 
   std::any apply(LogIndex index, std::string_view command_bytes) override {
-    const proto::PartitionCommand& command = parser_.parse_command(index, command_bytes);
+    const proto::PartitionCommand& command =
+        commands_.get_parser(index).parse_command(index, command_bytes);
     shard_.clock.observe(protocol::decode_time(command.time()));
     AppliedCommand applied = apply_command(state_, index, command);
     const std::uint64_t recycled_count = state_.objects.take_recycled_count();
@@ -59,7 +66,7 @@ class PartitionReplica final : public Partition {
       shard_.counters.numbers_recycled += recycled_count;
     }
     if (leader_) leader_->on_command_applied(applied);
-    parser_.forget_command();
+    commands_.get_parser(index).forget_command();
     return std::move(applied.outcome);
   }
 
@@ -117,7 +124,7 @@ class PartitionReplica final : public Partition {
   ShardContext& shard_;
   replication::Replica& replica_;
   PartitionState state_;
-  CommandParser parser_;
+  CommandWindow commands_;
   std::shared_ptr<Leader> leader_;
   Term last_led_term_ = 0;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/probe.h"
 
 namespace tetherfs::replication {
@@ -16,6 +18,7 @@ constexpr int kMaxWaitsPerEntry = 3;
 
 bool EntryPreloader::prepare_entry(StateMachine& state_machine, LogIndex index) {
   if (is_waiting()) return false;
+  if (index > announced_index_) announce_entries(state_machine, index);
   if (wait_count_ == kMaxWaitsPerEntry || preload_entry(state_machine, index)) {
     wait_count_ = 0;
     return true;
@@ -27,6 +30,20 @@ bool EntryPreloader::prepare_entry(StateMachine& state_machine, LogIndex index) 
   while (++index <= last_index) std::ignore = preload_entry(state_machine, index);
   wait_.spawn(wait_for_rows());
   return false;
+}
+
+void EntryPreloader::announce_entries(StateMachine& state_machine, LogIndex first_index) {
+  absl::InlinedVector<std::string_view, kMaxAnnouncedCommands> commands;
+  const LogIndex last_index =
+      std::min(replica_.node.get_commit_index(), first_index + kMaxAnnouncedCommands - 1);
+  for (LogIndex index = first_index; index <= last_index; ++index) {
+    const proto::RaftEntry& entry = replica_.node.get_log().get_entry(index);
+    if (!entry.has_command()) break;
+    __builtin_prefetch(entry.command().data());
+    commands.push_back(entry.command());
+    announced_index_ = index;
+  }
+  state_machine.announce_commands(first_index, commands);
 }
 
 bool EntryPreloader::preload_entry(StateMachine& state_machine, LogIndex index) const {

@@ -19,10 +19,12 @@ class EntryPreloader {
   void cancel() { wait_.cancel_all(); }
 
  private:
+  void announce_entries(StateMachine& state_machine, LogIndex first_index);
   [[nodiscard]] bool preload_entry(StateMachine& state_machine, LogIndex index) const;
   Task<void> wait_for_rows() const;
 
   ReplicaParts replica_;
+  LogIndex announced_index_ = 0;
   int wait_count_ = 0;  // For the next entry.
   runtime::TaskScope wait_;
 };

@@ -3,6 +3,7 @@
 #include <any>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -16,6 +17,8 @@
 
 namespace tetherfs::replication {
 
+inline constexpr std::size_t kMaxAnnouncedCommands = 8;
+
 // The deterministic state of one group, kept in the replica's RowStore. All calls run on the
 // group's event loop and never from within a call to Replica.
 class StateMachine {
@@ -25,6 +28,10 @@ class StateMachine {
   // Rebuilds memory from the store: before the first apply, and after a snapshot replaced the
   // store. The store of a new group is empty. Must not write.
   virtual void load() = 0;
+
+  // A hint that the committed `commands`, from `first_index` on, are applied next. Must not write.
+  virtual void announce_commands(LogIndex /*first_index*/,
+                                 std::span<const std::string_view> /*commands*/) {}
 
   // Returns true if the rows that the committed `command` reads are cached. Otherwise prefetches
   // them. May be called for later entries than the next, and repeatedly. Must not write.

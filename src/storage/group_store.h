@@ -46,6 +46,9 @@ class GroupStore final : public RowStore {
   void release_row(RowKey row) override;
   void scan_row(RowKey row, std::string_view first_column, CellVisitor visitor) override;
   void scan_table(RowKey first_row, std::string_view first_column, TableVisitor visitor) override;
+  void announce_rows(std::span<const RowKey> rows) override {
+    shard_.cache_.prefetch_rows(cache_namespace_, rows);
+  }
   bool prefetch_cells(RowKey row, std::string_view column, std::size_t cell_count) override;
   Task<void> wait_for_prefetches() override;
 

@@ -4,6 +4,13 @@ namespace tetherfs::storage {
 
 PageIndex::PageIndex(CachedRowKey row) : row_(row) { set_range({}, nullptr); }
 
+RowPage* PageIndex::search_page(const Probe& probe) {
+  auto range = ranges_.upper_bound(probe);
+  last_end_prefix_ = range == ranges_.end() ? UINT64_MAX : range->first.prefix;
+  last_first_prefix_ = (--range)->first.prefix;
+  return last_page_ = range->second;
+}
+
 std::optional<std::string_view> PageIndex::find_range_end(std::string_view column) const {
   const auto next_range = ranges_.upper_bound(Probe(column));
   if (next_range == ranges_.end()) return std::nullopt;
@@ -11,6 +18,7 @@ std::optional<std::string_view> PageIndex::find_range_end(std::string_view colum
 }
 
 void PageIndex::set_range(std::string_view first_column, RowPage* page) {
+  last_end_prefix_ = 0;
   if (first_column.empty()) first_page_ = page;
   const Probe probe(first_column);
   if (const auto range = ranges_.find(probe); range != ranges_.end()) {
@@ -21,6 +29,7 @@ void PageIndex::set_range(std::string_view first_column, RowPage* page) {
 }
 
 void PageIndex::remove_page(const RowPage& page) {
+  last_end_prefix_ = 0;
   if (first_page_ == &page) first_page_ = nullptr;
   auto range = ranges_.find(Probe(page.get_first_column()));
   range->second = nullptr;
@@ -31,6 +40,7 @@ void PageIndex::remove_page(const RowPage& page) {
 }
 
 bool PageIndex::merge_into_previous(const RowPage& page) {
+  last_end_prefix_ = 0;
   const auto range = ranges_.find(Probe(page.get_first_column()));
   if (range == ranges_.begin() || std::prev(range)->second == nullptr) return false;
   ranges_.erase(range);

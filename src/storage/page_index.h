@@ -23,8 +23,11 @@ class PageIndex {
   [[nodiscard]] bool has_pages() const { return first_page_ != nullptr || ranges_.size() > 1; }
 
   // Returns the page whose range contains `column`, or null.
-  [[nodiscard]] RowPage* find_page(std::string_view column) const {
-    return column.empty() ? first_page_ : std::prev(ranges_.upper_bound(Probe(column)))->second;
+  [[nodiscard]] RowPage* find_page(std::string_view column) {
+    if (column.empty()) return first_page_;
+    const Probe probe(column);
+    const bool is_last_range = last_first_prefix_ < probe.prefix && probe.prefix < last_end_prefix_;
+    return is_last_range ? last_page_ : search_page(probe);
   }
   // Returns nothing if the range that contains `column` extends to the end of the row.
   [[nodiscard]] std::optional<std::string_view> find_range_end(std::string_view column) const;
@@ -61,9 +64,16 @@ class PageIndex {
     }
   };
 
+  RowPage* search_page(const Probe& probe);
+
   CachedRowKey row_;
   RowPage* first_page_ = nullptr;  // That of the first range, which has the row's record.
   absl::btree_map<Boundary, RowPage*, ColumnOrder> ranges_;
+
+  // The result of the last search, and the prefixes of its range's boundaries.
+  RowPage* last_page_ = nullptr;
+  std::uint64_t last_first_prefix_ = 0;
+  std::uint64_t last_end_prefix_ = 0;
 };
 
 }  // namespace tetherfs::storage

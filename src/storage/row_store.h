@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -51,6 +52,9 @@ class RowStore {
   // Visits the cells of first_row.table from (first_row.id, first_column) on, without caching them.
   virtual void scan_table(RowKey first_row, std::string_view first_column,
                           TableVisitor visitor) = 0;
+
+  // A hint that `rows` are about to be used. Those that are cached move to the processor's caches.
+  virtual void announce_rows(std::span<const RowKey> /*rows*/) {}
 
   // The calls above block the loop on a cache miss, which these two avoid.
   //

@@ -15,11 +15,12 @@ bool RowTable::Slot::has_key(CachedRowKey row) const {
   return get_row().page->cache_state.row == row;
 }
 
-std::size_t RowTable::Segment::find_slot(std::uint32_t hash, CachedRowKey row) const {
+std::size_t RowTable::Segment::find_slot(std::uint32_t hash,
+                                         std::optional<CachedRowKey> row) const {
   const std::size_t mask = slots.size() - 1;
   for (std::size_t index = hash & mask;; index = (index + 1) & mask) {
     const Slot& slot = slots[index];
-    if (slot.target == nullptr || (slot.hash == hash && slot.has_key(row))) return index;
+    if (slot.target == nullptr || (slot.hash == hash && (!row || slot.has_key(*row)))) return index;
   }
 }
 
@@ -43,6 +44,22 @@ RowTable::Row RowTable::find_row(CachedRowKey row) const {
   const std::uint64_t hash = compute_hash(row);
   const Segment& segment = segments_[get_segment_index(hash)];
   return segment.slots[segment.find_slot(hash, row)].get_row();
+}
+
+void RowTable::prefetch_rows(CacheNamespace name_space, std::span<const RowKey> rows) const {
+  for (const RowKey row : rows) {
+    const std::uint64_t hash = compute_hash({name_space, row});
+    const std::vector<Slot>& slots = segments_[get_segment_index(hash)].slots;
+    __builtin_prefetch(&slots[hash & (slots.size() - 1)]);
+    __builtin_prefetch(&slots[(hash + 2) & (slots.size() - 1)]);
+  }
+  for (const RowKey row : rows) {
+    const std::uint64_t hash = compute_hash({name_space, row});
+    const Segment& segment = segments_[get_segment_index(hash)];
+    const Slot& slot = segment.slots[segment.find_slot(hash, std::nullopt)];
+    __builtin_prefetch(slot.target);
+    if (slot.page_bytes != 0) slot.get_row().page->prefetch_bytes(slot.page_bytes);
+  }
 }
 
 void RowTable::set_page(RowPage& page) {

@@ -3,6 +3,8 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include <absl/hash/hash.h>
@@ -31,6 +33,8 @@ class RowTable {
   ~RowTable();
 
   [[nodiscard]] Row find_row(CachedRowKey row) const;
+  // Makes the processor fetch the slots and then the pages of `rows`, each in parallel.
+  void prefetch_rows(CacheNamespace name_space, std::span<const RowKey> rows) const;
   // The row of `page` must not have an index. Its previous page, if any, must still exist.
   void set_page(RowPage& page);
   // Replaces the page of `row`, if any, by a new index.
@@ -49,8 +53,9 @@ class RowTable {
 
   // Uses linear probing.
   struct Segment {
-    // Returns the slot of `row`, or the free one that ends the search.
-    [[nodiscard]] std::size_t find_slot(std::uint32_t hash, CachedRowKey row) const;
+    // Returns the slot of `row`, or the free one that ends the search. Without `row`, any slot with
+    // `hash` matches.
+    [[nodiscard]] std::size_t find_slot(std::uint32_t hash, std::optional<CachedRowKey> row) const;
     void double_slots();
 
     std::vector<Slot> slots = std::vector<Slot>(2);
