@@ -40,9 +40,11 @@ class ChunkDirectory {
         key, [disk = disk_, chunk = std::move(chunk)] { return write_chunk_file(*disk, *chunk); });
   }
 
-  runtime::Future<Result<ChunkFileRead>> read_file(proto::ReadChunkRequest range) {
-    return run_on_reader(
-        [disk = disk_, range = std::move(range)] { return read_chunk_file(*disk, range); });
+  runtime::Future<Result<ChunkFileRead>> read_file(proto::ReadChunkRequest range,
+                                                   CacheMode cache_mode) {
+    return run_on_reader([disk = disk_, range = std::move(range), cache_mode] {
+      return read_chunk_file(*disk, range, cache_mode);
+    });
   }
 
   runtime::Future<std::optional<std::string>> read_whole_file(ChunkKey key) {

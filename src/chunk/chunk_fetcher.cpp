@@ -137,7 +137,7 @@ Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
     hit_probe<"chunk.fetch_waited_for_snapshot">();
     co_await runtime::sleep_for(shard_.loop, kSnapshotPollInterval);
   }
-  co_await runtime::sleep_for(shard_.loop, shard_.fetch_rate.reserve_bandwidth(
+  co_await runtime::sleep_for(shard_.loop, shard_.rate_limiters.fetch.reserve_bandwidth(
                                                shard_.loop.get_monotonic_time(), record.length()));
   proto::ChunkReference reference;
   *reference.mutable_id() = make_chunk_id(group_, key);

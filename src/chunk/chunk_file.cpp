@@ -56,8 +56,8 @@ std::string encode_identity(const proto::ChunkId& id, std::uint64_t length) {
 // The seed makes a block of another chunk or offset fail.
 std::uint64_t compute_block_checksum(std::string_view header, std::size_t block_index,
                                      std::string_view block) {
-  return XXH3_64bits_withSeed(block.data(), block.size(),
-                              get_word(header, kIdentityChecksumWord) + block_index);
+  return protocol::compute_data_checksum(block,
+                                         get_word(header, kIdentityChecksumWord) + block_index);
 }
 
 std::string encode_header(const proto::ChunkId& id, std::string_view data) {
@@ -103,13 +103,15 @@ std::optional<std::string> read_header(runtime::File& file, const proto::ChunkId
 
 // Returns the bytes from `begin` up to `end` or to the first damaged block.
 std::string read_intact_bytes(runtime::File& file, std::string_view header, std::size_t begin,
-                              std::size_t end) {
+                              std::size_t end, CacheMode cache_mode) {
   const std::size_t first_block = begin / kChunkBlockBytes;
   const std::size_t base = first_block * kChunkBlockBytes;
   const std::size_t block_count = (end - base + kChunkBlockBytes - 1) / kChunkBlockBytes;
   std::string data(std::min(block_count * kChunkBlockBytes, get_word(header, kLengthWord) - base),
                    '\0');
-  data.resize(file.read_at(kChunkHeaderBytes + base, data));
+  data.resize(cache_mode == CacheMode::kUse
+                  ? file.read_at(kChunkHeaderBytes + base, data)
+                  : file.read_uncached_at(kChunkHeaderBytes + base, data));
 
   std::size_t intact_bytes = 0;
   for (std::size_t index = first_block; intact_bytes < data.size(); ++index) {
@@ -124,14 +126,15 @@ std::string read_intact_bytes(runtime::File& file, std::string_view header, std:
   return data;
 }
 
-Result<ChunkFileRead> read_range(runtime::File& file, const proto::ReadChunkRequest& range) {
+Result<ChunkFileRead> read_range(runtime::File& file, const proto::ReadChunkRequest& range,
+                                 CacheMode cache_mode) {
   const std::optional<std::string> header = read_header(file, range.chunk());
   if (!header) return ChunkFileRead{.defect = Defect::kDamaged};
   const std::size_t end = std::size_t{range.offset()} + range.length();
   if (end > get_word(*header, kLengthWord)) return Error::kInvalidArgument;
 
   ChunkFileRead read;
-  read.reply.set_data(read_intact_bytes(file, *header, range.offset(), end));
+  read.reply.set_data(read_intact_bytes(file, *header, range.offset(), end, cache_mode));
   read.reply.set_checksum(protocol::compute_data_checksum(read.reply.data()));
   if (read.reply.data().size() < range.length()) read.defect = Defect::kDamaged;
   return read;
@@ -159,8 +162,7 @@ Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkReques
   std::unique_ptr<runtime::File> file;
   Result<void> status = try_write_step(disk, key, [&] {
     file = disk.open_file(temporary_name);
-    file->write_at(0, header);
-    file->write_at(kChunkHeaderBytes, chunk.data());
+    file->write_uncached(header, chunk.data());
   });
   if (!status) return status;
   if (!is_planted(PlantedBug::kChunkAcknowledgedBeforeSync)) file->sync();
@@ -170,10 +172,11 @@ Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkReques
   return status;
 }
 
-Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChunkRequest& range) {
+Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChunkRequest& range,
+                                      CacheMode cache_mode) {
   const std::string name = get_chunk_file_name(get_key(range.chunk()));
   try {
-    return read_range(*disk.open_for_reading(name), range);
+    return read_range(*disk.open_for_reading(name), range, cache_mode);
   } catch (const std::system_error& error) {
     if (error.code().value() == ENOENT) return ChunkFileRead{.defect = Defect::kAbsent};
     spdlog::error("{}: {}", disk.get_path(name), error.what());
@@ -190,7 +193,7 @@ std::optional<std::string> read_whole_chunk_file(runtime::Disk& disk, const prot
     const std::optional<std::string> header = read_header(*file, id);
     if (!header) return std::nullopt;
     const std::size_t length = get_word(*header, kLengthWord);
-    std::string data = read_intact_bytes(*file, *header, 0, length);
+    std::string data = read_intact_bytes(*file, *header, 0, length, CacheMode::kBypass);
     if (data.size() == length) return data;
   } catch (const std::system_error& error) {
     spdlog::error("{}", error.what());

@@ -22,6 +22,9 @@ inline constexpr std::size_t kChunkBlockBytes = 32 * kKibibyte;
 
 enum class Defect : std::uint8_t { kNone, kAbsent, kDamaged };
 
+// Whether a long read goes through the page cache.
+enum class CacheMode : std::uint8_t { kUse, kBypass };
+
 struct ChunkFileRead {
   proto::ReadChunkReply reply;  // Shorter than requested, or empty, if there is a defect.
   Defect defect = Defect::kNone;
@@ -44,7 +47,8 @@ Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkReques
 
 // Verifies the blocks that the range touches. Gives Error::kInvalidArgument if it exceeds the
 // chunk.
-Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChunkRequest& range);
+Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChunkRequest& range,
+                                      CacheMode cache_mode = CacheMode::kUse);
 
 // Returns nothing if the file cannot be read or has any defect.
 [[nodiscard]] std::optional<std::string> read_whole_chunk_file(runtime::Disk& disk,

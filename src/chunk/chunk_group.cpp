@@ -10,7 +10,9 @@ namespace tetherfs::chunk {
 
 Task<proto::Response> ChunkGroup::handle_bulk_request(proto::Request& request) {
   proto::Response response;
-  if (request.has_write_chunk()) {
+  if (request.has_admit_chunk()) {
+    response.set_error(encode_status(co_await leader_.admit_chunk(request.admit_chunk())));
+  } else if (request.has_write_chunk()) {
     auto reference = co_await leader_.write_chunk(*request.mutable_write_chunk());
     if (reference) *response.mutable_write_chunk() = std::move(*reference);
     response.set_error(encode_status(reference));

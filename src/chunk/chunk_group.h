@@ -26,8 +26,8 @@ class ChunkGroup final : public replication::StateMachine {
 
   // Requests are untrusted, and must outlive the Tasks.
 
-  // Answers a write_chunk, store_chunk, read_chunk, offer_chunks or restore_chunk request, and
-  // takes its data.
+  // Answers an admit_chunk, write_chunk, store_chunk, read_chunk, offer_chunks or restore_chunk
+  // request, and takes its data.
   Task<proto::Response> handle_bulk_request(proto::Request& request);
   // Answers a delete_chunks or lookup_chunks request.
   Task<proto::Response> handle_request(const proto::Request& request);

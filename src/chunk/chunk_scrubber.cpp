@@ -105,10 +105,10 @@ Task<bool> ChunkScrubber::scrub_chunk(ChunkKey key) {
   proto::ReadChunkRequest range;
   *range.mutable_chunk() = make_chunk_id(group_, key);
   range.set_length(catalog_.find_chunk(key).value_or(proto::ChunkRecord()).length());
-  co_await runtime::sleep_for(
-      shard_.loop,
-      shard_.scrub_rate.reserve_bandwidth(shard_.loop.get_monotonic_time(),
-                                          std::max<std::size_t>(range.length(), kMinChargedBytes)));
+  co_await runtime::sleep_for(shard_.loop,
+                              shard_.rate_limiters.scrub.reserve_bandwidth(
+                                  shard_.loop.get_monotonic_time(),
+                                  std::max<std::size_t>(range.length(), kMinChargedBytes)));
   const bool is_defective = co_await files_.verify_chunk(range);
   ++shard_.counters.chunks_scrubbed;
   if (is_defective) {

@@ -1,5 +1,6 @@
 #include "chunk/distribution.h"
 
+#include <chrono>
 #include <memory>
 #include <utility>
 #include <variant>
@@ -13,13 +14,18 @@
 namespace tetherfs::chunk {
 namespace {
 
+// A replica that lags the majority by less than this slows the writers down, so that it keeps up.
+constexpr runtime::Duration kMinorityDelay = std::chrono::milliseconds(100);
+
 class Distribution {
  public:
   Distribution(ShardContext& shard, LocalFiles& files, proto::Membership membership,
-               proto::StoreChunkRequest chunk, HoldersPromise result)
+               proto::StoreChunkRequest chunk, WriteAdmission::Permit& permit,
+               HoldersPromise result)
       : shard_(shard),
         files_(files),
         membership_(std::move(membership)),
+        permit_(permit),
         result_(std::move(result)) {
     request_->set_group(chunk.chunk().group());
     *request_->mutable_store_chunk() = std::move(chunk);
@@ -39,8 +45,7 @@ class Distribution {
     if (member == shard_.server) {
       status = co_await files_.store_chunk(SharedChunk(request_, &request_->store_chunk()));
     } else {
-      const Result<proto::Response> response =
-          co_await shard_.chunk_client.call_replica(member, *request_, runtime::kNoDeadline);
+      const Result<proto::Response> response = co_await shard_.send_copy(member, request_);
       if (!response) status = response.error();
     }
     record_result(member, status);
@@ -53,6 +58,7 @@ class Distribution {
     const auto is_holder = [&](ServerId voter) { return absl::c_linear_search(holders_, voter); };
     if (raft::has_majority(membership_, is_holder) && !timer_.is_pending()) {
       result_.set_value(holders_);
+      window_timer_.start_after(kMinorityDelay, [this] { permit_.leave_window(); });
       timer_.start_after(shard_.options.remaining_copy_timeout,
                          [this] { finished_.set_value({}); });
     }
@@ -69,6 +75,7 @@ class Distribution {
   ShardContext& shard_;
   LocalFiles& files_;
   proto::Membership membership_;
+  WriteAdmission::Permit& permit_;
   HoldersPromise result_;
   // All copies share the bytes.
   std::shared_ptr<proto::Request> request_ = std::make_shared<proto::Request>();
@@ -76,6 +83,7 @@ class Distribution {
   std::vector<ServerId> holders_;
   std::vector<ServerId> full_members_;
   runtime::Promise<std::monostate> finished_{shard_.loop};
+  runtime::Timer window_timer_{shard_.loop};
   runtime::Timer timer_{shard_.loop};
 };
 
@@ -83,9 +91,9 @@ class Distribution {
 
 Task<void> distribute_chunk(ShardContext& shard, LocalFiles& files, proto::Membership membership,
                             proto::StoreChunkRequest chunk,
-                            [[maybe_unused]] MemoryBudget::Reservation reservation,
+                            std::unique_ptr<WriteAdmission::Permit> permit,
                             HoldersPromise holders) {
-  Distribution distribution(shard, files, std::move(membership), std::move(chunk),
+  Distribution distribution(shard, files, std::move(membership), std::move(chunk), *permit,
                             std::move(holders));
   co_await distribution.store_copies();
 }

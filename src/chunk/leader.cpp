@@ -29,6 +29,15 @@ void Leader::begin_term(Term term) {
   collection_task_.spawn(collect_periodically());
 }
 
+Task<Result<void>> Leader::admit_chunk(const proto::AdmitChunkRequest& request) {
+  if (request.length() < rpc::kMinAdmittedChunkBytes || request.length() > kMaxChunkBytes) {
+    co_return Error::kInvalidArgument;
+  }
+  if (!replica_.get_leader_term()) co_return Error::kNotLeader;
+  if (are_writes_paused_) co_return Error::kUnavailable;
+  co_return co_await shard_.write_admission.wait_for_admission(request.length());
+}
+
 Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest& write) {
   if (write.data().empty() || write.data().size() > kMaxChunkBytes) {
     co_return Error::kInvalidArgument;
@@ -38,14 +47,17 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
   }
   if (!replica_.get_leader_term()) co_return Error::kNotLeader;
   if (are_writes_paused_) co_return Error::kUnavailable;
-  auto reservation = shard_.write_budget.try_reserve(write.data().size());
-  if (!reservation) co_return Error::kOverloaded;
+  auto permit = shard_.write_admission.try_start_write(write.data().size());
+  if (!permit) {
+    ++shard_.counters.chunks_refused;
+    co_return Error::kOverloaded;
+  }
 
   const ChunkKey key = std::exchange(next_key_, next_key_.get_successor());
   proto::ChunkReference reference;
   *reference.mutable_id() = make_chunk_id(replica_.get_group(), key);
   reference.set_length(write.data().size());
-  const Result<void> status = co_await store_and_log(key, write, std::move(*reservation));
+  const Result<void> status = co_await store_and_log(key, write, std::move(permit));
   if (!status) {
     schedule_watermark();
     co_return status.error();
@@ -71,7 +83,7 @@ Task<Result<void>> Leader::check_owner(ObjectId owner) {
 }
 
 Task<Result<void>> Leader::store_and_log(ChunkKey key, proto::WriteChunkRequest& write,
-                                         MemoryBudget::Reservation reservation) {
+                                         std::unique_ptr<WriteAdmission::Permit> permit) {
   const proto::Membership membership = replica_.get_applied_membership();
   proto::ChunkCommand command;
   proto::ChunkCommand::Add& add = *command.mutable_add();
@@ -87,8 +99,8 @@ Task<Result<void>> Leader::store_and_log(ChunkKey key, proto::WriteChunkRequest&
   chunk.set_data(std::move(*write.mutable_data()));
   const HoldersPromise promise(shard_.loop);
   pending_keys_.insert(key);
-  distributions_.spawn(distribute_chunk(shard_, files_, membership, std::move(chunk),
-                                        std::move(reservation), promise));
+  distributions_.spawn(
+      distribute_chunk(shard_, files_, membership, std::move(chunk), std::move(permit), promise));
   const Result<std::vector<ServerId>> holders = co_await promise.get_future();
   // Nothing suspends between this and the proposal, so no earlier entry's watermark passes `key`.
   pending_keys_.erase(key);

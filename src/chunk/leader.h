@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include <absl/container/btree_set.h>
@@ -30,14 +31,15 @@ class Leader {
   // While this is set, write_chunk gives Error::kUnavailable, and its caller tries another group.
   void set_writes_paused(bool is_paused) { are_writes_paused_ = is_paused; }
 
-  // Both give Error::kNotLeader unless the replica leads. write_chunk takes the data of `write`.
+  // All give Error::kNotLeader unless the replica leads. write_chunk takes the data of `write`.
+  Task<Result<void>> admit_chunk(const proto::AdmitChunkRequest& request);
   Task<Result<proto::ChunkReference>> write_chunk(proto::WriteChunkRequest& write);
   Task<Result<void>> delete_chunks(const proto::DeleteChunksRequest& request);
 
  private:
   Task<Result<void>> check_owner(ObjectId owner);
   Task<Result<void>> store_and_log(ChunkKey key, proto::WriteChunkRequest& write,
-                                   MemoryBudget::Reservation reservation);
+                                   std::unique_ptr<WriteAdmission::Permit> permit);
   // Returns whether the command added a chunk.
   Task<Result<bool>> propose(Term term, proto::ChunkCommand command);
   [[nodiscard]] ChunkKey get_watermark() const;

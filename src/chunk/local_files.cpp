@@ -77,7 +77,9 @@ Task<Result<proto::ReadChunkReply>> LocalFiles::read_chunk(const proto::ReadChun
   const auto reservation = shard_.read_budget.try_reserve(range.length());
   if (!reservation) co_return Error::kOverloaded;
   ++shard_.counters.chunk_reads;
-  Result<ChunkFileRead> read = co_await directory_.read_file(range);
+  const CacheMode cache_mode =
+      shard_.read_history.record_read(range) ? CacheMode::kUse : CacheMode::kBypass;
+  Result<ChunkFileRead> read = co_await directory_.read_file(range, cache_mode);
   if (!read) co_return read.error();
 
   const ChunkKey key = get_key(range.chunk());
@@ -89,7 +91,7 @@ Task<Result<proto::ReadChunkReply>> LocalFiles::read_chunk(const proto::ReadChun
 Task<bool> LocalFiles::verify_chunk(const proto::ReadChunkRequest& range) {
   const ChunkKey key = get_key(range.chunk());
   co_await directory_.has_file(key);  // Waits for a write of this chunk that is in progress.
-  const Result<ChunkFileRead> read = co_await directory_.read_file(range);
+  const Result<ChunkFileRead> read = co_await directory_.read_file(range, CacheMode::kBypass);
   if (read.has_error(Error::kUnavailable)) co_return false;
   // The read also fails if the file is shorter than the catalog says.
   const Defect defect = read ? read->defect : Defect::kDamaged;

@@ -38,6 +38,10 @@ class MemoryBudget {
     return Reservation(*this, std::max(byte_count, kMinReservationBytes));
   }
 
+  [[nodiscard]] std::size_t get_free_bytes() const {
+    return max_bytes_ - std::min(max_bytes_, reserved_bytes_);
+  }
+
  private:
   // Also bounds the number of requests.
   static constexpr std::size_t kMinReservationBytes = 32 * kKibibyte;

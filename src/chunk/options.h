@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "runtime/event_loop.h"
+#include "runtime/rate_limiter.h"
 
 namespace tetherfs::chunk {
 
@@ -22,6 +23,10 @@ struct ServiceOptions {
   std::size_t max_write_bytes = 128 * kMebibyte;
   std::size_t max_store_bytes = 384 * kMebibyte;
   std::size_t max_read_bytes = 128 * kMebibyte;
+  // The window of WriteAdmission, divided among the shards of the server. Each gets at least the
+  // second value.
+  std::size_t write_window_bytes = 64 * kMebibyte;
+  std::size_t min_shard_write_window_bytes = 16 * kMebibyte;
   // Once a chunk is on a majority, the leader waits this long for the other replicas. After that it
   // frees the bytes, and those replicas fetch the chunk.
   runtime::Duration remaining_copy_timeout = std::chrono::seconds(2);
@@ -36,6 +41,15 @@ struct ServiceOptions {
   runtime::Duration scrub_period = std::chrono::weeks(1);
   // For the whole server. It also limits a pass that an administrator has started.
   std::size_t scrub_bytes_per_second = 128 * kMebibyte;
+};
+
+// The shards of a server share these.
+struct RateLimiters {
+  explicit RateLimiters(const ServiceOptions& options)
+      : fetch(options.fetch_bytes_per_second), scrub(options.scrub_bytes_per_second) {}
+
+  runtime::RateLimiter fetch;
+  runtime::RateLimiter scrub;
 };
 
 }  // namespace tetherfs::chunk

@@ -106,7 +106,7 @@ class RetiredGroup {
   Task<void> send_copy(ServerId host, ChunkKey key) {
     std::optional<std::string> data = co_await directory_.read_whole_file(key);
     if (!data) co_return;
-    co_await runtime::sleep_for(shard_.loop, shard_.fetch_rate.reserve_bandwidth(
+    co_await runtime::sleep_for(shard_.loop, shard_.rate_limiters.fetch.reserve_bandwidth(
                                                  shard_.loop.get_monotonic_time(), data->size()));
     proto::Request request;
     *request.mutable_restore_chunk()->mutable_chunk() = make_chunk_id(group_, key);

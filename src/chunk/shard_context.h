@@ -1,18 +1,22 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "chunk/memory_budget.h"
 #include "chunk/options.h"
+#include "chunk/read_history.h"
+#include "chunk/write_admission.h"
 #include "protocol/cluster.pb.h"
 #include "replication/transfer_limiter.h"
 #include "rpc/caller.h"
 #include "rpc/cluster_chunk_client.h"
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
-#include "runtime/rate_limiter.h"
 
 namespace tetherfs::chunk {
 
@@ -21,6 +25,7 @@ struct Counters {
   std::uint64_t chunks_written = 0;    // Logged as the leader.
   std::uint64_t chunks_confirmed = 0;  // Found referenced as the leader.
   std::uint64_t chunks_collected = 0;  // Found unreferenced as the leader.
+  std::uint64_t chunks_refused = 0;    // Received as the leader, but above the memory budget.
   std::uint64_t chunk_reads = 0;
   std::uint64_t chunks_damaged = 0;
   std::uint64_t chunks_scrubbed = 0;
@@ -30,11 +35,11 @@ struct Counters {
 
   [[nodiscard]] std::map<std::string, std::uint64_t> to_map() const {
     return {
-        {"chunks_written", chunks_written},          {"chunks_confirmed", chunks_confirmed},
-        {"chunks_collected", chunks_collected},      {"chunk_reads", chunk_reads},
-        {"chunks_damaged", chunks_damaged},          {"chunks_fetched", chunks_fetched},
-        {"chunks_scrubbed", chunks_scrubbed},        {"chunk_scrub_defects", chunk_scrub_defects},
-        {"chunk_files_removed", chunk_files_removed}};
+        {"chunks_written", chunks_written},           {"chunks_confirmed", chunks_confirmed},
+        {"chunks_collected", chunks_collected},       {"chunk_reads", chunk_reads},
+        {"chunks_damaged", chunks_damaged},           {"chunks_fetched", chunks_fetched},
+        {"chunks_scrubbed", chunks_scrubbed},         {"chunk_scrub_defects", chunk_scrub_defects},
+        {"chunk_files_removed", chunk_files_removed}, {"chunks_refused", chunks_refused}};
   }
 };
 
@@ -51,12 +56,18 @@ struct ShardContext {
   ServiceOptions options;
   // Fetches wait while the server receives snapshots, so that metadata is replicated first.
   const replication::TransferLimiter& inbound_snapshots;
+  RateLimiters& rate_limiters;
+  // Like chunk_client.call_replica, but may send `request` from another thread.
+  std::function<Task<Result<proto::Response>>(ServerId, std::shared_ptr<proto::Request> request)>
+      send_copy;
 
-  MemoryBudget write_budget{options.max_write_bytes};
+  WriteAdmission write_admission{
+      loop,
+      std::max(options.write_window_bytes / shard_count, options.min_shard_write_window_bytes),
+      options.max_write_bytes};
   MemoryBudget store_budget{options.max_store_bytes};
   MemoryBudget read_budget{options.max_read_bytes};
-  runtime::RateLimiter fetch_rate{options.fetch_bytes_per_second / shard_count + 1};
-  runtime::RateLimiter scrub_rate{options.scrub_bytes_per_second / shard_count + 1};
+  ReadHistory read_history;
   Counters counters;
 };
 

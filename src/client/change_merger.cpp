@@ -23,7 +23,7 @@ Task<Result<Attributes>> commit_block(Session& session, const Call& call, WriteT
 Task<Result<Attributes>> commit_runs(Session& session, const Call& call, WriteTarget target,
                                      const WriteBlock& block, std::string_view baseline) {
   DirtyRanges runs;
-  std::string_view data = block.data;
+  std::string_view data = block.data.get_view();
   for (const WriteBlock::Range& range : block.ranges) {
     for (const auto& run : find_changes(baseline, data.substr(0, range.length), range.length)) {
       if (runs.get_free_bytes() == 0) {
@@ -90,15 +90,15 @@ Task<Result<Attributes>> commit_changes(Session& session, ContentReader& content
   }
   const bool should_merge =
       session.is_feature_active(protocol::Feature::kConditionalWrite) &&
-      find_changes(baseline, block.data, kMaxUnmergedRuns + 1).size() > kMaxUnmergedRuns;
+      find_changes(baseline, block.data.get_view(), kMaxUnmergedRuns + 1).size() > kMaxUnmergedRuns;
   WriteBlock merged{.ranges = block.ranges};
   for (int attempt = 0; should_merge && attempt < kMaxMergeAttempts; ++attempt) {
     auto current = co_await read_ranges(session, content, call, target.file, block.ranges);
     if (!current) co_return current.error();
-    copy_changes(baseline, block.data, current->data);
+    copy_changes(baseline, block.data.get_view(), current->data);
     // After a conflict elsewhere in the file, the uploaded chunk is still right.
-    if (current->data != merged.data) merged.chunk.reset();
-    merged.data = std::move(current->data);
+    if (current->data != merged.data.get_view()) merged.chunk.reset();
+    merged.data = SharedBytes(std::move(current->data));
     WriteTarget unchanged_target = target;
     unchanged_target.expected_change_time = current->attributes.change_time;
     auto file = co_await commit_block(session, call, unchanged_target, merged);

@@ -43,7 +43,7 @@ void add_block(proto::Mutation& mutation, const WriteBlock& block) {
       *extent.mutable_slice()->mutable_chunk() = *block.chunk;
       extent.mutable_slice()->set_offset(data_offset);
     } else {
-      extent.set_data(block.data.substr(data_offset, range.length));
+      *extent.mutable_data() = block.data.get_view().substr(data_offset, range.length);
     }
     data_offset += range.length;
   }
@@ -89,7 +89,7 @@ Task<Result<Attributes>> write(Session& session, const Call& call, WriteTarget t
   std::vector<WriteBlock*> pointers;
   for (WriteBlock& block : blocks) {
     const std::size_t data_offset = pointers.size() * kMaxChunkBytes;
-    block.data = data.substr(data_offset, kMaxChunkBytes);
+    block.data = SharedBytes(data.substr(data_offset, kMaxChunkBytes));
     block.ranges = {{offset + data_offset, static_cast<std::uint32_t>(block.data.size())}};
     pointers.push_back(&block);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/limits.h"
+#include "base/shared_bytes.h"
 #include "client/session.h"
 
 namespace tetherfs::client {
@@ -31,7 +32,7 @@ struct WriteBlock {
   [[nodiscard]] bool is_inline() const { return data.size() <= kMaxInlineBytes; }
 
   std::vector<Range> ranges;
-  std::string data;                            // The bytes of all ranges, concatenated.
+  SharedBytes data;                            // The bytes of all ranges, concatenated.
   std::optional<proto::ChunkReference> chunk;  // Set by upload_block.
 };
 

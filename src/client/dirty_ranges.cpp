@@ -34,17 +34,19 @@ void DirtyRanges::write(std::uint64_t offset, std::string_view data) {
 
 WriteBlock DirtyRanges::take_block() {
   WriteBlock block;
+  std::string data;
   for (auto& [offset, bytes] : ranges_) {
     if (block.ranges.empty() || block.ranges.back().offset + block.ranges.back().length < offset) {
       block.ranges.push_back({.offset = offset});
     }
     block.ranges.back().length += static_cast<std::uint32_t>(bytes.size());
-    if (block.data.empty()) {
-      block.data = std::move(bytes);
+    if (data.empty()) {
+      data = std::move(bytes);
     } else {
-      block.data += bytes;
+      data += bytes;
     }
   }
+  block.data = SharedBytes(std::move(data));
   *this = {};
   return block;
 }

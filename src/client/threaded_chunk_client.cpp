@@ -1,17 +1,13 @@
 #include "client/threaded_chunk_client.h"
 
 #include <algorithm>
-#include <map>
 #include <thread>
 #include <utility>
-
-#include <absl/cleanup/cleanup.h>
 
 #include "base/limits.h"
 #include "client/session.h"
 #include "runtime/epoll_event_loop.h"
-#include "runtime/future.h"
-#include "runtime/task_scope.h"
+#include "runtime/remote_tasks.h"
 #include "runtime/tcp_network.h"
 
 namespace tetherfs::client {
@@ -22,43 +18,39 @@ constexpr std::size_t kMinThreadedBytes = 256 * kKibibyte;
 constexpr unsigned kCoresPerWorker = 4;
 constexpr unsigned kMaxWorkerCount = 4;
 
-// Runs on the loop of `session`. `promise` belongs to `caller_loop`.
+// Runs on the loop of `session`.
 template <typename Value, typename Transfer>
-Task<void> run_transfer(Session& session, runtime::MonotonicTime deadline, Transfer transfer,
-                        runtime::EventLoop& caller_loop, runtime::Promise<Result<Value>> promise) {
-  Result<Value> result;
+Task<Result<Value>> run_transfer(Session& session, runtime::MonotonicTime deadline,
+                                 Transfer transfer) {
   if (const auto loaded = co_await session.load_cluster_map(deadline); !loaded) {
-    result = loaded.error();
-  } else {
-    result = co_await transfer(session.get_chunk_client());
+    co_return loaded.error();
   }
-  caller_loop.post([promise = std::move(promise), result = std::move(result)]() mutable {
-    promise.set_value(std::move(result));
-  });
+  co_return co_await transfer(session.get_chunk_client());
 }
 
 }  // namespace
 
 struct ThreadedChunkClient::Worker {
-  explicit Worker(const ClientConfig& config)
-      : network(loop, load_key(config)), session(loop, network, config, {.cache_bytes = 0}) {}
+  Worker(runtime::EventLoop& client_loop, const ClientConfig& config)
+      : network(loop, load_key(config)),
+        session(loop, network, config, {.cache_bytes = 0}),
+        transfers(client_loop, loop) {}
+
+  [[nodiscard]] std::size_t get_transfer_count() const { return transfers.get_task_count(); }
 
   runtime::EpollEventLoop loop;
   runtime::TcpNetwork network;
   Session session;
-  std::map<std::uint64_t, runtime::TaskScope> transfers;
-  // Only the client's loop uses these.
-  bool is_started = false;
-  std::size_t transfer_count = 0;
+  runtime::RemoteTasks transfers;
+  bool is_started = false;  // Used only on the client's loop.
 };
 
 ThreadedChunkClient::ThreadedChunkClient(runtime::EventLoop& loop, const ClientConfig& config,
                                          rpc::ChunkClient& local_client)
-    : loop_(loop),
-      local_client_(local_client),
+    : local_client_(local_client),
       workers_(
           std::clamp(std::thread::hardware_concurrency() / kCoresPerWorker, 1U, kMaxWorkerCount)) {
-  for (auto& worker : workers_) worker = std::make_unique<Worker>(config);
+  for (auto& worker : workers_) worker = std::make_unique<Worker>(loop, config);
 }
 
 ThreadedChunkClient::~ThreadedChunkClient() {
@@ -71,24 +63,16 @@ ThreadedChunkClient::~ThreadedChunkClient() {
 template <typename Value, typename Transfer>
 Task<Result<Value>> ThreadedChunkClient::run_on_worker(runtime::MonotonicTime deadline,
                                                        Transfer transfer) {
-  Worker& worker = **std::ranges::min_element(workers_, {}, &Worker::transfer_count);
+  Worker& worker = **std::ranges::min_element(workers_, {}, &Worker::get_transfer_count);
   if (!std::exchange(worker.is_started, true)) worker.loop.start("tetherfs-chunks");
-  const std::uint64_t id = ++transfer_count_;
-  ++worker.transfer_count;
-  const absl::Cleanup end_transfer = [&worker, id] {
-    --worker.transfer_count;
-    worker.loop.post([&worker, id] { worker.transfers.erase(id); });
-  };
-  const runtime::Promise<Result<Value>> promise(loop_);
-  worker.loop.post([=, this, &worker, transfer = std::move(transfer)]() mutable {
-    worker.transfers[id].spawn(
-        run_transfer(worker.session, deadline, std::move(transfer), loop_, promise));
-  });
-  co_return co_await promise.get_future();
+  return worker.transfers.run_task<Result<Value>>(
+      [&worker, deadline, transfer = std::move(transfer)]() mutable {
+        return run_transfer<Value>(worker.session, deadline, std::move(transfer));
+      });
 }
 
 Task<Result<proto::ChunkReference>> ThreadedChunkClient::write_chunk(
-    ObjectId owner, std::string data, runtime::MonotonicTime deadline) {
+    ObjectId owner, SharedBytes data, runtime::MonotonicTime deadline) {
   if (data.size() < kMinThreadedBytes) {
     return local_client_.write_chunk(owner, std::move(data), deadline);
   }

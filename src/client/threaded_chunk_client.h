@@ -18,7 +18,7 @@ class ThreadedChunkClient final : public rpc::ChunkClient {
                       rpc::ChunkClient& local_client);
   ~ThreadedChunkClient() override;
 
-  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::string data,
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, SharedBytes data,
                                                   runtime::MonotonicTime deadline) override;
   Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
                                        std::uint32_t length,
@@ -31,9 +31,7 @@ class ThreadedChunkClient final : public rpc::ChunkClient {
   template <typename Value, typename Transfer>
   Task<Result<Value>> run_on_worker(runtime::MonotonicTime deadline, Transfer transfer);
 
-  runtime::EventLoop& loop_;
   rpc::ChunkClient& local_client_;
-  std::uint64_t transfer_count_ = 0;
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

@@ -37,7 +37,7 @@ std::vector<WriteBuffer::Piece> WriteBuffer::read(std::uint64_t offset,
   for (const SealedBlock& sealed : sealed_blocks_) {
     std::size_t index = 0;
     for (const WriteBlock::Range& range : sealed.block.ranges) {
-      add_overlap(range.offset, slice(sealed.block.data, index, range.length),
+      add_overlap(range.offset, slice(sealed.block.data.get_view(), index, range.length),
                   slice(sealed.baseline, index, range.length));
       index += range.length;
     }

@@ -20,6 +20,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kRenewLease:
     case Request::kUpdateLease:
     case Request::kGetSpace:
+    case Request::kAdmitChunk:
     case Request::kWriteChunk:
     case Request::kReadChunk:
     case Request::kGetClusterMap:

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string>
 
+#include "base/limits.h"
+#include "base/shared_bytes.h"
 #include "protocol/content.pb.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/result.h"
@@ -10,6 +13,9 @@
 #include "tetherfs/types.h"
 
 namespace tetherfs::rpc {
+
+// From this size on, an admit_chunk request precedes a write.
+inline constexpr std::size_t kMinAdmittedChunkBytes = 512 * kKibibyte;
 
 // Stores and reads chunks, for clients and for the partitions that compact extents. Both calls
 // retry on other servers, and give Error::kUnavailable at the deadline.
@@ -20,7 +26,7 @@ class ChunkClient {
   // Stores 1 to kMaxChunkBytes bytes in some chunk group. The result may be used in exactly one
   // mutation of `owner`; if none commits it in time, it is collected. Error::kNoSpace means that no
   // group has room.
-  virtual Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::string data,
+  virtual Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, SharedBytes data,
                                                           runtime::MonotonicTime deadline) = 0;
 
   // Returns exactly `length` verified bytes. Error::kChunkExpired means that the chunk was deleted,

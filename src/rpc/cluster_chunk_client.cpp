@@ -89,14 +89,11 @@ ClusterChunkClient::ClusterChunkClient(runtime::EventLoop& loop, runtime::Networ
     : loop_(loop), router_(router), pool_(loop, network, identity, options) {}
 
 Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId owner,
-                                                                    std::string data,
+                                                                    SharedBytes data,
                                                                     MonotonicTime deadline) {
-  if (data.empty() || data.size() > kMaxChunkBytes) co_return Error::kInvalidArgument;
+  if (data.size() == 0 || data.size() > kMaxChunkBytes) co_return Error::kInvalidArgument;
   proto::Request request;
-  proto::WriteChunkRequest& write = *request.mutable_write_chunk();
-  write.set_owner(to_underlying(owner));
-  write.set_checksum(protocol::compute_data_checksum(data));
-  write.set_data(std::move(data));
+  request.mutable_write_chunk()->set_owner(to_underlying(owner));
 
   absl::flat_hash_set<std::uint32_t> full_groups;
   Backoff backoff(kMinBackoff, kMaxBackoff);
@@ -105,7 +102,8 @@ Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId own
        std::cmp_less(full_groups.size(), map->chunk_groups_size()); map = update_cluster_map()) {
     const proto::GroupPlacement& group = choose_group(*map);
     if (full_groups.contains(group.group())) continue;
-    Result<proto::Response> response = co_await call_leader(*map, group, request, deadline);
+    Result<proto::Response> response =
+        co_await call_leader(*map, group, request, data.get_view(), deadline);
     if (response) co_return std::move(*response->mutable_write_chunk());
     if (response.error() == Error::kStale) co_return Error::kStale;
     if (co_await is_refused_by_cluster(router_, response.error(), deadline)) {
@@ -131,12 +129,13 @@ const proto::GroupPlacement& ClusterChunkClient::choose_group(const proto::Clust
 Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::ClusterMap& map,
                                                               const proto::GroupPlacement& group,
                                                               proto::Request& request,
+                                                              std::string_view data,
                                                               MonotonicTime deadline) {
   const GroupId id{group.group()};
   if (!leaders_.contains(id)) leaders_[id] = protocol::list_hosts(map, group).front();
   const ServerId server = leaders_[id];
   request.set_group(group.group());
-  Result<proto::Response> response = co_await call_replica(server, request, deadline);
+  Result<proto::Response> response = co_await send_write(server, request, data, deadline);
   const bool is_leader_lost =
       response.has_error(Error::kNotLeader) || response.has_error(Error::kUnavailable) ||
       response.has_error(Error::kInterrupted) || response.has_error(Error::kIncompatible);
@@ -145,6 +144,26 @@ Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::Clust
     leader->second = protocol::get_next_host(map, group, server);
   }
   co_return response;
+}
+
+// `data` is copied into `request` only after the first admission, so a waiting write holds no copy.
+Task<Result<proto::Response>> ClusterChunkClient::send_write(ServerId server,
+                                                             proto::Request& request,
+                                                             std::string_view data,
+                                                             MonotonicTime deadline) {
+  if (data.size() >= kMinAdmittedChunkBytes) {
+    proto::Request admission;
+    admission.set_group(request.group());
+    admission.mutable_admit_chunk()->set_length(data.size());
+    const Result<proto::Response> response = co_await call_replica(server, admission, deadline);
+    // A server of release 0.1.0 does not know the request.
+    if (!response && response.error() != Error::kUnsupported) co_return response.error();
+  }
+  if (proto::WriteChunkRequest& write = *request.mutable_write_chunk(); write.data().empty()) {
+    write.set_checksum(protocol::compute_data_checksum(data));
+    write.mutable_data()->assign(data);
+  }
+  co_return co_await call_replica(server, request, deadline);
 }
 
 Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference chunk,
@@ -226,10 +245,10 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
   if (router_.is_server_silent(server)) pool_.suspect_server(server);
   deadline = std::min(deadline, loop_.get_monotonic_time() + kAttemptTimeout);
   const GroupId group{request.group()};
-  const Endpoint endpoint = pool_.get_endpoint(server, group);
+  const Endpoint endpoint = get_transfer_endpoint(server, group);
   Result<proto::Response> response = co_await pool_.call(endpoint, request, deadline);
   // The handshake may have shown that the group is on another shard.
-  if (const Endpoint current = pool_.get_endpoint(server, group);
+  if (const Endpoint current = get_transfer_endpoint(server, group);
       current != endpoint && response && response->error() != 0) {
     response = co_await pool_.call(current, request, deadline);
   }
@@ -247,6 +266,11 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
   if (response->leader_hint() != 0) leaders_[group] = ServerId{response->leader_hint()};
   if (response->error() != 0) co_return decode_error(response->error());
   co_return response;
+}
+
+Endpoint ClusterChunkClient::get_transfer_endpoint(ServerId server, GroupId group) const {
+  const std::uint32_t shard_count = pool_.get_shard_count(server).value_or(1);
+  return {server, runtime::get_transfer_shard(get_shard(group, shard_count), shard_count)};
 }
 
 runtime::Duration ClusterChunkClient::get_unavailable_duration(ServerId server) const {

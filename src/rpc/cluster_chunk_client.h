@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -19,7 +20,7 @@ namespace tetherfs::rpc {
 inline constexpr PoolOptions kBulkPoolOptions{.silence_timeout = std::chrono::milliseconds(600),
                                               .close_timeout = std::chrono::seconds(3),
                                               .retransmit_interval = std::chrono::seconds(10),
-                                              .max_queued_bytes = 64 * kMebibyte,
+                                              .max_queued_bytes = 160 * kMebibyte,
                                               .idle_timeout = kIdleTimeout};
 
 // The ChunkClient of a client or of a server's shard. It has connections of its own, so that no
@@ -33,7 +34,7 @@ class ClusterChunkClient final : public ChunkClient {
                      Router& router, PoolOptions options = kBulkPoolOptions);
 
   // Successive chunks go to groups with different leaders.
-  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::string data,
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, SharedBytes data,
                                                   runtime::MonotonicTime deadline) override;
   // Succeeds if each block of the range is intact on some reachable replica.
   Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
@@ -57,8 +58,11 @@ class ClusterChunkClient final : public ChunkClient {
   [[nodiscard]] const proto::GroupPlacement& choose_group(const proto::ClusterMap& map);
   Task<Result<proto::Response>> call_leader(const proto::ClusterMap& map,
                                             const proto::GroupPlacement& group,
-                                            proto::Request& request,
+                                            proto::Request& request, std::string_view data,
                                             runtime::MonotonicTime deadline);
+  Task<Result<proto::Response>> send_write(ServerId server, proto::Request& request,
+                                           std::string_view data, runtime::MonotonicTime deadline);
+  [[nodiscard]] Endpoint get_transfer_endpoint(ServerId server, GroupId group) const;
   Task<Result<void>> read_from_replicas(proto::Request& request, std::string& data,
                                         runtime::MonotonicTime deadline,
                                         const std::vector<ServerId>& abandoned_servers);

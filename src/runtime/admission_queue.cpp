@@ -129,7 +129,8 @@ void AdmissionQueue::finish_handshake_step(const CandidatePointer& candidate) {
     }
     if (session.get_state() == TlsSession::State::kEstablished) {
       candidate->watcher.reset();
-      shards_[candidate->preamble.shard.get() % shards_.size()]->adopt_socket(
+      const ShardIndex shard = candidate->preamble.shard.get();
+      shards_[shard % shards_.size()]->select_network(shard).adopt_socket(
           std::move(candidate->socket), std::move(candidate->session));
     }
   }

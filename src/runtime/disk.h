@@ -21,6 +21,15 @@ class File {
   virtual std::size_t read_at(std::uint64_t offset, std::span<char> buffer) = 0;
   // Until the next sync, a crash may keep any subset of the written 512-byte sectors.
   virtual void write_at(std::uint64_t offset, std::string_view data) = 0;
+  // The next two bypass the page cache if the file system and the size permit it.
+  virtual std::size_t read_uncached_at(std::uint64_t offset, std::span<char> buffer) {
+    return read_at(offset, buffer);
+  }
+  // Writes the whole content of a new file. It is durable only after a sync.
+  virtual void write_uncached(std::string_view header, std::string_view body) {
+    write_at(0, header);
+    write_at(header.size(), body);
+  }
   // Makes the content and size durable (fdatasync).
   virtual void sync() = 0;
   virtual void truncate(std::uint64_t size) = 0;

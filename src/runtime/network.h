@@ -66,6 +66,16 @@ class Connection {
 
 using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Connection>)>;
 
+// A connection for a shard number from this one on carries bulk data. A server that has transfer
+// loops hands it to that of the shard.
+inline constexpr ShardIndex kFirstTransferShard = 1U << 20;
+
+// Returns the lowest such number that is congruent to `shard`.
+[[nodiscard]] constexpr ShardIndex get_transfer_shard(ShardIndex shard, ShardIndex shard_count) {
+  return kFirstTransferShard +
+         (shard + shard_count - kFirstTransferShard % shard_count) % shard_count;
+}
+
 // The network as seen from one event loop.
 class Network {
  public:

@@ -1,15 +1,19 @@
 #include "runtime/posix_disk.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <system_error>
 #include <utility>
 
 #include <fmt/core.h>
+
+#include "base/limits.h"
 
 namespace tetherfs::runtime {
 namespace {
@@ -25,6 +29,27 @@ auto call_or_throw(std::string_view action, const fs::path& path, SystemCall sys
   if (result >= 0) return result;
   const std::error_code error(errno, std::generic_category());
   throw std::system_error(error, fmt::format("cannot {} {}", action, path.native()));
+}
+
+// A multiple of the logical block size of common devices.
+constexpr std::size_t kDirectBlockBytes = 4 * kKibibyte;
+// A shorter transfer costs little CPU time in the page cache, and gains more from a hit.
+constexpr std::size_t kMinUncachedBytes = 256 * kKibibyte;
+constexpr std::size_t kMaxUncachedBytes = kMaxChunkBytes + kDirectBlockBytes;
+constexpr std::size_t kHugePageBytes = 2 * kMebibyte;
+
+// Returns memory of this thread for an O_DIRECT transfer of `byte_count` bytes, rounded up to whole
+// blocks. It is empty if that size belongs in the page cache. With huge pages a transfer is a few
+// DMA segments, which multiplies the bandwidth of a virtual disk: see journal/large-files.md.
+std::span<char> get_transfer_buffer(std::size_t byte_count) {
+  if (byte_count < kMinUncachedBytes || byte_count > kMaxUncachedBytes) return {};
+  struct alignas(kHugePageBytes) Buffer : std::array<char, kMaxUncachedBytes> {};
+  thread_local std::unique_ptr<Buffer> buffer;
+  if (!buffer) {
+    buffer = std::make_unique_for_overwrite<Buffer>();
+    ::madvise(buffer->data(), kMaxChunkBytes, MADV_HUGEPAGE);
+  }
+  return {buffer->data(), byte_count + -byte_count % kDirectBlockBytes};
 }
 
 class PosixFile final : public File {
@@ -56,6 +81,25 @@ class PosixFile final : public File {
     }
   }
 
+  std::size_t read_uncached_at(std::uint64_t offset, std::span<char> buffer) override {
+    const std::span<char> blocks = get_transfer_buffer(buffer.size());
+    const std::size_t byte_count =
+        std::min(try_direct_transfer(::pread, offset, blocks), buffer.size());
+    std::ranges::copy(blocks.first(byte_count), buffer.begin());
+    return byte_count + read_at(offset + byte_count, buffer.subspan(byte_count));
+  }
+
+  void write_uncached(std::string_view header, std::string_view body) override {
+    const std::size_t size = header.size() + body.size();
+    const std::span<char> blocks = get_transfer_buffer(size);
+    if (blocks.empty()) return File::write_uncached(header, body);
+    header.copy(blocks.data(), header.size());
+    body.copy(blocks.data() + header.size(), body.size());
+    std::ranges::fill(blocks.subspan(size), '\0');
+    if (try_direct_transfer(::pwrite, 0, blocks) < size) File::write_uncached(header, body);
+    if (size < blocks.size()) truncate(size);
+  }
+
   void sync() override {
     call_or_throw("sync", path_, [&] { return ::fdatasync(descriptor_.get()); });
   }
@@ -72,6 +116,19 @@ class PosixFile final : public File {
   }
 
  private:
+  // Returns the number of bytes that `system_call` has transferred with O_DIRECT. The caller
+  // repeats the rest through the page cache, which reports any error.
+  template <typename SystemCall>
+  std::size_t try_direct_transfer(SystemCall system_call, std::uint64_t offset,
+                                  std::span<char> blocks) {
+    const int descriptor = descriptor_.get();
+    if (blocks.empty() || ::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) return 0;
+    const ssize_t byte_count =
+        system_call(descriptor, blocks.data(), blocks.size(), static_cast<off_t>(offset));
+    ::fcntl(descriptor, F_SETFL, 0);
+    return std::max<ssize_t>(byte_count, 0);
+  }
+
   fs::path path_;
   FileDescriptor descriptor_;
 };

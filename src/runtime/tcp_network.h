@@ -44,6 +44,13 @@ class TcpNetwork final : public Network {
   // client to displace asks the next.
   void set_next_network(TcpNetwork& network) { next_network_ = &network; }
 
+  // Call before the loops run. `network` accepts this shard's connections that carry bulk data.
+  void set_transfer_network(TcpNetwork& network) { transfer_network_ = &network; }
+  // Returns the network that accepts a connection for `shard`, which is congruent to this one's.
+  [[nodiscard]] TcpNetwork& select_network(ShardIndex shard) {
+    return shard >= kFirstTransferShard ? *transfer_network_ : *this;
+  }
+
   [[nodiscard]] const std::shared_ptr<TlsContext>& get_tls_context() const { return tls_context_; }
 
  private:
@@ -59,6 +66,7 @@ class TcpNetwork final : public Network {
   AcceptHandler accept_handler_;
   std::shared_ptr<ConnectionBudget> budget_;
   TcpNetwork* next_network_ = this;
+  TcpNetwork* transfer_network_ = this;
   HostResolver resolver_{loop_};
   LogThrottle shortage_log_;
   absl::flat_hash_set<TcpConnection*> connections_;

@@ -150,10 +150,11 @@ class Threads {
     const std::shared_ptr<runtime::TlsContext> key = load_key(config);
     std::vector<runtime::TcpNetwork*> networks;
     networks.reserve(config.shard_count);
-    while (shards_.size() < config.shard_count)
+    while (shards_.size() < config.shard_count) {
       networks.push_back(&shards_.emplace_back(key, budget).network);
-    for (std::size_t index = 0; index < networks.size(); ++index) {
-      networks[index]->set_next_network(*networks[(index + 1) % networks.size()]);
+    }
+    for (std::size_t index = 0; index < shards_.size(); ++index) {
+      shards_[index].transfer_network.set_next_network(*networks[(index + 1) % networks.size()]);
     }
     try {
       listener_ = std::make_unique<runtime::TcpListener>(
@@ -167,7 +168,9 @@ class Threads {
                              const DiskReserve& reserve) {
     std::vector<ShardRuntime> shards;
     shards.reserve(shards_.size());
-    for (ShardThread& shard : shards_) shards.push_back({shard.loop, shard.network});
+    for (ShardThread& shard : shards_) {
+      shards.push_back({shard.loop, shard.network, &shard.transfer_loop, &shard.transfer_network});
+    }
     return {.shards = std::move(shards),
             .disk = disk,
             .store = store,
@@ -184,12 +187,15 @@ class Threads {
   void start_shards() {
     for (std::size_t index = 0; index < shards_.size(); ++index) {
       shards_[index].loop.start(fmt::format("shard-{}", index));
+      shards_[index].transfer_loop.start(fmt::format("transfer-{}", index));
     }
   }
 
   void stop_all() {
     for (ShardThread& shard : shards_) shard.loop.stop();
+    for (ShardThread& shard : shards_) shard.transfer_loop.stop();
     for (ShardThread& shard : shards_) shard.loop.join();
+    for (ShardThread& shard : shards_) shard.transfer_loop.join();
     // Peers and clients fail over sooner if connections are refused while the executors finish.
     listener_.reset();
     log_executor_.stop();
@@ -205,10 +211,16 @@ class Threads {
   struct ShardThread {
     ShardThread(std::shared_ptr<runtime::TlsContext> key,
                 std::shared_ptr<runtime::ConnectionBudget> budget)
-        : network(loop, std::move(key), std::move(budget)) {}
+        : network(loop, key, budget),
+          transfer_network(transfer_loop, std::move(key), std::move(budget)) {
+      network.set_next_network(transfer_network);
+      network.set_transfer_network(transfer_network);
+    }
 
     runtime::EpollEventLoop loop;
+    runtime::EpollEventLoop transfer_loop;
     runtime::TcpNetwork network;
+    runtime::TcpNetwork transfer_network;
   };
 
   std::deque<ShardThread> shards_;

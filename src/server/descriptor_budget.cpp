@@ -11,8 +11,8 @@ namespace {
 
 // For the log, the threads, the chunks in transfer and the small files.
 constexpr std::size_t kFixedDescriptorCount = 128;
-// For a shard's event loop and its name lookups.
-constexpr std::size_t kDescriptorsPerShard = 4;
+// For a shard's two event loops and their name lookups.
+constexpr std::size_t kDescriptorsPerShard = 8;
 
 }  // namespace
 

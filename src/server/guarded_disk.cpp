@@ -14,6 +14,13 @@ class GuardedFile final : public runtime::File {
     guard_(data.size(), [&] { file_->write_at(offset, data); });
   }
 
+  void write_uncached(std::string_view header, std::string_view body) override {
+    guard_(header.size() + body.size(), [&] { file_->write_uncached(header, body); });
+  }
+
+  std::size_t read_uncached_at(std::uint64_t offset, std::span<char> buffer) override {
+    return file_->read_uncached_at(offset, buffer);
+  }
   std::size_t read_at(std::uint64_t offset, std::span<char> buffer) override {
     return file_->read_at(offset, buffer);
   }

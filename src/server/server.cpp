@@ -31,6 +31,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
                     executors_.store_reads, runtime_.store_snapshot_executor),
       commit_policy_(options.replication.commits),
       snapshot_limiters_(options.replication),
+      chunk_limiters_(options.chunk),
       stored_map_version_(cluster_map.version()),
       feature_version_(options.feature_version) {
   validate_feature_version(cluster_map, feature_version_);
@@ -42,6 +43,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       liveness_,
       commit_policy_,
       snapshot_limiters_,
+      chunk_limiters_,
       disk_state_,
       executors_,
       *this,

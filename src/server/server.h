@@ -35,6 +35,9 @@ inline constexpr const char* kChunkDirectoryName = "chunks";
 struct ShardRuntime {
   runtime::EventLoop& loop;
   runtime::Network& network;
+  // Both or neither. Without them, `loop` also transfers the chunks.
+  runtime::EventLoop* transfer_loop = nullptr;
+  runtime::Network* transfer_network = nullptr;
 };
 
 // Everything that a server uses of its machine. The referenced objects must outlive the server.
@@ -102,6 +105,7 @@ class Server final : private rpc::NotificationSender {
   replication::ServerLiveness liveness_;
   replication::CommitPolicy commit_policy_;
   replication::SnapshotLimiters snapshot_limiters_;
+  chunk::RateLimiters chunk_limiters_;
   std::uint64_t stored_map_version_;  // Used only on the log's executor.
   std::uint32_t feature_version_;
   std::vector<std::unique_ptr<Shard>> shards_;

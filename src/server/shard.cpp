@@ -51,6 +51,11 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       chunk_client_(loop_, runtime.shards[identity.endpoint.shard].network,
                     {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
                     router_, options.bulk_pool),
+      transfer_loop_(runtime.shards[identity.endpoint.shard].transfer_loop != nullptr
+                         ? std::make_unique<TransferLoop>(runtime.shards[identity.endpoint.shard],
+                                                          identity, shared.find_relay,
+                                                          router_.get_cluster_map(), options)
+                         : nullptr),
       dispatcher_(loop_, pool_, router_, identity, options.forward_timeout),
       space_tracker_(loop_, router_, identity.endpoint.server, runtime.get_disk_space),
       duplicating_caller_(options.duplicate_request_delay
@@ -69,7 +74,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                      .chunk_client = chunk_client_,
                      .cluster_map = cluster_map_,
                      .options = options.chunk,
-                     .inbound_snapshots = shared.snapshot_limiters.inbound},
+                     .inbound_snapshots = shared.snapshot_limiters.inbound,
+                     .rate_limiters = shared.chunk_limiters,
+                     .send_copy = std::bind_front(&Shard::send_chunk_copy, this)},
       control_context_{.loop = loop_, .pool = pool_, .options = options.control},
       store_(loop_, shared.store_writer, options.store),
       replicas_(loop_, identity.endpoint, identity.shard_count, shared.log, store_, transport_,
@@ -146,6 +153,12 @@ void Shard::resume_file_removals() {
   }
 }
 
+Task<Result<proto::Response>> Shard::send_chunk_copy(ServerId server,
+                                                     std::shared_ptr<proto::Request> request) {
+  if (transfer_loop_) co_return co_await transfer_loop_->call_replica(server, std::move(request));
+  co_return co_await chunk_client_.call_replica(server, *request, runtime::kNoDeadline);
+}
+
 // Goes through the loop, because a replica also loads a map while the server is being constructed.
 void Shard::offer_applied_map(const proto::ClusterMap& cluster_map) {
   if (cluster_map.version() <= cluster_map_.version()) return;
@@ -181,6 +194,7 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
         return answer_with_status(Error::kUnavailable);
       }
       [[fallthrough]];
+    case proto::Request::kAdmitChunk:
     case proto::Request::kOfferChunks:
     case proto::Request::kRestoreChunk:
     case proto::Request::kWriteChunk:
@@ -241,6 +255,7 @@ bool Shard::is_server_removed(ServerId server) const {
 
 void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
   map_publisher_.publish_map(*cluster_map);
+  if (transfer_loop_) transfer_loop_->set_cluster_map(cluster_map);
   if (cluster_map->version() > router_.get_cluster_map()->version()) {
     router_.set_cluster_map(std::move(cluster_map));
   }

@@ -26,6 +26,7 @@
 #include "server/options.h"
 #include "server/server.h"
 #include "server/space_tracker.h"
+#include "server/transfer_loop.h"
 #include "storage/shard_store.h"
 
 namespace tetherfs::server {
@@ -38,6 +39,7 @@ struct SharedServices {
   replication::ServerLiveness& liveness;
   replication::CommitPolicy& commit_policy;
   replication::SnapshotLimiters& snapshot_limiters;
+  chunk::RateLimiters& chunk_limiters;
   DiskStateFile& disk_state;
   const DiskExecutors& executors;
   rpc::NotificationSender& notification_sender;
@@ -78,6 +80,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   Task<void> release_state_machine(GroupId group) override;
   void release_files(GroupId group) override;
   void resume_file_removals();
+  Task<Result<proto::Response>> send_chunk_copy(ServerId server,
+                                                std::shared_ptr<proto::Request> request);
   void offer_applied_map(const proto::ClusterMap& cluster_map);
   Task<proto::Response> start_scrub(GroupId group);
   Task<proto::Response> answer_locally(const proto::Request& request);
@@ -95,6 +99,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   rpc::ConnectionPool pool_;
   rpc::Router router_;
   rpc::ClusterChunkClient chunk_client_;
+  std::unique_ptr<TransferLoop> transfer_loop_;  // May be null.
   Dispatcher dispatcher_;
   SpaceTracker space_tracker_;
   std::unique_ptr<DuplicatingCaller> duplicating_caller_;  // Null except in fault tests.

@@ -34,6 +34,7 @@ void ServerNode::ensure_running() {
   Random& random = simulation_.get_random();
   ProcessOptions options = configuration_.process;
   options.loop_count = random.generate_between(1U, configuration_.max_shard_count);
+  options.has_transfer_loops = true;
   options.clock_rate = 1 + configuration_.max_clock_drift * random.generate_between(-1, 1);
   spdlog::info("{} starts with {} shards", get_address(), options.loop_count);
   Process& process = process_.emplace(simulation_, get_address(), options);
@@ -56,7 +57,9 @@ void ServerNode::ensure_running() {
             if (is_running() && map.version() > backup_map_.version()) backup_map_ = map;
           }};
   for (ShardIndex shard = 0; shard < options.loop_count; ++shard) {
-    runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
+    runtime.shards.push_back({process.get_loop(shard), process.get_network(shard),
+                              &process.get_transfer_loop(shard),
+                              &process.get_transfer_network(shard)});
   }
   proto::ClusterMap cluster_map = backup_map_;
   if (disk_.has_file(server::kClusterMapFileName)) {

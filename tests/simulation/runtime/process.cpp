@@ -15,6 +15,11 @@ Process::Process(Simulation& simulation, std::string address, const ProcessOptio
     runtime::EventLoop& loop = loops_.emplace_back(simulation, clock_, options.loop_latency);
     endpoints.push_back(&endpoints_.emplace_back(simulation.get_network(), loop, address_));
   }
+  for (ShardIndex shard = 0; options.has_transfer_loops && shard < options.loop_count; ++shard) {
+    runtime::EventLoop& loop = loops_.emplace_back(simulation, clock_, options.loop_latency);
+    endpoints[shard]->set_transfer_endpoint(
+        endpoints_.emplace_back(simulation.get_network(), loop, address_));
+  }
   simulation.get_network().add_host(address_, std::move(endpoints));
 }
 

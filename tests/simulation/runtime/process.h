@@ -14,6 +14,7 @@ namespace tetherfs::simulation {
 
 struct ProcessOptions {
   std::uint32_t loop_count = 1;
+  bool has_transfer_loops = false;  // One more for each of those loops.
   DurationRange loop_latency{std::chrono::microseconds(1), std::chrono::microseconds(20)};
   DurationRange executor_latency{std::chrono::microseconds(20), std::chrono::microseconds(500)};
   double clock_rate = 1;
@@ -34,6 +35,12 @@ class Process {
   [[nodiscard]] std::uint32_t get_loop_count() const { return options_.loop_count; }
   [[nodiscard]] runtime::EventLoop& get_loop(ShardIndex shard = 0) { return loops_.at(shard); }
   [[nodiscard]] runtime::Network& get_network(ShardIndex shard = 0) { return endpoints_.at(shard); }
+  [[nodiscard]] runtime::EventLoop& get_transfer_loop(ShardIndex shard) {
+    return get_loop(get_loop_count() + shard);
+  }
+  [[nodiscard]] runtime::Network& get_transfer_network(ShardIndex shard) {
+    return get_network(get_loop_count() + shard);
+  }
   [[nodiscard]] SimulatedClock& get_clock() { return clock_; }
   // The executor lives as long as the process.
   [[nodiscard]] SimulatedExecutor& create_executor();

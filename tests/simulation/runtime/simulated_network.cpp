@@ -175,7 +175,9 @@ void SimulatedNetwork::accept_socket(const SocketPointer& socket) {
     close_socket(socket);
     return;
   }
-  NetworkEndpoint& endpoint = *host->second[socket->shard % host->second.size()];
+  NetworkEndpoint& shard = *host->second[socket->shard % host->second.size()];
+  NetworkEndpoint& endpoint =
+      socket->shard >= runtime::kFirstTransferShard ? *shard.transfer_endpoint_ : shard;
   open_socket(socket, endpoint);
   endpoint.loop_.post([this, socket, &endpoint] {
     auto connection = std::make_unique<SimulatedConnection>(*this, socket);

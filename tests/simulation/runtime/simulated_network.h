@@ -47,6 +47,9 @@ class NetworkEndpoint final : public runtime::Network {
   // Simulated hosts have no keys to revoke.
   void add_trust_policy(const runtime::TrustPolicy& /*policy*/) override {}
 
+  // As TcpNetwork::set_transfer_network.
+  void set_transfer_endpoint(NetworkEndpoint& endpoint) { transfer_endpoint_ = &endpoint; }
+
  private:
   friend class SimulatedNetwork;
 
@@ -54,6 +57,7 @@ class NetworkEndpoint final : public runtime::Network {
   runtime::EventLoop& loop_;
   std::string address_;
   runtime::AcceptHandler accept_handler_;
+  NetworkEndpoint* transfer_endpoint_ = this;
 };
 
 // All connections between simulated hosts. Faults are off by default. There is no cryptography: a

@@ -86,7 +86,8 @@ void ChunkCluster::restart_server(std::uint32_t server) {
   stop_server(server);
   Machine& machine = get_machine(server);
   simulation::Process& process = machine.process.emplace(
-      simulation_, get_address(server), simulation::ProcessOptions{.loop_count = kShardCount});
+      simulation_, get_address(server),
+      simulation::ProcessOptions{.loop_count = kShardCount, .has_transfer_loops = true});
   runtime::Executor& executor = process.create_executor();
   machine.chunk_writer = &process.create_executor();
   server::ServerRuntime runtime{
@@ -97,14 +98,16 @@ void ChunkCluster::restart_server(std::uint32_t server) {
       .store_sync_executor = executor,
       .chunk_executors = {.writers = {machine.chunk_writer}, .readers = {&executor}}};
   for (ShardIndex shard = 0; shard < kShardCount; ++shard) {
-    runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
+    runtime.shards.push_back({process.get_loop(shard), process.get_network(shard),
+                              &process.get_transfer_loop(shard),
+                              &process.get_transfer_network(shard)});
   }
   machine.server.emplace(std::move(runtime), ServerId{server}, *map_, options_);
 }
 
 Task<Result<proto::ChunkReference>> ChunkCluster::start_write(std::string data,
                                                               runtime::Duration timeout) {
-  return chunk_client_.write_chunk(file_, std::move(data), make_deadline(timeout));
+  return chunk_client_.write_chunk(file_, SharedBytes(std::move(data)), make_deadline(timeout));
 }
 
 Result<proto::ChunkReference> ChunkCluster::write_chunk(std::string data,

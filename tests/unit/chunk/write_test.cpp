@@ -67,6 +67,8 @@ TEST(ChunkWriteTest, BadRequestsAreRefusedAndLeaveNothing) {
   EXPECT_EQ(get_error(request), Error::kStale);
   request.mutable_read_chunk()->set_length(1);
   EXPECT_EQ(get_error(request), Error::kInvalidArgument);
+  request.mutable_admit_chunk()->set_length(kMaxChunkBytes + 1);
+  EXPECT_EQ(get_error(request), Error::kInvalidArgument);
   request.mutable_store_chunk();
   EXPECT_EQ(get_error(request), Error::kNotPermitted);
   request.mutable_restore_chunk();

@@ -24,11 +24,11 @@ class FakeChunkGroup final : public rpc::ChunkClient {
     chunk.mutable_id()->set_group(to_underlying(kFirstChunkGroup));
     chunk.mutable_id()->set_counter(++last_counter_);
     chunk.set_length(data.size());
-    chunks[last_counter_] = std::move(data);
+    chunks[last_counter_] = std::string(data.get_view());
     return chunk;
   }
 
-  Task<Result<proto::ChunkReference>> write_chunk(ObjectId /*owner*/, std::string data,
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId /*owner*/, SharedBytes data,
                                                   runtime::MonotonicTime /*deadline*/) override {
     const proto::ChunkReference chunk = store_chunk(std::move(data));
     co_await runtime::sleep_for(loop_, kTransferTime);

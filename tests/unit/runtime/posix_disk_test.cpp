@@ -38,6 +38,24 @@ TEST_F(PosixDiskTest, ReadsWhatWasWrittenUpToTheEndOfTheFile) {
   EXPECT_EQ(read_file("log"), std::string("a\0cde", 5));
 }
 
+TEST_F(PosixDiskTest, UncachedTransfersAcceptAnySizeAndOffset) {
+  const std::string header(4096, 'h');
+  for (const std::size_t size : {10, 300'001, 1 << 20, 4 << 20, (4 << 20) + 1}) {
+    std::string body(size, '\0');
+    for (std::size_t index = 0; index < size; ++index) body[index] = static_cast<char>(index % 251);
+    const std::unique_ptr<File> file = disk->open_file(std::to_string(size));
+    file->write_uncached(header, body);
+    const std::string content = header + body;
+    EXPECT_EQ(file->get_size(), content.size());
+    for (const std::size_t offset : {0, 1, 4096, 8192}) {
+      std::string data(size, '?');
+      data.resize(file->read_uncached_at(offset, data));
+      EXPECT_TRUE(data == content.substr(std::min(offset, content.size()), size))
+          << size << " bytes at offset " << offset;
+    }
+  }
+}
+
 TEST_F(PosixDiskTest, ListsRegularFilesInOrderAfterRenamesAndRemovals) {
   for (const char* name : {"d", "c", "b", "a"}) disk->open_file(name)->write_at(0, name);
   std::filesystem::create_directory(directory / "subdirectory");
