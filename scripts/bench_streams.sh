@@ -24,7 +24,7 @@ measure_bandwidth() {
 measure_stat_latency() {
   local directory=files-$1
   mkdir "m2/$directory"
-  (cd "m2/$directory" && seq 0 3999 | xargs -P 16 -n 250 touch)
+  (cd "m2/$directory" && seq 0 1999 | xargs touch)
   python3 - "m1/$directory" <<'PYTHON'
 import os, subprocess, sys, time
 
@@ -32,7 +32,7 @@ os.stat(f"{sys.argv[1]}/0")
 writers = [subprocess.Popen(["dd", "if=/dev/zero", f"of=m1/stream-{index}", "bs=1M", "count=512",
                              "conv=fsync", "status=none"]) for index in range(4)]
 latencies = {"cached": [], "uncached": []}
-for index in range(1, 4000):
+for index in range(1, 2000):
     if all(writer.poll() is not None for writer in writers):
         break
     for kind, name in (("cached", 0), ("uncached", index)):

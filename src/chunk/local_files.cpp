@@ -33,7 +33,8 @@ LocalFiles::LocalFiles(ShardContext& shard, GroupId group, const Catalog& catalo
 void LocalFiles::follow_changes(const Catalog::Changes& changes) {
   if (const std::optional<ChunkKey> key = changes.added_chunk) {
     const auto file = undecided_files_.extract(*key);
-    if (!file || !file.mapped()) fetcher_.add_chunk(*key, Defect::kAbsent);
+    const Defect defect = file ? file.mapped() : Defect::kAbsent;
+    if (defect != Defect::kNone) repair_defect(*key, defect);
   }
   for (const ChunkKey key : changes.deleted_chunks) {
     fetcher_.remove_chunk(key);
@@ -59,16 +60,14 @@ Task<Result<void>> LocalFiles::write_file(SharedChunk chunk) {
       co_return Error::kChunkExpired;
     }
     if (undecided_files_.size() >= kMaxUndecidedFiles) co_return Error::kOverloaded;
-    undecided_files_[key] = true;
+    undecided_files_[key] = Defect::kNone;
   }
 
   const Result<void> status = co_await directory_.write_file(std::move(chunk));
   if (status) {
     fetcher_.remove_chunk(key);
-  } else if (catalog_.is_listed(key)) {
-    fetcher_.add_chunk(key, Defect::kAbsent);
-  } else if (const auto file = undecided_files_.find(key); file != undecided_files_.end()) {
-    file->second = false;
+  } else {
+    record_defect(key, Defect::kAbsent);
   }
   co_return status;
 }
@@ -83,7 +82,7 @@ Task<Result<proto::ReadChunkReply>> LocalFiles::read_chunk(const proto::ReadChun
   if (!read) co_return read.error();
 
   const ChunkKey key = get_key(range.chunk());
-  if (read->defect != Defect::kNone && catalog_.is_listed(key)) repair_defect(key, read->defect);
+  if (read->defect != Defect::kNone) record_defect(key, read->defect);
   if (read->reply.data().empty()) co_return Error::kNotFound;
   co_return std::move(read->reply);
 }
@@ -105,6 +104,14 @@ proto::OfferChunksReply::State LocalFiles::get_offer_state(ChunkKey key) const {
   const bool is_pending =
       is_reconciling() || fetcher_.is_missing(key) || key >= catalog_.get_watermark();
   return is_pending ? proto::OfferChunksReply::PENDING : proto::OfferChunksReply::NOT_NEEDED;
+}
+
+void LocalFiles::record_defect(ChunkKey key, Defect defect) {
+  if (catalog_.is_listed(key)) {
+    repair_defect(key, defect);
+  } else if (const auto file = undecided_files_.find(key); file != undecided_files_.end()) {
+    file->second = defect;
+  }
 }
 
 void LocalFiles::repair_defect(ChunkKey key, Defect defect) {
@@ -153,7 +160,7 @@ void LocalFiles::reconcile_file(ChunkKey key) {
     hit_probe<"chunk.unlisted_file_removed_by_reconciliation">();
     queue_removal(key);
   } else {
-    undecided_files_[key] = true;
+    undecided_files_.try_emplace(key, Defect::kNone);
   }
 }
 

@@ -51,6 +51,7 @@ class LocalFiles {
 
  private:
   Task<Result<void>> write_file(SharedChunk chunk);
+  void record_defect(ChunkKey key, Defect defect);
   void repair_defect(ChunkKey key, Defect defect);
   Task<void> reconcile_files();
   void reconcile_file(ChunkKey key);
@@ -61,8 +62,7 @@ class LocalFiles {
   ShardContext& shard_;
   const Catalog& catalog_;
   ChunkDirectory directory_;
-  // The value is false if writing the file failed.
-  absl::btree_map<ChunkKey, bool> undecided_files_;
+  absl::btree_map<ChunkKey, Defect> undecided_files_;
   // Removed one at a time, so that deleting a large file does not delay writes.
   std::deque<ChunkKey> removal_queue_;
   ChunkFetcher fetcher_;

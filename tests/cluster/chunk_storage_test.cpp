@@ -7,6 +7,7 @@
 #include <sstream>
 #include <string>
 
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -85,11 +86,17 @@ TEST_F(ChunkStorageTest, FlippedAndDeletedFilesAreNeverReturnedAndAreRepaired) {
   }
   expect_part(0);
 
-  // Makes a read reach both defective replicas.
+  // Makes a read reach both defective replicas. One that spends its timeout on the failover of the
+  // partition reaches neither.
   cluster_.kill_server(3);
-  EXPECT_EQ(describe_result(create_client(cluster_, kAnyServer, std::chrono::seconds(3))
-                                ->read(file_, 0, kWriteBytes)),
-            "unavailable");
+  const auto reader = create_client(cluster_, kAnyServer, std::chrono::seconds(1));
+  ASSERT_TRUE(wait_until([&] {
+    EXPECT_EQ(describe_result(reader->read(file_, 0, kWriteBytes)), "unavailable");
+    const std::string status =
+        run_tetherfs({"status", "--config", cluster_.get_admin_config()}).output;
+    return absl::StrContains(status, "server 1 is fetching 2 missing or damaged") &&
+           absl::StrContains(status, "server 2 is fetching 2 missing or damaged");
+  }));
   cluster_.start();
   expect_part(0);
   EXPECT_TRUE(wait_for_equal_replicas(2));

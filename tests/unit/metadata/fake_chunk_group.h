@@ -24,13 +24,13 @@ class FakeChunkGroup final : public rpc::ChunkClient {
     chunk.mutable_id()->set_group(to_underlying(kFirstChunkGroup));
     chunk.mutable_id()->set_counter(++last_counter_);
     chunk.set_length(data.size());
-    chunks[last_counter_] = std::string(data.get_view());
+    chunks[last_counter_] = std::move(data);
     return chunk;
   }
 
   Task<Result<proto::ChunkReference>> write_chunk(ObjectId /*owner*/, SharedBytes data,
                                                   runtime::MonotonicTime /*deadline*/) override {
-    const proto::ChunkReference chunk = store_chunk(std::move(data));
+    const proto::ChunkReference chunk = store_chunk(std::string(data.get_view()));
     co_await runtime::sleep_for(loop_, kTransferTime);
     co_return chunk;
   }
