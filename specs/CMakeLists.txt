@@ -26,6 +26,8 @@ add_model_test(lease leader_change correct ${leader_change})
 add_model_test(lease message_order correct ${message_order})
 add_model_test(lease expiry correct CALL_COUNT=1 TERM_COUNT=1 MAX_WRITES=2)
 add_model_test(lease transfer correct NO_EXPIRY)
+set(relay RELAY CALL_COUNT=1 TERM_COUNT=1)
+add_model_test(lease relay correct ${relay})
 
 add_model_test(transaction large_two_participants correct LARGE MAX_FAULTS=3)
 add_model_test(transaction large_four_faults correct LARGE PARTICIPANT_COUNT=1 MAX_FAULTS=4)
@@ -34,6 +36,7 @@ add_model_test(rename large_moving_chain correct LARGE SCENARIO=MOVING_CHAIN)
 add_model_test(rename large_any_two_moves correct LARGE SCENARIO=ANY_MOVES RENAME_COUNT=2)
 add_model_test(rename large_any_three_moves correct LARGE SCENARIO=ANY_MOVES DIRECTORY_COUNT=2
                MAX_FAULTS=0)
+add_model_test(lease large_relay_leader_change correct LARGE RELAY ${leader_change})
 
 # Each weakened variant omits one rule of the protocol, and must violate `property`.
 function(add_weakened_test model variant property)
@@ -65,3 +68,8 @@ foreach(variant NO_RECALL GRANT_DURING_WRITE GRANT_IGNORES_INTENT RENEWAL_PASSES
 endforeach()
 add_weakened_test(lease OVERTAKEN_GRANT_INSTALLED no_stale_hit ${message_order})
 add_weakened_test(lease RELEASE_IGNORES_SEQUENCE no_stale_hit ${message_order})
+foreach(variant CERTIFICATE_PASSES_RECALL CERTIFICATE_NOT_RECORDED CERTIFICATE_COUNTED_FROM_REPLY
+                CERTIFICATE_DOES_NOT_AGE)
+  add_weakened_test(lease ${variant} no_stale_hit ${relay})
+endforeach()
+add_weakened_test(lease CERTIFICATE_OF_OTHER_SESSION no_stale_hit LARGE RELAY ${leader_change})

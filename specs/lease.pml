@@ -78,6 +78,12 @@ typedef Leader {
   byte recall_ticks
 };
 
+/* A proto::LeaseCertificate that covers the client's session. */
+typedef Certificate {
+  byte term;
+  byte lease_ticks
+};
+
 Leader leaders[TERM_COUNT];
 byte current_term;
 byte committed_value; /* In the home partition, so any client may have seen it. */
@@ -86,6 +92,12 @@ byte write_count;
 Call calls[CALL_COUNT];
 byte request_count;
 Update notification; /* The latest one. It may arrive at any time, any number of times. */
+
+/* With RELAY, another server passes certificates on. Its clock is as slow as the client's. */
+mtype fetch_state = IDLE;
+byte fetch_age;
+Certificate fetched_certificate;
+Certificate relay_certificate;
 
 byte client_term;
 byte client_sequence;
@@ -125,6 +137,13 @@ inline advance_client_clock() {
     :: else
     fi
   }
+  if
+  :: fetch_state != IDLE -> COUNT_UP(fetch_age)
+  :: else
+  fi;
+#ifndef CERTIFICATE_DOES_NOT_AGE
+  COUNT_DOWN(relay_certificate.lease_ticks);
+#endif
   COUNT_DOWN(client_lease_ticks);
   COUNT_DOWN(ticks_until_drift)
 }
@@ -317,6 +336,59 @@ inline start_term(wait_ticks) {
   current_term++
 }
 
+/* A relay */
+
+#ifdef CERTIFICATE_PASSES_RECALL
+#define IS_CERTIFIABLE true
+#else
+#define IS_CERTIFIABLE (LEADER.recall_sequence <= LEADER.acknowledged_sequence)
+#endif
+
+/* CertificateIssuer::issue_certificate */
+inline issue_certificate(term_index) {
+  fetch_state = ANSWERED;
+  fetched_certificate.term = term_index;
+  fetched_certificate.lease_ticks = SUBTRACT(LEASE_TICKS - LEADER.proof_age, DRIFT_TICKS);
+#ifndef CERTIFICATE_NOT_RECORDED
+  LEADER.lease_ticks = LEASE_TICKS - LEADER.proof_age
+#endif
+}
+
+/* CertificateCache::store_certificate */
+inline store_certificate() {
+#ifdef CERTIFICATE_COUNTED_FROM_REPLY
+  fetch_age = 0;
+#endif
+  relay_certificate.term = fetched_certificate.term;
+  relay_certificate.lease_ticks = SUBTRACT(fetched_certificate.lease_ticks, fetch_age);
+  fetch_state = IDLE; fetch_age = 0;
+  fetched_certificate.term = 0; fetched_certificate.lease_ticks = 0
+}
+
+/* CertificateCache::extend_lease */
+inline extend_lease(call_index) {
+  CALL.state = ANSWERED;
+  CALL.response.term = CALL.term;
+  CALL.response.lease_ticks = relay_certificate.lease_ticks
+}
+
+proctype run_relay(byte call_index) {
+#ifdef CERTIFICATE_OF_OTHER_SESSION
+#define IS_CERTIFIED true
+#else
+#define IS_CERTIFIED (relay_certificate.term == CALL.term)
+#endif
+end:
+  do
+  :: d_step { fetch_state == IDLE -> fetch_state = SENT }
+  :: d_step { fetch_state == ANSWERED -> store_certificate() }
+  :: d_step {
+      CALL.state == SENT && relay_certificate.lease_ticks > 0 && IS_CERTIFIED ->
+      extend_lease(call_index)
+    }
+  od
+}
+
 proctype run_call(byte call_index) {
 end:
   do
@@ -358,6 +430,12 @@ end:
       HAS_MAJORITY && LEADER.writer == IDLE && !LEADER.has_intent && write_count < MAX_WRITES ->
       begin_write(term_index)
     }
+#ifdef RELAY
+  :: d_step {
+      term_index <= current_term && fetch_state == SENT && IS_GRANTING && IS_CERTIFIABLE ->
+      issue_certificate(term_index)
+    }
+#endif
   :: d_step { LEADER.writer == RECALLING -> LEADER.writer = IDLE } /* The writer times out. */
   :: d_step { LEADER.writer == RECALLING && MAY_PROPOSE -> LEADER.writer = PROPOSED }
   :: d_step { /* The command is a mutation. */
@@ -391,7 +469,12 @@ end:
 init {
   byte first, second;
   atomic {
-    for (first : 0 .. CALL_COUNT - 1) { run run_call(first) }
+    for (first : 0 .. CALL_COUNT - 1) {
+#ifdef RELAY
+      run run_relay(first);
+#endif
+      run run_call(first)
+    }
     for (first : 0 .. TERM_COUNT - 1) {
       run run_leader(first);
       for (second : 0 .. CALL_COUNT - 1) { run serve_call(first, second) }
