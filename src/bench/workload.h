@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -83,6 +84,10 @@ struct WorkloadOptions {
   std::size_t open_file_count = 0;           // Per client of `mix`.
   std::optional<std::size_t> content_bytes;  // Empty selects the workload's default.
   std::uint64_t seed = 0;
+  // For mix: the files per second that its clients create in the root, which is on every path.
+  double ancestor_rate = 0;
+  // For mix: a name in the root. If set, all runs with this name read one shared directory.
+  std::optional<std::string> shared_directory_name;
   // Makes a server fail. Throws SetupError. May be empty.
   std::function<void()> inject_fault;
   // The placement map at the start of the run. Set if the workload needs the library.

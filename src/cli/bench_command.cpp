@@ -115,6 +115,11 @@ int run_bench(const BenchArguments& arguments) {
     print_error(fmt::format("--fault-command: {} does not run one", arguments.workload_name));
     return kExitUsage;
   }
+  if (arguments.workload_name != "mix" &&
+      (options.workload.ancestor_rate > 0 || options.workload.shared_directory_name)) {
+    print_error("--ancestor-rate and --shared-directory apply only to mix");
+    return kExitUsage;
+  }
   if (const std::size_t limit = options.workload_type.max_content_bytes;
       options.workload.content_bytes > limit) {
     print_error(
@@ -155,6 +160,12 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
   add_number_option(
       command, "--content-bytes", workload.content_bytes, 0, kMaxFileBytes,
       "Size of a new file; default at most 512 for mix, 4096 for publish, 512 MiB for stream");
+  add_number_option(command, "--ancestor-rate", workload.ancestor_rate, 0, 1e6,
+                    "mix: create this many files per second in the root, which is on every path");
+  command
+      .add_option("--shared-directory", workload.shared_directory_name,
+                  "mix: share the directory that all clients read with other runs, as /NAME")
+      ->type_name("NAME");
   command
       .add_option("--seed", workload.seed, "Seed of the tree and the operations; default random")
       ->check(CLI::NonNegativeNumber)

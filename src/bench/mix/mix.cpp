@@ -8,6 +8,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/checks.h"
 #include "bench/mix/model.h"
 #include "bench/mix/tree.h"
 
@@ -50,7 +51,8 @@ class MixClient final : public WorkloadClient {
         project_index_(options.get_project(context.index)),
         project_(tree.projects[project_index_]),
         model_(tree, options, context),
-        random_(options.derive_seed({project_index_, context.index})) {}
+        random_(options.derive_seed({project_index_, context.index})),
+        ancestor_file_number_(context.index) {}
 
   Task<void> prepare() override {
     open_preloaded_files();
@@ -78,6 +80,10 @@ class MixClient final : public WorkloadClient {
         {0.5, &MixClient::generate_symlink},
         {0.5, &MixClient::generate_link},
     });
+    if (static_cast<double>(ancestor_file_number_) <
+        options_.ancestor_rate * std::chrono::duration<double>(elapsed).count()) {
+      return make_mutation("ancestor_create", create_ancestor_file());
+    }
     select_hot_set(elapsed);
     double point = std::uniform_real_distribution(0.0, 100.0)(random_);
     const auto* choice = kChoices.begin();
@@ -101,6 +107,14 @@ class MixClient final : public WorkloadClient {
     for (std::size_t index = 0; index < options_.open_file_count; ++index) {
       context_.backend->get_library()->get_client().retain(ids[(first_entry + index) % ids.size()]);
     }
+  }
+
+  Task<void> create_ancestor_file() {
+    const Directory root;
+    const std::string& run_path = tree_.nodes.front().directory.path;
+    Location location{&root, fmt::format("{}.{}", run_path.substr(1), ancestor_file_number_)};
+    ancestor_file_number_ += options_.client_count;
+    co_await create_empty_file(*context_.backend, std::move(location));
   }
 
   Operation generate_stat() {
@@ -290,6 +304,7 @@ class MixClient final : public WorkloadClient {
   const Tree::Project& project_;
   MixModel model_;
   std::mt19937_64 random_;
+  std::size_t ancestor_file_number_;  // The clients create these files in rotation.
   std::discrete_distribution<std::size_t> rank_distribution_;
   std::size_t hottest_directory_ = 0;
   // Renames across directories minus renames within one. Targets are chosen to return it to zero.
@@ -302,7 +317,7 @@ class MixWorkload final : public Workload {
       : options_(options), tree_(generate_tree(options)) {}
 
   void preload(ClientPool& pool, const Directory& root) override {
-    preload_tree(pool, root, tree_);
+    preload_tree(pool, root, options_, tree_);
   }
 
   std::unique_ptr<WorkloadClient> create_client(ClientContext& context) override {

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cerrno>
 #include <map>
 #include <random>
 
@@ -24,6 +25,22 @@ struct EntryRange {
 template <typename Item>
 void shuffle_items(std::vector<Item>& items) {
   std::ranges::shuffle(items, std::mt19937_64(items.size()));
+}
+
+// Returns the id of the object at `location`, which `creation` or another run has created.
+Task<ObjectId> create_or_find(Backend& backend, const Location& location,
+                              Task<Answer<ObjectId>> creation) {
+  const Answer<ObjectId> id = co_await creation;
+  if (id || id.error().error_number != EEXIST) co_return expect_success(location, id);
+  co_return expect_success(location, co_await backend.get_status(location)).id;
+}
+
+Task<void> create_shared_directory(Backend& backend, const std::string& name,
+                                   Directory& directory) {
+  const Directory root;
+  const Location location{&root, name};
+  directory.id = co_await create_or_find(backend, location, backend.create_directory(location));
+  directory.path = location.get_path();
 }
 
 void create_directories(ClientPool& pool, Tree& tree) {
@@ -56,15 +73,26 @@ Task<void> create_entries(Backend& backend, Tree& tree, EntryRange range) {
     const std::string content = is_symlink ? get_symlink_target(entry) : "";
     Task<Answer<ObjectId>> creation = is_symlink ? backend.create_symlink(location, content)
                                                  : backend.write_file(location, content, {});
-    tree.entry_ids[entry] = expect_success(location, co_await creation);
+    if (range.directory == &tree.shared_directory) {
+      tree.entry_ids[entry] = co_await create_or_find(backend, location, std::move(creation));
+    } else {
+      tree.entry_ids[entry] = expect_success(location, co_await creation);
+    }
   }
 }
 
 }  // namespace
 
-void preload_tree(ClientPool& pool, const Directory& root, Tree& tree) {
+void preload_tree(ClientPool& pool, const Directory& root, const WorkloadOptions& options,
+                  Tree& tree) {
   tree.nodes.front().directory = root;
   create_directories(pool, tree);
+  if (options.shared_directory_name) {
+    pool.run_pipelined(1, [&](Backend& backend, std::size_t /*index*/) {
+      return create_shared_directory(backend, *options.shared_directory_name,
+                                     tree.nodes[tree.shared_directory.node].directory);
+    });
+  }
 
   std::vector<EntryRange> ranges;
   append_ranges(tree.shared_directory, ranges);

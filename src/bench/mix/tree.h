@@ -51,7 +51,8 @@ struct Tree {
 [[nodiscard]] Tree generate_tree(const WorkloadOptions& options);
 
 // Creates `tree` in `root` and stores its ids and paths. Throws SetupError.
-void preload_tree(ClientPool& pool, const Directory& root, Tree& tree);
+void preload_tree(ClientPool& pool, const Directory& root, const WorkloadOptions& options,
+                  Tree& tree);
 
 // Returns the number of the preloaded entry that has `name`, or nothing for any other name.
 [[nodiscard]] std::optional<std::size_t> parse_entry_name(std::string_view name);
