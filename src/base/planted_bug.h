@@ -30,6 +30,7 @@ enum class PlantedBug : std::uint8_t {
   kOnlyFirstExtentStored,
   kKernelCachesDirectories,
   kLeaseCountedFromReply,
+  kCertificatePassesRecall,
 };
 
 #ifdef TETHERFS_PLANTED_BUGS

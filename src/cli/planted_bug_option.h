@@ -37,6 +37,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"only-first-extent-stored", PlantedBug::kOnlyFirstExtentStored},
       {"kernel-caches-directories", PlantedBug::kKernelCachesDirectories},
       {"lease-counted-from-reply", PlantedBug::kLeaseCountedFromReply},
+      {"certificate-passes-recall", PlantedBug::kCertificatePassesRecall},
   };
   return app.add_option("--planted-bug", name, "Enable a bug that the checks must detect")
       ->envname("TETHERFS_PLANTED_BUG")

@@ -184,6 +184,7 @@ class ShardService final : public Service {
             {"windows_compacted", counters.windows_compacted},
             {"lease_sessions_opened", counters.lease_sessions_opened},
             {"lease_renewals", counters.lease_renewals},
+            {"lease_batches", counters.lease_batches},
             {"grants_issued", counters.grants_issued},
             {"grants_withheld", counters.grants_withheld},
             {"grants_recalled", counters.grants_recalled},

@@ -45,6 +45,9 @@ struct ServiceOptions {
   std::size_t max_directory_moves = 128;
   // The grants of a shard, at about 50 bytes each. The leader with the most loses some first.
   std::size_t max_grant_count = std::size_t{1} << 20;
+  // A partition is hot while this many clients use its cached items. Other servers then renew their
+  // leases and carry their recalls. See journal/root-congestion.md.
+  std::size_t hot_session_count = 128;
   // New directories up to this depth are spread over all partitions: /project and /project/run.
   // More balances a few large projects, but turns most mkdir calls and renames into transactions.
   // See journal/partitioning.md.

@@ -41,6 +41,7 @@ struct Counters {
   std::uint64_t chunks_released = 0;
   std::uint64_t lease_sessions_opened = 0;
   std::uint64_t lease_renewals = 0;
+  std::uint64_t lease_batches = 0;
   std::uint64_t grants_issued = 0;
   std::uint64_t grants_withheld = 0;
   std::uint64_t grants_recalled = 0;

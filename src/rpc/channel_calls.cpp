@@ -57,7 +57,7 @@ Channel::~Channel() {
 Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTime deadline) {
   if (!connect()) co_return refusal_.empty() ? Error::kUnavailable : Error::kIncompatible;
   const MonotonicTime now = loop_.get_monotonic_time();
-  const bool is_suspected = server_.is_unresponsive || now < server_.suspicion_end_time;
+  const bool is_suspected = server_.is_suspected(now);
   if (is_suspected && !monitor_.is_started()) {
     // Another connection went silent. If this one is alive, its pong ends the suspicion.
     send_ping();

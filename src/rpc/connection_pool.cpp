@@ -65,6 +65,20 @@ void ConnectionPool::connect(Endpoint endpoint) {
   if (Channel* channel = find_or_create_channel(endpoint)) channel->connect();
 }
 
+std::optional<Endpoint> ConnectionPool::find_connected_endpoint(ServerId server) const {
+  for (auto entry = channels_.lower_bound({.server = server});
+       entry != channels_.end() && entry->first.server == server; ++entry) {
+    if (!entry->second->is_established()) continue;
+    if (servers_.at(server).is_suspected(loop_.get_monotonic_time())) break;
+    return entry->first;
+  }
+  return std::nullopt;
+}
+
+void ConnectionPool::record_forwarded_call(Endpoint endpoint) {
+  if (Channel* channel = find_or_create_channel(endpoint)) channel->record_relayed_call();
+}
+
 Task<Result<proto::Response>> ConnectionPool::call(Endpoint endpoint, proto::Request& request,
                                                    runtime::MonotonicTime deadline) {
   Channel* channel = choose_channel(endpoint);

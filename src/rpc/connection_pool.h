@@ -89,6 +89,16 @@ class ConnectionPool {
   // Begins to connect, unless a connection exists or the reconnect delay has not passed.
   void connect(Endpoint endpoint);
 
+  // Returns a shard of `server` with an established connection, unless calls to it fail at once.
+  [[nodiscard]] std::optional<Endpoint> find_connected_endpoint(ServerId server) const;
+  // Returns that shard or a random one, for a request that each shard of `server` accepts.
+  [[nodiscard]] Endpoint get_any_endpoint(ServerId server) const {
+    return find_connected_endpoint(server).value_or(Endpoint{server, shared_shard_});
+  }
+  // Counts a call that another server has forwarded to `endpoint`, and connects if they are
+  // frequent.
+  void record_forwarded_call(Endpoint endpoint);
+
   // Sets request.call_id and has `endpoint` execute `request` at most once. Response.error is not
   // interpreted. `request` must outlive the Task, and concurrent calls may share it. The errors,
   // which also apply at `deadline`:
@@ -142,6 +152,10 @@ class ConnectionPool {
     runtime::MonotonicTime input_time = runtime::MonotonicTime::min();
     bool relays_requests = false;
     runtime::LogThrottle capacity_log;
+
+    [[nodiscard]] bool is_suspected(runtime::MonotonicTime now) const {
+      return is_unresponsive || now < suspicion_end_time;
+    }
   };
 
   void remove_server(ServerId server);

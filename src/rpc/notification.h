@@ -21,14 +21,20 @@ inline constexpr unsigned kConnectionShardBits = 16;
   return to_underlying(connection) % (1U << kConnectionShardBits);
 }
 
-// Sends one-way messages from a server to its clients.
+// The connection on which some server has received a client's request.
+struct ClientAddress {
+  ServerId server{};  // 0 for this server.
+  ConnectionId connection{};
+};
+
+// Sends one-way messages from a shard to clients.
 class NotificationSender {
  public:
   virtual ~NotificationSender() = default;
 
-  // `connection` is a Request.connection_id that any shard of this server has received. `payload`
-  // may be lost, duplicated or reordered, also with responses. Thread-safe.
-  virtual void send_notification(ConnectionId connection, std::string payload) = 0;
+  // `payload` may be lost, duplicated or reordered, also with responses. It may reach another
+  // client if client.server has restarted.
+  virtual void send_notification(ClientAddress client, std::string payload) = 0;
 };
 
 }  // namespace tetherfs::rpc

@@ -19,6 +19,10 @@ namespace {
 using runtime::MonotonicTime;
 using ResponsePromise = runtime::Promise<Result<proto::Response>>;
 
+// A call that has failed for this long may have an old map, or a relay that cannot reach the
+// leader.
+constexpr runtime::Duration kMaxElectionDuration = std::chrono::milliseconds(500);
+
 Error get_error(const Result<proto::Response>& result) {
   return result ? decode_error(result->error()) : result.error();
 }
@@ -54,6 +58,7 @@ struct Router::Route {
     bool is_local_handler_tried = false;
     bool has_response = false;
     bool has_left_group = false;
+    bool is_relay_tried = false;
     bool is_overloaded = false;
   };
 
@@ -61,6 +66,10 @@ struct Router::Route {
   GroupId group;
   Endpoint endpoint;  // For Target::kEndpoint.
   Round round;
+  bool is_hot = false;  // Until the call has failed for too long.
+  bool needs_relay = false;
+  // Set by the first failed round.
+  std::optional<MonotonicTime> escalation_time;
   bool may_be_applied = false;
   // A refusal for a sequence number below the watermark repeats with every send time.
   bool is_restamped = false;
@@ -95,8 +104,11 @@ Router::Router(runtime::EventLoop& loop, ConnectionPool& pool, SharedClusterMap 
 Task<Result<proto::Response>> Router::call(proto::Request request, MonotonicTime deadline) {
   if (options_.no_forward) request.set_no_forward(true);
   const GroupId group{request.group()};
-  return call_with_retries({.target = Route::Target::kLeader, .group = group}, std::move(request),
-                           deadline);
+  Route route{.target = Route::Target::kLeader,
+              .group = group,
+              .is_hot = is_group_hot(group) && !request.no_forward(),
+              .needs_relay = request.update_lease().is_relayed()};
+  return call_with_retries(std::move(route), std::move(request), deadline);
 }
 
 Task<Result<proto::Response>> Router::call_any_server(proto::Request request,
@@ -136,6 +148,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;
       if (result) learn_from_response(route, attempt->server, *result);
+      if (attempt->server) update_relay(route, *attempt->server, result);
       if (result && !route.may_be_applied && !route.is_restamped &&
           restamp_refused_mutation(*request, *result)) {
         hit_probe<"rpc.mutation_restamped">();
@@ -144,22 +157,44 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
         continue;
       }
       if (!route.record_attempt(result)) continue;
+      if (route.target == Route::Target::kLeader) retry_pacer_.record_success(route.group);
       if (!result || result->error() != 0) co_return get_error(result);
       co_return result;
     }
     // A revocation is permanent and cluster-wide, so an unreachable server would refuse too.
-    if (route.round.refusal_count > 0 &&
-        (route.round.refusal_count == route.round.tried.size() || pool_.is_key_revoked())) {
+    const bool have_all_refused =
+        !route.is_hot && route.round.refusal_count == route.round.tried.size();
+    if (route.round.refusal_count > 0 && (have_all_refused || pool_.is_key_revoked())) {
       failure = Error::kIncompatible;
       break;
     }
-    if (options_.load_seeds && !route.round.is_overloaded) request_map_refresh();
-    const runtime::Duration delay =
-        (route.round.is_overloaded ? overload_backoff : backoff).draw_delay(loop_);
-    route.round = {};
-    co_await runtime::sleep_for(loop_, std::min(delay, deadline - now));
+    co_await wait_for_next_round(route, route.round.is_overloaded ? overload_backoff : backoff,
+                                 deadline);
   }
   co_return route.may_be_applied && request->has_mutation() ? Error::kOutcomeUnknown : failure;
+}
+
+Task<void> Router::wait_for_next_round(Route& route, Backoff& backoff, MonotonicTime deadline) {
+  MonotonicTime now = loop_.get_monotonic_time();
+  const Route::Round round = std::exchange(route.round, {});
+  if (!route.escalation_time) {
+    route.escalation_time =
+        now + Backoff(2 * kMaxElectionDuration, 2 * kMaxElectionDuration).draw_delay(loop_);
+  }
+  if (!round.is_overloaded) {
+    const bool is_escalated = now >= *route.escalation_time;
+    if (is_escalated && std::exchange(route.is_hot, false)) relay_.reset();
+    if (options_.load_seeds && (is_escalated || !round.has_response)) request_map_refresh();
+  }
+  const bool is_paced = route.target == Route::Target::kLeader && !round.is_overloaded;
+  if (is_paced) retry_pacer_.record_failure(route.group);
+  while (now < deadline) {
+    co_await runtime::sleep_for(loop_, std::min(backoff.draw_delay(loop_), deadline - now));
+    now = loop_.get_monotonic_time();
+    if (!is_paced || retry_pacer_.try_start_attempt(route.group, now)) break;
+  }
+  // Calls with short timeouts would otherwise never leave a relay that is cut off.
+  if (now >= deadline && round.is_relay_tried) relay_.reset();
 }
 
 // Returns nothing at the end of the round.
@@ -197,6 +232,7 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
   }
   if (options_.pinned_server) return find_untried_endpoint(route, *options_.pinned_server);
   if (route.target == Route::Target::kAnyServer) return choose_any_server(route);
+  if (route.is_hot) return choose_hot_endpoint(route);
 
   if (const std::optional<ServerId> leader = get_cached_leader(route.group)) {
     if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
@@ -214,6 +250,40 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
   hit_probe<"rpc.request_routed_outside_group">();
   ++any_server_index_;
   return choose_any_server(route);
+}
+
+std::optional<Endpoint> Router::choose_hot_endpoint(Route& route) {
+  if (route.round.is_relay_tried) return std::nullopt;
+  const std::optional<ServerId> leader = get_cached_leader(route.group);
+  if (leader && !route.needs_relay && pool_.find_connected_endpoint(*leader)) {
+    if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
+  }
+  route.round.is_relay_tried = true;
+  if (!relay_) {
+    const std::optional<Endpoint> endpoint = choose_any_server(route);
+    if (!endpoint) return std::nullopt;
+    relay_ = endpoint->server;
+    ++any_server_index_;  // For its successor.
+  }
+  return pool_.get_any_endpoint(*relay_);
+}
+
+void Router::update_relay(const Route& route, ServerId server,
+                          const Result<proto::Response>& result) {
+  if (!result && relay_ == server) relay_.reset();
+  if (!result || result->error() != 0 || route.target != Route::Target::kLeader) return;
+  if (route.round.is_relay_tried && !route.needs_relay && result->leader_hint() != 0) {
+    pool_.record_forwarded_call(pool_.get_endpoint(ServerId{result->leader_hint()}, route.group));
+  }
+  if (!hot_groups_.empty() && !is_group_hot(route.group)) relay_ = server;
+}
+
+void Router::set_group_hot(GroupId group, bool is_hot) {
+  if (!is_hot) {
+    hot_groups_.erase(group);
+  } else if (hot_groups_.insert(group).second && relay_ == get_cached_leader(group)) {
+    relay_.reset();
+  }
 }
 
 std::optional<Endpoint> Router::choose_any_server(const Route& route) {
@@ -247,8 +317,9 @@ void Router::learn_from_response(const Route& route, std::optional<ServerId> ser
   if (route.target != Route::Target::kLeader) return;
   if (response.leader_hint() != 0) {
     set_cached_leader(route.group, ServerId{response.leader_hint()});
-  } else if (server && (response.error() == 0 ||
-                        get_retry_class(decode_error(response.error())) == RetryClass::kFinal)) {
+  } else if (server && !route.needs_relay &&
+             (response.error() == 0 ||
+              get_retry_class(decode_error(response.error())) == RetryClass::kFinal)) {
     set_cached_leader(route.group, *server);
   }
 }

@@ -9,11 +9,14 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/any_invocable.h>
 
 #include "protocol/cluster.pb.h"
+#include "rpc/backoff.h"
 #include "rpc/caller.h"
 #include "rpc/connection_pool.h"
+#include "rpc/retry_pacer.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::rpc {
@@ -42,8 +45,8 @@ struct RouterOptions {
   runtime::Duration max_overload_backoff = std::chrono::milliseconds(400);
 
   // For a long-lived client: returns the servers of its current config, which are asked when no
-  // server of the map answers. If this is set, the Router also asks for a newer map after each
-  // failed round of attempts, and at the following interval.
+  // server of the map answers. If this is set, the Router also asks for a newer map while a
+  // call gets no response or keeps failing, and at the following interval.
   std::function<std::vector<SeedServer>()> load_seeds;
   runtime::Duration map_poll_interval = std::chrono::seconds(30);
 };
@@ -101,6 +104,13 @@ class Router final : public Caller {
   [[nodiscard]] std::optional<ServerId> get_cached_leader(GroupId group) const;
   void set_cached_leader(GroupId group, ServerId leader);
 
+  // Thousands of clients use a hot group, and must not all connect to one of its replicas at once.
+  // For up to a second, a call to it therefore goes to the leader only on an existing connection,
+  // and otherwise through a relay: a server that this Router uses for other groups, or a random
+  // one. An update_lease request with is_relayed always starts at the relay.
+  void set_group_hot(GroupId group, bool is_hot);
+  [[nodiscard]] bool is_group_hot(GroupId group) const { return hot_groups_.contains(group); }
+
   [[nodiscard]] bool is_server_silent(ServerId server) const {
     return pool_.is_server_silent(server);
   }
@@ -134,9 +144,12 @@ class Router final : public Caller {
                                                     Task<proto::Response> handler_task,
                                                     runtime::MonotonicTime deadline);
   std::optional<Endpoint> choose_endpoint(Route& route);
+  std::optional<Endpoint> choose_hot_endpoint(Route& route);
   std::optional<Endpoint> choose_any_server(const Route& route);
   [[nodiscard]] std::optional<Endpoint> find_untried_endpoint(const Route& route,
                                                               ServerId server) const;
+  void update_relay(const Route& route, ServerId server, const Result<proto::Response>& result);
+  Task<void> wait_for_next_round(Route& route, Backoff& backoff, runtime::MonotonicTime deadline);
   void learn_from_response(const Route& route, std::optional<ServerId> server,
                            const proto::Response& response);
 
@@ -155,6 +168,9 @@ class Router final : public Caller {
   absl::flat_hash_map<GroupId, ServerId> leaders_;
   // Modulo the server count, the index in the map of the server that call_any_server tries first.
   std::size_t any_server_index_ = 0;
+  absl::flat_hash_set<GroupId> hot_groups_;
+  std::optional<ServerId> relay_;
+  RetryPacer retry_pacer_;
   runtime::TaskScope* local_scope_ = nullptr;
   LocalHandler local_handler_;
   Timestamp causal_time_{};

@@ -185,7 +185,8 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   if (load.should_refuse(request, server_.get_active_request_count(), frame_time_)) {
     return send_error(call_id, Error::kOverloaded);
   }
-  request.set_connection_id(accepts_notifications_ ? id_ : 0);
+  if (!sender_) request.clear_forwarding_server();
+  if (request.forwarding_server() == 0) request.set_connection_id(accepts_notifications_ ? id_ : 0);
   if (peer_.squashes_root) squash_root(request);
   const bool is_bulk = request.has_scan() || protocol::is_bulk_query(request.query());
   const std::size_t charged_bytes = std::max(frame_bytes, is_bulk ? kBulkQueryBytes : 0);

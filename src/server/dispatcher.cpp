@@ -92,6 +92,9 @@ Task<proto::Response> Dispatcher::redirect_request(const proto::Request& request
     if (!target) target = protocol::list_hosts(map, placement).front();
   }
   if (!target) co_return make_error_response(Error::kNotLeader);
+  if (!forward_pacer_.try_start_attempt(group, loop_.get_monotonic_time())) {
+    co_return make_error_response(Error::kUnavailable);
+  }
   co_return co_await forward_request(request, *target);
 }
 
@@ -103,20 +106,31 @@ Task<proto::Response> Dispatcher::forward_request(proto::Request request, Server
   const runtime::Duration timeout =
       std::min(forward_timeout_, rpc::get_remaining_time(request, now));
   request.set_no_forward(true);
+  request.set_forwarding_server(to_underlying(self));
   Result<proto::Response> response =
       co_await pool_.call(pool_.get_endpoint(target, group), request, now + timeout);
   if (!response) {
     hit_probe<"server.forward_failed">();
-    skip_replica(group, target);
+    // An expired deadline says nothing about who leads.
+    if (loop_.get_monotonic_time() < now + timeout) {
+      forward_pacer_.record_failure(group);
+      skip_replica(group, target);
+    }
     // The sender would take kIncompatible to be about this server.
     co_return make_error_response(response.has_error(Error::kIncompatible) ? Error::kUnavailable
                                                                            : response.error());
   }
 
   router_.observe_map_version(target, response->map_version());
+  const bool is_leader = response->error() != to_underlying(Error::kNotLeader);
+  if (is_leader) {
+    forward_pacer_.record_success(group);
+  } else {
+    forward_pacer_.record_failure(group);
+  }
   if (response->leader_hint() != 0) {
     router_.set_cached_leader(group, ServerId{response->leader_hint()});
-  } else if (response->error() == to_underlying(Error::kNotLeader)) {
+  } else if (!is_leader) {
     skip_replica(group, target);
   } else {
     response->set_leader_hint(to_underlying(target));
@@ -125,8 +139,9 @@ Task<proto::Response> Dispatcher::forward_request(proto::Request request, Server
   co_return std::move(*response);
 }
 
-// Makes the replica after `target` the cached leader of `group`.
+// Makes the replica after `target` the cached leader of `group`, unless that has changed already.
 void Dispatcher::skip_replica(GroupId group, ServerId target) {
+  if (router_.get_cached_leader(group).value_or(target) != target) return;
   const proto::ClusterMap& map = *router_.get_cluster_map();
   router_.set_cached_leader(
       group, protocol::get_next_host(map, *protocol::find_group(map, group), target));

@@ -11,6 +11,7 @@
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
 #include "rpc/connection_pool.h"
+#include "rpc/retry_pacer.h"
 #include "rpc/router.h"
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
@@ -75,6 +76,7 @@ class Dispatcher {
   rpc::ServerIdentity identity_;
   runtime::Duration forward_timeout_;
   absl::flat_hash_map<GroupId, std::unique_ptr<Group>> groups_;
+  rpc::RetryPacer forward_pacer_;
   std::uint64_t forwarded_count_ = 0;
 };
 

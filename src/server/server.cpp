@@ -46,7 +46,8 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       chunk_limiters_,
       disk_state_,
       executors_,
-      *this,
+      certificates_,
+      std::bind_front(&Server::send_notifications, this),
       [this](ShardIndex shard) -> rpc::ShardRelay& { return shards_[shard]->get_relay(); },
       std::bind_front(&Server::adopt_cluster_map, this)};
   const auto shared_map = std::make_shared<const proto::ClusterMap>(cluster_map);
@@ -82,10 +83,13 @@ proto::ShardStatus Server::get_shard_status(ShardIndex shard) const {
   return shards_.at(shard)->get_status();
 }
 
-void Server::send_notification(rpc::ConnectionId connection, std::string payload) {
-  const ShardIndex shard = rpc::get_connection_shard(connection);
-  runtime_.shards.at(shard).loop.post([=, this, payload = std::move(payload)]() mutable {
-    shards_[shard]->get_rpc_server().send_notification(connection, std::move(payload));
+void Server::send_notifications(ShardIndex shard, proto::NotifyClientsRequest batch) {
+  runtime_.shards[shard].loop.post([this, shard, batch = std::move(batch)]() mutable {
+    for (auto& notification : *batch.mutable_notifications()) {
+      shards_[shard]->get_rpc_server().send_notification(
+          rpc::ConnectionId{notification.connection_id()},
+          std::move(*notification.mutable_payload()));
+    }
   });
 }
 

@@ -14,10 +14,10 @@
 #include "replication/commit_policy.h"
 #include "replication/server_liveness.h"
 #include "replication/transfer_limiter.h"
-#include "rpc/notification.h"
 #include "runtime/disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "server/certificate_cache.h"
 #include "server/disk_executors.h"
 #include "server/disk_state_file.h"
 #include "server/options.h"
@@ -67,7 +67,7 @@ struct ServerRuntime {
 
 // A whole server. It serves as soon as its event loops run. Construct and destroy it while none of
 // them runs; callbacks that are pending at its destruction must never run.
-class Server final : private rpc::NotificationSender {
+class Server {
  public:
   // `cluster_map` is the one in kClusterMapFileName, which the server replaces by each newer one.
   // Recovers the replicas that it places on server `id`, and deletes any others. An empty disk and
@@ -77,7 +77,7 @@ class Server final : private rpc::NotificationSender {
          const ServerOptions& options);
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
-  ~Server() override;
+  ~Server();
 
   // The inspection methods read every shard, so no event loop may run concurrently with them.
 
@@ -92,7 +92,7 @@ class Server final : private rpc::NotificationSender {
   [[nodiscard]] proto::ShardStatus get_shard_status(ShardIndex shard) const;
 
  private:
-  void send_notification(rpc::ConnectionId connection, std::string payload) override;
+  void send_notifications(ShardIndex shard, proto::NotifyClientsRequest batch);
   void adopt_cluster_map(std::shared_ptr<const proto::ClusterMap> cluster_map);
 
   ServerRuntime runtime_;
@@ -106,6 +106,7 @@ class Server final : private rpc::NotificationSender {
   replication::CommitPolicy commit_policy_;
   replication::SnapshotLimiters snapshot_limiters_;
   chunk::RateLimiters chunk_limiters_;
+  CertificateCache certificates_;
   std::uint64_t stored_map_version_;  // Used only on the log's executor.
   std::uint32_t feature_version_;
   std::vector<std::unique_ptr<Shard>> shards_;

@@ -63,7 +63,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                                     loop_, router_, *options.duplicate_request_delay)
                               : nullptr),
       metadata_(metadata::create_service(loop_, get_metadata_caller(), chunk_client_,
-                                         shared.notification_sender, cluster_map_,
+                                         notifications_, cluster_map_,
                                          add_space_check(options.metadata, space_tracker_))),
       chunk_context_{.loop = loop_,
                      .server = identity.endpoint.server,
@@ -168,12 +168,22 @@ void Shard::offer_applied_map(const proto::ClusterMap& cluster_map) {
 }
 
 Task<proto::Response> Shard::handle_request(proto::Request& request) {
+  if (!request.lease_extensions().empty()) return handle_with_lease_extensions(request);
   if (request.has_mutation()) {
     shared_.commit_policy.record_mutation(request.mutation().id().client(),
                                           request.follows_response());
   }
   ++request_count_;
   switch (request.body_case()) {
+    case proto::Request::kUpdateLease:
+      if (request.update_lease().is_relayed()) return lease_relay_.handle_update(request);
+      break;
+    case proto::Request::kRelayLeases:
+      notifications_.connect_to_server(ServerId{request.relay_leases().server()});
+      break;
+    case proto::Request::kNotifyClients:
+      notifications_.deliver_batch(std::move(*request.mutable_notify_clients()));
+      return answer_with_status({});
     case proto::Request::kResolvePaths:
       return metadata_->resolve_paths(request);
     case proto::Request::kGetSpace:
@@ -218,6 +228,13 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
   if (shard == identity_.endpoint.shard) return dispatcher_.dispatch_request(request);
   hit_probe<"server.request_forwarded_to_own_shard">();
   return relay_.relay_request(shard, request);
+}
+
+Task<proto::Response> Shard::handle_with_lease_extensions(proto::Request& request) {
+  LeaseRelay::Updates extensions = lease_relay_.extend_leases(request);
+  proto::Response response = co_await handle_request(request);
+  *response.mutable_lease_extensions() = std::move(extensions);
+  co_return response;
 }
 
 Task<proto::Response> Shard::start_scrub(GroupId group) {
@@ -288,6 +305,7 @@ proto::ShardStatus Shard::get_status() const {
   std::map<std::string, std::uint64_t> counters = {
       {"requests", request_count_ - relay_.get_relayed_count()},
       {"requests_relayed", relay_.get_relayed_count()},
+      {"lease_extensions", lease_relay_.get_extension_count()},
       {"requests_forwarded", dispatcher_.get_forwarded_count()}};
   if (duplicating_caller_) {
     counters["duplicates_executed"] = duplicating_caller_->get_executed_count();

@@ -22,7 +22,9 @@
 #include "runtime/task_scope.h"
 #include "server/dispatcher.h"
 #include "server/duplicating_caller.h"
+#include "server/lease_relay.h"
 #include "server/map_distribution.h"
+#include "server/notification_router.h"
 #include "server/options.h"
 #include "server/server.h"
 #include "server/space_tracker.h"
@@ -42,7 +44,8 @@ struct SharedServices {
   chunk::RateLimiters& chunk_limiters;
   DiskStateFile& disk_state;
   const DiskExecutors& executors;
-  rpc::NotificationSender& notification_sender;
+  CertificateCache& certificates;
+  NotificationRouter::ShardSender send_notifications;
   rpc::ShardRelay::RelayFinder find_relay;
   // Stores a map that a shard has learned and passes it to every shard, if it is the newest.
   std::function<void(rpc::SharedClusterMap)> adopt_cluster_map;
@@ -83,6 +86,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   Task<Result<proto::Response>> send_chunk_copy(ServerId server,
                                                 std::shared_ptr<proto::Request> request);
   void offer_applied_map(const proto::ClusterMap& cluster_map);
+  Task<proto::Response> handle_with_lease_extensions(proto::Request& request);
   Task<proto::Response> start_scrub(GroupId group);
   Task<proto::Response> answer_locally(const proto::Request& request);
 
@@ -101,6 +105,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   rpc::ClusterChunkClient chunk_client_;
   std::unique_ptr<TransferLoop> transfer_loop_;  // May be null.
   Dispatcher dispatcher_;
+  NotificationRouter notifications_{loop_, pool_, identity_, shared_.send_notifications};
   SpaceTracker space_tracker_;
   std::unique_ptr<DuplicatingCaller> duplicating_caller_;  // Null except in fault tests.
   std::unique_ptr<metadata::Service> metadata_;
@@ -115,6 +120,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   replication::ReplicaManager replica_manager_;
   runtime::TaskScope tasks_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.
+  LeaseRelay lease_relay_{loop_, router_, shared_.certificates, identity_.endpoint.server};
   rpc::ShardRelay relay_;
   rpc::RpcServer rpc_server_;
 };

@@ -49,7 +49,8 @@ if(TETHERFS_PLANTED_BUGS)
   foreach(bug no-ancestor-validation read-ignores-intent no-stored-reply no-generation-check
               acknowledge-before-sync no-chunk-fence no-lock-fence
               chunk-acknowledged-before-sync vote-after-data-loss pre-vote-counts-as-vote
-              read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait)
+              read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait
+              certificate-passes-recall)
     add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 400
                         --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)

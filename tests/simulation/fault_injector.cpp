@@ -63,6 +63,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"slow_writer", bind_own(&FaultInjector::suspend_writer)},
       {"slow_lock_holder", bind_own(&FaultInjector::suspend_lock_holder)},
       {"silent_cache_holder", bind_own(&FaultInjector::silence_cache_holder)},
+      {"lost_recall", bind_own(&FaultInjector::lose_recall)},
       {"kill_of_granting_leader", bind_own(&FaultInjector::kill_granting_leader)},
       {"drain", bind_membership(&MembershipFaults::drain_server)},
       {"removal_of_live_server", bind_membership(&MembershipFaults::remove_live_server)},
@@ -324,20 +325,42 @@ void FaultInjector::silence_cache_holder(ServerNode& target) {
   if (is_frozen) reader.get_process().resume();
 }
 
+// The reader misses the notification, and goes on renewing its lease after the change.
+void FaultInjector::lose_recall(ServerNode& /*target*/) {
+  const EntryHint entry = generate_polled_entry();
+  ClientNode& reader = clients_.back();
+  ClientNode& writer = clients_.front();
+  start_polling(reader, entry);
+  simulation_.run_for(450ms);
+  isolate_client(reader, 30ms);
+  start_creation(writer, entry);
+  simulation_.run_for(50ms);
+  start_polling(reader, entry);
+  simulation_.run_for(500ms);
+}
+
 // The readers use the rest of their leases while the next leader receives the creation of their
-// name. The name is new, because those of the workload change too often to be granted.
+// name.
 void FaultInjector::kill_granting_leader(ServerNode& target) {
-  const EntryHint entry{.key = {kRootId, fmt::format("polled-{}", random_.generate_below(1000))}};
+  const EntryHint entry = generate_polled_entry();
   const auto readers = clients_ | std::views::drop(1);
   for (ClientNode& reader : readers) start_polling(reader, entry);
   simulation_.run_for(30ms);
   for (ClientNode& reader : readers) isolate_client(reader, 500ms);
   ServerNode* leader = cluster_.find_leader(kRootPartition);
   kill_server(leader != nullptr ? *leader : target);
-  ClientNode& writer = clients_.front();
+  start_creation(clients_.front(), entry);
+  simulation_.run_for(400ms);
+}
+
+// The name is new, because those of the workload change too often to be granted.
+EntryHint FaultInjector::generate_polled_entry() {
+  return {.key = {kRootId, fmt::format("polled-{}", random_.generate_below(1000))}};
+}
+
+void FaultInjector::start_creation(ClientNode& writer, const EntryHint& entry) {
   writer.start_background_task(
       [this, &writer, entry] { return workload_.create_file(writer.get_session(), entry.key); });
-  simulation_.run_for(400ms);
 }
 
 void FaultInjector::start_polling(ClientNode& reader, const EntryHint& entry) {

@@ -59,8 +59,11 @@ class FaultInjector {
   void suspend_writer(ServerNode& target);
   void suspend_lock_holder(ServerNode& target);
   void silence_cache_holder(ServerNode& target);
+  void lose_recall(ServerNode& target);
   void kill_granting_leader(ServerNode& target);
 
+  [[nodiscard]] EntryHint generate_polled_entry();
+  void start_creation(ClientNode& writer, const EntryHint& entry);
   void start_polling(ClientNode& reader, const EntryHint& entry);
   // Pauses `client` or cuts it off.
   void suspend_client(ClientNode& client, Duration duration);

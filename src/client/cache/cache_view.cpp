@@ -8,12 +8,6 @@
 #include "rpc/authorization.h"
 
 namespace tetherfs::client {
-namespace {
-
-// Longer than a round trip to a loaded server.
-constexpr std::chrono::milliseconds kRenewalMargin{100};
-
-}  // namespace
 
 CacheView::CacheView(MetadataCache& cache, const Credentials& caller, GroupList groups)
     : cache_(cache),
@@ -93,8 +87,10 @@ const CachedObject* CacheView::find_object(ObjectId id) {
     const auto session = cache_.sessions_.find(partition_);
     session_ = session != cache_.sessions_.end() ? &session->second : nullptr;
   }
-  if (session_ == nullptr || !now_.is_before(session_->expiry)) return nullptr;
-  return cache_.objects_.find_object(id, session_->epoch);
+  if (session_ == nullptr) return nullptr;
+  const CachedObject* object = cache_.objects_.find_object(id, session_->epoch);
+  if (object != nullptr) session_->use_time = now_.monotonic;
+  return now_.is_before(session_->expiry) ? object : nullptr;
 }
 
 // The removal of a directory recalls its permissions, but not its names or its listing.

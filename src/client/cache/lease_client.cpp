@@ -16,8 +16,6 @@ namespace {
 
 // By then the lease has ended, so no change waits for the request any longer.
 constexpr std::chrono::milliseconds kLeaseRequestTimeout{500};
-// Bounds the requests to a server that extends the lease little or not at all.
-constexpr std::chrono::milliseconds kMinRenewalInterval{30};
 constexpr std::uint64_t kClosingSequence = std::numeric_limits<std::uint64_t>::max();
 
 }  // namespace
@@ -27,7 +25,9 @@ LeaseClient::LeaseClient(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rp
     : loop_(loop),
       router_(router),
       client_id_(client_id),
-      cache_(loop, max_cache_bytes, std::bind_front(&LeaseClient::start_renewal, this)) {
+      cache_(loop, max_cache_bytes, std::bind_front(&LeaseClient::start_renewal, this)),
+      extender_(loop, cache_, client_id,
+                [this](GroupId partition) { scope_.spawn(request_extensions(partition)); }) {
   if (!cache_.is_enabled()) return;
   pool.set_notification_handler(
       [this](ServerId /*server*/, std::string_view payload) { handle_notification(payload); });
@@ -95,8 +95,7 @@ void LeaseClient::add_released_items(proto::Request& request,
 proto::Request LeaseClient::make_lease_request(GroupId partition) const {
   proto::Request request;
   request.set_group(to_underlying(partition));
-  request.set_no_forward(true);  // A forwarded request cannot open a session.
-  request.mutable_update_lease();
+  request.mutable_update_lease()->set_is_relayed(router_.is_group_hot(partition));
   add_session(request, partition);
   return request;
 }
@@ -104,9 +103,14 @@ proto::Request LeaseClient::make_lease_request(GroupId partition) const {
 Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request,
                                                           runtime::MonotonicTime deadline) {
   LeaseTime send_time = LeaseTime::read_clocks(loop_);
+  extender_.add_extensions(request, send_time.monotonic);
   auto response = co_await router_.call(std::move(request), deadline);
   if (is_planted(PlantedBug::kLeaseCountedFromReply)) send_time = LeaseTime::read_clocks(loop_);
-  if (response && response->has_lease()) apply_update(response->lease(), send_time);
+  if (!response) co_return response;
+  for (const proto::LeaseUpdate& update : response->lease_extensions()) {
+    apply_update(update, send_time);
+  }
+  if (response->has_lease()) apply_update(response->lease(), send_time);
   co_return response;
 }
 
@@ -123,13 +127,17 @@ Task<Result<proto::Response>> LeaseClient::release_and_mutate(proto::Request req
 void LeaseClient::apply_update(const proto::LeaseUpdate& update,
                                std::optional<LeaseTime> send_time) {
   cache_.apply_update(update, send_time, router_.get_cluster_map()->parameters().name_hash_seed());
+  if (!cache_.is_enabled() || update.lease_microseconds() == 0) return;
+  const GroupId partition{update.partition()};
+  router_.set_group_hot(partition, update.is_hot());
+  if (update.is_hot()) extender_.add_partition(partition);
 }
 
 void LeaseClient::handle_notification(std::string_view payload) {
   proto::LeaseUpdate update;
   if (!update.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
   const GroupId partition{update.partition()};
-  if (!is_partition(partition)) return;
+  if (!is_partition(partition) || update.client() != client_id_) return;
   apply_update(update, std::nullopt);
   const Notification notification{LeaseSession::decode_id(update.session()),
                                   update.closes_session() ? kClosingSequence : update.sequence()};
@@ -168,6 +176,15 @@ Task<void> LeaseClient::renew_lease(GroupId partition) {
   }
   co_await runtime::sleep_for(loop_, kMinRenewalInterval);
   cache_.finish_renewal(partition);
+}
+
+Task<void> LeaseClient::request_extensions(GroupId hot_partition) {
+  proto::Request request;
+  request.set_group(to_underlying(hot_partition));
+  request.mutable_update_lease()->set_is_relayed(true);
+  ++renewal_count_;
+  std::ignore = co_await call_and_apply(std::move(request),
+                                        loop_.get_monotonic_time() + kLeaseRequestTimeout);
 }
 
 }  // namespace tetherfs::client

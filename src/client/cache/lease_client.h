@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "client/cache/lease_extender.h"
 #include "client/cache/metadata_cache.h"
 #include "rpc/router.h"
 #include "runtime/task_scope.h"
@@ -58,11 +59,13 @@ class LeaseClient {
   Task<void> acknowledge_notifications(GroupId partition);
   void start_renewal(GroupId partition);
   Task<void> renew_lease(GroupId partition);
+  Task<void> request_extensions(GroupId hot_partition);
 
   runtime::EventLoop& loop_;
   rpc::Router& router_;
   const std::uint64_t client_id_;
   MetadataCache cache_;
+  LeaseExtender extender_;
   absl::flat_hash_map<GroupId, Notification> notifications_;  // Each has a task that acknowledges.
   // When the last request that asks for grants was sent to each partition.
   absl::flat_hash_map<GroupId, runtime::MonotonicTime> request_times_;

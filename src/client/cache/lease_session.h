@@ -1,25 +1,20 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <utility>
 
 #include "protocol/lease.pb.h"
-#include "runtime/event_loop.h"
+#include "runtime/lease_time.h"
 
 namespace tetherfs::client {
 
-// A time on both clocks. A lease ends as soon as either says so.
-struct LeaseTime {
-  runtime::MonotonicTime monotonic{};
-  Timestamp wall{};
+using runtime::LeaseTime;
 
-  [[nodiscard]] static LeaseTime read_clocks(const runtime::EventLoop& loop) {
-    return {loop.get_monotonic_time(), loop.get_wall_time()};
-  }
-  [[nodiscard]] bool is_before(const LeaseTime& other) const {
-    return monotonic < other.monotonic && wall < other.wall;
-  }
-};
+// A lease is renewed this long before its end, which exceeds a round trip to a loaded server.
+inline constexpr std::chrono::milliseconds kRenewalMargin{100};
+// Bounds the requests to a server that extends the lease little or not at all.
+inline constexpr std::chrono::milliseconds kMinRenewalInterval{30};
 
 // The client's side of its session with the leader of one partition.
 struct LeaseSession {
@@ -29,11 +24,19 @@ struct LeaseSession {
     return {message.term(), message.number()};
   }
 
+  [[nodiscard]] bool is_in_use(runtime::MonotonicTime now) const {
+    constexpr std::chrono::seconds kIdleTimeout{4};
+    return now < use_time + kIdleTimeout;
+  }
+
   Id id{};
   // Increases whenever all grants are dropped. Objects of earlier epochs are erased lazily.
   std::uint64_t epoch = 0;
   std::uint64_t applied_sequence = 0;
   LeaseTime expiry{};
+  // When a call last needed a cached object, also if the lease had lapsed.
+  runtime::MonotonicTime use_time = runtime::MonotonicTime::min();
+  bool is_hot = false;
   bool is_closed = false;
   bool is_renewing = false;
 };

@@ -43,6 +43,7 @@ bool MetadataCache::describe_session(GroupId partition, proto::LeaseRequest& req
   request.mutable_session()->set_number(session.id.second);
   request.set_applied_sequence(session.applied_sequence);
   request.set_closes_session(session.is_closed);
+  request.set_uses_cache(session.is_in_use(loop_.get_monotonic_time()));
   return true;
 }
 
@@ -66,7 +67,10 @@ MetadataCache::Effects MetadataCache::update_session(const proto::LeaseUpdate& u
   if (id > session.id) {
     effects.is_partition_dropped = session.epoch > 0;
     if (effects.is_partition_dropped) hit_probe<"cache.session_replaced">();
-    session = {.id = id, .epoch = session.epoch + 1, .is_renewing = session.is_renewing};
+    session = {.id = id,
+               .epoch = session.epoch + 1,
+               .use_time = session.use_time,
+               .is_renewing = session.is_renewing};
   }
   if (id < session.id || session.is_closed) return effects;
   if (update.closes_session()) {
@@ -91,8 +95,9 @@ MetadataCache::Effects MetadataCache::update_session(const proto::LeaseUpdate& u
   }
 
   const std::chrono::microseconds duration(update.lease_microseconds());
+  if (update.lease_microseconds() > 0) session.is_hot = update.is_hot();
   if (send_time && send_time->monotonic + duration > session.expiry.monotonic) {
-    session.expiry = {send_time->monotonic + duration, send_time->wall + duration};
+    session.expiry = *send_time + duration;
     effects.expiry = session.expiry.monotonic;
   }
   return effects;

@@ -36,6 +36,10 @@ class MetadataCache {
 
   // Sessions
 
+  // Requires that an update of `partition` has been applied.
+  [[nodiscard]] const LeaseSession& get_session(GroupId partition) const {
+    return sessions_.at(partition);
+  }
   // Sets the fields of `request` that describe the session. Returns false if there is none.
   bool describe_session(GroupId partition, proto::LeaseRequest& request) const;
   // `send_time` precedes the request that `update` answers, and is empty for a notification.

@@ -111,6 +111,14 @@ Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
   co_return status;
 }
 
+Task<Result<void>> Leader::handle_relay_leases(const proto::RelayLeasesRequest& request,
+                                               proto::Response& response) {
+  term_.leases.apply_batch(request);
+  const auto status = co_await term_.wait_for_read_barrier();
+  if (status) term_.leases.answer_batch(request, *response.mutable_relay_leases());
+  co_return status;
+}
+
 Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
                                             proto::Response& response) {
   switch (request.body_case()) {
@@ -136,6 +144,8 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kRenewLease:
       return store_reply(file_lock_monitor_.handle_renewal(request.renew_lease()),
                          *response.mutable_renew_lease());
+    case proto::Request::kRelayLeases:
+      return handle_relay_leases(request.relay_leases(), response);
     case proto::Request::kFenceChunks:
       return handle_fence_chunks(request.fence_chunks(), response);
     default:

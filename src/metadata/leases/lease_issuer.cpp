@@ -13,6 +13,8 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr runtime::Duration kCleanupInterval = std::chrono::seconds(2);
+// Keeps a reply within a frame. The relay's other clients try again.
+constexpr int kMaxRecallsPerBatch = 65536;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ LeaseIssuer::LeaseIssuer(ShardContext& shard, replication::Replica& replica,
       state_(state),
       sessions_(shard, state.partition, term),
       grants_(shard, sessions_),
+      certificates_(shard, replica, sessions_),
       cleanup_timer_(shard.loop) {}
 
 void LeaseIssuer::stop() {
@@ -38,37 +41,77 @@ bool LeaseIssuer::is_granting() const {
 
 void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Request& request,
                              proto::Response& response) {
-  // A session without a connection would have each recall waited out, so a forwarded request only
-  // continues an open one. A forwarded request that does not renew is a coordinator's prepare.
-  const bool is_forwarded = request.connection_id() == 0;
-  if (is_stopped_ || (is_forwarded && !lease.renews_lease())) return;
-  if (!is_granting() || (!lease.renews_lease() && !lease.accepts_grants()) ||
-      (is_forwarded && sessions_.find_open_session(lease) == nullptr)) {
-    return add_recalls(lease, response);
+  // A coordinator's prepare has no connection, and its response does not reach the client.
+  if (is_stopped_ || request.connection_id() == 0) return;
+  if (is_granting() && lease.accepts_grants()) {
+    select_grants(shard_, state_, changes_, request, response);
   }
-  if (lease.accepts_grants()) select_grants(shard_, state_, changes_, request, response);
-  proto::LeaseUpdate& update = *response.mutable_lease();
+  const rpc::ClientAddress address{ServerId{request.forwarding_server()},
+                                   rpc::ConnectionId{request.connection_id()}};
+  complete_update(lease, address, *response.mutable_lease());
+  if (!response.lease().has_session()) response.clear_lease();
+}
+
+void LeaseIssuer::apply_batch(const proto::RelayLeasesRequest& batch) {
+  Counters& counters = shard_.counters;
+  ++counters.lease_batches;
+  for (const proto::LeaseRequest& lease : batch.leases()) {
+    ++(lease.renews_lease() ? counters.lease_renewals : counters.recall_acknowledgements);
+    apply_request(lease);
+  }
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  for (int index = 0; index < batch.active_clients_size(); ++index) {
+    LeaseSession* session = sessions_.find_open_session(batch.active_clients(index));
+    if (session == nullptr) continue;
+    session->address = {ServerId{batch.server()},
+                        rpc::ConnectionId{batch.active_connections(index)}};
+    session->last_request_time = now;
+    certificates_.record_cache_use(*session, now);
+  }
+}
+
+void LeaseIssuer::answer_batch(const proto::RelayLeasesRequest& batch,
+                               proto::RelayLeasesReply& reply) {
+  if (is_stopped_) return;
+  int recall_count = 0;
+  for (int index = 0; index < batch.leases_size() && recall_count < kMaxRecallsPerBatch; ++index) {
+    const rpc::ClientAddress address{ServerId{batch.server()},
+                                     rpc::ConnectionId{batch.lease_connections(index)}};
+    proto::LeaseUpdate& update = *reply.add_updates();
+    complete_update(batch.leases(index), address, update);
+    recall_count += update.recalls_size();
+  }
+  if (batch.requests_certificate() && is_granting()) {
+    certificates_.issue_certificate(*reply.mutable_certificate());
+  }
+}
+
+void LeaseIssuer::complete_update(const proto::LeaseRequest& lease, rpc::ClientAddress address,
+                                  proto::LeaseUpdate& update) {
+  if (!is_granting() || (!lease.renews_lease() && !lease.accepts_grants())) {
+    return add_recalls(lease, update);
+  }
   // This may close the client's session, so it comes first.
   GrantTable::evict_grants(shard_, update.grants_size());
-  LeaseSession* session =
-      is_forwarded ? sessions_.find_open_session(lease) : sessions_.open_session(lease.client());
-  if (session == nullptr) return response.clear_lease();
+  LeaseSession* session = sessions_.open_session(lease.client());
+  if (session == nullptr) return;
 
-  if (!is_forwarded) session->connection = rpc::ConnectionId{request.connection_id()};
-  session->last_request_time = shard_.loop.get_monotonic_time();
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  session->address = address;
+  session->last_request_time = now;
+  if (lease.uses_cache()) certificates_.record_cache_use(*session, now);
   if (!update.grants().empty()) ++session->sequence;
   for (const proto::Grant& grant : update.grants()) {
     grants_.add_grant(*session, protocol::decode(grant.item()));
   }
   sessions_.encode_update(*session, session->acknowledged_sequence, update);
-  if (lease.renews_lease()) renew_lease(*session, update);
+  if (lease.renews_lease()) renew_lease(*session, now, update);
   if (!cleanup_timer_.is_pending()) schedule_cleanup();
 }
 
 // Sends the recalls of a lost notification, or closes a session that will not be renewed.
-void LeaseIssuer::add_recalls(const proto::LeaseRequest& lease, proto::Response& response) {
+void LeaseIssuer::add_recalls(const proto::LeaseRequest& lease, proto::LeaseUpdate& update) {
   if (lease.session().number() == 0 || lease.closes_session()) return;
-  proto::LeaseUpdate& update = *response.mutable_lease();
   if (const LeaseSession* session = sessions_.find_session(lease);
       session != nullptr && is_granting()) {
     return sessions_.encode_update(*session, session->acknowledged_sequence, update);
@@ -78,15 +121,13 @@ void LeaseIssuer::add_recalls(const proto::LeaseRequest& lease, proto::Response&
   update.set_closes_session(true);
 }
 
-void LeaseIssuer::renew_lease(LeaseSession& session, proto::LeaseUpdate& update) {
+void LeaseIssuer::renew_lease(LeaseSession& session, runtime::MonotonicTime now,
+                              proto::LeaseUpdate& update) {
   const runtime::MonotonicTime deadline =
       replica_.get_leadership_proof_time() + replication::kMaxLeaseDuration;
-  // The client counts from its send time, which precedes this reading of the clock.
-  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
-  if (deadline <= now) return;
   session.deadline = std::max(session.deadline, deadline);
-  update.set_lease_microseconds(static_cast<std::uint32_t>(
-      replication::subtract_drift_margin(deadline - now) / std::chrono::microseconds(1)));
+  update.set_lease_microseconds(encode_lease_duration(deadline, now));
+  update.set_is_hot(certificates_.is_partition_hot(now));
 }
 
 void LeaseIssuer::schedule_cleanup() {

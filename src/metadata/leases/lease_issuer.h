@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/leases/certificate_issuer.h"
 #include "metadata/leases/change_tracker.h"
 #include "metadata/leases/grant_table.h"
 #include "metadata/state/partition_state.h"
@@ -21,14 +22,21 @@ class LeaseIssuer {
   void add_update(const proto::LeaseRequest& lease, const proto::Request& request,
                   proto::Response& response);
 
+  // The same two steps for a relay's request. The second follows a read barrier.
+  void apply_batch(const proto::RelayLeasesRequest& batch);
+  void answer_batch(const proto::RelayLeasesRequest& batch, proto::RelayLeasesReply& reply);
+
   // See StateMachine::end_leases.
   runtime::MonotonicTime end_leases();
 
  private:
   friend class PendingChange;
 
-  void add_recalls(const proto::LeaseRequest& lease, proto::Response& response);
-  void renew_lease(LeaseSession& session, proto::LeaseUpdate& update);
+  // Records the grants in `update` and sets its other fields, or leaves it without a session.
+  void complete_update(const proto::LeaseRequest& lease, rpc::ClientAddress address,
+                       proto::LeaseUpdate& update);
+  void add_recalls(const proto::LeaseRequest& lease, proto::LeaseUpdate& update);
+  void renew_lease(LeaseSession& session, runtime::MonotonicTime now, proto::LeaseUpdate& update);
   void schedule_cleanup();
   [[nodiscard]] bool is_granting() const;
   // Returns how long a change must still wait for the leases of earlier terms.
@@ -40,6 +48,7 @@ class LeaseIssuer {
   LeaseSessions sessions_;
   GrantTable grants_;
   ChangeTracker changes_;
+  CertificateIssuer certificates_;
   runtime::Timer cleanup_timer_;
   bool have_earlier_leases_ended_ = false;
   bool has_ended_leases_ = false;

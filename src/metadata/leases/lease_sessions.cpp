@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "base/probe.h"
+#include "replication/lease_timing.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -19,6 +20,12 @@ auto find_recall_after(const LeaseSession& session, std::uint64_t sequence) {
 }
 
 }  // namespace
+
+std::uint32_t encode_lease_duration(runtime::MonotonicTime deadline, runtime::MonotonicTime now) {
+  if (deadline <= now) return 0;
+  return static_cast<std::uint32_t>(replication::subtract_drift_margin(deadline - now) /
+                                    std::chrono::microseconds(1));
+}
 
 // Numbers start at the time, because a term can repeat after an undetected rollback of a disk.
 LeaseSessions::LeaseSessions(ShardContext& shard, GroupId partition, Term term)
@@ -38,15 +45,13 @@ LeaseSession* LeaseSessions::find_session(const proto::LeaseRequest& request) {
   return session != nullptr && session->client == request.client() ? session : nullptr;
 }
 
-LeaseSession* LeaseSessions::find_open_session(const proto::LeaseRequest& request) {
-  LeaseSession* session = find_session(request);
-  return session != nullptr && !session->is_closed ? session : nullptr;
+LeaseSession* LeaseSessions::find_open_session(std::uint64_t client) {
+  const auto session = open_sessions_.find(client);
+  return session == open_sessions_.end() ? nullptr : session->second;
 }
 
 LeaseSession* LeaseSessions::open_session(std::uint64_t client) {
-  if (const auto open = open_sessions_.find(client); open != open_sessions_.end()) {
-    return open->second;
-  }
+  if (LeaseSession* session = find_open_session(client)) return session;
   if (sessions_.size() >= kMaxSessionCount) return nullptr;
   ++shard_.counters.lease_sessions_opened;
   LeaseSession& session = sessions_[++last_number_];
@@ -91,8 +96,9 @@ void LeaseSessions::notify_client(LeaseSession& session) {
   session.notified_sequence = session.sequence;
   proto::LeaseUpdate update;
   encode_update(session, base_sequence, update);
+  update.set_client(session.client);
   ++shard_.counters.recall_notifications;
-  shard_.notification_sender.send_notification(session.connection, update.SerializeAsString());
+  shard_.notification_sender.send_notification(session.address, update.SerializeAsString());
 }
 
 void LeaseSessions::encode_update(const LeaseSession& session, std::uint64_t base_sequence,

@@ -23,16 +23,22 @@ struct PendingRecall {
 struct LeaseSession {
   std::uint64_t number = 0;
   std::uint64_t client = 0;
-  rpc::ConnectionId connection{};
+  rpc::ClientAddress address;  // Of its latest request or report.
   std::uint64_t sequence = 0;  // Of the latest recall, or response with grants.
   std::uint64_t acknowledged_sequence = 0;
   std::uint64_t notified_sequence = 0;
   std::vector<PendingRecall> recalls;  // Those after acknowledged_sequence, in order.
   runtime::MonotonicTime deadline;     // From then on the client uses no grant until it renews.
   runtime::MonotonicTime last_request_time;
+  runtime::MonotonicTime cache_use_time = runtime::MonotonicTime::min();
   // A closed session is never renewed, so it needs no record of its recalls.
   bool is_closed = false;
 };
+
+// Returns the lease_microseconds for a lease that the leader honors until `deadline`. The receiver
+// counts from its send time, which precedes `now`.
+[[nodiscard]] std::uint32_t encode_lease_duration(runtime::MonotonicTime deadline,
+                                                  runtime::MonotonicTime now);
 
 // The lease sessions of one leader, and the updates that it sends to them. A session exists until
 // its client can no longer use any of its grants.
@@ -41,10 +47,13 @@ class LeaseSessions {
   LeaseSessions(ShardContext& shard, GroupId partition, Term term);
 
   [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
+  [[nodiscard]] Term get_term() const { return term_; }
+  // In the order of their numbers.
+  [[nodiscard]] std::map<std::uint64_t, LeaseSession>& get_sessions() { return sessions_; }
   // Each returns null if there is no such session.
   [[nodiscard]] LeaseSession* find_session(std::uint64_t number);
   [[nodiscard]] LeaseSession* find_session(const proto::LeaseRequest& request);
-  [[nodiscard]] LeaseSession* find_open_session(const proto::LeaseRequest& request);
+  [[nodiscard]] LeaseSession* find_open_session(std::uint64_t client);
   // Returns the client's open session or a new one, or null if there are too many.
   LeaseSession* open_session(std::uint64_t client);
 

@@ -302,32 +302,39 @@ TEST_F(LeaseTest, GrantsNothingUntilTheFeatureIsActiveOrAfterLeasesAreTurnedOff)
 
 class ForwardedLeaseTest : public LeaseTest {
  protected:
-  // Sends `request` as `reader_` without a connection id, as a forwarding server does.
-  proto::LeaseUpdate send_forwarded(proto::Request request) {
+  proto::Request make_forwarded(proto::Request request) {
     proto::LeaseRequest& lease = reader_.add_lease_request(kRootPartition, request);
     lease.set_renews_lease(true);
     lease.set_accepts_grants(true);
-    request.clear_connection_id();
+    request.set_forwarding_server(2);
+    return request;
+  }
+
+  void send_forwarded(proto::Request request) {
     const runtime::MonotonicTime send_time = get_time();
-    const Reply reply = send(std::move(request));
-    if (reply->has_lease()) reader_.apply_update(reply->lease(), send_time);
-    return reply->lease();
+    reader_.apply_update(send(make_forwarded(std::move(request)))->lease(), send_time);
+  }
+
+  void expect_prompt_recall(const std::string& name) {
+    EXPECT_GT(reader_.sessions[kRootPartition].expiry, get_time());
+    EXPECT_TRUE(reader_.has_grant(make_entry_item(kRootId, name)));
+    EXPECT_LT(measure_latency(make_create(kRootId, name)), kMaxUndelayedLatency);
+    EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, name)));
   }
 };
 
-TEST_F(ForwardedLeaseTest, RequestOpensNoSession) {
-  EXPECT_EQ(send_forwarded(make_stat(kRootId)).ByteSizeLong(), 0);
+TEST_F(ForwardedLeaseTest, RequestWithoutAConnectionOpensNoSession) {
+  proto::Request request = make_forwarded(make_stat(kRootId));
+  request.clear_connection_id();
+  EXPECT_FALSE(send(request)->has_lease());
   EXPECT_EQ(get_counter("lease_sessions_opened"), 0);
 }
 
-TEST_F(ForwardedLeaseTest, RequestRenewsAnOpenSessionAndKeepsItsConnection) {
+TEST_F(ForwardedLeaseTest, RequestResumesALapsedSession) {
   ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
   run_for(1s);
-  send_forwarded(make_walk(kRootId, {"g"}));
-  EXPECT_GT(reader_.sessions[kRootPartition].expiry, get_time());
-  EXPECT_TRUE(reader_.has_grant(make_entry_item(kRootId, "g")));
-  EXPECT_LT(measure_latency(make_create(kRootId, "g")), kMaxUndelayedLatency);
-  EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "g")));
+  send_forwarded(make_renewal(kRootPartition));
+  expect_prompt_recall("f");
 }
 
 TEST_F(ForwardedLeaseTest, WriterWaitsForTheRenewedLeaseOfAFrozenHolder) {
@@ -340,19 +347,16 @@ TEST_F(ForwardedLeaseTest, WriterWaitsForTheRenewedLeaseOfAFrozenHolder) {
   EXPECT_EQ(get_counter("recall_timeouts"), 1);
 }
 
-TEST_F(ForwardedLeaseTest, RequestDoesNotReplaceAClosedSession) {
+TEST_F(ForwardedLeaseTest, SessionThatReplacesAClosedOneReceivesItsRecalls) {
   ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
   // The reader acknowledges none of the evictions, which closes its session.
   for (std::size_t index = 0; get_counter("lease_sessions_opened") == 1; ++index) {
     ASSERT_LT(index, 3 * kMaxGrantCount);
-    proto::Request request = make_walk(kRootId, {std::to_string(index)});
-    reader_.add_lease_request(kRootPartition, request).set_accepts_grants(true);
-    ASSERT_TRUE(send(std::move(request)));
+    ASSERT_TRUE(send(make_forwarded(make_walk(kRootId, {std::to_string(index)}))));
   }
-  const proto::LeaseUpdate update = send_forwarded(make_stat(kRootId));
-  EXPECT_TRUE(update.closes_session());
-  EXPECT_EQ(update.grants_size(), 0);
-  EXPECT_EQ(update.lease_microseconds(), 0);
+  send_forwarded(make_walk(kRootId, {"g"}));
+  EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "f")));
+  expect_prompt_recall("g");
 }
 
 class RandomLeaseTest : public LeaseTest {

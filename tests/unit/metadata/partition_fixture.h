@@ -35,8 +35,8 @@ class PartitionTest : public testing::Test, public rpc::Caller, public rpc::Noti
   explicit PartitionTest(unsigned object_number_bits = 32);
 
   Task<Reply> call(proto::Request request, runtime::MonotonicTime deadline) override;
-  void send_notification(rpc::ConnectionId connection, std::string payload) override {
-    on_notification_(connection, payload);
+  void send_notification(rpc::ClientAddress client, std::string payload) override {
+    on_notification_(client.connection, payload);
   }
 
   // Requests, which run as `caller_`.
