@@ -20,6 +20,7 @@ changed partitions. So the cost is the commits, then the queries and recalls, wh
 **Buffered writes and an attribute change are one command.** `futimens` first had to store the data, or the write would replace its
 time. A write may now carry the change. If the server refuses either part, neither is applied and the client sends them separately, so a
 refused `chmod` cannot discard data. This saves one commit per file for `tar` and `cp`.
+The simulator sets times after buffered writes, and caught a server that ignored the change within 8 seeds.
 
 **A `chown` or `chmod` without effect needs none.** `tar` as root sets the owner that the file has, and `rsync` the mode. POSIX still
 marks the change time, but at the file system's granularity: a kernel with coarse timestamps leaves it unchanged within a tick. The mount answers

@@ -192,6 +192,7 @@ Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> 
     WriteTarget changed_target = target;
     changed_target.attribute_changes = &changes->request;
     changes->may_be_applied = true;
+    hit_probe<"client.attribute_changes_sent_with_write">();
     const auto attributes = co_await commit_blocks(session_, changing_call, changed_target, batch);
     if (attributes) changes->result = *attributes;
     if (attributes || attributes.has_error(Error::kOutcomeUnknown)) co_return attributes;

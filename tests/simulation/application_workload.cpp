@@ -159,10 +159,26 @@ Task<Result<void>> ApplicationWorkload::change_file(Session session, ObjectId id
           co_await session.client.set_attributes(context_, id, {.size = offset}, Via::kDescriptor);
       co_return resized ? Result<void>() : resized.error();
     }
+    case 3:
+      co_return co_await set_modification_time(session, id);
     default:
       content.write(offset, data);
       co_return co_await file.write(context_, offset, std::move(data));
   }
+}
+
+// Buffered writes must be stored before the time is set, or in the same command.
+Task<Result<void>> ApplicationWorkload::set_modification_time(Session session, ObjectId id) {
+  Client& client = session.client;
+  const Timestamp time(random_.generate_duration({0s, 1000s}));
+  const AttributeChanges changes{.modification_time = TimeChange{time}};
+  auto file = co_await client.set_attributes(context_, id, changes, Via::kDescriptor);
+  if (file) file = co_await client.get_attributes(context_, id, Via::kDescriptor);
+  if (!file) co_return file.error();
+  if (file->modification_time != time) {
+    report_violation(fmt::format("{} lacks the modification time that was set", format_id(id)));
+  }
+  co_return {};
 }
 
 Task<bool> ApplicationWorkload::compare_content(ObjectId id, File& file, std::uint64_t version) {

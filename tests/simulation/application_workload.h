@@ -57,6 +57,7 @@ class ApplicationWorkload {
   // Makes a random change to `file` and to `content`.
   Task<Result<void>> change_file(Session session, ObjectId id, File& file,
                                  verify::Content& content);
+  Task<Result<void>> set_modification_time(Session session, ObjectId id);
   // Returns whether `file` was read and compared: not if its version is no longer `version`.
   Task<bool> compare_content(ObjectId id, File& file, std::uint64_t version);
   Task<void> increment_locked_counter(Session session, File& file, Duration hold_time);
