@@ -124,6 +124,8 @@ class Backend {
 
   // Returns null on a mount.
   [[nodiscard]] virtual Library* get_library() { return nullptr; }
+  // Returns the fastest backend for a preload: with the library, one without paths and a cache.
+  [[nodiscard]] virtual Backend& get_loader() { return *this; }
 
   virtual Task<Answer<Status>> get_status(const Location& location) = 0;
   virtual Task<Answer<FileData>> read_file(const Location& location) = 0;

@@ -114,7 +114,9 @@ void ClientPool::run_pipelined(std::size_t item_count, const ItemTaskFactory& cr
 }
 
 void ClientPool::run_bulk_load(std::size_t item_count, const ItemTaskFactory& create_task) {
-  run_on_first_clients(threads_.size(), item_count, create_task);
+  run_on_first_clients(threads_.size(), item_count, [&](Backend& backend, std::size_t index) {
+    return create_task(backend.get_loader(), index);
+  });
 }
 
 void ClientPool::run_on_first_clients(std::size_t client_count, std::size_t item_count,

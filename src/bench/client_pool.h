@@ -44,7 +44,8 @@ class ClientPool {
 
   // Runs one task for each index below `item_count`, on any client, with many in flight at once.
   void run_pipelined(std::size_t item_count, const ItemTaskFactory& create_task);
-  // The same on one client per thread, so that many requests share each network message.
+  // The same on one Backend::get_loader per thread, so that many requests share each network
+  // message.
   void run_bulk_load(std::size_t item_count, const ItemTaskFactory& create_task);
 
  private:

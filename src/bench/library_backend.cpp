@@ -72,12 +72,24 @@ class LibraryBackend final : public Backend, private Library {
                  client::ClientConfig config, const LibraryOptions& options)
       : loop_(loop),
         config_(std::move(config)),
-        network_(loop, std::move(key)),
+        key_(std::move(key)),
+        network_(loop, key_),
         client_(client::create_client(loop, network_, config_)),
         context_{.credentials = {.uid = geteuid(), .gid = getegid()}, .timeout = options.timeout},
         uses_paths_(options.uses_paths) {}
 
   Library* get_library() override { return this; }
+
+  Backend& get_loader() override {
+    if (!uses_paths_ && config_.cache_bytes == 0) return *this;
+    if (!loader_) {
+      client::ClientConfig config = config_;
+      config.cache_bytes = 0;
+      loader_ = std::make_unique<LibraryBackend>(loop_, key_, std::move(config), LibraryOptions());
+      loader_->context_ = context_;
+    }
+    return *loader_;
+  }
 
   Task<Answer<Status>> get_status(const Location& location) override {
     const auto attributes = co_await lookup(location);
@@ -255,13 +267,15 @@ class LibraryBackend final : public Backend, private Library {
     co_return co_await client_->lookup_entry(context_, directory, location.name);
   }
 
-  runtime::EventLoop& loop_;
+  runtime::EpollEventLoop& loop_;
   client::ClientConfig config_;
+  std::shared_ptr<runtime::TlsContext> key_;
   runtime::TcpNetwork network_;
   std::unique_ptr<Client> client_;
   std::map<ServerId, std::unique_ptr<Client>> pinned_clients_;
   Context context_;
   bool uses_paths_;
+  std::unique_ptr<LibraryBackend> loader_;
 };
 
 }  // namespace
