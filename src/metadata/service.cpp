@@ -11,6 +11,8 @@
 #include "metadata/path_resolver.h"
 #include "metadata/row_preloader.h"
 #include "protocol/features.h"
+#include "storage/effects.h"
+#include "storage/wire_record.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -59,6 +61,7 @@ class PartitionReplica final : public Partition {
     const proto::PartitionCommand& command =
         commands_.get_parser(index).parse_command(index, command_bytes);
     shard_.clock.observe(protocol::decode_time(command.time()));
+    previous_undo_count_ = shard_.entry_history.get_added_count();
     AppliedCommand applied = apply_command(state_, index, command);
     const std::uint64_t recycled_count = state_.objects.take_recycled_count();
     // One replica counts each entry, also if it commits during a change of leader.
@@ -68,6 +71,27 @@ class PartitionReplica final : public Partition {
     if (leader_) leader_->on_command_applied(applied);
     commands_.get_parser(index).forget_command();
     return std::move(applied.outcome);
+  }
+
+  // Undo records, and the rows that are not listed here, also have state in memory.
+  bool can_replace_command(std::string_view effects) const override {
+    while (!effects.empty()) {
+      const storage::RowKey row = storage::consume_effect(effects).row;
+      if (row.table != kObjectTable && row.table != kSessionTable && row != kHeaderRow &&
+          row != kOrphanRow) {
+        return false;
+      }
+    }
+    return shard_.entry_history.get_added_count() == previous_undo_count_;
+  }
+
+  void on_effects_applied(std::string_view command, std::string_view effects) override {
+    shard_.clock.observe(protocol::decode_time(static_cast<std::int64_t>(
+        storage::RecordReader(command).read_fixed64(proto::PartitionCommand::kTimeFieldNumber))));
+    bool has_header_changed = false;
+    while (!effects.empty())
+      has_header_changed |= storage::consume_effect(effects).row == kHeaderRow;
+    if (has_header_changed) state_.header.load();
   }
 
   void on_leadership_gained(Term term) override {
@@ -127,6 +151,7 @@ class PartitionReplica final : public Partition {
   CommandWindow commands_;
   std::shared_ptr<Leader> leader_;
   Term last_led_term_ = 0;
+  std::uint64_t previous_undo_count_ = 0;  // Before the last command.
 };
 
 class ShardService final : public Service {

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/probe.h"
+#include "storage/effects.h"
 
 namespace tetherfs::replication {
 namespace {
@@ -30,6 +31,15 @@ bool EntryPreloader::prepare_entry(StateMachine& state_machine, LogIndex index) 
   while (++index <= last_index) std::ignore = preload_entry(state_machine, index);
   wait_.spawn(wait_for_rows());
   return false;
+}
+
+bool EntryPreloader::prepare_effects(StateMachine& state_machine, LogIndex index,
+                                     std::string_view effects) {
+  if (is_waiting()) return false;
+  if (!storage::prefetch_effects(effects, replica_.store))
+    return prepare_entry(state_machine, index);
+  wait_count_ = 0;
+  return true;
 }
 
 void EntryPreloader::announce_entries(StateMachine& state_machine, LogIndex first_index) {

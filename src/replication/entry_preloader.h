@@ -15,6 +15,9 @@ class EntryPreloader {
   // Returns false if entry `index`, the next to apply, must wait. The replica's output is then
   // scheduled when the wait ends.
   [[nodiscard]] bool prepare_entry(StateMachine& state_machine, LogIndex index);
+  // The same for an entry whose `effects` are applied.
+  [[nodiscard]] bool prepare_effects(StateMachine& state_machine, LogIndex index,
+                                     std::string_view effects);
   [[nodiscard]] bool is_waiting() const { return wait_.get_task_count() > 0; }
   void cancel() { wait_.cancel_all(); }
 

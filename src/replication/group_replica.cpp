@@ -13,6 +13,7 @@
 #include "protocol/group_placement.h"
 #include "protocol/recovery_epoch.h"
 #include "replication/stored_log.h"
+#include "storage/effects.h"
 
 namespace tetherfs::replication {
 
@@ -226,6 +227,7 @@ void GroupReplica::add_member_progress(ServerId member, proto::ReplicaStatus& st
 void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
   if (snapshot_receiver_.is_installing() || !node_.admit_message(sender, message)) return;
   lease_.observe_message(message);
+  effect_channel_.receive_effects(message);
   if (message.has_vote_response()) update_term_floor();
   if (message.append_request().commit_index() >
       get_applied_index() + shard_.options.raft.max_apply_lag_entries) {
@@ -282,13 +284,15 @@ void GroupReplica::tick() {
   }
   snapshot_receiver_.tick();
   compactor_.tick();
+  effect_channel_.tick();
   if (!is_leading()) return;
   move_executor_.tick(*state_machine_);
   leadership_policy_.tick(*state_machine_);
 }
 
 bool GroupReplica::needs_tick() const {
-  return node_.needs_tick() || compactor_.needs_tick() || snapshot_receiver_.needs_tick() ||
+  return node_.needs_tick() || effect_channel_.needs_tick() || compactor_.needs_tick() ||
+         snapshot_receiver_.needs_tick() ||
          (is_leading() && (move_executor_.needs_tick() || leadership_policy_.needs_tick()));
 }
 
@@ -313,6 +317,9 @@ std::optional<raft::WriteId> GroupReplica::write_output() {
   lease_.record_round();
   for (raft::OutboundMessage& outbound : output.messages) {
     lease_.stamp_message(outbound.message);
+    if (shard_.options.sends_effects && is_leading()) {
+      effect_channel_.attach_effects(outbound.receiver, outbound.message);
+    }
     shard_.links.send(outbound.receiver, group_, std::move(outbound.message));
   }
   for (const raft::Output::Fetch& fetch : output.fetches) fetches_.spawn(fetch_entries(fetch));
@@ -336,9 +343,12 @@ void GroupReplica::record_election() {
 bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
   if (snapshot_receiver_.is_installing()) return true;
   const LogIndex last_index = std::min(node_.get_commit_index(), get_applied_index() + max_count);
-  while (get_applied_index() < last_index && !shard_.store.is_backlogged() &&
-         preloader_.prepare_entry(*state_machine_, get_applied_index() + 1)) {
-    apply_entry(get_applied_index() + 1);
+  bool is_waiting = preloader_.is_waiting();
+  while (get_applied_index() < last_index && !shard_.store.is_backlogged()) {
+    if (!try_apply_entry(get_applied_index() + 1)) {
+      is_waiting = true;
+      break;
+    }
   }
   node_.set_applied_index(get_applied_index());
   if (is_leading()) {
@@ -349,7 +359,7 @@ bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
   }
   node_.evict_entries(get_applied_index(), shard_.options.cached_entry_bytes);
   compactor_.enforce_retention();
-  return get_applied_index() == node_.get_commit_index() || preloader_.is_waiting();
+  return get_applied_index() == node_.get_commit_index() || is_waiting;
 }
 
 // Unlike leader_term_, this ends as soon as the node steps down.
@@ -400,12 +410,41 @@ Task<void> GroupReplica::fetch_entries(raft::Output::Fetch fetch) {
   shard_.schedule_output(group_);
 }
 
-void GroupReplica::apply_entry(LogIndex index) {
+// Returns false if the entry waits for an event that schedules the replica's output.
+bool GroupReplica::try_apply_entry(LogIndex index) {
+  const std::optional<std::string_view> effects = effect_channel_.find_effects(index);
+  const bool is_ready =
+      effects && (effects->empty() ? preloader_.prepare_entry(*state_machine_, index)
+                                   : preloader_.prepare_effects(*state_machine_, index, *effects));
+  if (is_ready) apply_entry(index, *effects);
+  return is_ready;
+}
+
+std::any GroupReplica::run_command(LogIndex index, const proto::RaftEntry& entry) {
+  if (!shard_.options.sends_effects || !is_partition(group_) || !is_leading()) {
+    return state_machine_->apply(index, entry.command());
+  }
+  recorded_effects_.clear();
+  store_.record_effects(&recorded_effects_);
+  std::any result = state_machine_->apply(index, entry.command());
+  store_.record_effects(nullptr);
+  if (!state_machine_->can_replace_command(recorded_effects_)) recorded_effects_.clear();
+  effect_channel_.queue_effects(index, recorded_effects_);
+  return result;
+}
+
+void GroupReplica::apply_entry(LogIndex index, std::string_view effects) {
   const proto::RaftEntry& entry = node_.get_log().get_entry(index);
   if (leader_term_ != entry.term()) end_leadership();
 
   std::any result;
-  if (entry.has_command()) result = state_machine_->apply(index, entry.command());
+  if (!effects.empty()) {
+    hit_probe<"replication.effects_applied">();
+    storage::apply_effects(effects, store_);
+    state_machine_->on_effects_applied(entry.command(), effects);
+  } else if (entry.has_command()) {
+    result = run_command(index, entry);
+  }
   if (entry.has_membership()) store_.set_replica_metadata(entry.membership().SerializeAsString());
   store_.set_applied_position({index, entry.term()});
   ++shard_.counters.entries_applied;

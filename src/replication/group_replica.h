@@ -13,6 +13,7 @@
 #include "protocol/cluster.pb.h"
 #include "protocol/raft.pb.h"
 #include "raft/node.h"
+#include "replication/effect_channel.h"
 #include "replication/entry_preloader.h"
 #include "replication/hedge_policy.h"
 #include "replication/leadership_lease.h"
@@ -120,7 +121,9 @@ class GroupReplica final : public Replica {
   void add_member_progress(ServerId member, proto::ReplicaStatus& status) const;
   runtime::Future<Result<std::any>> await_entry(LogIndex index);
   Task<void> fetch_entries(raft::Output::Fetch fetch);
-  void apply_entry(LogIndex index);
+  [[nodiscard]] bool try_apply_entry(LogIndex index);
+  std::any run_command(LogIndex index, const proto::RaftEntry& entry);
+  void apply_entry(LogIndex index, std::string_view effects);
   void complete_barriers();
   void begin_leadership_when_due();
   void end_leadership();
@@ -150,6 +153,8 @@ class GroupReplica final : public Replica {
   LogCompactor compactor_;
   SnapshotReceiver snapshot_receiver_;
   EntryPreloader preloader_{get_parts()};
+  EffectChannel effect_channel_{get_parts()};
+  std::string recorded_effects_;
   StoreScrubber scrubber_{get_parts()};
   runtime::TaskScope fetches_;
   std::unique_ptr<StateMachine> state_machine_;

@@ -53,6 +53,9 @@ struct ReplicationOptions {
   // that replay at the same time divide it among themselves.
   std::uint32_t max_apply_batch = 512;
 
+  // Leaders send the effects of their commands, which followers apply in their place.
+  bool sends_effects = false;
+
   // Each transfer has one chunk in flight.
   std::size_t snapshot_chunk_bytes = 512 * kKibibyte;
   // Both apply to a whole server, for sending and again for receiving.

@@ -40,6 +40,13 @@ class StateMachine {
   // Applies a committed command. The result goes to the proposer, if that is this replica.
   virtual std::any apply(LogIndex index, std::string_view command) = 0;
 
+  // Returns whether `effects`, those of the last call of apply, are all that a follower needs.
+  [[nodiscard]] virtual bool can_replace_command(std::string_view /*effects*/) const {
+    return false;
+  }
+  // The store has received the leader's `effects` of `command`, in place of a call of apply.
+  virtual void on_effects_applied(std::string_view /*command*/, std::string_view /*effects*/) {}
+
   // This replica leads `term` and has applied every entry of earlier terms.
   virtual void on_leadership_gained(Term term) = 0;
   // Follows each on_leadership_gained, before any entry of a later term is applied. Pending

@@ -32,6 +32,16 @@ spdlog::level::level_enum get_log_level(const ConfigTable& table) {
   return level;
 }
 
+bool get_sends_effects(const ConfigTable& table) {
+  if (!table.has_key("followers")) return false;
+  const std::string name = table.get_string("followers");
+  if (name != "run-commands" && name != "apply-effects") {
+    table.throw_error("followers",
+                      fmt::format("expected run-commands or apply-effects, got \"{}\"", name));
+  }
+  return name == "apply-effects";
+}
+
 std::size_t get_bytes(const ConfigTable& table, std::string_view key,
                       std::size_t default_mebibytes) {
   return table.get_integer<std::size_t>(key, 1, kMaxMebibytes, default_mebibytes) * kMebibyte;
@@ -60,7 +70,7 @@ void load_scrub_options(const ConfigTable& table, ServerOptions& options) {
 ServerConfig load_server_config(const std::filesystem::path& path) {
   const ConfigTable table = ConfigTable::load(
       path, {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
-             "cache_mebibytes", "wal_mebibytes", "scrub_period_seconds",
+             "cache_mebibytes", "wal_mebibytes", "followers", "scrub_period_seconds",
              "scrub_mebibytes_per_second", "log_level", "feature_version", "directory_spread_depth",
              "batching_microseconds", "commit_interval_microseconds", "test_duplicate_delay_ms"});
   const std::uint32_t cpu_count =
@@ -94,6 +104,7 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   commit_interval = std::chrono::microseconds(
       table.get_integer<std::int64_t>("commit_interval_microseconds", 0, kMaxBatchingMicroseconds,
                                       commit_interval / std::chrono::microseconds(1)));
+  config.options.replication.sends_effects = get_sends_effects(table);
   load_budgets(table, config);
   load_scrub_options(table, config.options);
   return config;

@@ -10,6 +10,7 @@
 #include "base/big_endian.h"
 #include "base/check.h"
 #include "protocol/storage.pb.h"
+#include "storage/effects.h"
 
 namespace tetherfs::storage {
 namespace {
@@ -135,10 +136,12 @@ std::optional<std::string_view> GroupStore::get(RowKey row, std::string_view col
 }
 
 void GroupStore::put(RowKey row, std::string_view column, std::string_view value) {
+  if (effects_ != nullptr) append_effect(*effects_, {Effect::Type::kPut, row, column, value});
   set_cell({row, column}, value);
 }
 
 void GroupStore::erase(RowKey row, std::string_view column) {
+  if (effects_ != nullptr) append_effect(*effects_, {Effect::Type::kErase, row, column, {}});
   set_cell({row, column}, std::nullopt);
 }
 
@@ -158,6 +161,7 @@ void GroupStore::set_cell(CellKey key, std::optional<std::string_view> value) {
 }
 
 void GroupStore::declare_row_empty(RowKey row) {
+  if (effects_ != nullptr) append_effect(*effects_, {Effect::Type::kDeclareRowEmpty, row, {}, {}});
   const CachedRowKey key(cache_namespace_, row);
   if (const RowPage* page = shard_.cache_.find_page(key, {})) {
     check(page->is_empty(), "a row that is declared empty has no cell");
@@ -167,6 +171,7 @@ void GroupStore::declare_row_empty(RowKey row) {
 }
 
 void GroupStore::release_row(RowKey row) {
+  if (effects_ != nullptr) append_effect(*effects_, {Effect::Type::kReleaseRow, row, {}, {}});
   RowPage* page = shard_.cache_.find_page({cache_namespace_, row}, {});
   if (page == nullptr || !changes_->contains(*page)) return;
   page->cache_state.is_released = true;

@@ -52,6 +52,9 @@ class GroupStore final : public RowStore {
   bool prefetch_cells(RowKey row, std::string_view column, std::size_t cell_count) override;
   Task<void> wait_for_prefetches() override;
 
+  // Appends each later effect to `effects`, until a call with null.
+  void record_effects(std::string* effects) { effects_ = effects; }
+
   // Call after applying each entry, even one without writes. Starts flushes as the budgets require.
   void set_applied_position(LogPosition position);
   [[nodiscard]] LogPosition get_applied_position() const { return applied_position_; }
@@ -124,6 +127,7 @@ class GroupStore final : public RowStore {
   std::uint64_t cell_bytes_ = 0;
   std::uint64_t received_cell_bytes_ = 0;
   bool is_applying_ = false;
+  std::string* effects_ = nullptr;
 
   std::shared_ptr<ChangeSet> changes_;  // Since the last flush.
 

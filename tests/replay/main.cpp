@@ -13,11 +13,11 @@
 #include "metadata/apply.h"
 #include "metadata/command_parser.h"
 #include "metadata/row_preloader.h"
-#include "replay/effects.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/posix_disk.h"
 #include "runtime/thread_executor.h"
 #include "server/message_file.h"
+#include "storage/effects.h"
 #include "storage/group_store.h"
 #include "storage/rocksdb_store.h"
 #include "storage/segmented_log.h"
@@ -91,14 +91,9 @@ class Replay {
  private:
   struct Partition {
     Partition(Replay& replay, GroupId id, const proto::FileSystemParameters& parameters)
-        : store(replay.shard_, id),
-          state(id,
-                replay.mode_ == Mode::kRecordEffects ? static_cast<storage::RowStore&>(recorder)
-                                                     : store,
-                parameters, replay.history_) {}
+        : store(replay.shard_, id), state(id, store, parameters, replay.history_) {}
 
     storage::GroupStore store;
-    EffectRecorder recorder{store};
     metadata::PartitionState state;
     metadata::CommandParser parser;
   };
@@ -106,12 +101,12 @@ class Replay {
   void apply_entry(Entry& entry) {
     Partition& partition = partitions_[to_underlying(entry.partition)];
     if (mode_ == Mode::kApplyEffects) {
-      apply_effects(entry.effects, partition.store);
+      storage::apply_effects(entry.effects, partition.store);
     } else {
       const auto& command = partition.parser.parse_command(entry.index, entry.command);
       std::ignore = metadata::preload_rows(partition.state, command);
+      if (mode_ == Mode::kRecordEffects) partition.store.record_effects(&entry.effects);
       std::ignore = metadata::apply_command(partition.state, entry.index, command);
-      if (mode_ == Mode::kRecordEffects) entry.effects = partition.recorder.take_effects();
     }
     partition.store.set_applied_position({entry.index, 1});
   }

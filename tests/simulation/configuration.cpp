@@ -67,6 +67,7 @@ replication::ReplicationOptions generate_replication_options(Random& random) {
   options.snapshot_chunk_bytes =
       vary_option(random, options.snapshot_chunk_bytes, {100, kKibibyte});
 
+  options.sends_effects = random.generate_bool(0.5);
   raft::Options& raft = options.raft;
   raft.max_append_bytes = vary_option(random, raft.max_append_bytes, {1, kKibibyte});
   raft.max_inflight_entries = vary_option(random, raft.max_inflight_entries, {1, 4});

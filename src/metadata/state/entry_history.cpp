@@ -60,6 +60,7 @@ void EntryHistory::record_change(const Object& directory, std::uint64_t cookie,
     history->second.append_record(directory.entry_version,
                                   {cookie, std::string(name), previous_target});
     const auto byte_count = static_cast<std::uint32_t>(kRecordOverheadBytes + name.size());
+    ++added_count_;
     eviction_queue_.push_back({directory.id, byte_count, directory.entry_version, time});
     byte_count_ += byte_count + (is_new ? kDirectoryOverheadBytes : 0);
   }

@@ -32,6 +32,9 @@ class EntryHistory {
   void record_change(const Object& directory, std::uint64_t cookie, std::string_view name,
                      std::optional<EntryTarget> previous_target, Timestamp time);
 
+  // Counts the undo records that were ever added.
+  [[nodiscard]] std::uint64_t get_added_count() const { return added_count_; }
+
   // Returns whether the next change to `directory` gets an undo record. A directory that has shrunk
   // keeps its history for the listings that began earlier.
   [[nodiscard]] bool is_recorded(const Object& directory) const {
@@ -58,6 +61,7 @@ class EntryHistory {
   absl::node_hash_map<ObjectId, UndoLog> directories_;
   std::deque<QueuedRecord> eviction_queue_;
   std::size_t byte_count_ = 0;
+  std::uint64_t added_count_ = 0;
 };
 
 }  // namespace tetherfs::metadata
