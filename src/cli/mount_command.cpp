@@ -70,10 +70,9 @@ void add_kernel_cache_option(CLI::App& command, mount::KernelCacheLevel& level) 
   command
       .add_option_function<std::string>(
           "--kernel-cache", [levels, &level](const std::string& name) { level = levels.at(name); },
-          "What the kernel caches of directories; attributes can be outdated if the daemon is "
-          "stopped")
+          "What the kernel caches; use names on a virtual machine that can be paused")
       ->check(CLI::IsMember(levels))
-      ->default_str("names");
+      ->default_str("attributes");
 }
 
 }  // namespace

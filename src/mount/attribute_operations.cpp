@@ -71,10 +71,6 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
     const bool is_refreshed = co_await state.permissions.wait_for_refresh(thread, node, values);
     if (!is_refreshed) co_return Error::kStale;
   }
-  if (state.attribute_timeouts.try_start_timeout(*attributes) && is_path_cached(state, node) &&
-      state.entry_timeouts.try_validate_children(node)) {
-    co_return CacheableReply{*attributes, kKernelCacheTimeout};
-  }
   co_return *attributes;
 }
 

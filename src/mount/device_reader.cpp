@@ -1,6 +1,7 @@
 #include "mount/device_reader.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -16,8 +17,13 @@ namespace {
 // After this many upcalls or bytes, the loop sends their requests and polls the network.
 constexpr int kMaxUpcallsPerWakeUp = 64;
 constexpr std::size_t kMaxBytesPerWakeUp = kMebibyte;
-// One caller sends at most two at once: a RELEASE or FORGET, and its next call's first.
-constexpr int kMinBacklogUpcalls = 2;
+// Changes of the caller among upcalls that are read without a pause.
+constexpr int kMinBacklogCallerCount = 3;
+
+bool has_waiting_caller(const fuse_in_header& header) {
+  return header.opcode != FUSE_RELEASE && header.opcode != FUSE_RELEASEDIR &&
+         header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET;
+}
 
 }  // namespace
 
@@ -34,6 +40,8 @@ DeviceReader::~DeviceReader() { std::free(buffer_.mem); }
 
 void DeviceReader::read_upcalls() {
   std::size_t byte_count = 0;
+  int caller_count = 0;
+  std::uint32_t last_thread = 0;
   for (int count = 0; count < kMaxUpcallsPerWakeUp && byte_count < kMaxBytesPerWakeUp; ++count) {
     const int result = fuse_session_receive_buf(&state_.session, &buffer_);
     if (result == -EAGAIN || result == -EINTR) break;
@@ -47,7 +55,13 @@ void DeviceReader::read_upcalls() {
     }
     byte_count += result;
     state_.poller.record_upcall();
-    if (count >= kMinBacklogUpcalls) state_.replies.record_backlog();
+    const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
+    if (has_waiting_caller(header) &&
+        (std::exchange(last_thread, header.pid) != header.pid || header.pid == kUnknownThread) &&
+        ++caller_count >= kMinBacklogCallerCount) {
+      state_.replies.record_backlog();
+    }
+    state_.current_header = {header.opcode, header.nodeid};
     fuse_session_process_buf(&state_.session, &buffer_);
   }
 }

@@ -49,6 +49,12 @@ std::optional<fuse_ino_t> find_rename_source(const Upcall& upcall, const NodeEnt
                                                  entry.name);
 }
 
+// With attribute timeouts, no GETATTR separates the lookups of two system calls.
+Task<void> confirm_rename_source(const Upcall& upcall) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  if (!call.may_be_rename()) upcall.get_state().threads.record_get_attributes(upcall.get_thread());
+}
+
 fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object) {
   NodeTable& nodes = upcall.get_state().nodes;
   const std::optional<fuse_ino_t> existing_node = nodes.find_node(entry, object);
@@ -119,6 +125,10 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry) {
     const auto object = co_await lookup_object(upcall, entry);
     const bool needs_alias = state.operands.record_lookup(upcall.get_thread(), entry, object);
     if (!object) co_return object.error();
+    if (const auto source = find_rename_source(upcall, entry);
+        source && state.nodes.get_object(*source) == object->id) {
+      co_await confirm_rename_source(upcall);
+    }
     if (needs_alias) {
       const fuse_ino_t alias = state.nodes.add_alias(object->id);
       dentries.attach(alias, object->id, entry).is_private = true;
@@ -222,7 +232,10 @@ void add_lookup_operations(fuse_lowlevel_ops& operations) {
   operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {
     MountState& state = Upcall(request).get_state();
     state.nodes.remove_references(node, count);
-    if (!state.nodes.contains(node)) state.permissions.remove_node(node);
+    if (!state.nodes.contains(node)) {
+      state.permissions.remove_node(node);
+      state.installed_attributes.remove_node(node);
+    }
     fuse_reply_none(request);
   };
 }

@@ -35,7 +35,8 @@ constexpr std::chrono::seconds kUnlockTimeout{10};
 fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   fuse_lowlevel_ops operations{};
   // The writeback cache stays off, because the kernel would trust its own copy of each file's size.
-  operations.init = [](void* /*user_data*/, fuse_conn_info* connection) {
+  operations.init = [](void* state, fuse_conn_info* connection) {
+    (*static_cast<MountState**>(state))->protocol_minor_version = connection->proto_minor;
     connection->want |= FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_ATOMIC_O_TRUNC;
     // It would add a GETATTR to every read(2). Opens and locks revalidate the pages instead.
     connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;

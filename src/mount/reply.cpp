@@ -20,7 +20,7 @@ struct ReplySender {
     fuse_reply_attr(request, &values, /*attr_timeout=*/0);
   }
   void operator()(const CacheableReply& reply) const {
-    const struct stat values = to_stat(reply.directory);
+    const struct stat values = to_stat(reply.attributes);
     fuse_reply_attr(request, &values, reply.timeout.count());
   }
   void operator()(const fuse_file_info& file) const { fuse_reply_open(request, &file); }

@@ -18,7 +18,7 @@ struct EmptyReply {};
 struct InterruptedReply {};
 // Attributes that the kernel may use until `timeout` ends.
 struct CacheableReply {
-  Attributes directory;
+  Attributes attributes;
   std::chrono::duration<double> timeout{};
 };
 struct CreateReply {

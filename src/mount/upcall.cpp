@@ -9,8 +9,8 @@
 
 #include "base/limits.h"
 #include "client/cache/cache_view.h"
+#include "mount/cache/reply_timeouts.h"
 #include "mount/kernel_types.h"
-#include "runtime/future.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -27,14 +27,21 @@ std::optional<Attributes> find_file_attributes(const Reply& reply) {
                                              std::chrono::nanoseconds(time.tv_nsec))};
 }
 
-// Holds nothing if a signal cancelled the upcall.
-using ReplyPromise = runtime::Promise<std::optional<Reply>>;
+struct PendingReply {
+  void set_value(Reply reply) {
+    if (!value) value = std::move(reply);
+    ready.notify_all();
+  }
 
-Task<void> run_handler(Upcall upcall, Task<Reply> handler, ReplyPromise promise) {
+  client::Notifier ready;
+  std::optional<Reply> value{};
+};
+
+Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result) {
   MountState& state = upcall.get_state();
   NodeTable& nodes = state.nodes;
   Reply reply = co_await handler;
-  // The reply is sent in a deferred callback. A FORGET before that must not erase the node.
+  // The reply may be sent in a deferred callback. A FORGET before that must not erase the node.
   const auto* entry = std::get_if<fuse_entry_param>(&reply);
   if (entry != nullptr) nodes.add_reference(entry->ino);
   if (const auto* created = std::get_if<CreateReply>(&reply)) {
@@ -52,7 +59,7 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, ReplyPromise promise)
     // An error would detach the mounts in a directory. Each check of one either follows a GETATTR
     // or is repeated by a server.
     if (!is_refreshed && !S_ISDIR(entry->attr.st_mode) && !is_mutation) {
-      promise.set_value(Error::kStale);
+      result.set_value(Error::kStale);
       co_return;
     }
   }
@@ -61,40 +68,40 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, ReplyPromise promise)
     co_await state.page_cache.prepare_attributes(*file);
   }
   std::move(undo_reference).Cancel();
-  promise.set_value(std::move(reply));
+  result.set_value(std::move(reply));
 }
 
-Task<std::optional<Reply>> run_until_cancelled(Upcall upcall, Task<Reply> handler,
-                                               CancelOn cancel_on) {
-  runtime::EventLoop& loop = upcall.get_state().loop;
-  const ReplyPromise promise(loop);
-  runtime::TaskScope scope;
-  const SignalWatcher watcher(loop, upcall.get_request(), cancel_on, [&] {
-    scope.cancel_all();
-    promise.set_value(std::nullopt);
-  });
-  scope.spawn(run_handler(upcall, std::move(handler), promise));
-  co_return co_await promise.get_future();
-}
-
-Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on) {
-  fuse_req_t request = upcall.get_request();
-  absl::Cleanup answer_at_shutdown = [request] { fuse_reply_err(request, ENOTCONN); };
-  if (upcall.get_state().is_stopping) co_return;
-  std::optional<Reply> reply = co_await run_until_cancelled(upcall, std::move(handler), cancel_on);
-  std::move(answer_at_shutdown).Cancel();
+void send_reply(const Upcall& upcall, Reply reply) {
   MountState& state = upcall.get_state();
-  if (!reply) reply = InterruptedReply{};
-  // The kernel's timeouts and truncations can be tracked only if their replies do not wait in a
-  // queue.
+  add_attribute_timeout(upcall, reply);
+  // Entry timeouts and truncations can be tracked only if their replies do not wait in a queue.
   if (state.entry_timeouts.record_reply(upcall.get_thread()) ||
-      std::holds_alternative<CacheableReply>(*reply) ||
-      std::holds_alternative<TruncateReply>(*reply)) {
-    write_reply(request, *reply);
+      std::holds_alternative<TruncateReply>(reply)) {
+    write_reply(upcall.get_request(), reply);
   } else {
-    state.replies.send(request, std::move(*reply));
+    state.replies.send(upcall.get_request(), std::move(reply));
   }
   state.poller.record_reply();
+}
+
+// A handler that finds its answer in the cache never suspends, and neither does this.
+Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on) {
+  fuse_req_t request = upcall.get_request();
+  MountState& state = upcall.get_state();
+  absl::Cleanup answer_at_shutdown = [request] { fuse_reply_err(request, ENOTCONN); };
+  if (state.is_stopping) co_return;
+  PendingReply reply{client::Notifier(state.loop)};
+  runtime::TaskScope scope;
+  scope.spawn(run_handler(upcall, std::move(handler), reply));
+  while (!reply.value) {
+    const SignalWatcher watcher(state.loop, request, cancel_on, [&] {
+      scope.cancel_all();
+      reply.set_value(InterruptedReply{});
+    });
+    co_await reply.ready.wait();
+  }
+  std::move(answer_at_shutdown).Cancel();
+  send_reply(upcall, std::move(*reply.value));
 }
 
 }  // namespace

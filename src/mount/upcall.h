@@ -12,6 +12,7 @@
 #include "mount/cache/attribute_timeouts.h"
 #include "mount/cache/directory_attributes.h"
 #include "mount/cache/entry_timeouts.h"
+#include "mount/cache/installed_attributes.h"
 #include "mount/cache/kernel_cache_level.h"
 #include "mount/descriptor_table.h"
 #include "mount/fuse.h"
@@ -35,6 +36,12 @@
 
 namespace tetherfs::mount {
 
+// The fields of a request that libfuse does not keep.
+struct UpcallHeader {
+  std::uint32_t opcode = 0;
+  fuse_ino_t node = 0;
+};
+
 // What all upcalls of one mount share.
 struct MountState {
   runtime::EventLoop& loop;
@@ -47,6 +54,7 @@ struct MountState {
   EntryTimeouts entry_timeouts{loop, client, nodes, cache_level != KernelCacheLevel::kNone};
   AttributeTimeouts attribute_timeouts{loop, client.get_cache(), session, nodes,
                                        cache_level == KernelCacheLevel::kAttributes};
+  InstalledAttributes installed_attributes{};
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
   Reconnector reconnector{loop, client, nodes, entry_timeouts, syscall_threads};
   ThreadMap<CallState> calls{};
@@ -63,14 +71,20 @@ struct MountState {
                                 page_cache.get_size_bounds()};
   ReplyWriter replies{};
   BusyPoller poller{loop};
-  bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
+  unsigned protocol_minor_version = 0;  // Of the kernel.
+  UpcallHeader current_header{};        // Of the upcall that libfuse is dispatching.
+  bool is_stopping = false;             // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
 };
 
 // One request from the kernel. Valid until it is answered.
 class Upcall {
  public:
-  explicit Upcall(fuse_req_t request) : request_(request) {}
+  // Call while libfuse dispatches `request`.
+  explicit Upcall(fuse_req_t request)
+      : request_(request),
+        state_(*static_cast<MountState**>(fuse_req_userdata(request))),
+        header_(state_->current_header) {}
 
   // Runs `handler(upcall, arguments...)`, which returns a Task<Reply>, and sends that reply.
   // Returns at the Task's first suspension. If the calling process is killed, the Task is
@@ -85,9 +99,8 @@ class Upcall {
   void spawn(Task<Reply> handler, CancelOn cancel_on) const;
 
   [[nodiscard]] fuse_req_t get_request() const { return request_; }
-  [[nodiscard]] MountState& get_state() const {
-    return **static_cast<MountState**>(fuse_req_userdata(request_));
-  }
+  [[nodiscard]] MountState& get_state() const { return *state_; }
+  [[nodiscard]] const UpcallHeader& get_header() const { return header_; }
   [[nodiscard]] client::ExtendedClient& get_client() const { return get_state().client; }
   [[nodiscard]] pid_t get_thread() const { return fuse_req_ctx(request_)->pid; }
   // The reference is valid until the handler suspends.
@@ -113,6 +126,8 @@ class Upcall {
 
  private:
   fuse_req_t request_;
+  MountState* state_;
+  UpcallHeader header_;
 };
 
 [[nodiscard]] inline ObjectId get_object(fuse_req_t request, fuse_ino_t node) {

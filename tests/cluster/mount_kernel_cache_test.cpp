@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <csignal>
@@ -31,12 +32,20 @@ class MountKernelCacheTest : public MountTest, public testing::WithParamInterfac
     const fs::path path = a / "1/2/3/4/5/6/7/8/file";
     fs::create_directories(path.parent_path());
     write_text_file(path, "");
-    const int max_write_count = GetParam() == "names" ? 11 : 2;
+    const int max_write_count = has_expiry_guard() ? 2 : 11;
     ASSERT_TRUE(wait_until([&] {
       fill_kernel_cache(path);
       const long write_count = count_daemon_writes();
       return try_stat(path) == 0 && count_daemon_writes() - write_count <= max_write_count;
     }));
+  }
+
+  // Without one, "attributes" acts as "names".
+  [[nodiscard]] bool has_expiry_guard() const {
+    const fs::directory_iterator threads(fmt::format("/proc/{}/task", mount_a->get_pid()));
+    return std::ranges::any_of(threads, [](const fs::directory_entry& thread) {
+      return read_content(thread.path() / "comm") == "expiry-guard\n";
+    });
   }
 
   [[nodiscard]] long count_daemon_writes() const {
@@ -79,6 +88,31 @@ TEST_P(MountKernelCacheTest, CachedNamesAndAttributesFollowAnotherMountAtOnce) {
   }
 }
 
+TEST_P(MountKernelCacheTest, CachedAttributesOfAFileFollowEachWriteAtOnce) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::string name = fmt::format("file-{}", round);
+    write_text_file(a / name, "old");
+    const FileDescriptor file = open_file(a / name, O_PATH);
+    fill_kernel_cache(a / name);
+    write_text_file((round % 2 == 0 ? a : b) / name, "longer");
+    struct stat values{};
+    ASSERT_EQ(get_errno(fstat(file.get(), &values)), 0);
+    ASSERT_EQ(values.st_size, 6);
+    ASSERT_EQ(values.st_ctim.tv_nsec, get_stat(b / name).st_ctim.tv_nsec);
+  }
+}
+
+TEST_P(MountKernelCacheTest, CallInACachedDirectoryRevealsTheMoveOfItsAncestor) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    const fs::path top = create_cached_path(round, "old/job/step");
+    const FileDescriptor step = open_file(a / top / "old/job/step", O_PATH);
+    const fs::path link = fmt::format("/proc/self/fd/{}", step.get());
+    fs::rename(b / top / "old", b / top / "new");
+    ASSERT_EQ(try_stat(link / "."), 0);
+    ASSERT_EQ(fs::read_symlink(link), a / top / "new/job/step");
+  }
+}
+
 TEST_P(MountKernelCacheTest, ChmodAndRenameOfACachedDirectoryCauseNoDeadlock) {
   for (int round = 0; round < kRoundCount; ++round) {
     const std::string name = fmt::format("job-{}", round);
@@ -117,6 +151,7 @@ TEST_P(MountKernelCacheTest, KernelGivesNoOldNameWhileTheDaemonIsStopped) {
 TEST_P(MountKernelCacheTest, KernelGivesNoOldNameAfterTheDaemonIsKilled) {
   const fs::path top = create_cached_path(0, "job/step");
   mount_a->kill_daemon();
+  EXPECT_NE(try_stat(a), 0);
   fs::rename(b / top / "job", b / top / "moved");
   EXPECT_EQ(try_open(a / top / "job/step", O_PATH), ENOTCONN);
 }

@@ -1,85 +1,131 @@
 #include "mount/cache/attribute_timeouts.h"
 
-#include "client/cache/cache_view.h"
-#include "mount/cache/entry_timeouts.h"
+#include <csignal>
+#include <system_error>
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
 
 namespace tetherfs::mount {
 namespace {
 
 using namespace std::chrono_literals;
 
-// The kernel starts a timeout before it stores the attributes, and stat(2) reads them without a
-// lock. The inode must therefore already have them from an earlier reply.
-constexpr auto kMinQuietTime = 20ms;
-constexpr auto kCancellationInterval = 50ms;
+// How long before the end of its lease a timeout ends, the daemon cancels it, and the guard does.
+constexpr auto kTimeoutMargin = 80ms;
+constexpr auto kCancellationMargin = 60ms;
+constexpr auto kGuardMargin = 30ms;
 
 }  // namespace
 
 AttributeTimeouts::AttributeTimeouts(runtime::EventLoop& loop, client::MetadataCache& cache,
-                                     fuse_session& session, const NodeTable& nodes, bool is_enabled)
-    : loop_(loop), cache_(cache), session_(session), nodes_(nodes), is_enabled_(is_enabled) {
-  if (is_enabled_) cache_.set_observer(this);
+                                     fuse_session& session, NodeTable& nodes, bool is_enabled)
+    : loop_(loop), cache_(cache), session_(session), nodes_(nodes) {
+  if (!is_enabled || !cache.is_enabled()) return;
+  try {
+    guard_ = std::make_unique<ExpiryGuard>(fuse_session_fd(&session));
+  } catch (const std::system_error& error) {
+    spdlog::info("the kernel caches names but no attributes: {}", error.what());
+    return;
+  }
+  slots_.resize(ExpiryGuard::kSlotCount);
+  cache_.set_observer(this);
+  nodes_.get_directories().set_change_handler([this](fuse_ino_t node) { cancel_subtree(node); });
 }
 
 AttributeTimeouts::~AttributeTimeouts() {
-  if (is_enabled_) cache_.set_observer(nullptr);
+  if (!is_enabled()) return;
+  cache_.set_observer(nullptr);
+  nodes_.get_directories().set_change_handler(nullptr);
 }
 
-bool AttributeTimeouts::try_start_timeout(const Attributes& directory) {
-  if (!is_enabled_) return false;
-  const auto hit = client::CacheView(cache_, {}).find_attributes(directory.id);
-  if (!hit || hit->value != directory) return false;
-  const runtime::MonotonicTime now = loop_.get_monotonic_time();
-  const runtime::MonotonicTime cancellation_time = now + kLeaseMargin - 2 * kCancellationInterval;
-  Directory& record = directories_[directory.id];
-  if (record.version != hit->version) {
-    record = {hit->version, now, cancellation_time, record.has_timeout};
+runtime::Duration AttributeTimeouts::start_timeout(fuse_ino_t node,
+                                                   runtime::MonotonicTime lease_expiry) {
+  const runtime::Duration timeout = lease_expiry - kTimeoutMargin - loop_.get_monotonic_time();
+  if (timeout <= 0ms || std::ranges::count(suspensions_, node, &Suspension::node) > 0) return 0ms;
+  if (!slots_by_node_.contains(node)) {
+    next_slot_ = (next_slot_ + 1) % slots_.size();
+    cancel_timeout(slots_[next_slot_].node);
+    slots_by_node_[node] = next_slot_;
+    guard_->set_node(next_slot_, node);
   }
-  schedule_cancellations();
-  const runtime::Duration spare_time = hit->expiry - now - kKernelCacheTimeout - kLeaseMargin;
-  if (spare_time < kKernelCacheTimeout) cache_.request_renewal(get_partition(directory.id));
-  if (spare_time < 0ms || now - record.first_reply_time < kMinQuietTime) return false;
-  record.cancellation_time = cancellation_time;
-  record.has_timeout = true;
-  return true;
+  slots_[slots_by_node_.at(node)] = {node, lease_expiry};
+  if (lease_expiry < earliest_expiry_) set_earliest_expiry(lease_expiry);
+  nodes_.get_directories().record_attribute_timeout(node);
+  return guard_->is_armed() ? timeout : 0ms;
+}
+
+// Takes no lock, because a negative offset leaves the page cache alone.
+void AttributeTimeouts::cancel_timeout(fuse_ino_t node) {
+  const auto record = slots_by_node_.extract(node);
+  if (!record) return;
+  fuse_lowlevel_notify_inval_inode(&session_, node, /*off=*/-1, /*len=*/0);
+  slots_[record.mapped()] = {};
+  guard_->set_node(record.mapped(), 0);
+}
+
+void AttributeTimeouts::suspend_timeout(pid_t thread, fuse_ino_t node) {
+  if (!is_enabled()) return;
+  std::erase_if(suspensions_, [](const Suspension& suspension) {
+    return kill(suspension.thread, /*sig=*/0) != 0 && errno == ESRCH;
+  });
+  suspensions_.push_back({thread, node});
+  cancel_timeout(node);
+}
+
+void AttributeTimeouts::record_reply(pid_t thread) {
+  std::erase_if(suspensions_, [thread](const Suspension& suspension) {
+    return suspension.thread == thread && suspension.has_reply;
+  });
+  for (Suspension& suspension : suspensions_) suspension.has_reply |= suspension.thread == thread;
 }
 
 // The names in a directory change only together with its attributes.
 void AttributeTimeouts::on_item_dropped(protocol::LeaseItem item) {
-  if (const auto record = directories_.extract(item.object)) {
-    cancel_timeout(item.object, record.mapped());
+  cancel_timeout(to_underlying(item.object));
+  if (item.part != protocol::LeaseItem::kPermissions) return;
+  for (const fuse_ino_t node : nodes_.get_directories().list_nodes(item.object)) {
+    cancel_subtree(node);
   }
 }
 
-void AttributeTimeouts::on_partition_dropped(GroupId partition) {
-  remove_directories([&](ObjectId id, const Directory&) { return get_partition(id) == partition; });
+// It may have held an ancestor of any directory.
+void AttributeTimeouts::on_partition_dropped(GroupId /*partition*/) {
+  cancel_timeouts([](const Slot& /*slot*/) { return true; });
 }
 
-void AttributeTimeouts::cancel_timeout(ObjectId id, const Directory& directory) {
-  if (!directory.has_timeout) return;
-  for (const fuse_ino_t node : nodes_.list_nodes(id)) {
-    // Takes no lock, because a negative offset leaves the page cache alone.
-    fuse_lowlevel_notify_inval_inode(&session_, node, /*off=*/-1, /*len=*/0);
+void AttributeTimeouts::cancel_subtree(fuse_ino_t directory) {
+  cancel_timeout(directory);
+  DentryTable& dentries = nodes_.get_directories();
+  if (!std::exchange(dentries.find(directory)->is_above_attribute_timeout, false)) return;
+  cancel_timeouts([&](const Slot& slot) {
+    return absl::c_linear_search(dentries.list_path(slot.node), directory);
+  });
+}
+
+void AttributeTimeouts::cancel_timeouts(absl::FunctionRef<bool(const Slot&)> predicate) {
+  for (const Slot& slot : slots_) {
+    if (slot.node != 0 && predicate(slot)) cancel_timeout(slot.node);
   }
 }
 
-void AttributeTimeouts::remove_directories(
-    absl::FunctionRef<bool(ObjectId, const Directory&)> predicate) {
-  absl::erase_if(directories_, [&](const auto& record) {
-    if (!predicate(record.first, record.second)) return false;
-    cancel_timeout(record.first, record.second);
-    return true;
-  });
+void AttributeTimeouts::set_earliest_expiry(runtime::MonotonicTime lease_expiry) {
+  earliest_expiry_ = lease_expiry;
+  if (lease_expiry == runtime::kNoDeadline) return guard_->set_deadline(runtime::kNoDeadline);
+  guard_->set_deadline(lease_expiry - kGuardMargin);
+  timer_.start_after(lease_expiry - kCancellationMargin - loop_.get_monotonic_time(),
+                     [this] { cancel_expiring_timeouts(); });
 }
 
-void AttributeTimeouts::schedule_cancellations() {
-  if (timer_.is_pending() || directories_.empty()) return;
-  timer_.start_after(kCancellationInterval, [this] {
-    remove_directories([now = loop_.get_monotonic_time()](ObjectId, const Directory& directory) {
-      return directory.cancellation_time <= now;
-    });
-    schedule_cancellations();
+void AttributeTimeouts::cancel_expiring_timeouts() {
+  const runtime::MonotonicTime limit = loop_.get_monotonic_time() + kTimeoutMargin;
+  runtime::MonotonicTime earliest_expiry = runtime::kNoDeadline;
+  cancel_timeouts([&](const Slot& slot) {
+    if (slot.lease_expiry <= limit) return true;
+    earliest_expiry = std::min(earliest_expiry, slot.lease_expiry);
+    return false;
   });
+  set_earliest_expiry(earliest_expiry);
 }
 
 }  // namespace tetherfs::mount

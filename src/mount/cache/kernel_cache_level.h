@@ -11,9 +11,8 @@ enum class KernelCacheLevel : std::uint8_t {
   kNone,
   // One upcall per component, and no outdated answer. See EntryTimeouts.
   kNames,
-  // No upcall for an unchanging directory. It is off by default because an answer can be outdated
-  // after the daemon was stopped. Choose it for trees that no other client changes. See
-  // AttributeTimeouts.
+  // No upcall for an unchanging directory. It acts as kNames where the daemon cannot start an
+  // ExpiryGuard. See AttributeTimeouts.
   kAttributes,
 };
 

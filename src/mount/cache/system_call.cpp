@@ -21,7 +21,7 @@ namespace tetherfs::mount {
 namespace {
 
 // The file says "running" until the caller has gone to sleep.
-constexpr int kMaxReadCount = 4;
+constexpr int kMaxReadCount = 16;
 
 constexpr auto kCallsWithoutAttributes = std::to_array<long>({
 #ifdef SYS_open

@@ -11,6 +11,10 @@
 namespace tetherfs::mount {
 
 struct SystemCall {
+  [[nodiscard]] bool may_be_rename() const {
+    return is_rename || (may_return_attributes && !is_lock_free);
+  }
+
   // False only for a known call that returns neither times, nor sizes, nor link counts.
   bool may_return_attributes = true;
   // True only for a known call that holds no directory lock while it checks a permission.

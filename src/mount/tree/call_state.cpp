@@ -1,5 +1,6 @@
 #include "mount/tree/call_state.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tetherfs::mount {
@@ -11,8 +12,9 @@ CallState::Phase CallState::record_get_attributes(fuse_ino_t node) {
   const bool is_lookup_result = was_after_lookup && lookup_.directory == node;
   final_lookup_distance_ += is_lookup_result ? kMaxLockedCheckCount + 1 : 1;
   const bool is_same_node = std::exchange(last_get_attributes_node_, node) == node;
-  if (!locked_nodes_.empty() && locked_nodes_.front() == node) {
-    locked_nodes_.erase(locked_nodes_.begin());
+  // The kernel omits those of nodes with an attribute timeout.
+  if (auto* const next = std::ranges::find(locked_nodes_, node); next != locked_nodes_.end()) {
+    locked_nodes_.erase(locked_nodes_.begin(), next + 1);
     return source_lookup_ ? Phase::kUnderRenameLock : Phase::kUnderDirectoryLock;
   }
   locked_nodes_.clear();

@@ -82,6 +82,7 @@ Dentry& DentryTable::attach(fuse_ino_t node, ObjectId object, const NodeEntry& e
   dentry.entry = entry;
   dentry.is_hashed = true;
   dentry.version = ++last_sequence_;
+  if (change_handler_) change_handler_(node);
   return dentry;
 }
 
@@ -89,6 +90,7 @@ void DentryTable::unhash_node(fuse_ino_t node) {
   if (Dentry* dentry = find(node); dentry != nullptr && dentry->is_hashed) {
     dentry->is_hashed = false;
     dentry->version = ++last_sequence_;
+    if (change_handler_) change_handler_(node);
   }
 }
 
@@ -123,7 +125,7 @@ fuse_ino_t DentryTable::suspect_entry(const NodeEntry& entry, fuse_ino_t unaffec
   fuse_ino_t latest_node = 0;
   for (const fuse_ino_t node : list_past_nodes(entry)) {
     if (node == unaffected_node) continue;
-    dentries_.at(node).suspected_by = start_observation();
+    suspect_node(node);
     if (latest_node == 0) latest_node = node;
   }
   return latest_node;
@@ -131,13 +133,26 @@ fuse_ino_t DentryTable::suspect_entry(const NodeEntry& entry, fuse_ino_t unaffec
 
 Dentry& DentryTable::attach_lookup_result(fuse_ino_t node, ObjectId object,
                                           const NodeEntry& entry) {
-  Dentry* dentry = find(node);
+  const Dentry* dentry = find(node);
   if (dentry != nullptr &&
       (dentry->entry == entry ? !dentry->is_hashed
                               : absl::c_linear_search(list_past_nodes(entry), node))) {
-    dentry->suspected_by = start_observation();
+    suspect_node(node);
   }
   return attach(node, object, entry);
+}
+
+void DentryTable::record_attribute_timeout(fuse_ino_t node) {
+  for (const fuse_ino_t ancestor : list_path(node)) {
+    Dentry& dentry = dentries_.at(ancestor);
+    (ancestor == node ? dentry.has_had_attribute_timeout : dentry.is_above_attribute_timeout) =
+        true;
+  }
+}
+
+void DentryTable::suspect_node(fuse_ino_t node) {
+  dentries_.at(node).suspected_by = start_observation();
+  if (change_handler_) change_handler_(node);
 }
 
 void DentryTable::release_entry(fuse_ino_t node, const NodeEntry& entry) {

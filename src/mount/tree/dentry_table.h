@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -53,6 +54,9 @@ struct Dentry {
   bool is_pinned = false;
   // Was given to one system call, and must be given to no other.
   bool is_private = false;
+  // Callers may have passed it without a GETATTR.
+  bool has_had_attribute_timeout = false;
+  bool is_above_attribute_timeout = false;
   // The thread whose system call may be changing `entry` or `is_hashed`.
   const SyscallThread* mover = nullptr;
   // Changes with `entry` and `is_hashed`.
@@ -72,6 +76,12 @@ struct Dentry {
 class DentryTable {
  public:
   using NodeList = absl::InlinedVector<fuse_ino_t, 2>;
+
+  // `handler` is called for a dentry that moves or stops being verified.
+  void set_change_handler(std::function<void(fuse_ino_t)> handler) {
+    change_handler_ = std::move(handler);
+  }
+  void record_attribute_timeout(fuse_ino_t node);
 
   // Returns the name that `node` has while its real name is being looked up.
   [[nodiscard]] static std::string make_temporary_name(fuse_ino_t node);
@@ -132,8 +142,10 @@ class DentryTable {
 
   static constexpr std::size_t kMaxPastEntryCount = 256;
 
+  void suspect_node(fuse_ino_t node);
   void release_entry(fuse_ino_t node, const NodeEntry& entry);
 
+  std::function<void(fuse_ino_t)> change_handler_;
   std::uint64_t last_sequence_ = 0;
   absl::flat_hash_map<fuse_ino_t, Dentry> dentries_;
   absl::flat_hash_map<NodeEntry, fuse_ino_t, EntryHash> nodes_by_entry_;

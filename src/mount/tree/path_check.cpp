@@ -80,9 +80,43 @@ runtime::Duration get_lock_timeout(const Upcall& upcall, const SystemCall& call,
     return call.is_creating_open ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
   }
   if (progress.is_repeating_walk()) return kRepeatedWalkLockTimeout;
+  // The first GETATTR of a creating open may be the one under the lock, if a timeout has just
+  // ended.
   const bool may_hold_lock =
+      (call.is_creating_open && upcall.get_state().attribute_timeouts.is_enabled()) ||
       phase == Phase::kUnderDirectoryLock || phase == Phase::kUnderRenameLock;
   return may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
+}
+
+// Returns the system call of the caller, once the path is current or the caller can wait no longer.
+Task<SystemCall> reconnect_path(const Upcall& upcall, fuse_ino_t node, std::optional<Phase> phase) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  co_await upcall.get_state().reconnector.reconnect_node(
+      node, get_lock_timeout(upcall, call, phase), Reconnector::Takeover::kAllowed);
+  co_return call;
+}
+
+}  // namespace
+
+std::optional<runtime::MonotonicTime> find_path_expiry(MountState& state, fuse_ino_t node) {
+  runtime::MonotonicTime expiry = runtime::kNoDeadline;
+  DentryTable& dentries = state.nodes.get_directories();
+  const ObservationId observation = dentries.start_observation();
+  const Credentials root;
+  client::CacheView view(state.client.get_cache(), root);
+  for (std::size_t depth = 0; depth < kMaxCheckedDepth && node != FUSE_ROOT_ID; ++depth) {
+    Dentry* dentry = dentries.find(node);
+    if (dentry == nullptr || !dentry->is_verified()) return std::nullopt;
+    const auto link = view.find_permissions(dentry->object);
+    node = dentry->entry.parent;
+    if (!link || link->value->parent != state.nodes.get_object(node) ||
+        link->value->name != dentry->entry.name) {
+      return std::nullopt;
+    }
+    dentry->confirm_entry(observation);
+    expiry = std::min(expiry, link->expiry);
+  }
+  return expiry;
 }
 
 // A caller that was preempted after queueing its upcall is not yet asleep, and /proc shows nothing.
@@ -96,48 +130,18 @@ Task<SystemCall> wait_for_system_call(const Upcall& upcall) {
   co_return SystemCall{};
 }
 
-// Returns the system call of the caller, once the path is current or the caller can wait no longer.
-Task<SystemCall> reconnect_path(const Upcall& upcall, fuse_ino_t node, std::optional<Phase> phase) {
-  const SystemCall call = co_await wait_for_system_call(upcall);
-  co_await upcall.get_state().reconnector.reconnect_node(
-      node, get_lock_timeout(upcall, call, phase), Reconnector::Takeover::kAllowed);
-  co_return call;
-}
-
-}  // namespace
-
-bool is_path_cached(MountState& state, fuse_ino_t node) {
-  DentryTable& dentries = state.nodes.get_directories();
-  const ObservationId observation = dentries.start_observation();
-  const Credentials root;
-  client::CacheView view(state.client.get_cache(), root);
-  for (std::size_t depth = 0; depth < kMaxCheckedDepth && node != FUSE_ROOT_ID; ++depth) {
-    Dentry* dentry = dentries.find(node);
-    if (dentry == nullptr || !dentry->is_verified()) return false;
-    const auto link = view.find_permissions(dentry->object);
-    node = dentry->entry.parent;
-    if (!link || link->value->parent != state.nodes.get_object(node) ||
-        link->value->name != dentry->entry.name) {
-      return false;
-    }
-    dentry->confirm_entry(observation);
-  }
-  return true;
-}
-
 Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   if (state.syscall_threads.contains(upcall.get_thread())) co_return Result<void>();
   std::optional<Phase> phase = upcall.get_call().record_get_attributes(node);
-  // CallState needs all GETATTRs of one thread.
-  if (upcall.get_thread() == kUnknownThread || state.attribute_timeouts.is_enabled()) phase.reset();
+  if (upcall.get_thread() == kUnknownThread) phase.reset();
   if (phase == Phase::kRestart) co_return Error::kStale;
   Dentry* dentry = dentries.find(node);
   if (dentry == nullptr || dentry->is_private) co_return Result<void>();
 
   const ObservationId observation = dentries.start_observation();
-  if (is_path_cached(state, node)) co_return Result<void>();
+  if (find_path_expiry(state, node)) co_return Result<void>();
   const auto parent =
       co_await state.client.get_parent(upcall.get_context_without_groups(), dentry->object);
   dentry = dentries.find(node);
@@ -145,9 +149,13 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   if (dentry->mover == nullptr && state.nodes.get_object(dentry->entry.parent) == *parent) {
     dentry->confirmed_by = std::max(dentry->confirmed_by, observation);
     // A walk that only passes through the node must not take the entry from another one.
-    const bool is_passing =
-        phase == Phase::kAfterLookup && (dentry->is_verified() || !dentry->is_hashed);
-    if (is_passing || phase == Phase::kUnderRenameLock) co_return Result<void>();
+    const bool is_passing = phase == Phase::kAfterLookup && !dentry->has_had_attribute_timeout &&
+                            (dentry->is_verified() || !dentry->is_hashed);
+    if (is_passing) co_return Result<void>();
+    if (phase == Phase::kUnderRenameLock) {
+      const SystemCall call = co_await wait_for_system_call(upcall);
+      if (call.may_be_rename()) co_return Result<void>();
+    }
     const bool is_outdated = co_await is_path_outdated(state, node);
     if (is_outdated) co_await reconnect_path(upcall, node, phase);
     co_return Result<void>();
@@ -161,6 +169,7 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
     upcall.get_call().record_restart();
     co_return Error::kStale;
   }
+  state.attribute_timeouts.suspend_timeout(upcall.get_thread(), dentry->entry.parent);
   upcall.get_call().record_outdated_parent(dentry->entry.parent);
   co_return Result<void>();
 }

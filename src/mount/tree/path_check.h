@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mount/cache/system_call.h"
 #include "mount/upcall.h"
 
 // Compares the kernel's dentries with the servers' parent links.
@@ -12,8 +13,13 @@ namespace tetherfs::mount {
 // Once it has confirmed those dentries, no work that the daemon started earlier changes them.
 Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node);
 
-// Returns whether the client's cache confirms the dentries of `node` and its ancestors.
-[[nodiscard]] bool is_path_cached(MountState& state, fuse_ino_t node);
+// Returns the system call that has sent `upcall`, if /proc shows it.
+Task<SystemCall> wait_for_system_call(const Upcall& upcall);
+
+// If the client's cache confirms the dentries of `node` and its ancestors, returns the end of the
+// first of those leases.
+[[nodiscard]] std::optional<runtime::MonotonicTime> find_path_expiry(MountState& state,
+                                                                     fuse_ino_t node);
 
 // Returns whether the kernel has `ancestor` above `node`, and the servers do not.
 Task<bool> is_outdated_ancestor(MountState& state, fuse_ino_t ancestor, fuse_ino_t node);
