@@ -26,6 +26,7 @@ struct ServerConfig {
   std::filesystem::path key_file;
   std::uint32_t shard_count = 1;
   spdlog::level::level_enum log_level = spdlog::level::info;
+  std::size_t memory_budget_bytes = 0;
   ServerOptions options;
   storage::RocksDbOptions rocksdb;
 };

@@ -84,10 +84,14 @@ void execute_server(const ServerConfig& config) {
 
 // Huge pages save up to a sixth of the CPU time: see journal/page-cache.md. Each arena then takes
 // megabytes, so their number is limited. jemalloc reads its options only when a process starts.
-void restart_with_huge_pages(const ServerConfig& config) {
+void restart_with_allocator_options(const ServerConfig& config) {
   constexpr const char* kVariable = "MALLOC_CONF";
   if (std::getenv(kVariable) != nullptr) return;
-  setenv(kVariable, fmt::format("thp:always,narenas:{}", 2 * config.shard_count + 4).c_str(), 1);
+  // A small budget cannot afford them, nor free pages that are kept for the default 10 s.
+  const char* page_option =
+      config.memory_budget_bytes >= 512 * kMebibyte ? "thp:always" : "dirty_decay_ms:500";
+  setenv(kVariable, fmt::format("{},narenas:{}", page_option, 2 * config.shard_count + 4).c_str(),
+         1);
   execute_server(config);
 }
 
@@ -237,7 +241,7 @@ class Threads {
 }  // namespace
 
 void run_daemon(const ServerConfig& config) {
-  restart_with_huge_pages(config);
+  restart_with_allocator_options(config);
   configure_logging(config.log_level);
   const DescriptorBudget descriptors =
       divide_descriptors(runtime::raise_descriptor_limit(), config.shard_count);

@@ -54,7 +54,9 @@ std::size_t get_default_memory_budget(std::uint32_t shard_count) {
 }
 
 void divide_memory_budget(std::size_t budget_bytes, ServerConfig& config) {
-  std::size_t remaining_bytes = budget_bytes;
+  config.memory_budget_bytes = budget_bytes;
+  // An eighth is left for the allocator's free space and bookkeeping.
+  std::size_t remaining_bytes = budget_bytes / 8 * 7;
   // Lowers `count`, of which each unit takes `unit_bytes`, to fit in the budget over `divisor`.
   const auto reserve_share = [&](std::size_t& count, std::size_t unit_bytes, std::size_t divisor) {
     count = std::clamp<std::size_t>(budget_bytes / divisor / unit_bytes, 1, count);
@@ -71,8 +73,7 @@ void divide_memory_budget(std::size_t budget_bytes, ServerConfig& config) {
   config.rocksdb.block_cache_bytes = SIZE_MAX;
   reserve_share(config.rocksdb.block_cache_bytes, 1, 8);
 
-  // An eighth is left for the allocator's free space.
-  options.store.cache_bytes = remaining_bytes / 8 * 7 / shard_count;
+  options.store.cache_bytes = remaining_bytes / shard_count;
   options.store.dirty_bytes = std::min(options.store.dirty_bytes, options.store.cache_bytes / 2);
 }
 

@@ -26,6 +26,7 @@ rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& options
   table.block_cache = rocksdb::NewLRUCache(options.block_cache_bytes);
   table.checksum = rocksdb::kXXH3;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kFilterBitsPerKey));
+  table.whole_key_filtering = false;  // Cells are read by scans of their rows.
   // Memory stays bounded at any number of keys, and a miss loads a few KiB of a filter or index.
   table.cache_index_and_filter_blocks = true;
   table.pin_l0_filter_and_index_blocks_in_cache = true;
@@ -49,7 +50,8 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   database.bytes_per_sync = kMebibyte;
   database.level_compaction_dynamic_level_bytes = true;
   database.compression = rocksdb::kLZ4Compression;
-  database.bottommost_compression = rocksdb::kZSTD;
+  // Nearly every row that misses the cache exists, so the last level needs no filter.
+  database.optimize_filters_for_hits = true;
   database.prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(kKeyPrefixBytes));
   database.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
 

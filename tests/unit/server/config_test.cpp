@@ -56,8 +56,8 @@ TEST_F(ServerConfigTest, MemoryBudgetCoversEveryCacheAndBuffer) {
   const std::size_t total_bytes = 3 * shard_bytes + config.rocksdb.block_cache_bytes +
                                   storage::kMaxMemtableCount * config.rocksdb.memtable_bytes +
                                   2 * options.store.flush_bytes;
-  EXPECT_LE(total_bytes, 400 * kMebibyte);
-  EXPECT_GE(total_bytes, 350 * kMebibyte);
+  EXPECT_LE(total_bytes, 350 * kMebibyte);
+  EXPECT_GE(total_bytes, 349 * kMebibyte);
   EXPECT_EQ(config.options.log.budget_bytes, 8 * kMebibyte);
   EXPECT_EQ(config.options.log.segment_bytes, kMebibyte);
 }
