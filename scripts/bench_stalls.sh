@@ -15,9 +15,21 @@ tetherfs=$scratch/tetherfs
 cluster=$scratch/cluster
 server=$cluster/server-3
 
-clean_up() {
-  signal_server CONT || true
+# Leaves server 3 stopped. Each run has a new cluster, so that all have the same peak load.
+start_cluster() {
+  "$tetherfs" cluster start "$cluster" --cores 4 >/dev/null
+  signal_server KILL
+  sleep 0.5
+}
+
+stop_cluster() {
+  signal_server CONT 2>/dev/null || true
   "$tetherfs" cluster stop "$cluster" >/dev/null
+  rm -rf "$cluster"
+}
+
+clean_up() {
+  [[ ! -d $cluster ]] || stop_cluster
   rm -rf "$scratch"
 }
 
@@ -72,7 +84,7 @@ end_fault() {
 sleep_until() { perl -MTime::HiRes=time,sleep -e 'sleep $ARGV[0] - time if $ARGV[0] > time' "$1"; }
 
 measure_fault() {
-  local start_time=$((EPOCHSECONDS + 5))
+  local start_time=$((EPOCHSECONDS + 6))
   run_mix --rate "$RATE" --start-time "$start_time" --seconds $((return_second + kRecoverySeconds)) \
     --timeline-ms 500 >"$scratch/report" &
   local bench_pid=$!
@@ -96,14 +108,17 @@ ip link set lo up
 # The drop rule must precede the rule for local addresses.
 ip rule add priority 2 table local
 ip rule delete priority 0
-"$tetherfs" cluster start "$cluster" --cores 4 --orphan-grace-seconds 10 >/dev/null
 trap clean_up EXIT
-signal_server KILL
-RATE=${RATE:-$(run_mix --seconds 4 | perl -MJSON::PP -0777 -ne 'print int 0.7 * decode_json($_)->{ops_per_s}')}
+if [[ ! -v RATE ]]; then
+  start_cluster
+  RATE=$(run_mix --seconds 6 | perl -MJSON::PP -0777 -ne 'print int 0.7 * decode_json($_)->{ops_per_s}')
+  stop_cluster
+fi
 echo "load: $RATE operations/s"
-sleep 0.5
-start_server
 for fault in "${faults[@]}"; do
+  start_cluster
+  start_server
   wait_until_healthy
   measure_fault "$fault"
+  stop_cluster
 done
