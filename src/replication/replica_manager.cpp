@@ -123,7 +123,7 @@ Task<void> ReplicaManager::replace_replica(GroupId group, std::optional<ReplicaI
   std::ignore = shard.log.take_recovered_log(group);
   // The files may be the last copies, so a successor keeps them.
   if (!successor) owner_.release_files(group);
-  co_await storage::GroupStore::erase_group(shard.store, group);
+  co_await storage::GroupStore::erase_group(shard.store, group, state.stored_id.has_value());
 
   storage::LogBatch batch;
   batch.remove_group(group);

@@ -65,7 +65,7 @@ GroupStore::~GroupStore() {
   discard_changes();
 }
 
-Task<void> GroupStore::erase_group(ShardStore& shard, GroupId group) {
+Task<void> GroupStore::erase_group(ShardStore& shard, GroupId group, bool has_existed) {
   check(!shard.groups_.contains(group), "an erased group is not open");
   const auto was_present = std::make_shared<bool>(false);
   co_await shard.writer_.write(shard.loop_, [was_present, group,
@@ -74,7 +74,7 @@ Task<void> GroupStore::erase_group(ShardStore& shard, GroupId group) {
     *was_present = !batch.empty();
     return batch;
   });
-  if (*was_present) co_await shard.writer_.sync(shard.loop_);
+  if (has_existed || *was_present) co_await shard.writer_.sync(shard.loop_);
 }
 
 void GroupStore::load_manifest() {

@@ -36,8 +36,9 @@ class GroupStore final : public RowStore {
   GroupStore& operator=(const GroupStore&) = delete;
   ~GroupStore() override;
 
-  // Durably erases all state of `group`, which is not open.
-  static Task<void> erase_group(ShardStore& shard, GroupId group);
+  // Durably erases all state of `group`, which is not open. Set `has_existed` unless the group is
+  // new: an earlier erasure of its cells may not be durable yet.
+  static Task<void> erase_group(ShardStore& shard, GroupId group, bool has_existed = true);
 
   [[nodiscard]] std::optional<std::string_view> get(RowKey row, std::string_view column) override;
   void put(RowKey row, std::string_view column, std::string_view value) override;

@@ -76,6 +76,28 @@ TEST_F(GroupStoreTest, CellErasedBeforeAFlushIsNeverWritten) {
   EXPECT_EQ(store.get_mutation_count(), mutation_count + 1);  // The manifest.
 }
 
+TEST_F(GroupStoreTest, ErasingAGroupMakesTheErasureOfItsAbandonedSnapshotDurable) {
+  constexpr GroupId kReceiver{StoreServer::kGroupCount};
+  put_cells(get_group(), 1);
+  {
+    GroupStore receiver(server->get_shard(), kReceiver);
+    simulation.run_task(
+        transfer_snapshot(*get_group().create_snapshot_reader(), receiver, kKibibyte));
+    put_cells(get_group(), 2);
+    sync_group();
+    receiver.abandon_snapshot();
+  }
+  simulation.run_task(GroupStore::erase_group(server->get_shard(), kReceiver));
+  server.reset();
+  store.crash(0);
+  store.scan(KeySpace{kReceiver, 1}.get_first_key(),
+             KeySpace{GroupId{to_underlying(kReceiver) + 1}}.get_first_key(),
+             [](std::string_view /*key*/, std::string_view /*value*/) {
+               ADD_FAILURE() << "a cell of the snapshot has survived";
+               return false;
+             });
+}
+
 TEST_F(GroupStoreTest, ReleasedRowsLeaveTheCache) {
   const auto erase_row = [&] {
     get_group().erase(kRow, make_column(0));
