@@ -17,7 +17,8 @@ namespace {
 // A transfer blocks proposals for up to one election timeout. Attempts are this many apart.
 constexpr std::uint32_t kTimeoutsPerAttempt = 4;
 constexpr int kMaxDelayDoublings = 5;
-constexpr std::uint32_t kReturnStepCount = 8;
+constexpr std::uint32_t kStepCount = 8;
+constexpr std::uint64_t kTicksPerDrainStep = 4;
 // Exceeds the time for ending the leases and for one transfer.
 constexpr runtime::Duration kLeaseResumptionDelay = std::chrono::seconds(1);
 
@@ -54,6 +55,10 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
   if (transfer_count_ > 0 && replica_.shard.loop.get_monotonic_time() < next_transfer_time_) return;
 
   const DiskMonitor& disk = replica_.shard.disk_monitor;
+  // The groups of a drained server leave in steps, which spreads their clients' handshakes.
+  inactive_tick_count_ =
+      replica_.placement.is_active(replica_.shard.server) ? 0 : inactive_tick_count_ + 1;
+  if (inactive_tick_count_ > 0 && inactive_tick_count_ <= get_step() * kTicksPerDrainStep) return;
   if (must_leave() || (disk.is_stalled() && has_healthy_majority())) {
     if (!must_leave()) hit_probe<"replication.leader_left_stalled_disk">();
     const raft::ServerList successors = list_successors();
@@ -127,8 +132,11 @@ bool LeadershipPolicy::can_return_leadership() const {
 // so that a server that falls behind under the first ones does not get the others.
 runtime::Duration LeadershipPolicy::get_return_delay() const {
   const runtime::Duration delay = replica_.shard.options.preferred_leader_delay;
-  const std::uint32_t step = to_underlying(replica_.group) % kReturnStepCount;
-  return delay * (1 << failed_return_count_) + delay / 2 * step / kReturnStepCount;
+  return delay * (1 << failed_return_count_) + delay / 2 * get_step() / kStepCount;
+}
+
+std::uint32_t LeadershipPolicy::get_step() const {
+  return to_underlying(replica_.group) % kStepCount;
 }
 
 raft::ServerList LeadershipPolicy::list_successors() const {

@@ -39,6 +39,7 @@ class LeadershipPolicy {
   [[nodiscard]] bool has_healthy_majority() const;
   [[nodiscard]] bool can_return_leadership() const;
   [[nodiscard]] runtime::Duration get_return_delay() const;
+  [[nodiscard]] std::uint32_t get_step() const;
   [[nodiscard]] raft::ServerList list_successors() const;
   [[nodiscard]] bool has_ended_leases() const;
   void resume_leases(StateMachine& state_machine);
@@ -53,6 +54,7 @@ class LeadershipPolicy {
   runtime::MonotonicTime next_transfer_time_;
   // When this replica last returned the leadership, and how many returns in a row did not last.
   std::optional<runtime::MonotonicTime> return_time_;
+  std::uint64_t inactive_tick_count_ = 0;
   int failed_return_count_ = 0;
 };
 

@@ -196,9 +196,12 @@ void Channel::check_connection() {
     server_.is_unresponsive = true;
     if (pool_.options_.backs_off_timeouts) {
       scale_timeouts(kTimeoutBackoffFactor);
-      timeout_backoff_end_time_ =
-          loop_.get_monotonic_time() +
-          Backoff(kTimeoutBackoffDuration, kTimeoutBackoffDuration).draw_delay(loop_);
+      timeout_backoff_end_time_ = loop_.get_monotonic_time();
+      // A slow handshake says nothing about later calls, so its backoff ends with it.
+      if (is_established_) {
+        timeout_backoff_end_time_ +=
+            Backoff(kTimeoutBackoffDuration, kTimeoutBackoffDuration).draw_delay(loop_);
+      }
     }
     fail_all_calls();
   }

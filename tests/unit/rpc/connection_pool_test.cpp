@@ -113,6 +113,20 @@ TEST_F(ConnectionPoolTest, ClientWaitsLongerOnlyForSomeSecondsAfterASilence) {
   EXPECT_THAT(call_during_pause(), fails_with(Error::kInterrupted));
 }
 
+TEST_F(ConnectionPoolTest, SlowHandshakeDoesNotDelayTheDetectionOfALaterPause) {
+  reset_pool({kFileSystemId, {}}, {.backs_off_timeouts = true});
+  get_server_process().pause();
+  start_call();
+  simulation.run_for(400ms);
+  get_server_process().resume();
+  simulation.run_for(100ms);
+  ASSERT_THAT(call_once(), succeeds());
+
+  get_server_process().pause();
+  start_call();
+  EXPECT_LE(wait_for_calls(), 260ms);
+}
+
 TEST_F(ConnectionPoolTest, PausedServerFailsCallsUntilItAnswersAgain) {
   ASSERT_THAT(call_once(), succeeds());
   get_server_process().pause();
