@@ -115,8 +115,10 @@ void Node::on_entries_fetched(const Output::Fetch& fetch, std::vector<proto::Raf
   // By the Log Matching property, the last entry's term vouches for all of them.
   const LogIndex last_index = fetch.first_index + entries.size() - 1;
   if (!log_.contains(last_index, entries.back().term())) return;
-  send_append(fetch.member, *progress, last_index,
-              [&](LogIndex index) { return std::move(entries[index - fetch.first_index]); });
+  while (progress->next_index <= last_index && has_window(*progress, 0, 0)) {
+    send_append(fetch.member, *progress, last_index,
+                [&](LogIndex index) { return std::move(entries[index - fetch.first_index]); });
+  }
 }
 
 // True if another entry may be sent after `entry_count` entries of `byte_count` bytes.

@@ -70,7 +70,7 @@ class LogSegment {
   std::uint64_t visit_valid_frames(std::string_view bytes, std::uint64_t offset,
                                    FrameVisitor visitor) const;
 
-  std::unique_ptr<runtime::File> file_;
+  std::shared_ptr<runtime::File> file_;  // A copy of the segment can read on another thread.
   std::string path_;
   std::uint64_t file_bytes_;
   std::uint64_t salt_ = 0;

@@ -128,29 +128,38 @@ std::map<GroupId, RecoveredLog> SegmentedLog::read_all_logs() const {
   return logs;
 }
 
-std::vector<LogEntry> SegmentedLog::read_entries(GroupId group, LogIndex first_index,
-                                                 LogIndex last_index, std::size_t max_bytes) const {
+LogRead SegmentedLog::start_read(GroupId group, LogIndex first_index, LogIndex last_index) {
   const auto found = catalog_.get_groups().find(group);
   if (found == catalog_.get_groups().end()) return {};
   const LogCatalog::Group& log = found->second;
   last_index = std::min(last_index, log.last_index);
   if (first_index <= log.base.index || first_index > last_index) return {};
 
-  std::vector<LogEntry> entries;
-  std::size_t payload_bytes = 0;
+  LogRead read{.group = group};
   std::uint64_t scanned_bytes = 0;
   auto run =
       std::prev(std::ranges::upper_bound(log.runs, first_index, {}, &LogCatalog::Run::first_index));
-  for (; first_index + entries.size() <= last_index && scanned_bytes < kMaxScannedBytes; ++run) {
-    const LogIndex next_index = first_index + entries.size();
-    std::vector<LogEntry> run_entries(std::min(last_index, log.get_last_index(run)) + 1 -
-                                      next_index);
-    segments_.at(run->segment).read_frames(run->frames, [&](ByteRange, proto::WalRecords& records) {
+  first_read_segment_ = run->segment;
+  for (; first_index <= last_index && scanned_bytes < kMaxScannedBytes; ++run) {
+    read.runs.push_back(
+        {run->segment, run->frames, first_index, std::min(last_index, log.get_last_index(run))});
+    read.segments.try_emplace(run->segment, segments_.at(run->segment));
+    first_index = read.runs.back().last_index + 1;
+    scanned_bytes += run->frames.end - run->frames.begin;
+  }
+  return read;
+}
+
+std::vector<LogEntry> LogRead::read_entries(std::size_t max_bytes) const {
+  std::vector<LogEntry> entries;
+  std::size_t payload_bytes = 0;
+  for (const Run& run : runs) {
+    std::vector<LogEntry> run_entries(run.last_index + 1 - run.first_index);
+    segments.at(run.segment).read_frames(run.frames, [&](ByteRange, proto::WalRecords& records) {
       for (proto::WalRecord& record : *records.mutable_records()) {
-        if (GroupId{record.group()} == group) collect_entry(record, next_index, run_entries);
+        if (GroupId{record.group()} == group) collect_entry(record, run.first_index, run_entries);
       }
     });
-    scanned_bytes += run->frames.end - run->frames.begin;
 
     for (LogEntry& entry : run_entries) {
       payload_bytes += entry.payload.size();
@@ -209,7 +218,7 @@ void SegmentedLog::add_segment() {
 void SegmentedLog::release_segments() {
   for (int count = 0; count < kMaxReleasesPerCommit && segments_.size() > 1; ++count) {
     const SegmentNumber number = segments_.begin()->first;
-    if (!catalog_.find_entries_up_to(number).empty()) return;
+    if (number == first_read_segment_ || !catalog_.find_entries_up_to(number).empty()) return;
 
     segments_.erase(number);
     const std::string name = make_name(kSegmentPrefix, number);

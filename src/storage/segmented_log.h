@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -16,6 +17,22 @@
 
 namespace tetherfs::storage {
 
+// One read of a group's entries. It shares no mutable state with its log, so any thread may run it.
+struct LogRead {
+  struct Run {
+    SegmentNumber segment = 0;
+    ByteRange frames;
+    LogIndex first_index = 0;
+    LogIndex last_index = 0;
+  };
+
+  [[nodiscard]] std::vector<LogEntry> read_entries(std::size_t max_bytes) const;
+
+  GroupId group{};
+  std::vector<Run> runs;
+  std::map<SegmentNumber, LogSegment> segments;
+};
+
 // The files of a WriteAheadLog: consecutively numbered segments, and spare files that were
 // segments. Single-threaded and blocking. Failures throw std::runtime_error, and damage goes to
 // report_damage.
@@ -26,10 +43,10 @@ class SegmentedLog {
 
   [[nodiscard]] std::map<GroupId, RecoveredLog> read_all_logs() const;
 
-  // See WriteAheadLog::read_entries.
-  [[nodiscard]] std::vector<LogEntry> read_entries(GroupId group, LogIndex first_index,
-                                                   LogIndex last_index,
-                                                   std::size_t max_bytes) const;
+  // See WriteAheadLog::read_entries. Its segments are not released before finish_read. One read
+  // may be active at a time.
+  [[nodiscard]] LogRead start_read(GroupId group, LogIndex first_index, LogIndex last_index);
+  void finish_read() { first_read_segment_.reset(); }
 
   // Writes a serialized proto::WalRecords as one frame. The previous frame must have been synced.
   void append_records(std::string_view encoded_records);
@@ -60,6 +77,7 @@ class SegmentedLog {
   const std::uint64_t random_seed_;
   std::map<SegmentNumber, LogSegment> segments_;
   std::set<std::string> spare_names_;
+  std::optional<SegmentNumber> first_read_segment_;
   LogCatalog catalog_;
   proto::WalRecords parsed_records_;  // Reused, so that an append allocates nothing per record.
 };

@@ -18,8 +18,11 @@ constexpr int kIntervalPerSyncOffset = 5;
 }  // namespace
 
 WriteAheadLog::WriteAheadLog(runtime::Disk& disk, runtime::Executor& executor,
-                             const LogOptions& options, std::uint64_t random_seed)
-    : executor_(executor), backlog_bytes_(options.backlog_bytes) {
+                             const LogOptions& options, std::uint64_t random_seed,
+                             runtime::Executor* read_executor)
+    : executor_(executor),
+      read_executor_(read_executor != nullptr ? *read_executor : executor),
+      backlog_bytes_(options.backlog_bytes) {
   try {
     log_ = std::make_unique<SegmentedLog>(disk, options, random_seed);
     recovered_logs_ = log_->read_all_logs();
@@ -70,24 +73,30 @@ runtime::Future<std::vector<LogEntry>> WriteAheadLog::read_entries(runtime::Even
                                                                    LogIndex last_index,
                                                                    std::size_t max_bytes) {
   const runtime::Promise<std::vector<LogEntry>> promise(loop);
-  auto read = [=, this, &loop] {
-    loop.post([promise,
-               entries = log_->read_entries(group, first_index, last_index, max_bytes)]() mutable {
-      promise.set_value(std::move(entries));
+  auto on_read = [&loop, result = promise](std::vector<LogEntry> entries) mutable {
+    loop.post([result = std::move(result), entries = std::move(entries)]() mutable {
+      result.set_value(std::move(entries));
     });
   };
-  executor_.post([this, read = std::move(read)]() mutable {
-    reads_.emplace_back(std::move(read));
-    if (reads_.size() == 1) executor_.post([this] { run_next_read(); });
+  executor_.post([this, request = ReadRequest{group, first_index, last_index, max_bytes,
+                                              std::move(on_read)}]() mutable {
+    reads_.push_back(std::move(request));
+    if (reads_.size() == 1) start_next_read();
   });
   return promise.get_future();
 }
 
-// Reads are posted one at a time, so a commit does not wait for those of all groups.
-void WriteAheadLog::run_next_read() {
-  reads_.front()();
-  reads_.pop_front();
-  if (!reads_.empty()) executor_.post([this] { run_next_read(); });
+void WriteAheadLog::start_next_read() {
+  ReadRequest& next = reads_.front();
+  LogRead log_read = log_->start_read(next.group, next.first_index, next.last_index);
+  read_executor_.post([this, read = std::move(log_read), request = std::move(next)]() mutable {
+    request.on_read(read.read_entries(request.max_bytes));
+    executor_.post([this] {
+      log_->finish_read();
+      reads_.pop_front();
+      if (!reads_.empty()) start_next_read();
+    });
+  });
 }
 
 std::vector<CompactionRequest> WriteAheadLog::get_compaction_requests() const {

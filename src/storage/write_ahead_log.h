@@ -41,10 +41,11 @@ class WriteAheadLog {
   // Recovers the files named "wal-*" on the calling thread, and makes what it found durable. Calls
   // report_damage, naming the file and offset, for an unknown format or for damage to synced data.
   //
-  // All later I/O runs on `executor`, which should run nothing else. `random_seed` must be fresh
-  // for each start (EventLoop::generate_random).
+  // All later I/O runs on `executor`, which should run nothing else, except that reads use
+  // `read_executor` if it is not null. `random_seed` must be fresh for each start
+  // (EventLoop::generate_random).
   WriteAheadLog(runtime::Disk& disk, runtime::Executor& executor, const LogOptions& options,
-                std::uint64_t random_seed);
+                std::uint64_t random_seed, runtime::Executor* read_executor = nullptr);
   ~WriteAheadLog();
 
   // Returns, in ascending order, the recovered groups that have not been taken.
@@ -105,13 +106,22 @@ class WriteAheadLog {
     std::vector<Waiter> waiters;
   };
 
+  struct ReadRequest {
+    GroupId group;
+    LogIndex first_index;
+    LogIndex last_index;
+    std::size_t max_bytes;
+    absl::AnyInvocable<void(std::vector<LogEntry>)> on_read;
+  };
+
   void write_commit();
   void sync_commit();
   void notify_waiters();
   void continue_committing();
-  void run_next_read();
+  void start_next_read();
 
   runtime::Executor& executor_;
+  runtime::Executor& read_executor_;
   const std::size_t backlog_bytes_;
   std::atomic<std::size_t> unsynced_bytes_ = 0;
   std::atomic<std::uint64_t> durable_position_ = 0;
@@ -128,8 +138,9 @@ class WriteAheadLog {
   // Used only on `executor_`.
   std::unique_ptr<SegmentedLog> log_;
   Commit current_commit_;
-  int empty_commit_count_ = 0;           // Consecutive ones.
-  std::deque<runtime::Callback> reads_;  // Raft starts at most one per group and member.
+  int empty_commit_count_ = 0;  // Consecutive ones.
+  // The first is active. Raft starts at most one per group and member.
+  std::deque<ReadRequest> reads_;
 };
 
 }  // namespace tetherfs::storage

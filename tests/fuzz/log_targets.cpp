@@ -82,7 +82,7 @@ struct WrittenLog {
   // Recovers the current content of `disk`. Returns nothing if damage is reported.
   std::optional<Logs> recover() {
     try {
-      const storage::SegmentedLog log(disk, kOptions, 2);
+      storage::SegmentedLog log(disk, kOptions, 2);
       Logs logs = log.read_all_logs();
       for (const auto& [group, recovered] : logs) check_entries(log, group, recovered);
       return logs;
@@ -91,13 +91,14 @@ struct WrittenLog {
     }
   }
 
-  static void check_entries(const storage::SegmentedLog& log, GroupId group,
+  static void check_entries(storage::SegmentedLog& log, GroupId group,
                             const storage::RecoveredLog& recovered) {
     LogIndex index = recovered.base.index;
     for (const storage::LogEntry& entry : recovered.entries) {
       check(entry.index == ++index, "the recovered entries are consecutive");
     }
-    check(log.read_entries(group, recovered.base.index + 1, index, SIZE_MAX) == recovered.entries,
+    check(log.start_read(group, recovered.base.index + 1, index).read_entries(SIZE_MAX) ==
+              recovered.entries,
           "read_entries returns the recovered entries");
   }
 
