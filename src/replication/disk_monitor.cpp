@@ -26,6 +26,11 @@ bool DiskMonitor::tick() {
   return std::exchange(is_stalled_, has_stall) != has_stall;
 }
 
+bool DiskMonitor::is_idle() const {
+  return !is_slow() &&
+         std::ranges::all_of(watches_, [](const Watch& watch) { return watch.blocked_ticks == 0; });
+}
+
 bool DiskMonitor::is_stalled(DiskRole role) const {
   return std::ranges::any_of(watches_, [&](const Watch& watch) {
     return watch.role == role && watch.blocked_ticks >= options_.stalled_disk_ticks;

@@ -24,6 +24,9 @@ class DiskMonitor {
   // Returns true if the result of is_stalled has changed.
   [[nodiscard]] bool tick();
 
+  // True if no tick is needed until an operation starts.
+  [[nodiscard]] bool is_idle() const;
+
   // True if an operation has exceeded slow_disk_ticks within the last disk_recovery_ticks.
   [[nodiscard]] bool is_slow() const { return recovery_ticks_ > 0; }
   // True while an operation has exceeded stalled_disk_ticks. A write to the store counts only while

@@ -15,11 +15,11 @@ namespace tetherfs::replication {
 // Every count and size is at least 1. Any such value is correct, and small ones force compaction,
 // log reads and snapshots.
 struct ReplicationOptions {
-  // The unit of all timeouts, and the interval of liveness messages between idle shards. A stalled
-  // loop counts one tick however long it stalls, so it reads its input before it judges a peer.
+  // The unit of all timeouts. A stalled loop counts one tick however long it stalls, so it reads
+  // its input before it judges a peer.
   runtime::Duration tick_interval = std::chrono::milliseconds(25);
   // A remote shard that is silent for longer than this is considered dead.
-  std::uint32_t peer_timeout_ticks = 8;
+  std::uint32_t peer_timeout_ticks = 9;
   raft::Options raft{.max_deferred_entries = 256};
   CommitOptions commits;
 

@@ -11,8 +11,9 @@ namespace {
 
 // A batch of this size is sent before the end of the loop iteration, so that it fits in a frame.
 constexpr std::size_t kFullBatchBytes = kMebibyte;
-// A link asks for a reply once a beacon or an answer has been missing for this long.
+// A link asks for a reply once an answer or a beacon has been missing for this long.
 constexpr std::uint32_t kOverdueTicks = 3;
+constexpr std::uint32_t kOverdueBeaconTicks = PeerLinks::kBeaconIntervalTicks + 1;
 
 // Returns true if `ticks` has just reached zero.
 bool count_down(std::uint32_t& ticks) {
@@ -31,7 +32,7 @@ PeerLinks::PeerLinks(PeerTransport& transport, ServerLiveness& liveness, Counter
       disk_versions_(std::move(disk_versions)),
       incarnation_(incarnation),
       timeout_ticks_(options.peer_timeout_ticks),
-      beacon_interval_(2 * options.tick_interval),
+      tick_interval_(options.tick_interval),
       event_handler_(std::move(event_handler)) {}
 
 void PeerLinks::track_member(ServerId server, GroupId group) {
@@ -77,7 +78,8 @@ bool PeerLinks::is_catching_up(ServerId server, GroupId group) const {
   return endpoint && peers_.at(server).links.at(endpoint->shard).is_catching_up;
 }
 
-bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch) {
+bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch,
+                             runtime::MonotonicTime now) {
   Link* link = find_link(sender);
   if (link == nullptr || !accept_disk_versions(sender, *link, batch)) return false;
   const auto previous = std::exchange(link->remote_incarnation, batch.sender_incarnation());
@@ -89,7 +91,7 @@ bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch
   link->accepts_beacons = batch.accepts_beacons();
   link->owes_reply |= batch.requests_reply();
   if (!batch.live_incarnations().empty()) {
-    liveness_.record_beacon(sender.server, batch.live_incarnations());
+    liveness_.record_beacon(sender.server, batch.live_incarnations(), now);
   }
   if (batch.is_unsolicited()) return true;
   link->unanswered_ticks.reset();
@@ -138,14 +140,27 @@ void PeerLinks::flush(bool requests_polling) {
   queued_endpoints_.clear();
 }
 
-void PeerLinks::tick(runtime::MonotonicTime now) {
+void PeerLinks::tick(runtime::MonotonicTime now, std::uint32_t skipped_count) {
   count_down(starting_ticks_);
-  disk_versions_.tick();
+  for (std::uint32_t count = 0; count <= skipped_count; ++count) disk_versions_.tick();
   for (auto& [server, peer] : peers_) {
     refresh_shard_count(server, peer);
-    for (auto& [shard, link] : peer.links) tick_link({server, shard}, link);
+    for (auto& [shard, link] : peer.links) {
+      apply_beacon(server, link, now, skipped_count);
+      tick_link({server, shard}, link);
+    }
     contribute_to_beacon(server, peer, now);
   }
+}
+
+bool PeerLinks::is_idle() const {
+  const auto is_link_idle = [&](const auto& element) {
+    const Link& link = element.second;
+    return !link.unanswered_ticks && !link.has_sent_since_tick && !is_batch_due(link);
+  };
+  return !is_starting() && std::ranges::all_of(peers_, [&](const auto& peer) {
+    return peer.second.shard_count != 0 && std::ranges::all_of(peer.second.links, is_link_idle);
+  });
 }
 
 void PeerLinks::refresh_shard_count(ServerId server, Peer& peer) {
@@ -162,7 +177,6 @@ void PeerLinks::refresh_shard_count(ServerId server, Peer& peer) {
 
 void PeerLinks::tick_link(rpc::Endpoint endpoint, Link& link) {
   if (link.unanswered_ticks) ++*link.unanswered_ticks;
-  apply_beacon(endpoint.server, link);
   if (count_down(link.heard_ticks)) {
     ++counters_.peer_timeouts;
     event_handler_(endpoint, LinkEvent::kSuspected);
@@ -170,19 +184,31 @@ void PeerLinks::tick_link(rpc::Endpoint endpoint, Link& link) {
   if (count_down(link.reachable_ticks)) event_handler_(endpoint, LinkEvent::kUnreachable);
   // A connection that was cut off would otherwise wait for TCP's growing retransmit timeout.
   if (needs_reply(link)) transport_.watch_connection(endpoint);
-  const bool is_batch_due =
-      needs_reply(link) || link.owes_reply || is_disk_slow_ || !link.accepts_beacons;
-  if (!std::exchange(link.has_sent_since_tick, false) && is_batch_due) queue_link(endpoint, link);
+  if (!std::exchange(link.has_sent_since_tick, false) && is_batch_due(link))
+    queue_link(endpoint, link);
+}
+
+bool PeerLinks::is_batch_due(const Link& link) const {
+  return needs_reply(link) || link.owes_reply || is_disk_slow_ || !link.accepts_beacons;
 }
 
 // A beacon prolongs a working link. Only a batch on the link itself establishes one.
-void PeerLinks::apply_beacon(ServerId server, Link& link) {
+void PeerLinks::apply_beacon(ServerId server, Link& link, runtime::MonotonicTime now,
+                             std::uint32_t skipped_count) {
   if (link.reachable_ticks == 0) return;
-  const std::uint64_t beacon = liveness_.find_latest_beacon(server, *link.remote_incarnation);
-  if (beacon <= link.latest_beacon) return;
-  link.latest_beacon = beacon;
-  if (link.unanswered_ticks < kOverdueTicks)
-    link.heard_ticks = link.reachable_ticks = timeout_ticks_ + 1;
+  const ServerLiveness::Beacon beacon =
+      liveness_.find_latest_beacon(server, *link.remote_incarnation);
+  if (beacon.number <= link.latest_beacon) {
+    // Only tick_link may expire the link.
+    link.heard_ticks -= std::min(skipped_count, link.heard_ticks - 1);
+    link.reachable_ticks -= std::min(skipped_count, link.reachable_ticks - 1);
+    return;
+  }
+  link.latest_beacon = beacon.number;
+  if (link.unanswered_ticks >= kOverdueTicks - 1) return;
+  const std::uint32_t age_ticks =
+      std::clamp<std::int64_t>((now - beacon.receive_time) / tick_interval_, 0, skipped_count);
+  link.heard_ticks = link.reachable_ticks = timeout_ticks_ + 1 - age_ticks;
 }
 
 // A shard with a failed link withholds its report, so that the other end tests that link too.
@@ -191,7 +217,8 @@ void PeerLinks::contribute_to_beacon(ServerId server, Peer& peer, runtime::Monot
   if (peer.links.empty() || !std::ranges::all_of(peer.links, is_working)) return;
   liveness_.report_shard(server, incarnation_);
   auto& [shard, link] = *peer.links.begin();
-  for (const std::uint64_t incarnation : liveness_.take_beacon(server, now, beacon_interval_)) {
+  for (const std::uint64_t incarnation :
+       liveness_.take_beacon(server, now, kBeaconIntervalTicks * tick_interval_)) {
     link.batch.add_live_incarnations(incarnation);
     queue_link({server, shard}, link);
   }
@@ -200,7 +227,7 @@ void PeerLinks::contribute_to_beacon(ServerId server, Peer& peer, runtime::Monot
 // Beacons do not tell when a slow disk has recovered or a shard has caught up.
 bool PeerLinks::needs_reply(const Link& link) const {
   return link.unanswered_ticks >= kOverdueTicks ||
-         link.reachable_ticks + kOverdueTicks <= timeout_ticks_ || link.is_disk_slow ||
+         link.reachable_ticks + kOverdueBeaconTicks <= timeout_ticks_ || link.is_disk_slow ||
          link.is_catching_up;
 }
 

@@ -35,6 +35,8 @@ enum class LinkEvent : std::uint8_t {
 // stop, or whose messages get no answer, sends a batch on each tick until the remote shard replies.
 class PeerLinks {
  public:
+  static constexpr std::uint32_t kBeaconIntervalTicks = 3;
+
   // During the call, carries_group tells which groups the event concerns.
   using EventHandler = absl::AnyInvocable<void(rpc::Endpoint, LinkEvent)>;
 
@@ -64,7 +66,8 @@ class PeerLinks {
 
   // Records the liveness information of `batch`. Returns false if there is no link to `sender`, or
   // if the disk of either server is rolled back.
-  bool accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch);
+  bool accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch,
+                    runtime::MonotonicTime now);
 
   // Holds until each peer has confirmed that this server's disk is not rolled back, or for one
   // timeout. Until then the shard must neither vote nor acknowledge.
@@ -74,8 +77,11 @@ class PeerLinks {
   void send(ServerId server, GroupId group, proto::RaftMessage message);
   void flush(bool requests_polling);
 
-  // Expires silent links, and queues the batches and beacons that are due.
-  void tick(runtime::MonotonicTime now);
+  // Expires silent links, and queues the batches and beacons that are due. `skipped_count` ticks
+  // were omitted before this one, because is_idle held.
+  void tick(runtime::MonotonicTime now, std::uint32_t skipped_count);
+  // True if no link needs a tick before the next beacon.
+  [[nodiscard]] bool is_idle() const;
 
  private:
   struct Link {
@@ -107,7 +113,9 @@ class PeerLinks {
                                           const proto::PeerBatch& batch);
   void refresh_shard_count(ServerId server, Peer& peer);
   void tick_link(rpc::Endpoint endpoint, Link& link);
-  void apply_beacon(ServerId server, Link& link);
+  void apply_beacon(ServerId server, Link& link, runtime::MonotonicTime now,
+                    std::uint32_t skipped_count);
+  [[nodiscard]] bool is_batch_due(const Link& link) const;
   void contribute_to_beacon(ServerId server, Peer& peer, runtime::MonotonicTime now);
   [[nodiscard]] bool needs_reply(const Link& link) const;
   void queue_link(rpc::Endpoint endpoint, Link& link);
@@ -121,7 +129,7 @@ class PeerLinks {
   DiskVersions disk_versions_;
   std::uint64_t incarnation_;
   std::uint32_t timeout_ticks_;
-  runtime::Duration beacon_interval_;
+  runtime::Duration tick_interval_;
   std::uint32_t starting_ticks_ = timeout_ticks_ + 1;
   EventHandler event_handler_;
   std::map<ServerId, Peer> peers_;

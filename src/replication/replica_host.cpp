@@ -72,7 +72,8 @@ bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) 
       !std::ranges::all_of(inbound_batch_.messages(), raft::is_well_formed)) {
     return false;
   }
-  if (!shard_.links.accept_batch(sender, inbound_batch_)) return true;
+  if (!shard_.links.accept_batch(sender, inbound_batch_, shard_.loop.get_monotonic_time()))
+    return true;
   schedule_flush();
   if (shard_.links.is_starting()) return true;
   if (inbound_batch_.requests_polling()) shard_.commits.start_polling();
@@ -119,8 +120,29 @@ void ReplicaHost::handle_link_event(rpc::Endpoint endpoint, LinkEvent event) {
   }
 }
 
+void ReplicaHost::schedule_tick(std::uint32_t skipped_count) {
+  skipped_tick_count_ = skipped_count;
+  tick_timer_.start_at(last_tick_time_ + (skipped_count + 1) * shard_.options.tick_interval,
+                       [this] { tick(); });
+}
+
+// An idle shard wakes only for beacons. Any work brings back the ticks that have not passed yet.
+void ReplicaHost::adjust_tick_rate(runtime::MonotonicTime now) {
+  if (!std::exchange(has_ticked_since_flush_, false) && skipped_tick_count_ == 0) return;
+  const bool is_idle =
+      ticking_slots_.empty() && shard_.links.is_idle() && shard_.disk_monitor.is_idle();
+  const std::uint32_t skipped_count =
+      is_idle ? PeerLinks::kBeaconIntervalTicks - 1
+              : std::min<std::int64_t>((now - last_tick_time_) / shard_.options.tick_interval,
+                                       skipped_tick_count_);
+  if (skipped_count != skipped_tick_count_) schedule_tick(skipped_count);
+}
+
 void ReplicaHost::tick() {
-  tick_timer_.start_after(shard_.options.tick_interval, [this] { tick(); });
+  const std::uint32_t skipped_count = skipped_tick_count_;
+  last_tick_time_ = shard_.loop.get_monotonic_time();
+  has_ticked_since_flush_ = true;
+  schedule_tick(/*skipped_count=*/0);
   tick_disk_monitor();
   shard_.commits.tick();
   shard_.links.set_catching_up(is_catching_up());
@@ -129,7 +151,7 @@ void ReplicaHost::tick() {
     slot->replica->tick();
     schedule_output(*slot);
   }
-  shard_.links.tick(shard_.loop.get_monotonic_time());
+  shard_.links.tick(last_tick_time_, skipped_count);
   for (const storage::CompactionRequest& request : shard_.log.get_compaction_requests()) {
     if (Slot* slot = find_slot(request.group)) {
       slot->replica->request_compaction(request.index);
@@ -187,6 +209,7 @@ void ReplicaHost::flush() {
   write_log_batch(std::move(writes));
   shard_.links.flush(shard_.commits.take_polling_request());
   apply_entries(slots);
+  adjust_tick_rate(now);
 }
 
 // Flushes at once, because the next proposal starts another interval.

@@ -83,6 +83,8 @@ class ReplicaHost {
   [[nodiscard]] Slot* find_slot(GroupId group);
   void handle_link_event(rpc::Endpoint endpoint, LinkEvent event);
   void tick();
+  void schedule_tick(std::uint32_t skipped_count);
+  void adjust_tick_rate(runtime::MonotonicTime now);
   void tick_disk_monitor();
   [[nodiscard]] bool is_catching_up() const;
   void schedule_output(Slot& slot);
@@ -105,6 +107,9 @@ class ReplicaHost {
   std::size_t replaying_count_ = 0;  // The slots that resume_applying scheduled for the next flush.
   bool is_flush_scheduled_ = false;
   proto::PeerBatch inbound_batch_;
+  runtime::MonotonicTime last_tick_time_;
+  std::uint32_t skipped_tick_count_ = 0;  // Before the tick of `tick_timer_`.
+  bool has_ticked_since_flush_ = false;
   runtime::Timer tick_timer_;
   runtime::Timer apply_timer_;
 };

@@ -28,22 +28,24 @@ std::vector<ServerLiveness::Incarnation> ServerLiveness::take_beacon(ServerId pe
   return std::exchange(state.reported_shards, {});
 }
 
-void ServerLiveness::record_beacon(ServerId sender, absl::Span<const Incarnation> incarnations) {
+void ServerLiveness::record_beacon(ServerId sender, absl::Span<const Incarnation> incarnations,
+                                   runtime::MonotonicTime now) {
   const std::scoped_lock lock(mutex_);
   Peer& peer = peers_[sender];
   ++peer.received_count;
   for (const Incarnation incarnation : incarnations)
-    peer.latest_beacons[incarnation] = peer.received_count;
+    peer.latest_beacons[incarnation] = {peer.received_count, now};
   std::erase_if(peer.latest_beacons, [&](const auto& latest) {
-    return latest.second + kRetainedBeaconCount <= peer.received_count;
+    return latest.second.number + kRetainedBeaconCount <= peer.received_count;
   });
 }
 
-std::uint64_t ServerLiveness::find_latest_beacon(ServerId sender, Incarnation incarnation) {
+ServerLiveness::Beacon ServerLiveness::find_latest_beacon(ServerId sender,
+                                                          Incarnation incarnation) {
   const std::scoped_lock lock(mutex_);
   const auto& latest_beacons = peers_[sender].latest_beacons;
   const auto found = latest_beacons.find(incarnation);
-  return found == latest_beacons.end() ? 0 : found->second;
+  return found == latest_beacons.end() ? Beacon() : found->second;
 }
 
 }  // namespace tetherfs::replication

@@ -29,17 +29,23 @@ class ServerLiveness {
   [[nodiscard]] std::vector<Incarnation> take_beacon(ServerId peer, runtime::MonotonicTime now,
                                                      runtime::Duration interval);
 
-  void record_beacon(ServerId sender, absl::Span<const Incarnation> incarnations);
-  // Returns the number of the latest beacon from `sender` that named `incarnation`. Numbers
-  // increase from 1. Returns 0 if no recent one did.
-  [[nodiscard]] std::uint64_t find_latest_beacon(ServerId sender, Incarnation incarnation);
+  struct Beacon {
+    std::uint64_t number = 0;  // Increases from 1 for each sender.
+    runtime::MonotonicTime receive_time;
+  };
+
+  void record_beacon(ServerId sender, absl::Span<const Incarnation> incarnations,
+                     runtime::MonotonicTime now);
+  // Returns the latest beacon from `sender` that named `incarnation`, or number 0 if no recent one
+  // did.
+  [[nodiscard]] Beacon find_latest_beacon(ServerId sender, Incarnation incarnation);
 
  private:
   struct Peer {
     std::vector<Incarnation> reported_shards;
     runtime::MonotonicTime next_send_time;
     std::uint64_t received_count = 0;
-    std::map<Incarnation, std::uint64_t> latest_beacons;
+    std::map<Incarnation, Beacon> latest_beacons;
   };
 
   std::mutex mutex_;
