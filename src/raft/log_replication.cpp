@@ -29,6 +29,17 @@ bool Node::is_in_sync(ServerId member) const {
          !has_apply_lag(*progress);
 }
 
+LogIndex Node::get_sent_index() const {
+  LogIndex index = log_.get_last_index();
+  const auto* leader = std::get_if<Leader>(&role_);
+  if (leader == nullptr) return index;
+  for (const auto& [member, progress] : leader->members) {
+    if (progress.mode == Mode::kReplicate && is_reachable(member))
+      index = std::min(index, progress.next_index - 1);
+  }
+  return index;
+}
+
 bool Node::needs_snapshot(ServerId member) const {
   const Progress* progress = find_progress(member);
   return progress != nullptr && progress->mode == Mode::kSnapshot;

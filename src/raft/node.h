@@ -185,6 +185,8 @@ class Node {
   // True if this node leads, and `member` is reachable, lacks no committed entry but those in
   // flight, and could take over without a long replay.
   [[nodiscard]] bool is_in_sync(ServerId member) const;
+  // Returns the last index that has been sent to every member to which appends are flowing.
+  [[nodiscard]] LogIndex get_sent_index() const;
   [[nodiscard]] bool needs_snapshot(ServerId member) const;
   void on_snapshot_ended(ServerId member);
   // `entries` start at fetch.first_index. They may be none, or since overwritten.

@@ -357,9 +357,18 @@ bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
     end_leadership();
     begin_leadership_when_due();
   }
-  node_.evict_entries(get_applied_index(), shard_.options.cached_entry_bytes);
+  evict_entries();
   compactor_.enforce_retention();
   return get_applied_index() == node_.get_commit_index() || is_waiting;
+}
+
+// Unsent entries stay longer, so that a member that catches up stops depending on log reads.
+void GroupReplica::evict_entries() {
+  const ReplicationOptions& options = shard_.options;
+  node_.evict_entries(std::min(get_applied_index(), node_.get_sent_index()),
+                      options.cached_entry_bytes);
+  node_.evict_entries(get_applied_index(),
+                      options.cached_entry_bytes + options.raft.max_uncommitted_bytes);
 }
 
 // Unlike leader_term_, this ends as soon as the node steps down.

@@ -124,6 +124,7 @@ class GroupReplica final : public Replica {
   [[nodiscard]] bool try_apply_entry(LogIndex index);
   std::any run_command(LogIndex index, const proto::RaftEntry& entry);
   void apply_entry(LogIndex index, std::string_view effects);
+  void evict_entries();
   void complete_barriers();
   void begin_leadership_when_due();
   void end_leadership();
