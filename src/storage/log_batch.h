@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "base/ids.h"
-#include "protocol/storage.pb.h"
 #include "storage/log_types.h"
 
 namespace tetherfs::storage {
@@ -41,10 +40,6 @@ class LogBatch {
   void clear() { encoded_.clear(); }
 
  private:
-  proto::WalRecord& begin_record(proto::WalRecord::Type type, GroupId group, LogPosition position);
-  void end_record();
-
-  proto::WalRecords current_record_;  // Reused, so that a record allocates nothing.
   std::string encoded_;
 };
 
