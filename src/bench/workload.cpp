@@ -17,6 +17,7 @@
 #include "bench/overload/overload.h"
 #include "bench/publish/publish.h"
 #include "bench/recall/recall.h"
+#include "bench/rename_only/rename_only.h"
 #include "bench/rename_over/rename_over.h"
 #include "bench/rename_race/rename_race.h"
 #include "bench/stream/stream.h"
@@ -44,6 +45,10 @@ constexpr auto kWorkloadTypes = std::to_array<WorkloadType>({
     {.name = "identity-reuse", .create = create_identity_reuse_workload, .needs_library = true},
     {.name = "hot-directory", .create = create_hot_directory_workload, .needs_library = true},
     {.name = "recall", .create = create_recall_workload, .needs_library = true},
+    {.name = "rename-files", .create = create_file_rename_workload, .needs_library = true},
+    {.name = "rename-directories",
+     .create = create_directory_rename_workload,
+     .needs_library = true},
     {.name = "rename-over", .create = create_rename_over_workload, .needs_library = true},
     {.name = "lock-handoff", .create = create_lock_handoff_workload, .needs_library = true},
     {.name = "overload", .create = create_overload_workload, .needs_library = true},

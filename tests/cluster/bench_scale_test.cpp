@@ -116,6 +116,16 @@ TEST(CreateTest, EveryFileIsListedAfterAKill) {
   EXPECT_EQ(report.at("operations"), 300);
 }
 
+TEST(RenameOnlyTest, MostRenamesCrossPartitionsAndAllSucceedThroughAKill) {
+  for (const char* workload : {"rename-files", "rename-directories"}) {
+    const auto report = run_workload(
+        TestCluster(), {workload, "--in-flight=16", "--operations=600", "--seconds=60"}, 1);
+
+    EXPECT_EQ(report.at("operations"), 600) << workload;
+    EXPECT_GT(report.at("cross_partition_rename_share"), 0.5) << workload;
+  }
+}
+
 TEST(RenameOverTest, EveryRenameSucceedsThroughAKill) {
   const auto report = run_workload(
       TestCluster(), {"rename-over", "--in-flight=100", "--operations=300", "--seconds=60"}, 1);
