@@ -10,6 +10,7 @@ enum class PlantedBug : std::uint8_t {
   kNone,
   kNoAncestorValidation,
   kReadIgnoresIntent,
+  kNoReceipt,
   kNoStoredReply,
   kNoGenerationCheck,
   kAcknowledgeBeforeSync,

@@ -16,6 +16,7 @@ namespace tetherfs::cli {
 inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
   static const std::map<std::string, PlantedBug> planted_bugs = {
       {"no-ancestor-validation", PlantedBug::kNoAncestorValidation},
+      {"no-receipt", PlantedBug::kNoReceipt},
       {"read-ignores-intent", PlantedBug::kReadIgnoresIntent},
       {"no-stored-reply", PlantedBug::kNoStoredReply},
       {"no-generation-check", PlantedBug::kNoGenerationCheck},

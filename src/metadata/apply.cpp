@@ -1,13 +1,10 @@
 #include "metadata/apply.h"
 
 #include <algorithm>
-#include <map>
-#include <utility>
 
-#include "base/error_table.h"
 #include "base/probe.h"
 #include "metadata/identifier_skip.h"
-#include "metadata/operations/mutations.h"
+#include "metadata/transaction_applier.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -17,8 +14,7 @@ constexpr std::uint32_t kRootMode = 0755;
 
 class Applier {
  public:
-  Applier(PartitionState& state, ApplyPoint point, std::vector<Lock>& released_locks)
-      : state_(state), point_(point), released_locks_(released_locks) {}
+  Applier(PartitionState& state, ApplyPoint point) : state_(state), point_(point) {}
 
   void initialize(const proto::InitializeCommand& command) {
     if (state_.is_initialized()) return;
@@ -38,69 +34,6 @@ class Applier {
       header.set_min_lease(header.lease_offset() + point_.index);
     });
     state_.file_locks.end_leases_below(state_.header->min_lease());
-  }
-
-  // The commit point of every mutation: its conditions, its effect in this partition, its decision
-  // for the other partitions and its stored reply are one log entry.
-  MutateOutcome mutate(const proto::MutateCommand& command) {
-    const proto::Mutation& mutation = command.mutation();
-    MutateOutcome outcome{.reply = state_.sessions.find_reply(mutation.id())};
-    if (outcome.reply) return outcome;
-
-    Execution execution(state_, mutation.credentials(), command.plan());
-    auto result = run_mutation(mutation, execution, state_, point_);
-    if (result.has_error(Error::kConflict)) {
-      outcome.blocking_lock = execution.get_blocking_lock();
-      return outcome;
-    }
-    outcome.reply.emplace().set_error(encode_status(result));
-    if (result) {
-      *outcome.reply->mutable_reply() = std::move(*result);
-      for (const proto::Step& step : execution.get_local_steps()) apply_step(state_, step, point_);
-      if (command.plan().has_attempt()) outcome.commit = commit_intents(execution);
-    }
-    state_.sessions.store_reply(mutation.id(), *outcome.reply);
-    return outcome;
-  }
-
-  PrepareOutcome prepare(const proto::PrepareRequest& request) {
-    proto::IntentRecord intent;
-    *intent.mutable_attempt() = request.attempt();
-    *intent.mutable_priority() = request.priority();
-    *intent.mutable_step() = request.step();
-
-    View view(state_, request.credentials(), decode(request.attempt()));
-    auto result = request.step().has_create_directory() ? reserve_id(*intent.mutable_step())
-                                                        : check_step(view, request.step());
-    if (result.has_error(Error::kConflict)) return {};
-    if (result) *intent.mutable_result() = std::move(*result);
-    intent.mutable_result()->set_error(encode_status(result));
-
-    proto::PrepareReply reply;
-    reply.set_intent_index(point_.index);
-    *reply.mutable_result() = intent.result();
-    state_.intents.insert({point_.index, std::move(intent)});
-    return {std::move(reply)};
-  }
-
-  // An intent that `decision` does not name is dropped even if its attempt committed: it is a late
-  // duplicate of a prepare, or a step that the commit did not need.
-  void resolve(AttemptId attempt, const proto::Decision& decision) {
-    const ApplyPoint commit_point{point_.index, protocol::decode_time(decision.commit_time())};
-    const auto& indexes = decision.intent_indexes();
-    for (const auto& [index, intent] : state_.intents.take(attempt)) {
-      released_locks_.push_back(get_lock(intent.step()));
-      if (intent.result().error() != 0) continue;
-      if (std::find(indexes.begin(), indexes.end(), index) != indexes.end()) {
-        apply_step(state_, intent.step(), commit_point);
-        continue;
-      }
-      if (!indexes.empty()) hit_probe<"transaction.unused_intent_of_commit_dropped">();
-      if (intent.step().has_create_directory()) {
-        hit_probe<"transaction.reserved_id_released">();
-        state_.objects.erase(ObjectId{intent.step().object()});
-      }
-    }
   }
 
   // Leaves the bytes and the attributes as they were, so no intent conflicts with it.
@@ -136,47 +69,8 @@ class Applier {
         [&](proto::PartitionHeader& header) { skip_identifiers_after_recovery(header, epoch); });
   }
 
-  // Holds a number for the directory of `step` with a record that has no link.
-  Result<proto::StepResult> reserve_id(proto::Step& step) {
-    const auto id = state_.objects.allocate();
-    if (!id) return id.error();
-    Object placeholder;
-    placeholder.id = *id;
-    placeholder.type = ObjectType::kDirectory;
-    state_.objects.put(placeholder);
-    step.set_object(to_underlying(*id));
-    proto::StepResult result;
-    result.mutable_attributes()->set_id(to_underlying(*id));
-    return result;
-  }
-
-  // Resolves the attempt's intents in this partition and records the decision for the others.
-  std::optional<proto::CommitRecord> commit_intents(const Execution& execution) {
-    std::map<GroupId, proto::Decision> decisions;
-    for (const auto* prepared : execution.get_used_intents()) {
-      auto& decision = decisions[get_partition(ObjectId{prepared->step().object()})];
-      decision.add_intent_indexes(prepared->reply().intent_index());
-      decision.set_commit_time(protocol::encode_time(point_.time));
-    }
-    const proto::AttemptId& attempt = execution.get_plan().attempt();
-    resolve(decode(attempt), decisions[state_.partition]);
-    decisions.erase(state_.partition);
-    if (decisions.empty()) return std::nullopt;
-
-    proto::CommitRecord record;
-    *record.mutable_attempt() = attempt;
-    for (auto& [partition, decision] : decisions) {
-      auto& participant = *record.add_participants();
-      participant.set_partition(to_underlying(partition));
-      *participant.mutable_decision() = std::move(decision);
-    }
-    state_.commits.insert(record);
-    return record;
-  }
-
   PartitionState& state_;
   ApplyPoint point_;
-  std::vector<Lock>& released_locks_;
 };
 
 }  // namespace
@@ -184,26 +78,36 @@ class Applier {
 AppliedCommand apply_command(PartitionState& state, LogIndex index,
                              const proto::PartitionCommand& command) {
   AppliedCommand applied;
-  Applier applier(state, {index, protocol::decode_time(command.time())}, applied.released_locks);
+  const ApplyPoint point{index, protocol::decode_time(command.time())};
+  Applier applier(state, point);
+  TransactionApplier transactions(state, point, applied);
   if (command.has_identifier_skip()) {
     state.header.update([&](proto::PartitionHeader& header) {
       skip_identifiers_by_time(header, state.parameters, protocol::decode_time(command.time()),
                                command.identifier_skip());
     });
   }
+  if (command.has_settlement()) transactions.apply_settlement(command.settlement());
   switch (command.kind_case()) {
     case proto::PartitionCommand::kMutate:
-      applied.outcome = applier.mutate(command.mutate());
+      if (command.mutate().has_staging_priority()) {
+        applied.outcome = transactions.stage_mutation(command.mutate());
+        break;
+      }
+      applied.outcome = transactions.apply_mutation(command.mutate());
       if (const proto::Mutation& mutation = command.mutate().mutation();
           mutation.has_set_file_lock()) {
         applied.unlocked_files.push_back(ObjectId{mutation.set_file_lock().object()});
       }
       break;
     case proto::PartitionCommand::kPrepare:
-      applied.outcome = applier.prepare(command.prepare());
+      applied.outcome = transactions.prepare_step(command.prepare());
       break;
     case proto::PartitionCommand::kResolve:
-      applier.resolve(decode(command.resolve().attempt()), command.resolve().decision());
+      transactions.resolve_attempt(command.resolve());
+      break;
+    case proto::PartitionCommand::kFenceAttempt:
+      applied.outcome = transactions.fence_attempt(decode(command.fence_attempt().attempt()));
       break;
     case proto::PartitionCommand::kInitialize:
       applier.initialize(command.initialize());
@@ -241,6 +145,7 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       applied.unlocked_files = state.file_locks.expire(command.expire_lease());
       break;
     case proto::PartitionCommand::KIND_NOT_SET:
+      if (command.has_settlement()) break;
       abort_process("the log holds a command that this version cannot apply");
   }
   return applied;

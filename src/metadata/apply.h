@@ -8,7 +8,7 @@
 
 namespace tetherfs::metadata {
 
-// The result of applying a MutateCommand.
+// The result of applying a MutateCommand. That of a staging command is whether it had an effect.
 struct MutateOutcome {
   // Empty if a prerequisite is unmet. The command then had no effect and stored no reply.
   std::optional<proto::ReplyRecord> reply;
@@ -25,7 +25,8 @@ struct PrepareOutcome {
 struct AppliedCommand {
   std::any outcome;
   std::vector<Lock> released_locks;
-  std::vector<ObjectId> unlocked_files;  // Their advisory locks have changed.
+  absl::InlinedVector<AttemptId, 4> resolved_attempts;  // By a ResolveRequest.
+  std::vector<ObjectId> unlocked_files;                 // Their advisory locks have changed.
 };
 
 // The deterministic transition function of a partition.

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <array>
-#include <cstddef>
 #include <string_view>
-
-#include <google/protobuf/arena.h>
 
 #include "base/check.h"
 #include "base/ids.h"
+#include "metadata/small_arena.h"
 #include "protocol/partition.pb.h"
 
 namespace tetherfs::metadata {
@@ -20,7 +17,7 @@ class CommandParser {
     if (command_ != nullptr && index == index_) return *command_;
     if (command_ != nullptr) forget_command();
     index_ = index;
-    command_ = google::protobuf::Arena::CreateMessage<proto::PartitionCommand>(&arena_);
+    command_ = &arena_.create_message<proto::PartitionCommand>();
     check(command_->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())),
           "a command parses");
     return *command_;
@@ -28,12 +25,11 @@ class CommandParser {
 
   void forget_command() {
     command_ = nullptr;
-    arena_.Reset();
+    arena_.destroy_messages();
   }
 
  private:
-  alignas(std::max_align_t) std::array<char, 2048> initial_block_{};
-  google::protobuf::Arena arena_{initial_block_.data(), initial_block_.size()};
+  SmallArena arena_;
   proto::PartitionCommand* command_ = nullptr;
   LogIndex index_ = 0;
 };

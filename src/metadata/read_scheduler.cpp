@@ -28,6 +28,7 @@ Task<void> ReadScheduler::run_reads() {
       small_.used_time = bulk_.used_time = {};
       co_await runtime::sleep_for(loop_, {});
     }
+    inline_read_count_ = 0;
     wakeup_ = runtime::Promise<std::monostate>(loop_);
   }
 }

@@ -21,7 +21,7 @@ class ReadScheduler {
 
  public:
   // The awaiting coroutine may be destroyed at any time, but not after the scheduler.
-  class [[nodiscard]] Turn : public std::suspend_always {
+  class [[nodiscard]] Turn {
    public:
     Turn(ReadScheduler& scheduler, Queue& queue) : scheduler_(scheduler), queue_(queue) {}
     Turn(const Turn&) = delete;
@@ -30,6 +30,7 @@ class ReadScheduler {
       if (position_) queue_.erase(*position_);
     }
 
+    bool await_ready() const { return scheduler_.admit_inline_read(queue_); }
     void await_suspend(std::coroutine_handle<> caller) {
       position_ = queue_.insert(queue_.end(), caller);
       scheduler_.wakeup_.set_value({});
@@ -55,6 +56,11 @@ class ReadScheduler {
     runtime::Duration used_time{};  // In the current slice.
   };
 
+  // Lets a few small reads in a row bypass the queue, which costs more than they do.
+  bool admit_inline_read(const Queue& queue) {
+    constexpr int kMaxInlineReadCount = 64;
+    return &queue == &small_.queue && queue.empty() && ++inline_read_count_ <= kMaxInlineReadCount;
+  }
   Task<void> run_reads();
   // Returns null if no read waits.
   [[nodiscard]] ClassState* choose_class();
@@ -62,6 +68,7 @@ class ReadScheduler {
   runtime::EventLoop& loop_;
   ClassState small_;
   ClassState bulk_;
+  int inline_read_count_ = 0;  // Since the queues were last emptied.
   runtime::Promise<std::monostate> wakeup_;
   runtime::TaskScope worker_;
 };

@@ -196,6 +196,7 @@ class ShardService final : public Service {
             {"handle_lookups", counters.handle_lookups},
             {"parent_link_reads", counters.parent_link_reads},
             {"cross_partition_commits", counters.cross_partition_commits},
+            {"parallel_commits", counters.parallel_commits},
             {"transaction_restarts", counters.transaction_restarts},
             {"cycles_refused", counters.cycles_refused},
             {"lock_waits", counters.lock_waits},

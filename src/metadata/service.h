@@ -33,6 +33,11 @@ struct ServiceOptions {
   runtime::Duration session_timeout = std::chrono::hours(1);
   // A participant asks the home partition about an intent that is older than this.
   runtime::Duration intent_timeout = std::chrono::milliseconds(100);
+  // A mutation that spans partitions commits in one round instead of two. See
+  // journal/parallel-commit.md.
+  bool commits_in_parallel = true;
+  // The resolution of a commit waits this long for a command to carry it into the log.
+  runtime::Duration max_resolution_delay = std::chrono::milliseconds(10);
   // A received timestamp that is further ahead of the local clock is ignored.
   runtime::Duration max_clock_skew = std::chrono::minutes(1);
   // A part of a file is compacted once it has not been written for this long.

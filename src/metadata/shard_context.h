@@ -27,6 +27,7 @@ struct Counters {
   std::uint64_t handle_lookups = 0;
   std::uint64_t parent_link_reads = 0;
   std::uint64_t cross_partition_commits = 0;
+  std::uint64_t parallel_commits = 0;
   std::uint64_t transaction_restarts = 0;
   std::uint64_t cycles_refused = 0;
   std::uint64_t lock_waits = 0;

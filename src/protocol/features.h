@@ -20,6 +20,8 @@ enum class Feature : std::uint32_t {
   kMountConditions = 3,
   kConditionalWrite = 3,     // The change times in WriteRequest and RenameRequest.
   kWriteWithAttributes = 3,  // WriteRequest.attribute_changes.
+  // PartitionCommand.settlement, MutateCommand.staging_priority and FenceAttemptRequest.
+  kParallelCommit = 3,
 };
 
 // The range of ClusterMap.feature_version that this release supports.

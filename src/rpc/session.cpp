@@ -29,7 +29,7 @@ constexpr runtime::Duration kSilenceReportInterval = std::chrono::milliseconds(5
 // deadlock. The requests that the sender has admitted bound the number of these.
 bool is_part_of_transaction(const proto::Request& request) {
   return request.has_prepare() || request.has_resolve() || request.has_inquire() ||
-         request.has_read_links();
+         request.has_fence_attempt() || request.has_read_links();
 }
 
 // Such a request stays active until a lock is released, so it must leave capacity for the renewals,

@@ -56,6 +56,16 @@ void load_budgets(const ConfigTable& table, ServerConfig& config) {
   log.segment_bytes = std::min(log.segment_bytes, log.budget_bytes / kSegmentsPerLogBudget);
 }
 
+void load_commit_protocol(const ConfigTable& table, metadata::ServiceOptions& options) {
+  if (!table.has_key("commit_protocol")) return;
+  const std::string name = table.get_string("commit_protocol");
+  if (name != "parallel" && name != "home") {
+    table.throw_error("commit_protocol",
+                      fmt::format("expected parallel or home, got \"{}\"", name));
+  }
+  options.commits_in_parallel = name == "parallel";
+}
+
 void load_scrub_options(const ConfigTable& table, ServerOptions& options) {
   using std::chrono::seconds;
   const seconds period(table.get_integer<std::int64_t>(
@@ -72,7 +82,8 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
       path, {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
              "cache_mebibytes", "wal_mebibytes", "followers", "scrub_period_seconds",
              "scrub_mebibytes_per_second", "log_level", "feature_version", "directory_spread_depth",
-             "batching_microseconds", "commit_interval_microseconds", "test_duplicate_delay_ms"});
+             "commit_protocol", "batching_microseconds", "commit_interval_microseconds",
+             "test_duplicate_delay_ms"});
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
@@ -105,6 +116,7 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
       table.get_integer<std::int64_t>("commit_interval_microseconds", 0, kMaxBatchingMicroseconds,
                                       commit_interval / std::chrono::microseconds(1)));
   config.options.replication.sends_effects = get_sends_effects(table);
+  load_commit_protocol(table, config.options.metadata);
   load_budgets(table, config);
   load_scrub_options(table, config.options);
   return config;

@@ -14,13 +14,14 @@
 #include "cli/options.h"
 #include "cluster/cluster_access.h"
 #include "cluster/raw_connection.h"
-#include "metadata/operations/steps.h"
+#include "metadata/state/step.h"
 
 namespace tetherfs::cluster_test {
 namespace {
 
 using metadata::EntryTarget;
 using metadata::Link;
+using metadata::Step;
 using testing::UnorderedElementsAreArray;
 
 // The tree /first/file and /second, with the directories in different partitions.
@@ -35,14 +36,14 @@ class FsckDefectTest : public testing::Test {
 
   // Commits `step` alone, as a defective coordinator would. The attempt's home partition does not
   // exist, so no inquiry aborts it.
-  proto::StepResult commit_step(const proto::Step& step) {
+  proto::StepResult commit_step(const Step& step) {
     proto::AttemptId attempt;
     attempt.set_home(kMaxPartitionCount - 1);
     attempt.set_counter(++attempt_count_);
     proto::Request request;
-    request.set_group(to_underlying(get_partition(ObjectId{step.object()})));
+    request.set_group(to_underlying(get_partition(step.object)));
     *request.mutable_prepare()->mutable_attempt() = attempt;
-    *request.mutable_prepare()->mutable_step() = step;
+    encode(step, *request.mutable_prepare()->mutable_step());
     const proto::PrepareReply reply = send_until_success(request).prepare();
     EXPECT_EQ(reply.result().error(), 0);
 
@@ -53,9 +54,7 @@ class FsckDefectTest : public testing::Test {
   }
 
   void move_link(EntryTarget object, const Link& old_link, const Link& new_link) {
-    proto::EntryState entry;
-    entry.set_target(to_underlying(object.id));
-    commit_step(metadata::make_move_link_step(entry, old_link, new_link));
+    commit_step({object.id, Step::MoveLink{.old_link = old_link, .new_link = new_link}});
   }
 
   void expect_defects(const std::vector<Defect>& expected_defects) {
@@ -101,8 +100,8 @@ TEST_F(FsckDefectTest, FindsACycle) {
   for (const auto& [name, directory, new_parent] :
        {std::tuple("first", first_, second_), std::tuple("second", second_, first_)}) {
     const EntryTarget target{directory, ObjectType::kDirectory};
-    commit_step(metadata::make_set_entry_step({kRootId, name}, std::nullopt));
-    commit_step(metadata::make_set_entry_step({new_parent, name}, target));
+    commit_step({kRootId, Step::SetEntry{name, std::nullopt}});
+    commit_step({new_parent, Step::SetEntry{name, target}});
     move_link(target, {kRootId, name}, {new_parent, name});
   }
   // A cycle is reported once.
@@ -111,8 +110,7 @@ TEST_F(FsckDefectTest, FindsACycle) {
 
 TEST_F(FsckDefectTest, FindsADanglingEntry) {
   const ObjectId absent_file = make_object_id(get_partition(first_), 1000);
-  commit_step(metadata::make_set_entry_step({second_, "name"},
-                                            EntryTarget{absent_file, ObjectType::kFile}));
+  commit_step({second_, Step::SetEntry{"name", EntryTarget{absent_file, ObjectType::kFile}}});
   expect_defects({{"dangling_entry", absent_file}});
 }
 
@@ -123,15 +121,12 @@ TEST_F(FsckDefectTest, FindsAWrongParentLink) {
 }
 
 TEST_F(FsckDefectTest, FindsAWrongLinkCount) {
-  metadata::Object directory;
-  directory.type = ObjectType::kDirectory;
-  directory.first_link = {first_, "empty"};
-  directory.link_count = 3;
-  const ObjectId id{
-      commit_step(metadata::make_create_directory_step(get_partition(second_), directory))
-          .attributes()
-          .id()};
-  commit_step(metadata::make_set_entry_step(directory.first_link, EntryTarget{id, directory.type}));
+  const Step creation{
+      make_object_id(get_partition(second_), 0),
+      Step::CreateDirectory{.link = {first_, "empty"},
+                            .attributes = {.type = ObjectType::kDirectory, .link_count = 3}}};
+  const ObjectId id{commit_step(creation).attributes().id()};
+  commit_step({first_, Step::SetEntry{"empty", EntryTarget{id, ObjectType::kDirectory}}});
   expect_defects({{"wrong_link_count", id}});
 }
 

@@ -47,7 +47,7 @@ endif()
 
 if(TETHERFS_PLANTED_BUGS)
   foreach(bug no-ancestor-validation read-ignores-intent no-stored-reply no-generation-check
-              acknowledge-before-sync no-chunk-fence no-lock-fence
+              acknowledge-before-sync no-chunk-fence no-lock-fence no-receipt
               chunk-acknowledged-before-sync vote-after-data-loss pre-vote-counts-as-vote
               read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait
               certificate-passes-recall)

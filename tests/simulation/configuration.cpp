@@ -99,6 +99,9 @@ server::ServerOptions generate_server_options(Random& random) {
       vary_option(random, options.metadata.session_timeout, {2s, 10s});
   options.metadata.intent_timeout =
       vary_option(random, options.metadata.intent_timeout, {2ms, 20ms});
+  options.metadata.commits_in_parallel = vary_option(random, true, {false});
+  options.metadata.max_resolution_delay =
+      vary_option(random, options.metadata.max_resolution_delay, {100us, 300ms});
   options.metadata.compaction_delay = random.choose_value<Duration>({20ms, 200ms, 1s});
   options.metadata.max_scan_page_cells =
       vary_option(random, options.metadata.max_scan_page_cells, {2, 7});

@@ -65,6 +65,8 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"silent_cache_holder", bind_own(&FaultInjector::silence_cache_holder)},
       {"lost_recall", bind_own(&FaultInjector::lose_recall)},
       {"kill_of_granting_leader", bind_own(&FaultInjector::kill_granting_leader)},
+      {"power_loss_after_parallel_commit",
+       bind_own(&FaultInjector::cut_power_after_parallel_commit)},
       {"drain", bind_membership(&MembershipFaults::drain_server)},
       {"removal_of_live_server", bind_membership(&MembershipFaults::remove_live_server)},
       {"removal_of_dead_server", bind_membership(&MembershipFaults::remove_dead_server)},
@@ -361,6 +363,20 @@ EntryHint FaultInjector::generate_polled_entry() {
 void FaultInjector::start_creation(ClientNode& writer, const EntryHint& entry) {
   writer.start_background_task(
       [this, &writer, entry] { return workload_.create_file(writer.get_session(), entry.key); });
+}
+
+// The participants may then resolve a commit that the home partition has not recorded.
+void FaultInjector::cut_power_after_parallel_commit(ServerNode& target) {
+  const auto count_commits = [&target] {
+    Counters counters;
+    target.add_counters(counters);
+    return counters["server.parallel_commits"];
+  };
+  const auto commit_count = count_commits();
+  for (int poll_count = 0; poll_count < 500 && count_commits() == commit_count; ++poll_count) {
+    simulation_.run_for(1ms);
+  }
+  cut_power(target);
 }
 
 void FaultInjector::start_polling(ClientNode& reader, const EntryHint& entry) {

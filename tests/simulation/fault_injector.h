@@ -61,6 +61,7 @@ class FaultInjector {
   void silence_cache_holder(ServerNode& target);
   void lose_recall(ServerNode& target);
   void kill_granting_leader(ServerNode& target);
+  void cut_power_after_parallel_commit(ServerNode& target);
 
   [[nodiscard]] EntryHint generate_polled_entry();
   void start_creation(ClientNode& writer, const EntryHint& entry);

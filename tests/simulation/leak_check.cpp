@@ -20,7 +20,8 @@ bool is_permanent(GroupId group, storage::RowKey row, std::string_view column) {
   const bool is_root_record =
       group == kRootPartition && column == metadata::kRecordColumn &&
       row == storage::RowKey{metadata::kObjectTable, to_underlying(kRootId)};
-  return is_root_record || row == metadata::kFenceRow || row.table == metadata::kSessionTable;
+  return is_root_record || row == metadata::kFenceRow || row == metadata::kFencedTermRow ||
+         row.table == metadata::kSessionTable;
 }
 
 std::string find_leaked_cells(ServerNode& node, GroupId group) {

@@ -13,23 +13,30 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr runtime::Duration kRetryDelay = std::chrono::milliseconds(10);
-// Commit records are erased in batches, at most this often.
-constexpr runtime::Duration kForgetInterval = std::chrono::milliseconds(20);
-constexpr std::size_t kMaxForgetBatch = 4096;
 
-Task<Result<void>> send_decision(ShardContext& shard, proto::AttemptId attempt, GroupId participant,
-                                 proto::Decision decision) {
+proto::Request make_resolve_request(const proto::AttemptId& attempt, GroupId participant) {
   proto::Request request = make_request(participant);
-  *request.mutable_resolve()->mutable_attempt() = std::move(attempt);
-  *request.mutable_resolve()->mutable_decision() = std::move(decision);
-  const auto response = co_await shard.caller.call(std::move(request), shard.make_deadline());
-  if (!response) co_return response.error();
-  co_return {};
+  *request.mutable_resolve()->mutable_attempt() = attempt;
+  return request;
 }
 
-Task<void> deliver_abort(ShardContext& shard, proto::AttemptId attempt, GroupId participant) {
+Task<void> deliver_abort(ShardContext& shard, proto::Request request) {
   // If this fails, the participant inquires.
-  std::ignore = co_await send_decision(shard, std::move(attempt), participant, {});
+  std::ignore = co_await shard.caller.call(std::move(request), shard.make_deadline());
+}
+
+Task<void> deliver_decision(ShardContext& shard, const proto::AttemptId& attempt,
+                            const proto::CommitRecord::Participant& participant,
+                            std::optional<AttemptId> oldest_unrecorded) {
+  while (true) {
+    proto::Request request = make_resolve_request(attempt, GroupId{participant.partition()});
+    proto::ResolveRequest& resolve = *request.mutable_resolve();
+    *resolve.mutable_decision() = participant.decision();
+    if (oldest_unrecorded) encode(*oldest_unrecorded, *resolve.mutable_oldest_unrecorded());
+    if (co_await shard.caller.call(std::move(request), shard.make_deadline())) co_return;
+    hit_probe<"transaction.decision_sent_again">();
+    co_await runtime::sleep_for(shard.loop, kRetryDelay);
+  }
 }
 
 }  // namespace
@@ -53,7 +60,7 @@ void AttemptRegistry::end_attempt(const proto::Plan& plan,
   const AttemptId attempt = decode(plan.attempt());
   attempts_in_progress_.erase(attempt);
 
-  std::set<GroupId> aborted;
+  absl::btree_set<GroupId> aborted;
   for (const auto& prepared : plan.prepared_steps()) {
     if (prepared.reply().intent_index() == 0) continue;
     aborted.insert(get_partition(ObjectId{prepared.step().object()}));
@@ -70,8 +77,20 @@ void AttemptRegistry::end_attempt(const proto::Plan& plan,
     term_.spawn(deliver_commit(std::move(*commit)));
   }
   for (const GroupId participant : aborted) {
-    term_.shard.abort_deliveries.spawn(deliver_abort(term_.shard, plan.attempt(), participant));
+    term_.shard.abort_deliveries.spawn(
+        deliver_abort(term_.shard, make_resolve_request(plan.attempt(), participant)));
   }
+}
+
+void AttemptRegistry::end_staged_attempt(const proto::CommitRecord& commit) {
+  // An attempt in progress may be staged and committed before a participant receives this.
+  const AttemptId oldest_unrecorded =
+      std::min(*attempts_in_progress_.begin(),
+               *term_.state.intents.find_oldest_attempt(term_.state.partition));
+  attempts_in_progress_.erase(decode(commit.attempt()));
+  ++term_.shard.counters.cross_partition_commits;
+  ++term_.shard.counters.parallel_commits;
+  term_.spawn(deliver_commit(commit, oldest_unrecorded));
 }
 
 Task<Result<proto::InquireReply>> AttemptRegistry::handle_inquire(
@@ -82,7 +101,10 @@ Task<Result<proto::InquireReply>> AttemptRegistry::handle_inquire(
 
   proto::InquireReply reply;
   const AttemptId attempt = decode(request.attempt());
-  if (attempts_in_progress_.contains(attempt)) co_return reply;
+  if (attempts_in_progress_.contains(attempt) ||
+      term_.state.intents.find_staging_record(attempt) != nullptr) {
+    co_return reply;
+  }
   proto::Decision& decision = *reply.mutable_decision();
   if (const auto commit = term_.state.commits.find(request.attempt())) {
     for (const auto& participant : commit->participants()) {
@@ -95,38 +117,20 @@ Task<Result<proto::InquireReply>> AttemptRegistry::handle_inquire(
   co_return reply;
 }
 
-Task<void> AttemptRegistry::deliver_decision(const proto::AttemptId& attempt,
-                                             const proto::CommitRecord::Participant& participant) {
-  while (!co_await send_decision(term_.shard, attempt, GroupId{participant.partition()},
-                                 participant.decision())) {
-    hit_probe<"transaction.decision_sent_again">();
-    co_await runtime::sleep_for(term_.shard.loop, kRetryDelay);
-  }
-}
-
-Task<void> AttemptRegistry::deliver_commit(proto::CommitRecord commit) {
+Task<void> AttemptRegistry::deliver_commit(proto::CommitRecord commit,
+                                           std::optional<AttemptId> oldest_unrecorded) {
+  ShardContext& shard = term_.shard;
   std::vector<Task<void>> deliveries;
   for (const auto& participant : commit.participants()) {
-    deliveries.push_back(deliver_decision(commit.attempt(), participant));
+    deliveries.push_back(deliver_decision(shard, commit.attempt(), participant, oldest_unrecorded));
   }
-  co_await runtime::when_all(term_.shard.loop, std::move(deliveries));
-  delivered_commits_.push_back(commit.attempt());
-  if (!std::exchange(is_forgetting_, true)) term_.spawn(forget_delivered_commits());
-}
-
-Task<void> AttemptRegistry::forget_delivered_commits() {
-  while (!delivered_commits_.empty()) {
-    co_await runtime::sleep_for(term_.shard.loop, kForgetInterval);
-    const auto count =
-        static_cast<std::ptrdiff_t>(std::min(delivered_commits_.size(), kMaxForgetBatch));
-    proto::PartitionCommand command;
-    command.mutable_forget_commits()->mutable_attempts()->Add(delivered_commits_.begin(),
-                                                              delivered_commits_.begin() + count);
-    if (co_await term_.propose(command)) {
-      delivered_commits_.erase(delivered_commits_.begin(), delivered_commits_.begin() + count);
-    }
+  co_await runtime::when_all(shard.loop, std::move(deliveries));
+  if (protocol::is_feature_active(shard.cluster_map, protocol::Feature::kParallelCommit)) {
+    co_return term_.settlements.add_forgotten_commit(commit.attempt());
   }
-  is_forgetting_ = false;
+  proto::PartitionCommand command;
+  *command.mutable_forget_commits()->add_attempts() = commit.attempt();
+  while (!co_await term_.propose(command)) co_await runtime::sleep_for(shard.loop, kRetryDelay);
 }
 
 }  // namespace tetherfs::metadata

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <optional>
-#include <set>
+
+#include <absl/container/btree_set.h>
 
 #include "metadata/leader/leader_term.h"
 
@@ -9,9 +10,9 @@ namespace tetherfs::metadata {
 
 // The home partition's knowledge of its attempts, and the delivery of their decisions.
 //
-// An attempt is in progress while it is in this leader's memory, committed if it has a commit
-// record, and otherwise aborted. That is safe because only this leader, in this term, can append
-// the commit.
+// An attempt is in progress while it is staged or in this leader's memory, committed if it has a
+// commit record, and otherwise aborted. That is safe because only this leader, in this term, can
+// stage it or append its commit.
 class AttemptRegistry {
  public:
   explicit AttemptRegistry(LeaderTerm& term) : term_(term) {}
@@ -20,23 +21,21 @@ class AttemptRegistry {
   void start();
 
   [[nodiscard]] AttemptId begin_attempt();
-  // Call only when no commit of the plan's attempt is pending in the log. Tells its participants,
-  // of an abort even after the term has ended.
+  // Call only when the plan's attempt is not staged and has no command pending in the log. Tells
+  // its participants, of an abort even after the term has ended.
   void end_attempt(const proto::Plan& plan, std::optional<proto::CommitRecord> commit);
+  // Tells the participants of a commit that the SettlementQueue has accepted.
+  void end_staged_attempt(const proto::CommitRecord& commit);
 
   Task<Result<proto::InquireReply>> handle_inquire(const proto::InquireRequest& request);
 
  private:
-  Task<void> deliver_decision(const proto::AttemptId& attempt,
-                              const proto::CommitRecord::Participant& participant);
-  Task<void> deliver_commit(proto::CommitRecord commit);
-  Task<void> forget_delivered_commits();
+  Task<void> deliver_commit(proto::CommitRecord commit,
+                            std::optional<AttemptId> oldest_unrecorded = std::nullopt);
 
   LeaderTerm& term_;
   std::uint64_t last_counter_ = 0;
-  std::set<AttemptId> attempts_in_progress_;
-  std::vector<proto::AttemptId> delivered_commits_;
-  bool is_forgetting_ = false;
+  absl::btree_set<AttemptId> attempts_in_progress_;
 };
 
 }  // namespace tetherfs::metadata

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "metadata/apply.h"
+#include "metadata/leader/known_fields.h"
 #include "metadata/operations/mutations.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -26,7 +27,8 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const prot
                          Priority priority, std::optional<GroupId> directory_partition)
     : term_(term),
       registry_(registry),
-      mutation_(request.mutation()),
+      command_(arena_.create_message<proto::PartitionCommand>()),
+      mutation_(keep_known_fields(request.mutation(), arena_)),
       leases_(request.leases()),
       plan_(*command_.mutable_mutate()->mutable_plan()),
       deadline_(term.shard.make_deadline()),
@@ -34,7 +36,7 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const prot
       waiter_(term.wait_queue, priority_, deadline_),
       cycle_detector_(term.shard, priority_),
       move_slot_(term.shard.move_admission) {
-  *command_.mutable_mutate()->mutable_mutation() = mutation_;
+  command_.mutable_mutate()->unsafe_arena_set_allocated_mutation(borrow_message(mutation_));
   plan_.set_is_out_of_space(term.shard.options.is_out_of_space(term.state.partition));
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
 }
@@ -43,8 +45,10 @@ Task<Result<proto::ReplyRecord>> Coordinator::run() {
   runtime::EventLoop& loop = term_.shard.loop;
   for (runtime::Duration backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     auto reply = co_await run_attempt();
+    if (reply) end_attempt();
     // After kInterrupted the commit may still happen, so the attempt must not be called aborted.
-    if (!reply.has_error(Error::kInterrupted)) end_attempt();
+    if (reply || reply.has_error(Error::kInterrupted)) co_return reply;
+    if (const auto status = co_await abort_attempt(); !status) co_return status.error();
     if (!reply.has_error(Error::kConflict)) co_return reply;
     ++term_.shard.counters.transaction_restarts;
     const auto jitter = loop.generate_random() % static_cast<std::uint64_t>(backoff.count());
@@ -56,6 +60,11 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
   std::optional<Lock> blocking_lock;
   bool is_just_validated = false;  // A validation may outlast the deadline.
   while (term_.is_active()) {
+    if (auto reply =
+            staged_attempt_ ? staged_attempt_->try_commit(command_.mutate()) : std::nullopt) {
+      plan_.clear_attempt();
+      co_return std::move(*reply);
+    }
     if (!std::exchange(is_just_validated, false) &&
         term_.shard.loop.get_monotonic_time() >= deadline_) {
       hit_probe<"transaction.attempt_timed_out">();
@@ -69,6 +78,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
       if (!status) co_return status.error();
       continue;
     }
+    if (staged_attempt_) staged_attempt_->unstage();
     if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
       const auto status = co_await change_.wait_until_ready();
       if (!status) co_return status.error();
@@ -86,6 +96,16 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
   co_return Error::kNotLeader;
 }
 
+Task<Result<void>> Coordinator::abort_attempt() {
+  if (staged_attempt_) {
+    const auto status = co_await staged_attempt_->wait_until_unstaged();
+    if (!status) co_return status;
+    staged_attempt_.reset();
+  }
+  end_attempt();
+  co_return {};
+}
+
 void Coordinator::end_attempt() {
   if (!plan_.has_attempt()) return;
   registry_.end_attempt(plan_, std::exchange(commit_, std::nullopt));
@@ -93,14 +113,18 @@ void Coordinator::end_attempt() {
   plan_.clear_prepared_steps();
   plan_.clear_ancestor_checks();
   prepare_round_count_ = 0;
+  is_first_attempt_ = false;
 }
 
 Prerequisites Coordinator::find_prerequisites() {
-  Execution execution(term_.state, mutation_.credentials(), plan_);
+  Execution execution(term_.state, mutation_.credentials(), plan_,
+                      VisibleCommits(term_.pending_commits));
   const auto result = plan_mutation(mutation_, execution, Timestamp());
   if (result && result->has_error(Error::kConflict) &&
       !term_.state.sessions.find_reply(mutation_.id())) {
     Prerequisites prerequisites = execution.take_prerequisites();
+    stages_next_round_ = prerequisites.allow_staging() && can_stage(execution.get_local_steps());
+    if (stages_next_round_) begin_staging_recall(execution.take_local_steps());
     if (!prerequisites.are_met()) return prerequisites;
   }
   begin_recall(result, execution);
@@ -113,10 +137,32 @@ void Coordinator::begin_recall(const std::optional<MutationResult>& result,
   change_.begin_recall([&] {
     proto::Plan::Recalled& recalled = *plan_.mutable_recalled();
     if (!result) {
-      return list_changed_items(term_.state, mutation_, outdated_recall_count_ > 0, recalled);
+      return list_changed_items(execution, mutation_, outdated_recall_count_ > 0, recalled);
     }
     if (!result->has_value()) return LeaseItems();
     return list_changed_items(term_.state, execution.get_local_steps(), recalled);
+  });
+}
+
+// A staged attempt holds locks from its start, so it can wait neither for an older request nor
+// behind a claim. A contended mutation therefore takes two rounds.
+bool Coordinator::can_stage(const Steps& local_steps) const {
+  const ShardContext& shard = term_.shard;
+  return shard.options.commits_in_parallel && is_first_attempt_ && !plan_.has_attempt() &&
+         !plan_.locks_home_entries() && !move_slot_.is_acquired() &&
+         protocol::is_feature_active(shard.cluster_map, protocol::Feature::kParallelCommit) &&
+         std::ranges::none_of(
+             local_steps, [this](const Step& step) { return term_.wait_queue.is_claimed(step); });
+}
+
+// Once it is staged, the attempt may change every entry that it has inspected.
+void Coordinator::begin_staging_recall(Steps local_steps) {
+  plan_.clear_recalled();
+  change_.begin_recall([&] {
+    for (Step& step : local_steps) {
+      if (const std::string* name = step.get_entry_name()) step.kind = Step::SetEntry{*name, {}};
+    }
+    return list_changed_items(term_.state, local_steps, *plan_.mutable_recalled());
   });
 }
 
@@ -129,9 +175,10 @@ void Coordinator::count_outdated_recall() {
 
 Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) {
   if (prerequisites.blocking_lock) {
-    return waiter_.wait_until_free(
-        std::move(*prerequisites.blocking_lock),
-        {.attempt = get_attempt(plan_), .holds_locks = plan_.has_attempt()});
+    return term_.wait_for_lock(waiter_, std::move(*prerequisites.blocking_lock),
+                               {.attempt = get_attempt(plan_),
+                                .holds_locks = plan_.has_attempt(),
+                                .needs_resolution = prerequisites.needs_resolution});
   }
   if (prerequisites.marks_directory && !move_slot_.is_acquired()) return acquire_move_slot();
   if (!prerequisites.missing_steps.empty()) {
@@ -143,63 +190,84 @@ Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) 
 // An exchange learns only from an intent that its target is a directory. It releases that intent
 // first, because the moves that have the slots may be waiting for its lock.
 Task<Result<void>> Coordinator::acquire_move_slot() {
-  end_attempt();
+  if (const auto status = co_await abort_attempt(); !status) co_return status;
   co_await move_slot_.acquire(priority_);
   deadline_ = term_.shard.make_deadline();
   waiter_.set_deadline(deadline_);
   co_return {};
 }
 
-Task<Result<void>> Coordinator::prepare_steps(std::vector<proto::Step> steps) {
+Task<Result<void>> Coordinator::prepare_steps(std::vector<Step> steps) {
   if (++prepare_round_count_ > kMaxUndisturbedPrepareRounds && !plan_.locks_home_entries()) {
     hit_probe<"transaction.home_entries_locked">();
     plan_.set_locks_home_entries(true);
+    // Unstaging later would also drop the intents on those entries.
+    if (staged_attempt_) staged_attempt_->unstage();
     co_return {};
   }
   const bool is_first_round = !plan_.has_attempt();
   if (is_first_round) {
-    if (co_await cycle_detector_.prove_cycle(mutation_, steps.back())) {
-      plan_.set_cyclic_directory(steps.back().object());
+    if (move_slot_.is_acquired() && co_await cycle_detector_.prove_cycle(mutation_, steps.back())) {
+      plan_.set_cyclic_directory(to_underlying(steps.back().object));
       co_return {};
     }
-    const auto contended_step = std::ranges::find_if(
-        steps, [this](const proto::Step& step) { return get_lock(step) == contended_lock_; });
+    const auto contended_step = std::ranges::find_if(steps, [this](const Step& step) {
+      return contended_lock_ && step.get_lock() == contended_lock_;
+    });
     if (contended_step != steps.end()) steps = {*contended_step};
     encode(registry_.begin_attempt(), *plan_.mutable_attempt());
   }
-  const bool is_only_lock = is_first_round && steps.size() == 1;
+  const bool is_only_lock = is_first_round && steps.size() == 1 && !stages_next_round_;
 
   std::vector<Task<Result<void>>> prepares;
-  prepares.reserve(steps.size());
-  for (proto::Step& step : steps) prepares.push_back(prepare_step(std::move(step), is_only_lock));
+  prepares.reserve(steps.size() + 1);
+  // This comes first, so that its Error::kInterrupted is not hidden by another error.
+  if (stages_next_round_) prepares.push_back(stage_attempt());
+  for (const Step& step : steps) prepares.push_back(prepare_step(step, is_only_lock));
   for (const auto& status : co_await runtime::when_all(term_.shard.loop, std::move(prepares))) {
     if (!status) co_return status;
   }
   co_return {};
 }
 
-Task<Result<void>> Coordinator::prepare_step(proto::Step step, bool is_only_lock) {
-  proto::Request request = make_request(get_partition(ObjectId{step.object()}));
+Task<Result<void>> Coordinator::stage_attempt() {
+  if (!change_.is_ready()) {
+    const auto status = co_await change_.wait_until_ready();
+    // If a prepare has overtaken the recall, the commit entry takes no longer than staging would.
+    if (!status || !plan_.prepared_steps().empty()) co_return status;
+  }
+  encode(priority_, *command_.mutable_mutate()->mutable_staging_priority());
+  auto proposal = term_.propose(command_);
+  command_.mutable_mutate()->clear_staging_priority();
+  const auto applied = co_await proposal;
+  if (!applied) co_return applied.error();
+  if (std::any_cast<bool>(*applied)) staged_attempt_.emplace(term_, registry_, *get_attempt(plan_));
+  co_return {};
+}
+
+Task<Result<void>> Coordinator::prepare_step(const Step& step, bool is_only_lock) {
+  proto::Request request = make_request(get_partition(step.object));
   request.set_sender_time(protocol::encode_time(term_.skip_policy.get_remote_time()));
   proto::PrepareRequest& prepare = *request.mutable_prepare();
   *prepare.mutable_attempt() = plan_.attempt();
   encode(priority_, *prepare.mutable_priority());
   *prepare.mutable_credentials() = mutation_.credentials();
-  *prepare.mutable_step() = step;
+  encode(step, *prepare.mutable_step());
+  prepare.set_is_staged(stages_next_round_ || staged_attempt_);
   prepare.set_is_only_lock(is_only_lock);
   for (const proto::LeaseRequest& lease : leases_) {
     if (lease.partition() == request.group()) *request.add_leases() = lease;
   }
 
-  auto response = co_await term_.shard.caller.call(std::move(request), deadline_);
-  if (response.has_error(Error::kConflict)) contended_lock_ = get_lock(step);
+  const auto response = co_await term_.shard.caller.call(std::move(request), deadline_);
+  if (response.has_error(Error::kConflict)) contended_lock_ = step.get_lock();
   const bool partition_exists = !response.has_error(Error::kStale);
   if (!response && partition_exists) co_return response.error();
 
   auto& prepared = *plan_.add_prepared_steps();
-  *prepared.mutable_step() = std::move(step);
+  encode(step, *prepared.mutable_step());
   if (partition_exists) {
-    *prepared.mutable_reply() = std::move(*response->mutable_prepare());
+    *prepared.mutable_reply() = response->prepare();
   } else {
     prepared.mutable_reply()->mutable_result()->set_error(to_underlying(Error::kStale));
   }

@@ -3,10 +3,11 @@
 #include <optional>
 #include <vector>
 
-#include "metadata/leader/attempt_registry.h"
 #include "metadata/leader/cycle_detector.h"
+#include "metadata/leader/staging.h"
 #include "metadata/leases/pending_change.h"
 #include "metadata/operations/mutations.h"
+#include "metadata/small_arena.h"
 
 namespace tetherfs::metadata {
 
@@ -25,6 +26,9 @@ namespace tetherfs::metadata {
 // A mutation within one partition needs step 4 alone and holds no lock. If this leader fails before
 // the commit, participants learn from its successor that the attempt is aborted. If it fails after
 // the commit, the successor finds the commit record and performs step 5.
+//
+// A first attempt that needs no step 3 is also staged during step 2, and if the operation then
+// succeeds, it is committed without step 4. staging.h describes that commit and its recovery.
 class Coordinator {
  public:
   // `directory_partition` is set for a new directory that belongs in another partition.
@@ -37,21 +41,27 @@ class Coordinator {
  private:
   // Error::kConflict means that the attempt must restart.
   Task<Result<proto::ReplyRecord>> run_attempt();
+  // Fails with Error::kInterrupted if a later leader may still commit the attempt.
+  Task<Result<void>> abort_attempt();
   void end_attempt();
 
-  // Begins the recall if nothing else is needed.
+  // Begins the recall if nothing else is needed, or if the attempt is to be staged.
   [[nodiscard]] Prerequisites find_prerequisites();
   void begin_recall(const std::optional<MutationResult>& result, const Execution& execution);
+  [[nodiscard]] bool can_stage(const Steps& local_steps) const;
+  void begin_staging_recall(Steps local_steps);
   void count_outdated_recall();
   Task<Result<void>> meet_prerequisites(Prerequisites prerequisites);
   Task<Result<void>> acquire_move_slot();
-  Task<Result<void>> prepare_steps(std::vector<proto::Step> steps);
-  Task<Result<void>> prepare_step(proto::Step step, bool is_only_lock);
+  Task<Result<void>> prepare_steps(std::vector<Step> steps);
+  Task<Result<void>> stage_attempt();
+  Task<Result<void>> prepare_step(const Step& step, bool is_only_lock);
   Task<Result<void>> validate_ancestors(DirectoryMove move);
 
   LeaderTerm& term_;
   AttemptRegistry& registry_;
-  proto::PartitionCommand command_;
+  SmallArena arena_;
+  proto::PartitionCommand& command_;
   const proto::Mutation& mutation_;
   const google::protobuf::RepeatedPtrField<proto::LeaseRequest>& leases_;
   proto::Plan& plan_;  // Part of command_.
@@ -61,6 +71,9 @@ class Coordinator {
   CycleDetector cycle_detector_;
   MoveAdmission::Slot move_slot_;
   std::optional<proto::CommitRecord> commit_;
+  std::optional<StagedAttempt> staged_attempt_;
+  bool is_first_attempt_ = true;
+  bool stages_next_round_ = false;
   // The lock of an older request that ended an attempt. The next attempt requests it alone, and so
   // may wait for it in order of age instead of restarting again.
   std::optional<Lock> contended_lock_;

@@ -14,31 +14,30 @@ constexpr int kMaxWaitCount = 3;
 }  // namespace
 
 // A failed read proves nothing. The attempt then meets the same failure or its deadline.
-Task<bool> CycleDetector::prove_cycle(const proto::Mutation& mutation, const proto::Step& step) {
-  const ObjectId directory{step.object()};
-  const ObjectId new_parent{step.move_link().new_link().directory()};
+Task<bool> CycleDetector::prove_cycle(const proto::Mutation& mutation, const Step& step) {
+  const ObjectId directory = step.object;
+  const auto* move = step.get_if<Step::MoveLink>();
   auto route = std::exchange(contended_route_, std::nullopt);
-  if (!route && step.has_move_link()) {
-    route = shard_.ancestor_search.predict_route(new_parent, directory);
+  if (!route && move != nullptr) {
+    route = shard_.ancestor_search.predict_route(move->new_link.directory, directory);
   }
   if (!route) co_return false;
-  if (step.has_move_link()) route->push_back(directory);
+  if (move != nullptr) route->push_back(directory);
   const auto links = co_await make_collector(std::nullopt).read_links(*route);
-  if (!links || !step.has_move_link() ||
+  if (!links || move == nullptr ||
       mutation.rename().mode() == to_underlying(RenameMode::kExchange) ||
       !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kCycleProof)) {
     co_return false;
   }
 
-  const Link source = decode(step.move_link().old_link());
-  const Chain chain = follow_links(*links, new_parent, source.directory);
+  const Link& source = move->old_link;
+  const Chain chain = follow_links(*links, move->new_link.directory, source.directory);
   if (chain.links.empty() || chain.links.back()->first != directory ||
       chain.links.back()->second->link != source) {
     co_return false;
   }
   // This read lies between the two collections, so its instant is the one of the proof.
-  if (!co_await is_name_absent(mutation.credentials(), step.move_link().new_link()))
-    co_return false;
+  if (!co_await is_name_absent(mutation.credentials(), move->new_link)) co_return false;
   const auto later_links = co_await make_collector(std::nullopt).read_links(*route);
   if (!later_links || !chain.is_confirmed_by(*later_links)) co_return false;
   hit_probe<"transaction.cycle_refused_without_mark">();
@@ -46,12 +45,11 @@ Task<bool> CycleDetector::prove_cycle(const proto::Mutation& mutation, const pro
   co_return true;
 }
 
-Task<bool> CycleDetector::is_name_absent(const proto::Credentials& caller,
-                                         const proto::ParentLink& entry) {
-  proto::Request request = make_request(get_partition(ObjectId{entry.directory()}));
+Task<bool> CycleDetector::is_name_absent(const proto::Credentials& caller, const Link& entry) {
+  proto::Request request = make_request(get_partition(entry.directory));
   *request.mutable_query()->mutable_credentials() = caller;
-  request.mutable_query()->mutable_lookup()->set_directory(entry.directory());
-  request.mutable_query()->mutable_lookup()->set_name(entry.name());
+  request.mutable_query()->mutable_lookup()->set_directory(to_underlying(entry.directory));
+  request.mutable_query()->mutable_lookup()->set_name(entry.name);
   const auto response = co_await shard_.caller.call(std::move(request), shard_.make_deadline());
   co_return response.has_error(Error::kNotFound);
 }

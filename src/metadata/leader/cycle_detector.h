@@ -23,7 +23,7 @@ class CycleDetector {
   //
   // Returns true if the rename must be refused: at one instant the source named the directory, the
   // target was an absent name below it, and the caller could search the target's directory.
-  Task<bool> prove_cycle(const proto::Mutation& mutation, const proto::Step& step);
+  Task<bool> prove_cycle(const proto::Mutation& mutation, const Step& step);
 
   // `attempt` must have a durable intent on the link of move.directory. Error::kConflict tells it
   // to release its intents and restart. Each read has its own timeout, so that a slow
@@ -31,7 +31,7 @@ class CycleDetector {
   Task<Result<bool>> detect_cycle(DirectoryMove move, AttemptId attempt);
 
  private:
-  Task<bool> is_name_absent(const proto::Credentials& caller, const proto::ParentLink& entry);
+  Task<bool> is_name_absent(const proto::Credentials& caller, const Link& entry);
   Task<Result<bool>> check_final_links(DirectoryMove move, AttemptId attempt,
                                        std::vector<ObjectId> possible_ancestors);
   [[nodiscard]] LinkCollector make_collector(std::optional<AttemptId> attempt) const;

@@ -17,6 +17,20 @@ bool is_much_higher(const proto::GetLoadReply& load, const proto::GetLoadReply& 
          load.requests_per_second() > 2 * other.requests_per_second() + kRequestRateMargin;
 }
 
+// Until the intent that creates `directory` is resolved, its record is only a placeholder.
+std::optional<std::uint32_t> find_depth(const PartitionState& state, ObjectId directory) {
+  const auto object = state.objects.find(directory);
+  if (!object) return std::nullopt;
+  const Step::CreateDirectory* creation = nullptr;
+  state.intents.has_holder({directory, Lock::Scope::kLinks, {}},
+                           [&](const IntentTable::Intent& intent) {
+                             if (intent.step)
+                               creation = intent.step->get_if<Step::CreateDirectory>();
+                             return creation != nullptr;
+                           });
+  return creation != nullptr ? creation->depth : object->depth;
+}
+
 }  // namespace
 
 DirectoryPlacement::DirectoryPlacement(LeaderTerm& term)
@@ -35,9 +49,8 @@ GroupId DirectoryPlacement::apply_policy(const proto::CreateRequest& request) {
   if (request.has_partition()) {
     return GroupId{request.partition() % term_.shard.cluster_map.partitions_size()};
   }
-  const auto parent = term_.state.objects.find(ObjectId{request.directory()});
-  if (parent && parent->depth < term_.shard.options.directory_spread_depth)
-    return get_next_partition();
+  const auto depth = find_depth(term_.state, ObjectId{request.directory()});
+  if (depth && *depth < term_.shard.options.directory_spread_depth) return get_next_partition();
 
   const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
   const proto::GetLoadReply load = measure_load();

@@ -9,8 +9,10 @@
 #include "base/probe.h"
 #include "metadata/leader/coordinator.h"
 #include "metadata/leader/extent_compaction.h"
+#include "metadata/leader/linearizable_read.h"
 #include "metadata/leader/session_expiry.h"
 #include "metadata/leader/space_reclamation.h"
+#include "metadata/leader/staging.h"
 #include "metadata/operations/queries.h"
 #include "protocol/request_cost.h"
 #include "runtime/timer.h"
@@ -30,6 +32,11 @@ Result<void> store_reply(Result<Reply> reply, Reply& body) {
 template <typename Reply>
 Task<Result<void>> store_reply(Task<Result<Reply>> task, Reply& body) {
   co_return store_reply(co_await task, body);
+}
+
+Task<Result<void>> run_in_sequence(Task<void> first, Task<Result<void>> second) {
+  co_await first;
+  co_return co_await second;
 }
 
 Task<Result<void>> fail_with(Error error) { co_return error; }
@@ -52,6 +59,7 @@ void Leader::start() {
   term_.spawn(compact_extents_periodically(term_));
   file_lock_monitor_.start();
   attempts_.start();
+  recover_staged_attempts(term_, attempts_);
   participant_.watch_intents();
   orphan_collector_.start();
 }
@@ -72,6 +80,7 @@ Task<void> Leader::initialize_partition() {
 }
 
 void Leader::on_command_applied(const AppliedCommand& applied) {
+  for (const AttemptId attempt : applied.resolved_attempts) term_.settlements.on_resolved(attempt);
   for (const Lock& lock : applied.released_locks) term_.wait_queue.notify_released(lock);
   for (const ObjectId file : applied.unlocked_files) file_lock_monitor_.notify_changed(file);
   participant_.watch_intents();
@@ -135,6 +144,9 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
                          *response.mutable_prepare());
     case proto::Request::kResolve:
       return participant_.handle_resolve(request.resolve());
+    case proto::Request::kFenceAttempt:
+      return store_reply(participant_.handle_fence(request.fence_attempt()),
+                         *response.mutable_fence_attempt());
     case proto::Request::kInquire:
       return store_reply(attempts_.handle_inquire(request.inquire()), *response.mutable_inquire());
     case proto::Request::kReadLinks:
@@ -195,30 +207,37 @@ Task<Result<void>> Leader::handle_query(const proto::Query& query, proto::Respon
   ++counters.queries;
   counters.name_lookups += query.has_lookup() ? 1 : 0;
   counters.handle_lookups += query.get_attributes().objects().size();
-  if (query.test_file_lock().waits()) {
-    co_await file_lock_monitor_.wait_for_release(query.test_file_lock());
-  }
-  co_return co_await read_linearizably(
-      query.credentials(), term_.shard.make_priority(), std::nullopt,
-      protocol::is_bulk_query(query) ? ReadClass::kBulk : ReadClass::kSmall,
-      [&](View& view) { return store_reply(run_query(query, view), *response.mutable_query()); });
+  auto read = read_linearizably(
+      term_,
+      {.caller = query.credentials(),
+       .read_class = protocol::is_bulk_query(query) ? ReadClass::kBulk : ReadClass::kSmall},
+      [&](View& view) { return run_query(query, view, *response.mutable_query()); });
+  if (!query.test_file_lock().waits()) return read;
+  return run_in_sequence(file_lock_monitor_.wait_for_release(query.test_file_lock()),
+                         std::move(read));
 }
 
 Task<Result<void>> Leader::handle_read_links(const proto::ReadLinksRequest& request,
                                              proto::Response& response) {
-  std::optional<AttemptId> attempt;
-  if (request.has_attempt()) attempt = decode(request.attempt());
-  const auto status = co_await read_linearizably(
-      proto::Credentials::default_instance(), decode(request.priority()), attempt,
-      ReadClass::kSmall, [&](View& view) {
-        return store_reply(read_links(request, view), *response.mutable_read_links());
-      });
+  ReadOptions options{.caller = proto::Credentials::default_instance(),
+                      .priority = decode(request.priority())};
+  if (request.has_attempt()) options.attempt = decode(request.attempt());
+  auto read = read_linearizably(term_, options, [&](View& view) {
+    return read_links(request, view, *response.mutable_read_links());
+  });
+  const auto status = co_await read;
   term_.shard.counters.parent_link_reads += response.read_links().items().size();
   co_return status;
 }
 
 Task<Result<void>> Leader::handle_scan(const proto::ScanRequest& request,
                                        proto::Response& response) {
+  // A scan reads only applied cells, and should not miss a mutation that has been answered.
+  if (!term_.pending_commits.is_empty()) {
+    proto::PartitionCommand command;
+    command.mutable_settlement();
+    if (const auto applied = co_await term_.propose(command); !applied) co_return applied.error();
+  }
   const auto status = co_await term_.wait_to_read(ReadClass::kBulk);
   if (!status) co_return status;
   auto page = scan_partition(request, term_.state, term_.shard.options.max_scan_page_cells);
@@ -245,26 +264,6 @@ Task<Result<void>> Leader::handle_fence_chunks(const proto::FenceChunksRequest& 
 Task<Result<void>> Leader::handle_get_load(proto::Response& response) {
   *response.mutable_get_load() = placement_.measure_load();
   co_return {};
-}
-
-Task<Result<void>> Leader::read_linearizably(const proto::Credentials& caller, Priority priority,
-                                             std::optional<AttemptId> attempt, ReadClass read_class,
-                                             ReadFunction read) {
-  // Every applied state from the barrier on was current at some instant during this request, so
-  // waiting for an intent needs no second barrier.
-  auto status = co_await term_.wait_to_read(read_class);
-  WaitQueue::Waiter waiter(term_.wait_queue, priority, term_.shard.make_deadline());
-  while (status) {
-    View view(term_.state, caller, attempt);
-    status = read(view);
-    if (!view.get_blocking_lock()) {
-      term_.shard.clock.observe(view.get_latest_change_time());
-      break;
-    }
-    status = co_await waiter.wait_until_free(
-        *view.get_blocking_lock(), {.attempt = attempt, .holds_locks = attempt.has_value()});
-  }
-  co_return status;
 }
 
 }  // namespace tetherfs::metadata

@@ -9,7 +9,6 @@
 #include "metadata/leader/orphan_collector.h"
 #include "metadata/leader/participant.h"
 #include "metadata/leader/priority_table.h"
-#include "metadata/operations/view.h"
 
 namespace tetherfs::metadata {
 
@@ -30,8 +29,6 @@ class Leader {
   Task<Result<void>> handle_request(const proto::Request& request, proto::Response& response);
 
  private:
-  using ReadFunction = absl::FunctionRef<Result<void>(View&)>;
-
   Task<void> initialize_partition();
 
   Task<Result<void>> handle_with_lease(const proto::LeaseRequest& lease,
@@ -48,11 +45,6 @@ class Leader {
   Task<Result<void>> handle_fence_chunks(const proto::FenceChunksRequest& request,
                                          proto::Response& response);
   Task<Result<void>> handle_get_load(proto::Response& response);
-
-  // Runs `read` behind a read barrier, at an instant when it meets no intent.
-  Task<Result<void>> read_linearizably(const proto::Credentials& caller, Priority priority,
-                                       std::optional<AttemptId> attempt, ReadClass read_class,
-                                       ReadFunction read);
 
   LeaderTerm term_;
   AttemptRegistry attempts_;

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "metadata/identifier_skip.h"
-#include "metadata/leader/wait_queue.h"
+#include "metadata/leader/settlement_queue.h"
 #include "metadata/leases/lease_issuer.h"
 #include "metadata/state/partition_state.h"
 #include "protocol/features.h"
@@ -20,8 +20,9 @@ class LeaderTerm {
              const PartitionState& partition_state, Term term)
       : shard(shard_context),
         state(partition_state),
-        wait_queue(shard, state.intents),
-        leases(shard, replica, state, term),
+        wait_queue(shard, state.intents, pending_commits),
+        settlements(shard, replica, term, pending_commits, wait_queue),
+        leases(shard, replica, state, pending_commits, term),
         replica_(replica),
         term_(term) {}
 
@@ -29,13 +30,11 @@ class LeaderTerm {
   [[nodiscard]] bool is_active() const { return is_active_; }
   [[nodiscard]] LogIndex get_applied_index() const { return replica_.get_applied_index(); }
 
-  // Stamps `command` with the current time and appends it in this term. Fields of a newer client
-  // are dropped, because replicas of different releases would apply them differently.
+  // Stamps `command` with the current time and appends it in this term.
   Task<Result<std::any>> propose(proto::PartitionCommand& command) {
     command.set_time(protocol::encode_time(shard.clock.get_time()));
     add_identifier_skip(command);
-    command.DiscardUnknownFields();
-    return replica_.propose(term_, command.SerializeAsString());
+    return settlements.propose(command.SerializeAsString());
   }
 
   Task<Result<void>> wait_for_read_barrier() {
@@ -45,9 +44,16 @@ class LeaderTerm {
 
   // Waits for a read barrier, and then for a time slice of the shard.
   Task<Result<void>> wait_to_read(ReadClass read_class) {
+    if (!is_active_) co_return Error::kNotLeader;
     const auto status = co_await replica_.wait_for_read_barrier();
     if (status) co_await shard.read_scheduler.wait_for_turn(read_class);
     co_return is_active_ ? status : Error::kNotLeader;
+  }
+
+  // As Waiter::wait_until_free, without the delay of a queued resolution.
+  Task<Result<void>> wait_for_lock(WaitQueue::Waiter& waiter, Lock lock, LockUse use) {
+    if (use.needs_resolution) settlements.flush();
+    return waiter.wait_until_free(std::move(lock), use);
   }
 
   // Runs `task` until it finishes or the term ends.
@@ -58,13 +64,16 @@ class LeaderTerm {
   void end() {
     is_active_ = false;
     wait_queue.close();
+    settlements.close();
     leases.stop();
     background_tasks_.cancel_all();
   }
 
   ShardContext& shard;
   const PartitionState& state;
+  PendingCommits pending_commits;
   WaitQueue wait_queue;
+  SettlementQueue settlements;
   LeaseIssuer leases;
   IdentifierSkipPolicy skip_policy;
 

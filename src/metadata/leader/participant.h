@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <vector>
 
 #include "metadata/leader/leader_term.h"
 
@@ -14,17 +15,23 @@ class Participant {
   Task<Result<proto::PrepareReply>> handle_prepare(const proto::PrepareRequest& request);
   // Succeeds once the decision is durable, so that the home partition may forget it.
   Task<Result<void>> handle_resolve(const proto::ResolveRequest& request);
+  Task<Result<proto::FenceAttemptReply>> handle_fence(const proto::FenceAttemptRequest& request);
 
-  // Ensures that the home partition is asked about every intent that outlasts the intent timeout.
+  // Ensures that the home partition is asked about every intent that outlasts the intent timeout,
+  // and about every receipt that no later commit erases.
   void watch_intents();
 
  private:
-  Task<void> inquire_about_old_intents();
+  runtime::Future<Result<void>> queue_resolution(const proto::ResolveRequest& request);
+  // Inquires about each attempt of `table` that is older than `timeout`, until the table is empty.
+  template <typename Table>
+  Task<void> inquire_periodically(const Table& table, runtime::Duration timeout, bool& is_running);
   Task<void> inquire(AttemptId attempt);
 
   LeaderTerm& term_;
   std::set<AttemptId> inquiries_in_progress_;
-  bool is_watching_ = false;
+  bool is_watching_intents_ = false;
+  bool is_watching_receipts_ = false;
 };
 
 }  // namespace tetherfs::metadata

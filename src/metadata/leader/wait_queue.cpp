@@ -1,6 +1,7 @@
 #include "metadata/leader/wait_queue.h"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
@@ -9,6 +10,12 @@
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {
+namespace {
+
+// Ends a deadlock through a claim on a whole directory.
+constexpr runtime::Duration kClaimTimeout = std::chrono::milliseconds(50);
+
+}  // namespace
 
 WaitQueue::Waiter::~Waiter() {
   wakeup_.reset();
@@ -20,6 +27,11 @@ Task<Result<void>> WaitQueue::Waiter::wait_until_free(Lock lock, LockUse use) {
   use_ = use;
   runtime::EventLoop& loop = queue_.shard_.loop;
   runtime::Timer timeout(loop);
+  runtime::Timer claim_timeout(loop);
+  queue_.resolution_waiter_count_ += use.needs_resolution ? 1 : 0;
+  const absl::Cleanup end_wait = [&] {
+    queue_.resolution_waiter_count_ -= use.needs_resolution ? 1 : 0;
+  };
   while (!queue_.is_closed_) {
     const Decision decision = get_decision();
     if (decision == Decision::kProceed) co_return {};
@@ -35,6 +47,13 @@ Task<Result<void>> WaitQueue::Waiter::wait_until_free(Lock lock, LockUse use) {
 
     ++queue_.shard_.counters.lock_waits;
     if (!timeout.is_pending()) timeout.start_at(deadline_, [this] { wake(); });
+    if (use_.takes_lock && use_.holds_locks && !has_claim_timeout_passed_ &&
+        !claim_timeout.is_pending()) {
+      claim_timeout.start_after(kClaimTimeout, [this] {
+        has_claim_timeout_passed_ = true;
+        wake();
+      });
+    }
     std::optional<std::list<Waiter*>::iterator> position;
     if (!use_.waits_for_claims()) position = intent_waiters.insert(intent_waiters.end(), this);
     const absl::Cleanup stop_waiting = [&] {
@@ -46,21 +65,38 @@ Task<Result<void>> WaitQueue::Waiter::wait_until_free(Lock lock, LockUse use) {
 }
 
 WaitQueue::Waiter::Decision WaitQueue::Waiter::get_decision() const {
-  // A repeated prepare already holds its only lock, which the older request may be waiting for.
-  const bool holds_this_lock =
-      !use_.holds_locks && use_.attempt && queue_.intents_.contains(*use_.attempt);
-  const bool is_claimed_by_older =
-      use_.takes_lock && !holds_this_lock &&
-      queue_.queues_.has_conflict(lock_, [this](const LockQueue& queue) {
-        return queue.get_oldest_priority() < priority_;
-      });
-  if (!is_claimed_by_older && !queue_.intents_.is_locked(lock_, use_.attempt)) {
-    return Decision::kProceed;
+  const bool is_claimed = is_claimed_by_older();
+  if (is_claimed && !may_wait_for_claims()) return Decision::kDie;
+  const auto is_older_obstacle = [this](const IntentTable::Intent& intent) {
+    return intent.priority < priority_ && is_obstacle(intent);
+  };
+  const bool is_locked = queue_.intents_.has_holder(
+      lock_, [this](const IntentTable::Intent& intent) { return is_obstacle(intent); });
+  if (is_locked && use_.holds_locks && queue_.intents_.has_holder(lock_, is_older_obstacle)) {
+    return Decision::kDie;
   }
-  const bool must_die =
-      use_.holds_locks &&
-      (is_claimed_by_older || queue_.intents_.is_locked_by_older(lock_, use_.attempt, priority_));
-  return must_die ? Decision::kDie : Decision::kWait;
+  return is_claimed || is_locked ? Decision::kWait : Decision::kProceed;
+}
+
+bool WaitQueue::Waiter::is_obstacle(const IntentTable::Intent& intent) const {
+  return intent.attempt != use_.attempt &&
+         (use_.needs_resolution || queue_.pending_commits_.find(intent.attempt) == nullptr);
+}
+
+bool WaitQueue::Waiter::is_claimed_by_older() const {
+  if (!use_.takes_lock || queue_.queues_.is_empty()) return false;
+  // A repeated prepare already holds its only lock, which the older request may be waiting for.
+  if (!use_.holds_locks && use_.attempt && queue_.intents_.contains(*use_.attempt)) return false;
+  return queue_.queues_.has_conflict(
+      lock_, [this](const LockQueue& queue) { return queue.get_oldest_priority() < priority_; });
+}
+
+bool WaitQueue::Waiter::may_wait_for_claims() const {
+  if (!use_.holds_locks) return true;
+  if (lock_.scope != Lock::Scope::kEntry || has_claim_timeout_passed_) return false;
+  const auto entry_queue = queue_.queues_.find(lock_);
+  return entry_queue == queue_.queues_.end() ||
+         entry_queue->second.get_oldest_priority() >= priority_;
 }
 
 WaitQueue::LockQueue& WaitQueue::Waiter::claim_lock() {
@@ -108,6 +144,16 @@ void WaitQueue::notify_released(const Lock& lock) {
     wake_claimants(queue, queue.get_oldest_priority());
     return false;
   });
+}
+
+void WaitQueue::notify_committed(AttemptId attempt) {
+  if (is_closed_ || queues_.is_empty()) return;
+  intents_.visit_locks(attempt, [this](const Lock& lock) { notify_released(lock); });
+}
+
+bool WaitQueue::is_claimed(const Step& step) const {
+  return !queues_.is_empty() &&
+         queues_.has_conflict(step.get_lock(), [](const LockQueue& /*queue*/) { return true; });
 }
 
 void WaitQueue::close() {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "metadata/operations/pending_commits.h"
 #include "metadata/shard_context.h"
 #include "metadata/state/intent_table.h"
 #include "runtime/future.h"
@@ -16,6 +17,7 @@ struct LockUse {
   std::optional<AttemptId> attempt;  // Its intents are no obstacle.
   bool holds_locks = false;          // The attempt holds or is requesting another lock.
   bool takes_lock = false;           // The request is a prepare.
+  bool needs_resolution = false;     // The intents of pending commits are obstacles too.
 
   // Such a request proceeds only as the oldest claimant. Any other stops waiting with the intent.
   [[nodiscard]] bool waits_for_claims() const { return takes_lock && !holds_locks; }
@@ -27,6 +29,9 @@ struct LockUse {
 // No deadlock (wait-die): a request that holds locks waits only for younger requests, and otherwise
 // gets Error::kConflict. No starvation: a request that had to wait keeps a claim on the lock until
 // it finishes, and no younger prepare passes a claim.
+//
+// One exception: the prepare of an entry waits briefly behind an older claim on its whole directory
+// even if it holds locks. Such claims belong to listings, which soon finish.
 //
 // A release examines only the oldest of the prepares that are queued for a lock, so the cost of a
 // handoff is logarithmic in their number.
@@ -71,6 +76,9 @@ class WaitQueue {
     enum class Decision : std::uint8_t { kProceed, kWait, kDie };
 
     [[nodiscard]] Decision get_decision() const;
+    [[nodiscard]] bool is_obstacle(const IntentTable::Intent& intent) const;
+    [[nodiscard]] bool is_claimed_by_older() const;
+    [[nodiscard]] bool may_wait_for_claims() const;
     LockQueue& claim_lock();
     void wake();
     void wake_if_decided();
@@ -80,14 +88,22 @@ class WaitQueue {
     runtime::MonotonicTime deadline_;
     Lock lock_;
     LockUse use_;
+    bool has_claim_timeout_passed_ = false;
     std::optional<runtime::Promise<bool>> wakeup_;
     std::vector<Claim> claims_;
   };
 
-  WaitQueue(ShardContext& shard, const IntentTable& intents) : shard_(shard), intents_(intents) {}
+  WaitQueue(ShardContext& shard, const IntentTable& intents, const PendingCommits& pending_commits)
+      : shard_(shard), intents_(intents), pending_commits_(pending_commits) {}
+
+  [[nodiscard]] bool is_claimed(const Step& step) const;
+  // Returns whether a request waits with LockUse::needs_resolution.
+  [[nodiscard]] bool is_resolution_awaited() const { return resolution_waiter_count_ > 0; }
 
   // Wakes the waiters whose decision changed because an intent on `lock` ended.
   void notify_released(const Lock& lock);
+  // The same for the locks of `attempt`, which has become a pending commit.
+  void notify_committed(AttemptId attempt);
   // Fails all present and future waits. The IntentTable is not used afterwards.
   void close();
 
@@ -97,7 +113,9 @@ class WaitQueue {
 
   ShardContext& shard_;
   const IntentTable& intents_;
+  const PendingCommits& pending_commits_;
   LockIndex<LockQueue> queues_;
+  std::size_t resolution_waiter_count_ = 0;
   bool is_closed_ = false;
 };
 

@@ -18,14 +18,16 @@ constexpr std::uint64_t kMaxEntriesForXattrScan = 1024;
 
 class GrantSelector {
  public:
-  GrantSelector(ShardContext& shard, const PartitionState& state, const ChangeTracker& changes,
-                const proto::Request& request, proto::LeaseUpdate& update)
+  GrantSelector(ShardContext& shard, const PartitionState& state, const PendingCommits& commits,
+                const ChangeTracker& changes, const proto::Request& request,
+                proto::LeaseUpdate& update)
       : shard_(shard),
         state_(state),
         changes_(changes),
         request_(request),
         caller_(request.has_query() ? request.query().credentials()
                                     : request.mutation().credentials()),
+        view_(state, caller_, std::nullopt, VisibleCommits(commits)),
         update_(update) {
     update.set_squashes_root(caller_.is_root_squashed());
   }
@@ -67,10 +69,16 @@ class GrantSelector {
   }
 
  private:
-  // Fails for an object of another partition and for an orphan.
-  [[nodiscard]] Result<Object> find_object(std::uint64_t id) const {
+  // Fails for an object of another partition and for an orphan. The parts within `scope` on which
+  // add_grant succeeds are current.
+  [[nodiscard]] Result<Object> find_object(std::uint64_t id,
+                                           Lock::Scope scope = Lock::Scope::kObject) {
     if (!state_.is_local(ObjectId{id})) return Error::kStale;
-    auto object = state_.objects.find(ObjectId{id});
+    auto object = view_.read_object({ObjectId{id}, scope, {}}, Via::kHandle);
+    if (object.has_error(Error::kConflict)) {
+      object = view_.read_object({ObjectId{id}, Lock::Scope::kLinks, {}}, Via::kHandle);
+    }
+    if (object.has_error(Error::kConflict)) object = state_.objects.find(ObjectId{id});
     if (object && object->is_orphan()) return Error::kStale;
     // What the client writes after a cache hit must not be older than what it read.
     if (object) shard_.clock.observe(object->change_time);
@@ -79,7 +87,7 @@ class GrantSelector {
 
   // Returns null if `item` may not be granted. `lock` conflicts with the intents that change it.
   proto::Grant* add_grant(LeaseItem item, const Lock& lock) {
-    if (changes_.is_pending(item) || state_.intents.is_locked(lock, std::nullopt)) {
+    if (changes_.is_pending(item) || view_.has_conflict(lock)) {
       hit_probe<"lease.grant_withheld_during_change">();
       return nullptr;
     }
@@ -150,7 +158,7 @@ class GrantSelector {
   void grant_path(const proto::LookupRequest& request, const proto::LookupReply& reply) {
     std::uint64_t directory_id = request.directory();
     for (int index = 0; index <= reply.ancestors_size(); ++index) {
-      const auto directory = find_object(directory_id);
+      const auto directory = find_object(directory_id, Lock::Scope::kLinks);
       if (!directory) return;
       const proto::Entry& entry =
           index < reply.ancestors_size() ? reply.ancestors(index) : reply.entry();
@@ -194,7 +202,7 @@ class GrantSelector {
       if (is_released({directory->id, LeaseItem::kListing})) grant_listing(*directory);
     }
     proto::Entry entry;
-    read_entry(state_, directory->id, name, entry);
+    read_entry(view_, directory->id, name, entry);
     grant_entry(directory->id, name, entry);
     if (entry.id() != 0) grant_object(entry.id());
   }
@@ -212,6 +220,7 @@ class GrantSelector {
   const ChangeTracker& changes_;
   const proto::Request& request_;
   const proto::Credentials& caller_;
+  View view_;
   proto::LeaseUpdate& update_;
   const runtime::MonotonicTime now_ = shard_.loop.get_monotonic_time();
   ObjectId last_directory_{};
@@ -219,9 +228,10 @@ class GrantSelector {
 
 }  // namespace
 
-void select_grants(ShardContext& shard, const PartitionState& state, const ChangeTracker& changes,
-                   const proto::Request& request, proto::Response& response) {
-  GrantSelector selector(shard, state, changes, request, *response.mutable_lease());
+void select_grants(ShardContext& shard, const PartitionState& state, const PendingCommits& commits,
+                   const ChangeTracker& changes, const proto::Request& request,
+                   proto::Response& response) {
+  GrantSelector selector(shard, state, commits, changes, request, *response.mutable_lease());
   if (request.has_query()) selector.grant_query_items(request.query(), response.query());
   if (request.has_mutation())
     selector.grant_mutation_items(request.mutation(), response.mutation());

@@ -19,10 +19,12 @@ constexpr int kMaxRecallsPerBatch = 65536;
 }  // namespace
 
 LeaseIssuer::LeaseIssuer(ShardContext& shard, replication::Replica& replica,
-                         const PartitionState& state, Term term)
+                         const PartitionState& state, const PendingCommits& pending_commits,
+                         Term term)
     : shard_(shard),
       replica_(replica),
       state_(state),
+      pending_commits_(pending_commits),
       sessions_(shard, state.partition, term),
       grants_(shard, sessions_),
       certificates_(shard, replica, sessions_),
@@ -44,7 +46,7 @@ void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Requ
   // A coordinator's prepare has no connection, and its response does not reach the client.
   if (is_stopped_ || request.connection_id() == 0) return;
   if (is_granting() && lease.accepts_grants()) {
-    select_grants(shard_, state_, changes_, request, response);
+    select_grants(shard_, state_, pending_commits_, changes_, request, response);
   }
   const rpc::ClientAddress address{ServerId{request.forwarding_server()},
                                    rpc::ConnectionId{request.connection_id()}};

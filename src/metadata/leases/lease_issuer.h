@@ -12,7 +12,7 @@ namespace tetherfs::metadata {
 class LeaseIssuer {
  public:
   LeaseIssuer(ShardContext& shard, replication::Replica& replica, const PartitionState& state,
-              Term term);
+              const PendingCommits& pending_commits, Term term);
   // Ends the term and all waits. The replica and the state are not used afterwards.
   void stop();
 
@@ -45,6 +45,7 @@ class LeaseIssuer {
   ShardContext& shard_;
   replication::Replica& replica_;
   const PartitionState& state_;
+  const PendingCommits& pending_commits_;
   LeaseSessions sessions_;
   GrantTable grants_;
   ChangeTracker changes_;

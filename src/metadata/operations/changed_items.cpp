@@ -7,10 +7,6 @@
 namespace tetherfs::metadata {
 namespace {
 
-bool changes_links(const proto::Step& step) {
-  return step.has_add_link() || step.has_move_link() || step.has_remove_link();
-}
-
 LeaseItems list_entry_items(const PartitionState& state, ObjectId directory,
                             std::string_view name) {
   return {{directory, state.entries.compute_cookie(name)},
@@ -26,32 +22,32 @@ LeaseItems list_object_items(std::uint64_t id, bool changes_permissions) {
 
 }  // namespace
 
-LeaseItems list_changed_items(const PartitionState& state, const proto::Step& step) {
-  if (changes_links(step)) return list_object_items(step.object(), true);
-  if (!step.has_set_entry()) return {};
-  return list_entry_items(state, ObjectId{step.object()}, step.set_entry().name());
+LeaseItems list_changed_items(const PartitionState& state, const Step& step) {
+  if (step.changes_links()) return list_object_items(to_underlying(step.object), true);
+  const auto* change = step.get_if<Step::SetEntry>();
+  return change == nullptr ? LeaseItems() : list_entry_items(state, step.object, change->name);
 }
 
-LeaseItems list_changed_items(const PartitionState& state, std::span<const proto::Step> local_steps,
+LeaseItems list_changed_items(const PartitionState& state, std::span<const Step> local_steps,
                               proto::Plan::Recalled& recalled) {
   recalled.Clear();
   recalled.set_includes_entries(!local_steps.empty());
   LeaseItems items;
-  for (const proto::Step& step : local_steps) {
-    if (changes_links(step)) recalled.add_objects(step.object());
+  for (const Step& step : local_steps) {
+    if (step.changes_links()) recalled.add_objects(to_underlying(step.object));
     absl::c_copy(list_changed_items(state, step), std::back_inserter(items));
   }
   return items;
 }
 
-LeaseItems list_changed_items(const PartitionState& state, const proto::Mutation& mutation,
-                              bool is_repeated, proto::Plan::Recalled& recalled) {
+LeaseItems list_changed_items(const View& view, const proto::Mutation& mutation, bool is_repeated,
+                              proto::Plan::Recalled& recalled) {
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate: {
       const ObjectId directory{mutation.create().directory()};
-      if (!is_repeated && state.entries.find(directory, mutation.create().name())) return {};
+      if (!is_repeated && view.find_entry(directory, mutation.create().name())) return {};
       recalled.set_includes_entries(true);
-      return list_entry_items(state, directory, mutation.create().name());
+      return list_entry_items(view.get_state(), directory, mutation.create().name());
     }
     case proto::Mutation::kSetAttributes: {
       const proto::SetAttributesRequest& request = mutation.set_attributes();
@@ -78,11 +74,12 @@ Result<void> check_entries_recalled(const proto::Plan& plan) {
 Result<void> check_steps_recalled(const Execution& execution) {
   const proto::Plan& plan = execution.get_plan();
   if (!plan.has_recalled() || execution.get_local_steps().empty()) return {};
-  for (const proto::Step& step : execution.get_local_steps()) {
-    if (!changes_links(step) || absl::c_linear_search(plan.recalled().objects(), step.object())) {
+  for (const Step& step : execution.get_local_steps()) {
+    if (!step.changes_links() ||
+        absl::c_linear_search(plan.recalled().objects(), to_underlying(step.object))) {
       continue;
     }
-    const auto object = execution.get_state().objects.find(ObjectId{step.object()});
+    const auto object = execution.get_state().objects.find(step.object);
     if (object && is_covered_by_its_entry(*object)) continue;
     hit_probe<"lease.command_would_change_unrecalled_object">();
     return Error::kConflict;

@@ -14,18 +14,17 @@ namespace tetherfs::metadata {
 using protocol::LeaseItem;
 using LeaseItems = absl::InlinedVector<LeaseItem, 8>;
 
-[[nodiscard]] LeaseItems list_changed_items(const PartitionState& state, const proto::Step& step);
+[[nodiscard]] LeaseItems list_changed_items(const PartitionState& state, const Step& step);
 
 // `local_steps` are those of a successful plan_mutation. Describes the result in `recalled`.
 [[nodiscard]] LeaseItems list_changed_items(const PartitionState& state,
-                                            std::span<const proto::Step> local_steps,
+                                            std::span<const Step> local_steps,
                                             proto::Plan::Recalled& recalled);
 
 // The same for a mutation that plan_mutation does not run. A creation whose name exists is expected
 // to change nothing, unless `is_repeated`.
-[[nodiscard]] LeaseItems list_changed_items(const PartitionState& state,
-                                            const proto::Mutation& mutation, bool is_repeated,
-                                            proto::Plan::Recalled& recalled);
+[[nodiscard]] LeaseItems list_changed_items(const View& view, const proto::Mutation& mutation,
+                                            bool is_repeated, proto::Plan::Recalled& recalled);
 
 // Returns whether `object` gets no grant while a change of its entry is pending.
 //

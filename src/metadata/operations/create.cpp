@@ -14,36 +14,36 @@ bool is_device(ObjectType type) {
 // Returns the answer if the request ends without creating an object.
 std::optional<MutationResult> check_name_is_free(const proto::CreateRequest& request,
                                                  const proto::Plan& plan,
-                                                 const Result<proto::EntryState>& entry) {
+                                                 const Result<EntryState>& entry) {
   if (!entry) return entry.error();
-  if (entry->target() == 0) {
-    if (!entry->is_writable()) return Error::kAccessDenied;
+  if (!entry->target) {
+    if (!entry->is_writable) return Error::kAccessDenied;
     if (plan.is_out_of_space()) return Error::kNoSpace;
     return std::nullopt;
   }
   if (!request.open_existing()) return Error::kExists;
   proto::MutationReply reply;
-  reply.mutable_existing()->set_id(entry->target());
-  reply.mutable_existing()->set_type(entry->target_type());
+  reply.mutable_existing()->set_id(to_underlying(entry->target->id));
+  reply.mutable_existing()->set_type(to_underlying(entry->target->type));
   return reply;
 }
 
 // Returns the new object without its id, times and content.
 Object make_object(const proto::CreateRequest& request, const proto::Credentials& caller,
-                   const proto::EntryState& entry) {
+                   const EntryState& entry) {
   Object object;
   object.type = static_cast<ObjectType>(request.type());
   object.mode = object.type == ObjectType::kSymlink ? ACCESSPERMS : request.mode() & kModeMask;
   object.uid = caller.uid();
-  object.gid = entry.has_inherited_gid() ? entry.inherited_gid() : caller.gid();
+  object.gid = entry.inherited_gid.value_or(caller.gid());
   object.link_count = object.is_directory() ? 2 : 1;
   if (is_device(object.type)) object.device = request.device();
   object.first_link = {ObjectId{request.directory()}, request.name()};
   if (object.is_directory()) {
-    object.depth = entry.directory_depth() + 1;
+    object.depth = entry.directory_depth + 1;
     // As with mkdir(2) on Linux, only the parent decides whether a directory is setgid.
     object.mode &= ACCESSPERMS | S_ISVTX;
-    if (entry.has_inherited_gid()) object.mode |= S_ISGID;
+    if (entry.inherited_gid) object.mode |= S_ISGID;
   } else if ((object.mode & S_IXGRP) != 0 && !is_in_group_or_root(caller, object.gid)) {
     object.mode &= ~std::uint32_t{S_ISGID};
   }
@@ -82,11 +82,13 @@ MutationResult plan_remote_create(const proto::CreateRequest& request, Execution
 
   Object directory = make_object(request, execution.get_caller(), *entry);
   const GroupId partition{execution.get_plan().directory_partition()};
-  const auto created =
-      execution.run_prepared_step(make_create_directory_step(partition, directory));
+  const auto created = execution.run_prepared_step(
+      {make_object_id(partition, 0),
+       Step::CreateDirectory{directory.first_link, static_cast<const Attributes&>(directory),
+                             directory.depth}});
   if (!created) return created.error();
 
-  directory.id = ObjectId{created->attributes().id()};
+  directory.id = created->attributes.id;
   mark_created(directory, time);
   execution.set_entry(directory.first_link, EntryTarget{directory.id, directory.type});
   return make_attributes_reply(directory);

@@ -1,9 +1,10 @@
 #include "metadata/operations/execution.h"
 
+#include <algorithm>
 #include <utility>
 
-#include "base/error_table.h"
 #include "base/planted_bug.h"
+#include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
 
@@ -12,25 +13,23 @@ std::optional<AttemptId> get_attempt(const proto::Plan& plan) {
   return decode(plan.attempt());
 }
 
-Execution::Execution(const PartitionState& state, const proto::Credentials& caller,
-                     const proto::Plan& plan)
-    : View(state, caller, get_attempt(plan)), plan_(plan) {}
-
-const proto::Plan::PreparedStep* Execution::find_prepared(const proto::Step& step) const {
-  for (const auto& prepared : plan_.prepared_steps()) {
-    // Steps have no map field, so equal steps serialize to equal bytes within one process.
-    if (prepared.step().object() == step.object() &&
-        prepared.step().SerializeAsString() == step.SerializeAsString()) {
+const proto::PreparedStep* find_prepared_step(const PreparedSteps& prepared_steps,
+                                              const Step& step) {
+  for (const proto::PreparedStep& prepared : prepared_steps) {
+    if (ObjectId{prepared.step().object()} == step.object && decode(prepared.step()) == step) {
       return &prepared;
     }
   }
   return nullptr;
 }
 
-Result<proto::StepResult> Execution::run_step(proto::Step step) {
-  const bool is_entry_step = step.has_inspect_entry() || step.has_set_entry();
-  if (!get_state().is_local(ObjectId{step.object()}) ||
-      (is_entry_step && plan_.locks_home_entries())) {
+Execution::Execution(const PartitionState& state, const proto::Credentials& caller,
+                     const proto::Plan& plan, VisibleCommits commits)
+    : View(state, caller, get_attempt(plan), commits), plan_(plan) {}
+
+Result<StepResult> Execution::run_step(Step step) {
+  if (!get_state().is_local(step.object) ||
+      (plan_.locks_home_entries() && step.get_entry_name() != nullptr)) {
     return run_prepared_step(std::move(step));
   }
   auto result = check_step(*this, step);
@@ -38,32 +37,35 @@ Result<proto::StepResult> Execution::run_step(proto::Step step) {
   return result;
 }
 
-Result<proto::StepResult> Execution::run_prepared_step(proto::Step step) {
-  const auto* prepared = find_prepared(step);
+Result<StepResult> Execution::run_prepared_step(Step step) {
+  const proto::PreparedStep* prepared = find_prepared_step(plan_.prepared_steps(), step);
   if (prepared == nullptr) {
     prerequisites_.missing_steps.push_back(std::move(step));
     return Error::kConflict;
   }
-  const proto::StepResult& result = prepared->reply().result();
-  if (result.error() != 0) return decode_error(result.error());
-  used_intents_.push_back(prepared);
+  auto result = decode(prepared->reply().result());
+  if (result) used_intents_.push_back(prepared);
   return result;
 }
 
-Result<proto::StepResult> Execution::mark_directory(proto::Step step) {
+Result<StepResult> Execution::mark_directory(Step step) {
   auto result = run_prepared_step(std::move(step));
   if (result.has_error(Error::kConflict)) prerequisites_.marks_directory = true;
   return result;
 }
 
-Result<proto::EntryState> Execution::inspect_entry(const Link& entry) {
-  auto result = run_step(make_inspect_entry_step(entry));
+Result<EntryState> Execution::inspect_entry(const Link& entry) {
+  const auto result = run_step({entry.directory, Step::InspectEntry{entry.name}});
   if (!result) return result.error();
-  return std::move(*result->mutable_entry());
+  return result->entry;
 }
 
-void Execution::set_entry(const Link& entry, std::optional<EntryTarget> target) {
-  local_steps_.push_back(make_set_entry_step(entry, target));
+void Execution::set_entry(Link entry, std::optional<EntryTarget> target) {
+  local_steps_.push_back({entry.directory, Step::SetEntry{std::move(entry.name), target}});
+}
+
+Result<StepResult> Execution::remove_link(const Link& link, const EntryState& entry) {
+  return run_step({entry.target->id, Step::RemoveLink{link, entry.requires_owner}});
 }
 
 void Execution::discard_steps() {
@@ -87,7 +89,29 @@ Result<void> Execution::check_no_cycle(DirectoryMove move) {
 
 Prerequisites Execution::take_prerequisites() {
   prerequisites_.blocking_lock = get_blocking_lock();
+  prerequisites_.needs_resolution = needs_resolution();
   return std::move(prerequisites_);
+}
+
+void Execution::encode_commit(Timestamp time, proto::CommitRecord& record) const {
+  *record.mutable_attempt() = plan_.attempt();
+  const auto get_participant = [](const proto::PreparedStep* prepared) {
+    return to_underlying(get_partition(ObjectId{prepared->step().object()}));
+  };
+  // Replicas of every release must store the same bytes: participants in ascending order.
+  absl::InlinedVector<std::uint32_t, 4> partitions;
+  for (const auto* prepared : used_intents_) partitions.push_back(get_participant(prepared));
+  std::ranges::sort(partitions);
+  partitions.erase(std::unique(partitions.begin(), partitions.end()), partitions.end());
+  for (const std::uint32_t partition : partitions) {
+    auto& participant = *record.add_participants();
+    participant.set_partition(partition);
+    participant.mutable_decision()->set_commit_time(protocol::encode_time(time));
+    for (const auto* prepared : used_intents_) {
+      if (get_participant(prepared) != partition) continue;
+      participant.mutable_decision()->add_intent_indexes(prepared->reply().intent_index());
+    }
+  }
 }
 
 }  // namespace tetherfs::metadata

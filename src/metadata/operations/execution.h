@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "metadata/operations/steps.h"
@@ -16,12 +17,17 @@ struct DirectoryMove {
 // What must happen before a mutation can have an answer.
 struct Prerequisites {
   std::optional<Lock> blocking_lock;
-  std::vector<proto::Step> missing_steps;
+  bool needs_resolution = false;  // See View::needs_resolution.
+  std::vector<Step> missing_steps;
   bool marks_directory = false;  // One of `missing_steps` gives a directory another parent.
   std::optional<DirectoryMove> unchecked_move;
 
   [[nodiscard]] bool are_met() const {
     return !blocking_lock && missing_steps.empty() && !unchecked_move;
+  }
+  // A directory move is never staged, because no log holds the result of its validation.
+  [[nodiscard]] bool allow_staging() const {
+    return !blocking_lock && !missing_steps.empty() && !marks_directory;
   }
 };
 
@@ -32,22 +38,25 @@ struct Prerequisites {
 // call that cannot be answered yet returns Error::kConflict and adds to the prerequisites.
 class Execution : public View {
  public:
-  Execution(const PartitionState& state, const proto::Credentials& caller, const proto::Plan& plan);
+  Execution(const PartitionState& state, const proto::Credentials& caller, const proto::Plan& plan,
+            VisibleCommits commits = {});
 
   [[nodiscard]] const proto::Plan& get_plan() const { return plan_; }
 
   // Returns the result of `step`: from its intent if the plan has one, else by checking it here.
   // The step takes effect only if the whole operation succeeds.
-  Result<proto::StepResult> run_step(proto::Step step);
+  Result<StepResult> run_step(Step step);
   // As run_step, but requires an intent even in the home partition.
-  Result<proto::StepResult> run_prepared_step(proto::Step step);
+  Result<StepResult> run_prepared_step(Step step);
   // As run_prepared_step, for a step that gives a directory another parent. Its intent is the mark
   // that concurrent ancestor validations must see.
-  Result<proto::StepResult> mark_directory(proto::Step step);
+  Result<StepResult> mark_directory(Step step);
 
   // Returns the state of an entry of the home partition, which set_entry may then change.
-  Result<proto::EntryState> inspect_entry(const Link& entry);
-  void set_entry(const Link& entry, std::optional<EntryTarget> target);
+  Result<EntryState> inspect_entry(const Link& entry);
+  void set_entry(Link entry, std::optional<EntryTarget> target);
+  // Runs the step that takes `link`, whose entry has the state `entry`, from its object.
+  Result<StepResult> remove_link(const Link& link, const EntryState& entry);
 
   // Drops the steps run so far, for an operation that succeeds without an effect.
   void discard_steps();
@@ -56,20 +65,27 @@ class Execution : public View {
   Result<void> check_no_cycle(DirectoryMove move);
 
   [[nodiscard]] Prerequisites take_prerequisites();
-  // The steps of a successful operation: those to apply here, and those that have an intent.
-  [[nodiscard]] const std::vector<proto::Step>& get_local_steps() const { return local_steps_; }
-  [[nodiscard]] const std::vector<const proto::Plan::PreparedStep*>& get_used_intents() const {
-    return used_intents_;
+  // Returns the steps without an intent whose checks have succeeded.
+  [[nodiscard]] const Steps& get_local_steps() const { return local_steps_; }
+  [[nodiscard]] Steps take_local_steps() { return std::move(local_steps_); }
+  [[nodiscard]] bool uses_all_intents() const {
+    return std::cmp_equal(used_intents_.size(), plan_.prepared_steps_size());
   }
+  // Fills the empty `record` with the decision for each partition whose intents the operation used.
+  void encode_commit(Timestamp time, proto::CommitRecord& record) const;
 
  private:
-  [[nodiscard]] const proto::Plan::PreparedStep* find_prepared(const proto::Step& step) const;
-
   const proto::Plan& plan_;
   Prerequisites prerequisites_;
-  std::vector<proto::Step> local_steps_;
-  std::vector<const proto::Plan::PreparedStep*> used_intents_;
+  Steps local_steps_;
+  absl::InlinedVector<const proto::PreparedStep*, 4> used_intents_;
 };
+
+using PreparedSteps = google::protobuf::RepeatedPtrField<proto::PreparedStep>;
+
+// Returns the first element for `step`, or null.
+[[nodiscard]] const proto::PreparedStep* find_prepared_step(const PreparedSteps& prepared_steps,
+                                                            const Step& step);
 
 // Returns the attempt that `plan` belongs to, if it has begun to prepare steps.
 [[nodiscard]] std::optional<AttemptId> get_attempt(const proto::Plan& plan);

@@ -1,5 +1,4 @@
 #include "metadata/operations/mutations.h"
-#include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
 
@@ -7,15 +6,15 @@ MutationResult plan_link(const proto::LinkRequest& request, Execution& execution
   const Link link{ObjectId{request.directory()}, request.name()};
   const auto entry = execution.inspect_entry(link);
   if (!entry) return entry.error();
-  if (get_target(*entry)) return Error::kExists;
-  if (!entry->is_writable()) return Error::kAccessDenied;
+  if (entry->target) return Error::kExists;
+  if (!entry->is_writable) return Error::kAccessDenied;
   if (execution.get_plan().is_out_of_space()) return Error::kNoSpace;
 
-  const auto added = execution.run_step(make_add_link_step(ObjectId{request.object()}, link));
+  const auto added = execution.run_step({ObjectId{request.object()}, Step::AddLink{link}});
   if (!added) return added.error();
 
   // The object is locked until its step is applied, so these will be its attributes.
-  Attributes attributes = protocol::decode(added->attributes());
+  Attributes attributes = added->attributes;
   ++attributes.link_count;
   mark_changed(attributes, time);
   execution.set_entry(link, EntryTarget{attributes.id, attributes.type});

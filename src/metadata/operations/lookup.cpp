@@ -11,11 +11,12 @@ namespace {
 // Returns whether the walk can look up `name` in the object of `entry` at once and without an
 // error.
 bool can_descend(View& view, const proto::Entry& entry, const std::string& name) {
-  const PartitionState& state = view.get_state();
   const ObjectId directory{entry.id()};
-  return entry.type() == to_underlying(ObjectType::kDirectory) && state.is_local(directory) &&
-         !state.intents.is_locked({directory, Lock::Scope::kEntry, name}, std::nullopt) &&
-         view.read_directory_for_entry(directory, name);
+  const bool is_readable = entry.type() == to_underlying(ObjectType::kDirectory) &&
+                           view.get_state().is_local(directory) &&
+                           view.read_directory_for_entry(directory, name);
+  view.forget_conflict();
+  return is_readable;
 }
 
 Result<void> add_object(const proto::LookupRequest& request, View& view,
@@ -43,10 +44,10 @@ bool may_prefetch_content(const proto::Credentials& caller, const Object& object
          (object.type == ObjectType::kFile && has_access(caller, object, kAccessRead));
 }
 
-void read_entry(const PartitionState& state, ObjectId directory, std::string_view name,
+void read_entry(const View& view, ObjectId directory, const std::string& name,
                 proto::Entry& entry) {
-  entry.set_cookie(state.entries.compute_cookie(name));
-  if (const auto target = state.entries.find(directory, name)) {
+  entry.set_cookie(view.get_state().entries.compute_cookie(name));
+  if (const auto target = view.find_entry(directory, name)) {
     entry.set_id(to_underlying(target->id));
     entry.set_type(to_underlying(target->type));
   }
@@ -59,12 +60,12 @@ Result<void> lookup_path(const proto::LookupRequest& request, View& view,
       view.read_directory_for_entry(ObjectId{request.directory()}, request.name());
   if (!directory) return directory.error();
   proto::Entry& entry = *reply.mutable_entry();
-  read_entry(state, directory->id, request.name(), entry);
+  read_entry(view, directory->id, request.name(), entry);
   for (const std::string& name : request.further_names()) {
     if (!can_descend(view, entry, name)) break;
     proto::Entry& ancestor = *reply.add_ancestors();
     ancestor.Swap(&entry);
-    read_entry(state, ObjectId{ancestor.id()}, name, entry);
+    read_entry(view, ObjectId{ancestor.id()}, name, entry);
   }
   if (entry.id() == 0) return request.reports_absence() ? Result<void>() : Error::kNotFound;
   if (reply.ancestors_size() < request.further_names_size() ||

@@ -51,7 +51,11 @@ Result<void> get_parent(const proto::GetParentRequest& request, View& view,
   return {};
 }
 
-Result<void> dispatch_query(const proto::Query& query, View& view, proto::QueryReply& reply) {
+}  // namespace
+
+Result<void> run_query(const proto::Query& query, View& view, proto::QueryReply& reply) {
+  view.ignore_intents_if_planted();
+  reply.clear_result();
   switch (query.operation_case()) {
     case proto::Query::kLookup:
       return lookup_path(query.lookup(), view, *reply.mutable_lookup());
@@ -73,15 +77,6 @@ Result<void> dispatch_query(const proto::Query& query, View& view, proto::QueryR
       break;
   }
   return Error::kUnsupported;
-}
-
-}  // namespace
-
-Result<proto::QueryReply> run_query(const proto::Query& query, View& view) {
-  view.ignore_intents_if_planted();
-  proto::QueryReply reply;
-  if (const auto status = dispatch_query(query, view, reply); !status) return status.error();
-  return reply;
 }
 
 }  // namespace tetherfs::metadata

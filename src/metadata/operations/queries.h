@@ -5,14 +5,14 @@
 // The reads. Requests have passed validate_request.
 namespace tetherfs::metadata {
 
-Result<proto::QueryReply> run_query(const proto::Query& query, View& view);
+// Replaces the content of `reply`, which is meaningless after an error. So does read_links.
+Result<void> run_query(const proto::Query& query, View& view, proto::QueryReply& reply);
 
 // Returns whether the content of `object` may be sent to `caller` ahead of a request for it.
 [[nodiscard]] bool may_prefetch_content(const proto::Credentials& caller, const Object& object,
                                         std::uint64_t max_bytes);
 // Fills the empty `entry`, except its name. The id stays 0 if `name` is absent.
-void read_entry(const PartitionState& state, ObjectId directory, std::string_view name,
-                proto::Entry& entry);
+void read_entry(const View& view, ObjectId directory, const std::string& name, proto::Entry& entry);
 
 Result<void> lookup_path(const proto::LookupRequest& request, View& view,
                          proto::LookupReply& reply);
@@ -23,7 +23,8 @@ Result<void> get_xattr(const proto::GetXattrRequest& request, View& view,
 Result<void> test_file_lock(const proto::TestFileLockRequest& request, View& view,
                             proto::TestFileLockReply& reply);
 
-Result<proto::ReadLinksReply> read_links(const proto::ReadLinksRequest& request, View& view);
+Result<void> read_links(const proto::ReadLinksRequest& request, View& view,
+                        proto::ReadLinksReply& reply);
 
 Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
                                         const PartitionState& state, std::size_t max_cell_count);

@@ -1,9 +1,11 @@
 #include <algorithm>
+#include <utility>
 
 #include "base/limits.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/operations/queries.h"
 #include "protocol/conversions.h"
+#include "protocol/lease.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -19,17 +21,89 @@ void add_attributes(const PartitionState& state, proto::ReadDirectoryReply& page
   }
 }
 
+// Points `name` to `target` in `page`, or removes it.
+void change_page(std::uint64_t cookie, const std::string& name, std::optional<EntryTarget> target,
+                 proto::ReadDirectoryReply& page) {
+  auto& entries = *page.mutable_entries();
+  const auto precedes_name = [&](const proto::Entry& entry) {
+    return entry.cookie() != cookie ? entry.cookie() < cookie : entry.name() < name;
+  };
+  const auto index = std::ranges::partition_point(entries, precedes_name) - entries.begin();
+  if (index < entries.size() && entries.begin()[index].name() == name) {
+    entries.erase(entries.begin() + index);
+  }
+  if (!target) return;
+  proto::Entry& entry = *entries.Add();
+  entry.set_name(name);
+  entry.set_id(to_underlying(target->id));
+  entry.set_type(to_underlying(target->type));
+  entry.set_cookie(cookie);
+  std::rotate(entries.pointer_begin() + index, entries.pointer_end() - 1, entries.pointer_end());
+}
+
+// Keeps names with equal cookies together, as EntryTable::list does.
+void truncate_page(std::uint32_t max_entries, proto::ReadDirectoryReply& page) {
+  if (std::cmp_less_equal(page.entries_size(), max_entries)) return;
+  const std::uint64_t last_cookie = page.entries(static_cast<int>(max_entries) - 1).cookie();
+  for (auto& entries = *page.mutable_entries(); entries.rbegin()->cookie() != last_cookie;) {
+    entries.RemoveLast();
+    page.set_is_last(false);
+  }
+}
+
+// Lists the current entries after `after_cookie`, with the changes of pending commits.
+Result<void> list_current_entries(View& view, const Object& directory, std::uint64_t after_cookie,
+                                  std::uint32_t max_entries, proto::ReadDirectoryReply& page) {
+  // Only a further entry that remains shows that the page is not the last.
+  const std::uint32_t needed_count = max_entries + (view.get_state().intents.is_empty() ? 0 : 1);
+  // A page that removals have shortened is read again, with room for more of them.
+  for (std::uint32_t margin = 0;; margin = 2 * margin + needed_count - page.entries_size()) {
+    page = view.get_state().entries.list(directory, directory.entry_version, after_cookie,
+                                         needed_count + margin);
+    const auto status = view.visit_entry_changes(
+        directory.id, after_cookie, page.is_last() ? protocol::kMaxCookie : page.last_cookie(),
+        [&](std::uint64_t cookie, const std::string& name) {
+          change_page(cookie, name, view.find_entry(directory.id, name), page);
+        });
+    if (!status) return status;
+    if (page.is_last() || std::cmp_greater_equal(page.entries_size(), needed_count)) break;
+  }
+  truncate_page(max_entries, page);
+  page.set_last_cookie(page.entries().empty() ? std::min(after_cookie, protocol::kMaxCookie)
+                                              : page.entries().rbegin()->cookie());
+  return {};
+}
+
+// Returns the directory for a page of its current entries.
+Result<Object> read_current_directory(const proto::ReadDirectoryRequest& request, View& view,
+                                      Object applied) {
+  const EntryTable& entries = view.get_state().entries;
+  // Nobody uses the version of this page, so only the intents in its range matter.
+  if (!request.needs_snapshot() && entries.keeps_versions(applied) &&
+      applied.size / 2 > request.max_entries()) {
+    return view.read_object({applied.id, Lock::Scope::kEntry, {}}, Via::kHandle);
+  }
+  auto directory = view.read_object(applied.id, Via::kHandle);
+  if (!directory || directory->entry_version == applied.entry_version) return directory;
+  // A command that is in the log already may take the version that includes the pending commits. It
+  // must then be impossible to ask the history for that version.
+  applied.size += directory->entry_version - applied.entry_version;
+  if (entries.keeps_versions(applied)) return view.require_resolution({.object = applied.id});
+  return directory;
+}
+
 }  // namespace
 
 Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& view,
                             proto::ReadDirectoryReply& reply) {
   const PartitionState& state = view.get_state();
-  const ObjectId id{request.directory()};
-  // No intent was pending when an earlier version was read, and later ones do not affect it.
-  auto directory = request.has_version() ? state.objects.find(id) : Error::kStale;
-  if (!directory || !state.entries.can_list(*directory, request.version())) {
-    directory = view.read_object(id, Via::kHandle);
-  }
+  auto directory = state.objects.find(ObjectId{request.directory()});
+  if (!directory) return directory.error();
+  // No intent was pending when a version in the history was read, and later ones do not affect it.
+  const bool lists_earlier_version = request.has_version() &&
+                                     state.entries.keeps_versions(*directory) &&
+                                     state.entries.can_list(*directory, request.version());
+  if (!lists_earlier_version) directory = read_current_directory(request, view, *directory);
   if (!directory) return directory.error();
   if (!directory->is_directory()) return Error::kNotDirectory;
   const std::uint32_t access_mask = kAccessRead | (request.with_attributes() ? kAccessExecute : 0);
@@ -38,9 +112,13 @@ Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& vi
   const bool needs_one_page = request.needs_snapshot() && !state.entries.keeps_versions(*directory);
   const std::uint32_t max_entries =
       needs_one_page ? kMaxPageEntries : std::min(request.max_entries(), kMaxPageEntries);
-  reply = state.entries.list(*directory,
-                             request.has_version() ? request.version() : directory->entry_version,
-                             request.after_cookie(), max_entries);
+  if (lists_earlier_version) {
+    reply = state.entries.list(*directory, request.version(), request.after_cookie(), max_entries);
+  } else if (const auto status =
+                 list_current_entries(view, *directory, request.after_cookie(), max_entries, reply);
+             !status) {
+    return status;
+  }
   if (request.with_attributes()) add_attributes(state, reply);
   return {};
 }

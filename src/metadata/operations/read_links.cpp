@@ -6,27 +6,37 @@
 #include "metadata/operations/queries.h"
 
 namespace tetherfs::metadata {
+namespace {
 
-Result<proto::ReadLinksReply> read_links(const proto::ReadLinksRequest& request, View& view) {
+// Returns the applied record of `id`, and adds the parents that intents would give it to `item`.
+Result<Object> read_past_intents(View& view, ObjectId id, proto::ReadLinksReply::Item& item) {
+  view.forget_conflict();
+  for (const auto& [directory, priority] : view.get_state().intents.list_pending_parents(id)) {
+    auto& parent = *item.add_pending_parents();
+    parent.set_directory(to_underlying(directory));
+    encode(priority, *parent.mutable_priority());
+  }
+  return view.get_state().objects.find(id);
+}
+
+}  // namespace
+
+Result<void> read_links(const proto::ReadLinksRequest& request, View& view,
+                        proto::ReadLinksReply& reply) {
   const PartitionState& state = view.get_state();
   // The requested objects come first, so only ancestors are cut off by the batch limit.
   std::vector<std::uint64_t> queue(request.objects().begin(), request.objects().end());
   absl::flat_hash_set<std::uint64_t> queued(queue.begin(), queue.end());
 
-  proto::ReadLinksReply reply;
+  reply.Clear();
   for (std::size_t index = 0; index < queue.size(); ++index) {
-    const Lock lock{ObjectId{queue[index]}, Lock::Scope::kLinks, {}};
-    const auto object = request.reports_pending_parents() ? state.objects.find(lock.object)
-                                                          : view.read_object(lock, Via::kHandle);
-    if (object.has_error(Error::kConflict)) return Error::kConflict;
+    const ObjectId id{queue[index]};
     auto& item = *reply.add_items();
     item.set_object(queue[index]);
-    if (request.reports_pending_parents()) {
-      for (const auto& [directory, priority] : state.intents.list_pending_parents(lock.object)) {
-        auto& parent = *item.add_pending_parents();
-        parent.set_directory(to_underlying(directory));
-        encode(priority, *parent.mutable_priority());
-      }
+    auto object = view.read_object({id, Lock::Scope::kLinks, {}}, Via::kHandle);
+    if (object.has_error(Error::kConflict)) {
+      if (!request.reports_pending_parents()) return Error::kConflict;
+      object = read_past_intents(view, id, item);
     }
     if (!object || object->is_orphan()) continue;
 
@@ -40,7 +50,7 @@ Result<proto::ReadLinksReply> read_links(const proto::ReadLinksRequest& request,
       queue.push_back(to_underlying(parent));
     }
   }
-  return reply;
+  return {};
 }
 
 }  // namespace tetherfs::metadata

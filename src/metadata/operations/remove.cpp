@@ -6,17 +6,17 @@ MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execu
   const Link link{ObjectId{request.directory()}, request.name()};
   const auto entry = execution.inspect_entry(link);
   if (!entry) return entry.error();
-  const auto target = get_target(*entry);
+  const auto target = entry->target;
   if (!target) return Error::kNotFound;
-  if (!entry->is_writable()) return Error::kAccessDenied;
+  if (!entry->is_writable) return Error::kAccessDenied;
   if (target->is_directory() != request.is_directory()) {
     return target->is_directory() ? Error::kIsDirectory : Error::kNotDirectory;
   }
-  if (request.required_object() != 0 && request.required_object() != entry->target()) {
+  if (request.required_object() != 0 && ObjectId{request.required_object()} != target->id) {
     return Error::kWouldBlock;
   }
 
-  const auto removed = execution.run_step(make_remove_link_step(*entry, link));
+  const auto removed = execution.remove_link(link, *entry);
   // An entry outlives its object if a forced recovery of the object's partition has lost that.
   if (!removed && !removed.has_error(Error::kStale)) return removed.error();
   execution.set_entry(link, std::nullopt);

@@ -6,14 +6,12 @@ namespace {
 // The move of the object at `old_link`, whose entry has the state `entry`.
 class LinkMove {
  public:
-  LinkMove(Execution& execution, const proto::EntryState& entry, const Link& old_link,
+  LinkMove(Execution& execution, const EntryState& entry, const Link& old_link,
            const Link& new_link, std::optional<std::int64_t> expected_change_time = std::nullopt)
       : execution_(execution) {
-    proto::Step step = make_move_link_step(entry, old_link, new_link);
-    if (expected_change_time) {
-      step.mutable_move_link()->set_expected_change_time(*expected_change_time);
-    }
-    const EntryTarget moved = *get_target(entry);
+    const EntryTarget moved = *entry.target;
+    Step step{moved.id,
+              Step::MoveLink{old_link, new_link, entry.requires_owner, expected_change_time}};
     if (moved.is_directory() && old_link.directory != new_link.directory) {
       directory_move_ = {moved.id, new_link.directory};
       result_ = execution.mark_directory(std::move(step));
@@ -33,18 +31,18 @@ class LinkMove {
 
  private:
   Execution& execution_;
-  Result<proto::StepResult> result_;
+  Result<StepResult> result_;
   std::optional<DirectoryMove> directory_move_;
 };
 
-Result<void> replace_target(Execution& execution, EntryTarget moved,
-                            const proto::EntryState& target_entry, const Link& target) {
-  const auto replaced = get_target(target_entry);
+Result<void> replace_target(Execution& execution, EntryTarget moved, const EntryState& target_entry,
+                            const Link& target) {
+  const auto replaced = target_entry.target;
   if (!replaced) return {};
   if (moved.is_directory() != replaced->is_directory()) {
     return moved.is_directory() ? Error::kNotDirectory : Error::kIsDirectory;
   }
-  const auto removed = execution.run_step(make_remove_link_step(target_entry, target));
+  const auto removed = execution.remove_link(target, target_entry);
   if (!removed) return removed.error();
   return {};
 }
@@ -58,7 +56,7 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
 
   const auto source_entry = execution.inspect_entry(source);
   if (!source_entry) return source_entry.error();
-  const auto moved = get_target(*source_entry);
+  const auto moved = source_entry->target;
   if (!moved) return Error::kNotFound;
   if (request.has_expected_source() && moved->id != ObjectId{request.expected_source()}) {
     return Error::kWouldBlock;
@@ -68,19 +66,21 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   }
 
   // Both steps run before either result is used, so that they are prepared in one round.
-  const auto target_step = execution.run_step(make_set_entry_step(target, moved));
+  const auto target_step =
+      execution.run_step({target.directory, Step::SetEntry{target.name, moved}});
   const LinkMove move(execution, *source_entry, source, target,
                       request.has_source_change_time() ? std::optional(request.source_change_time())
                                                        : std::nullopt);
   if (!target_step) return target_step.error();
-  const proto::EntryState& target_entry = target_step->entry();
-  const auto displaced = get_target(target_entry);
+  const EntryState& target_entry = target_step->entry;
+  const auto displaced = target_entry.target;
 
   if (displaced && request.has_expected_target() &&
       displaced->id != ObjectId{request.expected_target()}) {
     return Error::kWouldBlock;
   }
-  if (request.required_target() != 0 && request.required_target() != target_entry.target()) {
+  if (request.required_target() != 0 &&
+      (!displaced || displaced->id != ObjectId{request.required_target()})) {
     return Error::kWouldBlock;
   }
   if (displaced && mode == RenameMode::kNoReplace) return Error::kExists;
@@ -90,7 +90,7 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
     execution.discard_steps();
     return {};
   }
-  if (!source_entry->is_writable() || !target_entry.is_writable()) return Error::kAccessDenied;
+  if (!source_entry->is_writable || !target_entry.is_writable) return Error::kAccessDenied;
   if (const auto status = move.check_step_result(); !status) return status.error();
 
   if (mode == RenameMode::kExchange) {

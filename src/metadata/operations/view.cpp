@@ -3,16 +3,52 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "metadata/operations/permissions.h"
+#include "metadata/operations/steps.h"
 
 namespace tetherfs::metadata {
 
-Result<Object> View::read_object(Lock lock, Via via) {
-  if (state_.intents.is_locked(lock, own_attempt_) && !ignores_intents_) {
-    blocking_lock_ = std::move(lock);
+Result<Object> View::find_with_pending_commits(const Lock& lock) {
+  absl::InlinedVector<const PendingCommits::Commit*, 4> commits;
+  const auto is_undecided = [&](const IntentTable::Intent& intent) {
+    return intent.attempt != own_attempt_ &&
+           commits.emplace_back(commits_.find(intent.attempt)) == nullptr;
+  };
+  if (state_.intents.has_holder(lock, is_undecided)) {
+    blocking_lock_ = lock;
     return Error::kConflict;
   }
   auto object = state_.objects.find(lock.object);
+  if (!object || commits.empty()) return object;
+
+  hit_probe<"transaction.pending_commit_read">();
+  std::ranges::sort(commits, {}, &PendingCommits::Commit::sequence);
+  commits.erase(std::unique(commits.begin(), commits.end()), commits.end());
+  for (const PendingCommits::Commit* commit : commits) {
+    for (const Step& step : commit->steps) {
+      if (step.object == lock.object && !preview_step(state_, step, commit->time, *object)) {
+        return require_resolution(lock);
+      }
+    }
+  }
+  return object;
+}
+
+Error View::require_resolution(Lock lock) {
+  hit_probe<"transaction.read_needed_resolution">();
+  blocking_lock_ = std::move(lock);
+  needs_resolution_ = true;
+  return Error::kConflict;
+}
+
+void View::forget_conflict() {
+  blocking_lock_.reset();
+  needs_resolution_ = false;
+}
+
+Result<Object> View::read_object(const Lock& lock, Via via) {
+  auto object = has_intents() ? find_with_pending_commits(lock) : state_.objects.find(lock.object);
   if (!object) return object;
   if (object->is_orphan() && via == Via::kHandle) return Error::kStale;
   latest_change_time_ = std::max(latest_change_time_, object->change_time);
@@ -24,11 +60,49 @@ Result<Object> View::read_object(ObjectId id, Via via) {
 }
 
 Result<Object> View::read_directory_for_entry(ObjectId id, const std::string& name) {
-  auto directory = read_object({id, Lock::Scope::kEntry, name}, Via::kHandle);
+  auto directory =
+      read_object({id, Lock::Scope::kEntry, has_intents() ? name : std::string()}, Via::kHandle);
   if (!directory) return directory;
   if (!directory->is_directory()) return Error::kNotDirectory;
   if (!has_access(caller_, *directory, kAccessExecute)) return Error::kAccessDenied;
   return directory;
+}
+
+std::optional<EntryTarget> View::find_entry(ObjectId directory, const std::string& name) const {
+  const Step::SetEntry* change = nullptr;
+  const auto is_change_of_entry = [&](const Step& step) {
+    change = step.get_if<Step::SetEntry>();
+    return change != nullptr && step.object == directory && change->name == name;
+  };
+  const auto changes_entry = [&](const IntentTable::Intent& intent) {
+    const PendingCommits::Commit* commit = commits_.find(intent.attempt);
+    return commit != nullptr && std::ranges::any_of(commit->steps, is_change_of_entry);
+  };
+  if (has_intents() &&
+      state_.intents.has_holder({directory, Lock::Scope::kEntry, name}, changes_entry)) {
+    return change->target;
+  }
+  return state_.entries.find(directory, name);
+}
+
+Result<void> View::visit_entry_changes(
+    ObjectId directory, std::uint64_t after_cookie, std::uint64_t last_cookie,
+    absl::FunctionRef<void(std::uint64_t cookie, const std::string& name)> visitor) {
+  const auto is_undecided = [&](const Lock& lock, const IntentTable::Intent& intent) {
+    if (lock.scope != Lock::Scope::kEntry) return false;
+    const std::uint64_t cookie = state_.entries.compute_cookie(lock.name);
+    if (cookie <= after_cookie || cookie > last_cookie) return false;
+    const PendingCommits::Commit* commit = commits_.find(intent.attempt);
+    if (commit == nullptr) {
+      blocking_lock_ = lock;
+      return true;
+    }
+    latest_change_time_ = std::max(latest_change_time_, commit->time);
+    visitor(cookie, lock.name);
+    return false;
+  };
+  if (has_intents() && state_.intents.has_lock_on(directory, is_undecided)) return Error::kConflict;
+  return {};
 }
 
 Result<Object> View::read_file(ObjectId id, Via via, std::uint32_t access_mask) {

@@ -43,22 +43,15 @@ void EntryTable::set(Object& directory, std::string_view name, std::optional<Ent
   std::optional<EntryTarget> previous;
   if (const auto bytes = store_.get(row, column)) previous = decode_target(*bytes);
   history_.record_change(directory, cookie, name, previous, time);
-  ++directory.entry_version;
-  if (previous) {
-    --directory.size;
-    if (previous->is_directory()) --directory.link_count;
-  }
   if (target) {
     storage::RecordWriter record(Record::kTargetTypeFieldNumber, 0);
     record.add_varint(Record::kTargetFieldNumber, to_underlying(target->id));
     record.add_varint(Record::kTargetTypeFieldNumber, to_underlying(target->type));
     store_.put(row, column, record.get_bytes());
-    ++directory.size;
-    if (target->is_directory()) ++directory.link_count;
   } else {
     store_.erase(row, column);
   }
-  mark_modified(directory, time);
+  count_entry_change(directory, previous, target, time);
   objects_.put(directory);
 }
 
@@ -99,6 +92,20 @@ std::vector<ObjectId> EntryTable::list_targets(ObjectId directory, std::string_v
                     return targets.size() < max_count;
                   });
   return targets;
+}
+
+void count_entry_change(Object& directory, std::optional<EntryTarget> previous,
+                        std::optional<EntryTarget> target, Timestamp time) {
+  ++directory.entry_version;
+  if (previous) {
+    --directory.size;
+    if (previous->is_directory()) --directory.link_count;
+  }
+  if (target) {
+    ++directory.size;
+    if (target->is_directory()) ++directory.link_count;
+  }
+  mark_modified(directory, time);
 }
 
 void decode_entry_cell(NamedColumn column, std::string_view value, proto::Entry& entry) {

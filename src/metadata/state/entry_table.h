@@ -51,6 +51,10 @@ class EntryTable {
   std::uint64_t name_hash_seed_;
 };
 
+// Updates the counts and times of `directory`, one of whose entries changes at `time`.
+void count_entry_change(Object& directory, std::optional<EntryTarget> previous,
+                        std::optional<EntryTarget> target, Timestamp time);
+
 void decode_entry_cell(NamedColumn column, std::string_view value, proto::Entry& entry);
 
 }  // namespace tetherfs::metadata

@@ -1,98 +1,95 @@
 #include "metadata/state/intent_table.h"
 
+#include "protocol/conversions.h"
+
 namespace tetherfs::metadata {
-namespace {
-
-std::optional<ObjectId> get_pending_parent(const proto::IntentRecord& intent) {
-  if (intent.result().error() != 0) return std::nullopt;
-  const proto::Step& step = intent.step();
-  if (step.has_move_link()) return ObjectId{step.move_link().new_link().directory()};
-  if (step.has_create_directory()) return ObjectId{step.create_directory().link().directory()};
-  return std::nullopt;
-}
-
-}  // namespace
-
-void encode(AttemptId attempt, proto::AttemptId& message) {
-  message.set_home(to_underlying(attempt.home));
-  message.set_term(attempt.term);
-  message.set_counter(attempt.counter);
-}
-
-AttemptId decode(const proto::AttemptId& message) {
-  return {GroupId{message.home()}, message.term(), message.counter()};
-}
-
-Lock get_lock(const proto::Step& step) {
-  const ObjectId object{step.object()};
-  switch (step.kind_case()) {
-    case proto::Step::kInspectEntry:
-      return {object, Lock::Scope::kEntry, step.inspect_entry().name()};
-    case proto::Step::kSetEntry:
-      return {object, Lock::Scope::kEntry, step.set_entry().name()};
-    case proto::Step::kAddLink:
-    case proto::Step::kMoveLink:
-      if (step.move_link().has_expected_change_time()) break;
-      return {object, Lock::Scope::kLinks, {}};
-    case proto::Step::kCreateDirectory:
-    case proto::Step::kRemoveLink:
-    case proto::Step::KIND_NOT_SET:
-      break;
-  }
-  return {object, Lock::Scope::kObject, {}};
-}
 
 void IntentTable::load() {
   intents_.clear();
   holders_.clear();
   store_.scan_row(kIntentRow, {}, [&](std::string_view column, std::string_view value) {
-    add_to_memory({read_big_endian(column), parse_record<proto::IntentRecord>(value)});
+    add_to_memory(read_big_endian(column), parse_record<proto::IntentRecord>(value));
     return true;
   });
 }
 
-void IntentTable::insert(Intent intent) {
-  put_record(store_, kIntentRow, make_column({intent.index}), intent.record);
-  add_to_memory(std::move(intent));
+void IntentTable::insert(LogIndex index, const proto::IntentRecord& record) {
+  store_.put(kIntentRow, make_column({index}), add_to_memory(index, record).record);
 }
 
-void IntentTable::add_to_memory(Intent intent) {
-  const AttemptId attempt = decode(intent.record.attempt());
-  const auto position = holders_.insert(
-      get_lock(intent.record.step()),
-      {attempt, decode(intent.record.priority()), get_pending_parent(intent.record)});
-  intents_.emplace(attempt, IndexedIntent{std::move(intent), position});
+const IntentTable::Intent& IntentTable::add_to_memory(LogIndex index,
+                                                      const proto::IntentRecord& record) {
+  const AttemptId attempt = decode(record.attempt());
+  auto& [intent, lock_positions] = intents_.emplace(attempt, IndexedIntent())->second;
+  intent.index = index;
+  intent.attempt = attempt;
+  intent.priority = decode(record.priority());
+  intent.record = record.SerializeAsString();
+  if (record.has_staging()) {
+    intent.staged_commit_time = protocol::decode_time(record.staging().commit_time());
+    for (const proto::Step& step : record.staging().locked_steps()) {
+      lock_positions.push_back(holders_.insert(decode(step).get_lock(), &intent));
+    }
+    return intent;
+  }
+  Step step = decode(record.step());
+  lock_positions.push_back(holders_.insert(step.get_lock(), &intent));
+  if (record.result().error() == 0) intent.step = std::move(step);
+  return intent;
 }
 
-std::vector<IntentTable::Intent> IntentTable::take(AttemptId attempt) {
-  std::vector<Intent> taken;
+void IntentTable::erase(AttemptId attempt, std::vector<Lock>& released_locks) {
   const auto [begin, end] = intents_.equal_range(attempt);
   for (auto position = begin; position != end; ++position) {
-    IndexedIntent& indexed = position->second;
-    store_.erase(kIntentRow, make_column({indexed.intent.index}));
-    holders_.erase(indexed.lock_position);
-    taken.push_back(std::move(indexed.intent));
+    store_.erase(kIntentRow, make_column({position->second.intent.index}));
+    for (const auto lock_position : position->second.lock_positions) {
+      released_locks.push_back(holders_.take_lock(lock_position));
+    }
   }
   intents_.erase(begin, end);
-  return taken;
+}
+
+void IntentTable::visit_intents(AttemptId attempt,
+                                absl::FunctionRef<void(const Intent&)> visitor) const {
+  const auto [begin, end] = intents_.equal_range(attempt);
+  for (auto position = begin; position != end; ++position) visitor(position->second.intent);
+}
+
+void IntentTable::visit_locks(AttemptId attempt,
+                              absl::FunctionRef<void(const Lock&)> visitor) const {
+  const auto [begin, end] = intents_.equal_range(attempt);
+  for (auto position = begin; position != end; ++position) {
+    for (const auto lock_position : position->second.lock_positions) visitor(lock_position->first);
+  }
+}
+
+const IntentTable::Intent* IntentTable::find_staging_record(AttemptId attempt) const {
+  const Intent* record = nullptr;
+  visit_intents(attempt, [&](const Intent& intent) {
+    if (intent.staged_commit_time) record = &intent;
+  });
+  return record;
 }
 
 bool IntentTable::is_locked(const Lock& lock, std::optional<AttemptId> own_attempt) const {
-  return holders_.has_conflict(lock,
-                               [&](const Holder& holder) { return holder.attempt != own_attempt; });
+  return has_holder(lock, [&](const Intent& intent) { return intent.attempt != own_attempt; });
 }
 
-bool IntentTable::is_locked_by_older(const Lock& lock, std::optional<AttemptId> own_attempt,
-                                     Priority priority) const {
-  return holders_.has_conflict(lock, [&](const Holder& holder) {
-    return holder.attempt != own_attempt && holder.priority < priority;
-  });
+bool IntentTable::is_held_by(const Lock& lock, AttemptId attempt) const {
+  bool is_held = false;
+  visit_locks(attempt, [&](const Lock& held_lock) { is_held |= held_lock == lock; });
+  return is_held;
 }
 
 std::vector<IntentTable::PendingParent> IntentTable::list_pending_parents(ObjectId object) const {
   std::vector<PendingParent> parents;
-  holders_.has_conflict({object, Lock::Scope::kLinks, {}}, [&](const Holder& holder) {
-    if (holder.pending_parent) parents.push_back({*holder.pending_parent, holder.priority});
+  has_holder({object, Lock::Scope::kLinks, {}}, [&](const Intent& intent) {
+    if (!intent.step) return false;
+    if (const auto* move = intent.step->get_if<Step::MoveLink>()) {
+      parents.push_back({move->new_link.directory, intent.priority});
+    } else if (const auto* creation = intent.step->get_if<Step::CreateDirectory>()) {
+      parents.push_back({creation->link.directory, intent.priority});
+    }
     return false;
   });
   return parents;
@@ -104,6 +101,12 @@ std::vector<AttemptId> IntentTable::list_attempts(LogIndex max_index) const {
     if (indexed.intent.index <= max_index) attempts.push_back(attempt);
   }
   return attempts;
+}
+
+std::optional<AttemptId> IntentTable::find_oldest_attempt(GroupId home) const {
+  const auto oldest = intents_.lower_bound({.home = home});
+  if (oldest == intents_.end() || oldest->first.home != home) return std::nullopt;
+  return oldest->first;
 }
 
 }  // namespace tetherfs::metadata

@@ -60,8 +60,16 @@ class LockIndex {
     return position != values_.end() ? position : insert(lock, {});
   }
   void erase(Position position) { values_.erase(position); }
+  // Erases the value at `position` and returns its lock.
+  Lock take_lock(Position position) { return std::move(values_.extract(position).key()); }
+  [[nodiscard]] bool is_empty() const { return values_.empty(); }
   void clear() { values_.clear(); }
   [[nodiscard]] auto begin() const { return values_.begin(); }
+  [[nodiscard]] auto find(const Lock& lock) const { return values_.find(lock); }
+  // Returns the position of the first lock on `object` or on an object with a higher id.
+  [[nodiscard]] auto find_first(ObjectId object) const {
+    return values_.lower_bound({object, Lock::Scope::kObject, {}});
+  }
   [[nodiscard]] auto end() const { return values_.end(); }
 
   // Calls `predicate` on the values whose lock conflicts with `lock`, until it returns true.
@@ -73,7 +81,7 @@ class LockIndex {
              position->first == lock;
     };
     // Locks on the whole object sort first.
-    auto position = values_.lower_bound({lock.object, Lock::Scope::kObject, {}});
+    auto position = find_first(lock.object);
     for (; is_conflict(position); ++position) {
       if (predicate(position->second)) return true;
     }

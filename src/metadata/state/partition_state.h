@@ -7,6 +7,7 @@
 #include "metadata/state/intent_table.h"
 #include "metadata/state/object_table.h"
 #include "metadata/state/orphan_queue.h"
+#include "metadata/state/receipt_table.h"
 #include "metadata/state/session_table.h"
 #include "metadata/state/xattr_table.h"
 #include "protocol/cluster.pb.h"
@@ -33,6 +34,7 @@ struct PartitionState {
         orphans(store, trims),
         sessions(store, header),
         intents(store),
+        receipts(store),
         commits(store) {}
   PartitionState(const PartitionState&) = delete;
   PartitionState& operator=(const PartitionState&) = delete;
@@ -41,6 +43,7 @@ struct PartitionState {
     header.load();
     objects.forget_free_numbers();
     intents.load();
+    receipts.load();
     file_locks.load();
     file_locks.end_leases_below(header->min_lease());
   }
@@ -63,6 +66,7 @@ struct PartitionState {
   OrphanQueue orphans;
   SessionTable sessions;
   IntentTable intents;
+  ReceiptTable receipts;
   CommitTable commits;
 };
 

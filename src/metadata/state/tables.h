@@ -36,6 +36,8 @@ inline constexpr storage::RowKey kTrimRow{kPartitionTable, 4};     // By object 
 inline constexpr storage::RowKey kGarbageRow{kPartitionTable, 5};  // By chunk id and owner.
 inline constexpr storage::RowKey kFenceRow{kPartitionTable, 6};    // By chunk group.
 inline constexpr storage::RowKey kWindowRow{kPartitionTable, 7};   // By object id and window.
+inline constexpr storage::RowKey kReceiptRow{kPartitionTable, 8};  // By log index.
+inline constexpr storage::RowKey kFencedTermRow{kPartitionTable, 9};  // By home partition.
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;

@@ -1,5 +1,6 @@
 #include "unit/metadata/lease_fixture.h"
 
+#include "metadata/apply.h"
 #include "metadata/shard_context.h"
 #include "metadata/state/partition_state.h"
 #include "replication/lease_timing.h"
@@ -43,6 +44,59 @@ void check_no_intent_changes(const proto::Grant& grant, storage::RowStore& store
     return true;
   });
 }
+
+// Copies of all partitions, to which commits can be applied ahead of their leaders.
+class PartitionCopies {
+ public:
+  PartitionCopies(std::deque<FakeReplica>& replicas,
+                  const proto::FileSystemParameters& parameters) {
+    for (FakeReplica& replica : replicas) {
+      MapRowStore& store = stores_.emplace_back(replica.get_store());
+      states_.emplace_back(replica.get_group(), store, parameters, history_).load();
+    }
+  }
+
+  // Resolves every intent of each attempt whose commit is among `requests`.
+  void apply_commits(const std::vector<proto::Request>& requests) {
+    for (const proto::Request& request : requests) {
+      const proto::ResolveRequest& resolve = request.resolve();
+      if (resolve.decision().intent_indexes().empty()) continue;
+      const AttemptId attempt = decode(resolve.attempt());
+      commit_if_staged(attempt, resolve.decision().commit_time());
+      if (!states_[request.group()].intents.contains(attempt)) continue;
+      proto::PartitionCommand command;
+      *command.mutable_resolve() = resolve;
+      std::ignore = apply_command(states_[request.group()], 0, command);
+    }
+  }
+
+  const std::deque<PartitionState>& get_states() const { return states_; }
+
+ private:
+  // Uses the commit entry of the protocol with two rounds, which the leader does not.
+  void commit_if_staged(AttemptId attempt, std::int64_t commit_time) {
+    PartitionState& home = states_[to_underlying(attempt.home)];
+    const IntentTable::Intent* staging_record = home.intents.find_staging_record(attempt);
+    if (staging_record == nullptr) return;
+    proto::PartitionCommand commit;
+    commit.set_time(commit_time);
+    *commit.mutable_mutate() =
+        parse_record<proto::IntentRecord>(staging_record->record).staging().command();
+    commit.mutable_mutate()->clear_staging_priority();
+    proto::PartitionCommand fence;
+    encode(attempt, *fence.mutable_fence_attempt()->mutable_attempt());
+    for (PartitionState& state : states_) {
+      commit.mutable_mutate()->mutable_plan()->mutable_prepared_steps()->MergeFrom(
+          std::any_cast<proto::FenceAttemptReply>(apply_command(state, 0, fence).outcome)
+              .prepared_steps());
+    }
+    EXPECT_TRUE(std::any_cast<MutateOutcome>(apply_command(home, 0, commit).outcome).commit);
+  }
+
+  EntryHistory history_{{}};
+  std::deque<MapRowStore> stores_;
+  std::deque<PartitionState> states_;
+};
 
 }  // namespace
 
@@ -163,17 +217,15 @@ LeaseItem LeaseTest::make_entry_item(ObjectId directory, const std::string& name
 
 int LeaseTest::check_usable_grants() {
   int grant_count = 0;
-  EntryHistory history({});
-  for (FakeReplica& replica : replicas_) {
-    PartitionState state(replica.get_group(), replica.get_store(), cluster_map_.parameters(),
-                         history);
-    state.load();
+  PartitionCopies partitions(replicas_, cluster_map_.parameters());
+  partitions.apply_commits(delivered_requests_);
+  for (const PartitionState& state : partitions.get_states()) {
     for (LeaseHolder& holder : holders_) {
-      const LeaseHolder::Session& session = holder.sessions[replica.get_group()];
+      const LeaseHolder::Session& session = holder.sessions[state.partition];
       if (session.expiry <= get_time()) continue;
       for (const auto& [item, grant] : session.grants) {
         check_grant(grant, state);
-        check_no_intent_changes(grant, replica.get_store());
+        check_no_intent_changes(grant, state.store);
       }
       grant_count += static_cast<int>(session.grants.size());
     }

@@ -8,13 +8,14 @@
 
 namespace tetherfs::metadata {
 
-PartitionTest::PartitionTest(unsigned object_number_bits) {
+PartitionTest::PartitionTest(unsigned object_number_bits, bool commits_in_parallel) {
   cluster_map_.set_feature_version(protocol::kMaxFeatureVersion);
   auto& parameters = *cluster_map_.mutable_parameters();
   parameters.set_object_number_bits(object_number_bits);
   parameters.set_orphan_grace_milliseconds(std::chrono::milliseconds(kOrphanGrace).count());
   service_ = create_service(process_.get_loop(), *this, chunk_group_, *this, cluster_map_,
                             {.session_timeout = kSessionTimeout,
+                             .commits_in_parallel = commits_in_parallel,
                              .max_grant_count = kMaxGrantCount,
                              .entry_history = {.min_entry_count = 4, .max_age = kHistoryAge}});
   for (std::uint32_t index = 0; index < kPartitionCount; ++index) {
@@ -180,11 +181,12 @@ Result<std::string> PartitionTest::resolve_path(ObjectId object) {
 }
 
 int PartitionTest::count_transaction_records() {
-  run_for(std::chrono::seconds(1));
+  run_for(std::chrono::seconds(3));
   int record_count = 0;
   for (FakeReplica& replica : replicas_) {
     record_count += replica.get_store().count_cells(kIntentRow);
     record_count += replica.get_store().count_cells(kCommitRow);
+    record_count += replica.get_store().count_cells(kReceiptRow);
   }
   return record_count;
 }

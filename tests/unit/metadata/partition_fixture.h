@@ -32,7 +32,7 @@ class PartitionTest : public testing::Test, public rpc::Caller, public rpc::Noti
   static constexpr auto kSessionTimeout = std::chrono::minutes(10);
   static constexpr std::size_t kMaxGrantCount = 1024;
 
-  explicit PartitionTest(unsigned object_number_bits = 32);
+  explicit PartitionTest(unsigned object_number_bits = 32, bool commits_in_parallel = true);
 
   Task<Reply> call(proto::Request request, runtime::MonotonicTime deadline) override;
   void send_notification(rpc::ClientAddress client, std::string payload) override {
@@ -66,7 +66,7 @@ class PartitionTest : public testing::Test, public rpc::Caller, public rpc::Noti
   Result<Attributes> get_attributes(ObjectId object, Via via = Via::kHandle);
   Result<std::string> resolve_path(ObjectId object);
 
-  // Returns the number of intents and commit records that remain after a second.
+  // Returns the number of intents, receipts and commit records that remain after 3 seconds.
   int count_transaction_records();
   std::uint64_t get_counter(const std::string& name) { return service_->get_counters().at(name); }
   void run_for(runtime::Duration duration) { simulation_.run_for(duration); }

@@ -1,24 +1,16 @@
 #include <algorithm>
 
-#include "unit/metadata/partition_fixture.h"
+#include "unit/metadata/transaction_fixture.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 using std::chrono::milliseconds;
 
-bool is_decision(const proto::Request& request) {
-  return request.has_resolve() || request.has_inquire();
-}
-
-// /a, /b and /c are in partitions 1, 2 and 3.
-class TransactionTest : public PartitionTest {
+// The parameter is ServiceOptions::commits_in_parallel.
+class TransactionTest : public ThreeDirectoryTest, public testing::WithParamInterface<bool> {
  protected:
-  TransactionTest() { run_for(milliseconds(100)); }
-
-  void release_requests() {
-    is_held_ = [](const proto::Request&) { return false; };
-  }
+  TransactionTest() : ThreeDirectoryTest(GetParam()) {}
 
   // Starts as many directory moves as the shard admits. They wait for partition 2.
   void occupy_move_slots() {
@@ -31,20 +23,17 @@ class TransactionTest : public PartitionTest {
       start(make_rename(a_, std::to_string(index), b_, std::to_string(index)));
     }
   }
-
-  ObjectId a_ = create(make_mkdir(kRootId, "a", 1));
-  ObjectId b_ = create(make_mkdir(kRootId, "b", 2));
-  ObjectId c_ = create(make_mkdir(kRootId, "c", 3));
-  ObjectId file_ = create(make_create(a_, "source"));
 };
 
-TEST_F(TransactionTest, RenameWithinADirectoryIsOneLogEntry) {
+INSTANTIATE_TEST_SUITE_P(, TransactionTest, testing::Bool());
+
+TEST_P(TransactionTest, RenameWithinADirectoryIsOneLogEntry) {
   const LogIndex index = replicas_[1].get_applied_index();
   ASSERT_TRUE(send(make_rename(a_, "source", a_, "target")));
   EXPECT_EQ(replicas_[1].get_applied_index(), index + 1);
 }
 
-TEST_F(TransactionTest, RenameSpansFourPartitions) {
+TEST_P(TransactionTest, RenameSpansFourPartitions) {
   const ObjectId moved = create(make_create(kRootId, "moved"));
   const ObjectId replaced = create(make_create(c_, "replaced"));
   ASSERT_TRUE(send(make_rename(kRootId, "moved", a_, "x")));
@@ -58,7 +47,7 @@ TEST_F(TransactionTest, RenameSpansFourPartitions) {
   EXPECT_EQ(count_transaction_records(), 0);
 }
 
-TEST_F(TransactionTest, ReadsWaitForACommittedIntent) {
+TEST_P(TransactionTest, ReadsWaitForACommittedIntent) {
   is_held_ = is_decision;
   ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
   const Call& target_lookup = start(make_lookup(b_, "target"));
@@ -72,7 +61,7 @@ TEST_F(TransactionTest, ReadsWaitForACommittedIntent) {
   EXPECT_EQ(wait_for(listing).value().query().read_directory().entries_size(), 1);
 }
 
-TEST_F(TransactionTest, PendingInsertKeepsADirectoryFromBeingRemoved) {
+TEST_P(TransactionTest, PendingInsertKeepsADirectoryFromBeingRemoved) {
   is_held_ = is_decision;
   ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
   const Call& removal = start(make_remove(kRootId, "b", true));
@@ -81,7 +70,8 @@ TEST_F(TransactionTest, PendingInsertKeepsADirectoryFromBeingRemoved) {
   EXPECT_TRUE(wait_for(removal).has_error(Error::kNotEmpty));
 }
 
-TEST_F(TransactionTest, NewHomeLeaderDeliversTheCommit) {
+TEST_P(TransactionTest, NewHomeLeaderDeliversTheCommit) {
+  ASSERT_EQ(count_transaction_records(), 0);
   is_held_ = is_decision;
   ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
   replicas_[1].fail_over();
@@ -91,13 +81,14 @@ TEST_F(TransactionTest, NewHomeLeaderDeliversTheCommit) {
   EXPECT_EQ(count_transaction_records(), 0);
 }
 
-TEST_F(TransactionTest, ParticipantLearnsTheCommitByInquiry) {
+TEST_P(TransactionTest, ParticipantLearnsTheCommitByInquiry) {
   is_held_ = [](const proto::Request& request) { return request.has_resolve(); };
   ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
   EXPECT_EQ(lookup(b_, "target").value(), file_);
 }
 
-TEST_F(TransactionTest, IntentOfAFailedCoordinatorIsAborted) {
+TEST_P(TransactionTest, IntentOfAFailedCoordinatorIsAborted) {
+  replicas_[1].set_commit_delay(milliseconds(10));  // The failure also precedes any staging.
   const LogIndex index = replicas_[2].get_applied_index();
   start(make_rename(a_, "source", b_, "target"));
   ASSERT_TRUE(simulation_.run_until([&] { return replicas_[2].get_applied_index() > index; },
@@ -109,7 +100,7 @@ TEST_F(TransactionTest, IntentOfAFailedCoordinatorIsAborted) {
   EXPECT_EQ(count_transaction_records(), 0);
 }
 
-TEST_F(TransactionTest, DuplicateOfEachInternalMessageHasNoEffect) {
+TEST_P(TransactionTest, DuplicateOfEachInternalMessageHasNoEffect) {
   delivered_requests_.clear();
   ASSERT_TRUE(send(make_link(file_, b_, "second")));
   ASSERT_TRUE(send(make_rename(b_, "second", c_, "third")));
@@ -124,7 +115,7 @@ TEST_F(TransactionTest, DuplicateOfEachInternalMessageHasNoEffect) {
   EXPECT_EQ(get_attributes(c_).value().size, 0);
 }
 
-TEST_F(TransactionTest, LateDuplicatePrepareIsDroppedWhileTheCommitRecordExists) {
+TEST_P(TransactionTest, LateDuplicatePrepareIsDroppedWhileTheCommitRecordExists) {
   is_held_ = is_decision;
   ASSERT_TRUE(send(make_link(file_, b_, "second")));
   const auto prepare = std::ranges::find_if(delivered_requests_, [](const auto& request) {
@@ -135,7 +126,7 @@ TEST_F(TransactionTest, LateDuplicatePrepareIsDroppedWhileTheCommitRecordExists)
   EXPECT_EQ(get_attributes(file_).value().link_count, 2);
 }
 
-TEST_F(TransactionTest, RepeatedPrepareDoesNotWaitBehindARequestThatItBlocks) {
+TEST_P(TransactionTest, RepeatedPrepareDoesNotWaitBehindARequestThatItBlocks) {
   is_held_ = is_decision;
   proto::Request request;
   request.set_group(2);
@@ -155,7 +146,7 @@ TEST_F(TransactionTest, RepeatedPrepareDoesNotWaitBehindARequestThatItBlocks) {
   EXPECT_TRUE(repeated_prepare.has_value());
 }
 
-TEST_F(TransactionTest, AbortedMkdirFreesItsNumber) {
+TEST_P(TransactionTest, AbortedMkdirFreesItsNumber) {
   const Call& first = start(make_mkdir(a_, "directory", 2));
   const Call& second = start(make_mkdir(a_, "directory", 2));
   EXPECT_NE(wait_for(first).has_value(), wait_for(second).has_value());
@@ -163,7 +154,7 @@ TEST_F(TransactionTest, AbortedMkdirFreesItsNumber) {
   EXPECT_EQ(partitions_[2]->get_object_count(), 2);
 }
 
-TEST_F(TransactionTest, DirectoryCannotMoveBelowItself) {
+TEST_P(TransactionTest, DirectoryCannotMoveBelowItself) {
   const ObjectId child = create(make_mkdir(a_, "child", 2));
   const ObjectId grandchild = create(make_mkdir(child, "grandchild", 3));
   EXPECT_TRUE(send(make_rename(kRootId, "a", a_, "x")).has_error(Error::kInvalidArgument));
@@ -174,7 +165,7 @@ TEST_F(TransactionTest, DirectoryCannotMoveBelowItself) {
   EXPECT_EQ(count_transaction_records(), 0);
 }
 
-TEST_F(TransactionTest, KnownCycleIsRefusedWithoutAnIntent) {
+TEST_P(TransactionTest, KnownCycleIsRefusedWithoutAnIntent) {
   const ObjectId child = create(make_mkdir(a_, "child", 2));
   ASSERT_TRUE(send(make_rename(kRootId, "a", child, "x")).has_error(Error::kInvalidArgument));
   delivered_requests_.clear();
@@ -189,7 +180,7 @@ TEST_F(TransactionTest, KnownCycleIsRefusedWithoutAnIntent) {
   EXPECT_TRUE(send(make_rename(kRootId, "a", child, "x")));
 }
 
-TEST_F(TransactionTest, KnownCycleIsNotRevealedWithoutSearchPermission) {
+TEST_P(TransactionTest, KnownCycleIsNotRevealedWithoutSearchPermission) {
   const ObjectId child = create(make_mkdir(a_, "child", 2));
   ASSERT_TRUE(send(make_chmod(child, 0700)));
   ASSERT_TRUE(send(make_rename(kRootId, "a", child, "x")).has_error(Error::kInvalidArgument));
@@ -197,15 +188,20 @@ TEST_F(TransactionTest, KnownCycleIsNotRevealedWithoutSearchPermission) {
   EXPECT_TRUE(send(make_rename(kRootId, "a", child, "x")).has_error(Error::kAccessDenied));
 }
 
-// The parameter tells whether each rename needs a second intent, on the link of its file.
-class RenamesOntoOneNameTest : public TransactionTest, public testing::WithParamInterface<bool> {};
+// The second parameter tells whether each rename needs a second intent, on the link of its file.
+class RenamesOntoOneNameTest : public ThreeDirectoryTest,
+                               public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  RenamesOntoOneNameTest() : ThreeDirectoryTest(std::get<0>(GetParam())) {}
+};
 
 TEST_P(RenamesOntoOneNameTest, WorkGrowsLinearly) {
   constexpr int kWriterCount = 300;
+  const bool is_file_remote = std::get<1>(GetParam());
   for (int index = 0; index < kWriterCount; ++index) {
     const std::string name = std::to_string(index);
-    create(make_create(GetParam() ? c_ : a_, name));
-    if (GetParam()) ASSERT_TRUE(send(make_rename(c_, name, a_, name)));
+    create(make_create(is_file_remote ? c_ : a_, name));
+    if (is_file_remote) ASSERT_TRUE(send(make_rename(c_, name, a_, name)));
   }
   delivered_requests_.clear();
   std::vector<const Call*> renames;
@@ -219,9 +215,10 @@ TEST_P(RenamesOntoOneNameTest, WorkGrowsLinearly) {
             10 * kWriterCount);
 }
 
-INSTANTIATE_TEST_SUITE_P(, RenamesOntoOneNameTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(, RenamesOntoOneNameTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
-TEST_F(TransactionTest, RingOfConcurrentMovesLeavesExactlyOneRefused) {
+TEST_P(TransactionTest, RingOfConcurrentMovesLeavesExactlyOneRefused) {
   constexpr int kRingSize = 12;
   std::vector<ObjectId> inner_directories;
   for (int index = 0; index < kRingSize; ++index) {
@@ -239,7 +236,7 @@ TEST_F(TransactionTest, RingOfConcurrentMovesLeavesExactlyOneRefused) {
   EXPECT_GT(get_counter("transaction_restarts"), 0);
 }
 
-TEST_F(TransactionTest, MoveDoesNotWaitForAnUnrelatedMoveOfAnAncestor) {
+TEST_P(TransactionTest, MoveDoesNotWaitForAnUnrelatedMoveOfAnAncestor) {
   const ObjectId inner = create(make_mkdir(a_, "inner", 2));
   const ObjectId destination = create(make_mkdir(inner, "destination", 1));
   create(make_mkdir(c_, "leaf", 3));
@@ -253,7 +250,7 @@ TEST_F(TransactionTest, MoveDoesNotWaitForAnUnrelatedMoveOfAnAncestor) {
   EXPECT_EQ(get_counter("transaction_restarts"), 0);
 }
 
-TEST_F(TransactionTest, MoveFindsACycleThroughACommittedIntent) {
+TEST_P(TransactionTest, MoveFindsACycleThroughACommittedIntent) {
   const ObjectId inner = create(make_mkdir(a_, "inner", 2));
   const ObjectId destination = create(make_mkdir(inner, "destination", 1));
   // Caches the chain of `destination`, which does not pass /c yet.
@@ -269,7 +266,7 @@ TEST_F(TransactionTest, MoveFindsACycleThroughACommittedIntent) {
   EXPECT_TRUE(wait_for(move).has_error(Error::kInvalidArgument));
 }
 
-TEST_F(TransactionTest, ConcurrentMovesShareTheReadsOfTheirAncestors) {
+TEST_P(TransactionTest, ConcurrentMovesShareTheReadsOfTheirAncestors) {
   constexpr int kDepth = 20;
   constexpr int kMoveCount = 100;
   ObjectId destination = b_;
@@ -288,7 +285,7 @@ TEST_F(TransactionTest, ConcurrentMovesShareTheReadsOfTheirAncestors) {
   EXPECT_LT(get_counter("parent_link_reads"), kDepth * kMoveCount / 10);
 }
 
-TEST_F(TransactionTest, MovesAboveTheLimitQueueForAtMostASecond) {
+TEST_P(TransactionTest, MovesAboveTheLimitQueueForAtMostASecond) {
   create(make_mkdir(a_, "last", 1));
   occupy_move_slots();
   const Call& directory_move = start(make_rename(a_, "last", c_, "last"));
@@ -301,7 +298,7 @@ TEST_F(TransactionTest, MovesAboveTheLimitQueueForAtMostASecond) {
   EXPECT_TRUE(directory_move && *directory_move);
 }
 
-TEST_F(TransactionTest, ExchangeWithADirectoryQueuesAsAMoveAndHoldsNoLockMeanwhile) {
+TEST_P(TransactionTest, ExchangeWithADirectoryQueuesAsAMoveAndHoldsNoLockMeanwhile) {
   const ObjectId directory = create(make_mkdir(c_, "directory", 3));
   occupy_move_slots();
   const Call& exchange = start(make_rename(a_, "source", c_, "directory", RenameMode::kExchange));
@@ -314,7 +311,7 @@ TEST_F(TransactionTest, ExchangeWithADirectoryQueuesAsAMoveAndHoldsNoLockMeanwhi
   EXPECT_EQ(resolve_path(directory).value(), "/a/source");
 }
 
-TEST_F(TransactionTest, ListingIsNotStarvedByAStreamOfRenames) {
+TEST_P(TransactionTest, ListingIsNotStarvedByAStreamOfRenames) {
   constexpr int kRenameCount = 400;
   for (int index = 0; index < kRenameCount; ++index) create(make_create(a_, std::to_string(index)));
   const Call* listing = nullptr;
@@ -328,7 +325,7 @@ TEST_F(TransactionTest, ListingIsNotStarvedByAStreamOfRenames) {
   EXPECT_EQ(get_attributes(b_).value().size, kRenameCount);
 }
 
-TEST_F(TransactionTest, RenameIsNotStarvedByASourceThatKeepsChanging) {
+TEST_P(TransactionTest, RenameIsNotStarvedByASourceThatKeepsChanging) {
   constexpr int kReplacementCount = 200;
   for (int index = 0; index < kReplacementCount; ++index) {
     create(make_create(a_, std::to_string(index)));
@@ -342,14 +339,14 @@ TEST_F(TransactionTest, RenameIsNotStarvedByASourceThatKeepsChanging) {
   EXPECT_EQ(resolve_path(lookup(b_, "target").value()).value(), "/b/target");
 }
 
-TEST_F(TransactionTest, ObjectOfAMissingPartitionIsStale) {
+TEST_P(TransactionTest, ObjectOfAMissingPartitionIsStale) {
   const ObjectId missing = make_object_id(GroupId{77}, 1);
   EXPECT_TRUE(send(make_rename(a_, "source", missing, "x")).has_error(Error::kStale));
   EXPECT_TRUE(send(make_link(missing, a_, "x")).has_error(Error::kStale));
   EXPECT_TRUE(resolve_path(missing).has_error(Error::kStale));
 }
 
-TEST_F(TransactionTest, PathIsNeverAssembledFromDifferentInstants) {
+TEST_P(TransactionTest, PathIsNeverAssembledFromDifferentInstants) {
   // Once the leaf's link has been read, the leaf leaves /a and /a is renamed.
   const ObjectId leaf = create(make_mkdir(a_, "leaf", 2));
   is_held_ = [](const proto::Request& request) {

@@ -1,0 +1,110 @@
+// Reads between the commit of a transaction and the application of its resolutions.
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "metadata/state/tables.h"
+#include "protocol/lease.h"
+#include "unit/metadata/transaction_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using namespace std::chrono_literals;
+
+class PendingCommitTest : public ThreeDirectoryTest {
+ protected:
+  PendingCommitTest() : ThreeDirectoryTest(/*commits_in_parallel=*/true) {}
+
+  // Sends `queries` at once, and returns their replies as text.
+  std::vector<std::string> send_all(const std::vector<proto::Request>& queries) {
+    std::vector<const Call*> calls;
+    calls.reserve(queries.size());
+    for (const proto::Request& query : queries) calls.push_back(&start(query));
+    std::vector<std::string> replies;
+    for (const Call* pending : calls) {
+      Reply reply = wait_for(*pending);
+      if (reply) reply->clear_time();
+      replies.push_back(reply ? reply->DebugString() : std::string(get_message(reply.error())));
+    }
+    return replies;
+  }
+
+  // `object` is the one that the last mutation has changed.
+  void expect_same_answers_after_resolution(ObjectId object) {
+    std::vector<proto::Request> queries;
+    for (const ObjectId id : {a_, b_, object}) {
+      queries.push_back(make_listing(id));
+      queries.push_back(make_listing(id, 0, 1));
+      queries.push_back(make_lookup(id, "source"));
+      queries.push_back(make_lookup(id, "target"));
+      auto& stat = *queries.emplace_back(make_query(id)).mutable_query()->mutable_get_attributes();
+      stat.add_objects(to_underlying(id));
+      stat.set_via_descriptor(true);
+      queries.emplace_back(make_query(id)).mutable_read_links()->add_objects(to_underlying(id));
+    }
+    const std::vector<std::string> early_replies = send_all(queries);
+    ASSERT_GT(replicas_[1].get_store().count_cells(kIntentRow), 0);
+    ASSERT_GT(replicas_[2].get_store().count_cells(kIntentRow), 0);
+    ASSERT_EQ(count_transaction_records(), 0);
+    EXPECT_EQ(early_replies, send_all(queries));
+  }
+};
+
+TEST_F(PendingCommitTest, ReadsShowWhatTheResolutionWillApply) {
+  create(make_create(a_, "other"));
+  create(make_create(b_, "other"));
+  ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
+  expect_same_answers_after_resolution(file_);
+  ASSERT_TRUE(send(make_remove(b_, "target")));
+  expect_same_answers_after_resolution(file_);
+  const ObjectId directory = create(make_mkdir(a_, "source", 2));
+  expect_same_answers_after_resolution(directory);
+  ASSERT_TRUE(send(make_remove(a_, "source", /*is_directory=*/true)));
+  expect_same_answers_after_resolution(directory);
+  EXPECT_EQ(get_counter("lock_waits"), 0);
+}
+
+TEST_F(PendingCommitTest, ReadThatNeedsTheResolutionDoesNotWaitForItsDelay) {
+  ASSERT_TRUE(send(make_link(file_, b_, "link")));
+  const runtime::MonotonicTime start_time = process_.get_loop().get_monotonic_time();
+  EXPECT_EQ(get_attributes(file_).value().link_count, 2);
+  EXPECT_LT(process_.get_loop().get_monotonic_time() - start_time, 3 * FakeReplica::kRoundTrip);
+}
+
+TEST_F(PendingCommitTest, PageOfALargeDirectoryWaitsOnlyForIntentsInItsRange) {
+  for (int index = 0; index < 20; ++index) create(make_create(b_, std::to_string(index)));
+  is_held_ = is_decision;
+  ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
+  const std::uint64_t cookie = protocol::compute_cookie("target", 0);
+  proto::Request snapshot = make_listing(b_, cookie, 2);
+  snapshot.mutable_query()->mutable_read_directory()->set_needs_snapshot(true);
+
+  const Call& page_with_target = start(make_listing(b_, cookie - 1, 2));
+  const Call& page_after_target = start(make_listing(b_, cookie, 2));
+  const Call& snapshot_page = start(snapshot);
+  run_for(50ms);
+  EXPECT_TRUE(page_after_target);
+  EXPECT_FALSE(page_with_target || snapshot_page);
+  release_requests();
+  EXPECT_EQ(wait_for(page_with_target).value().query().read_directory().entries(0).name(),
+            "target");
+  EXPECT_TRUE(wait_for(snapshot_page));
+}
+
+TEST_F(PendingCommitTest, DirectoryBelowAPendingOneStaysInItsPartition) {
+  const ObjectId parent = create(make_mkdir(a_, "parent", 2));
+  std::vector<const Call*> creations;
+  for (const char* name : {"x", "y", "z"}) {
+    proto::Request request = make_mkdir(parent, name, 0);
+    request.mutable_mutation()->mutable_create()->clear_partition();
+    creations.push_back(&start(request));
+  }
+  for (const Call* creation : creations) {
+    EXPECT_EQ(get_partition(ObjectId{wait_for(*creation).value().mutation().attributes().id()}),
+              GroupId{2});
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata
