@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::uint32_t kBlockBytes = kMebibyte;
 constexpr std::size_t kCapacityBytes = 128 * kMebibyte;
+// Above this size, blocks that have been read are evicted. A stream then reuses their memory, which
+// saves a page fault per page.
+constexpr std::size_t kRetainedBytes = 16 * kMebibyte;
 constexpr std::chrono::seconds kPrefetchTimeout{10};
 // An unread block is not evicted for this long. Otherwise many streams would evict each other's
 // blocks and fetch every byte twice.
@@ -83,12 +86,13 @@ Task<std::size_t> ChunkCache::copy_from_block(const Slice& slice, std::span<char
 }
 
 bool ChunkCache::reserve_bytes(std::size_t byte_count) {
-  while (reserved_bytes_ + byte_count > kCapacityBytes) {
+  while (reserved_bytes_ + byte_count > kRetainedBytes) {
     const auto oldest = eviction_order_.begin();
-    if (oldest == eviction_order_.end() || oldest->first > loop_.get_monotonic_time()) return false;
+    if (oldest == eviction_order_.end() || oldest->first > loop_.get_monotonic_time()) break;
     reserved_bytes_ -= blocks_.extract(oldest->second).mapped().data.value().size();
     eviction_order_.erase(oldest);
   }
+  if (reserved_bytes_ + byte_count > kCapacityBytes) return false;
   reserved_bytes_ += byte_count;
   return true;
 }

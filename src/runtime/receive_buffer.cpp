@@ -38,7 +38,9 @@ std::size_t ReceiveBuffer::choose_capacity() const {
   if (begin_ == end_) return std::min(capacity_, kMaxIdleBufferBytes);
   if (end_ < capacity_) return capacity_;
   const std::size_t frame_bytes = kPrefixBytes + peek_frame_size().value_or(0);
-  return std::min(capacity_ * kGrowthFactor, std::max(frame_bytes, kMaxReadAheadBytes));
+  // One step to the whole frame, so that a chunk is not copied again.
+  if (capacity_ >= kMaxReadAheadBytes) return std::max(frame_bytes, kMaxReadAheadBytes);
+  return std::min(capacity_ * kGrowthFactor, kMaxReadAheadBytes);
 }
 
 std::optional<std::string_view> ReceiveBuffer::take_frame() {
