@@ -64,11 +64,7 @@ One copy remains in each direction, in Protocol Buffers' serializer and parser. 
 one buffer. The three servers together use 10 to 15 s of CPU per GiB written and read, of which `pwrite` into the page cache
 is 30%.
 
-## Not tried
-
-- `O_DIRECT`, which would save that page cache work. The 4 KiB header keeps the data aligned for it.
-- Credits for writers. A leader over its budget refuses a chunk that has already crossed the link, so the writer backs off for
-  up to 2 s. Many writers on few servers waste bandwidth that way.
+`O_DIRECT` and flow control for writers came later: see large-files.md.
 
 ## A chunk that nobody can supply
 

@@ -40,7 +40,7 @@ for 1.9 s. Transfers from 256 KiB now run on up to four threads with their own c
 
 The target of 20 ms is missed. The event loop still copies each written byte four times, which was 35% of its samples, and each of a
 call's upcalls queues behind up to four writes of 1 MiB. The next step is a shared buffer from the device to the socket. The
-allocator's setting changed nothing beyond the noise and is not used.
+allocator's setting changed nothing beyond the noise and is not used. large-files.md continues from here.
 
 A directory rename flushed every file of the mount, because another client might move one into the directory meanwhile. For a
 directory without subdirectories it now flushes only the files in it, and the rename requires the directory's change time. `mv` of an

@@ -9,6 +9,7 @@
 #include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "cli/allocator.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/config.h"
@@ -59,6 +60,7 @@ int run_mount(const MountArguments& arguments) {
     if (fuse_daemonize(/*foreground=*/0) != 0) return kExitFailure;
     spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "tetherfs", LOG_PID, LOG_DAEMON));
   }
+  start_background_purging();
   mount.serve(config);
   return kExitSuccess;
 }

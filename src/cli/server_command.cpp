@@ -1,6 +1,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "cli/allocator.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "server/config.h"
@@ -15,6 +16,7 @@ void add_server_command(CLI::App& app) {
   add_config_option(command, *config_path, "Server config file");
   set_examples(command, {"tetherfs server --config cluster/server-1/server.toml"});
   set_action(command, [config_path] {
+    start_background_purging();
     server::run_daemon(server::load_server_config(*config_path));
     return kExitSuccess;
   });

@@ -51,6 +51,9 @@ Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::
 
 Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
                        std::string data) {
+  if (data.size() >= LargeWriteQueue::kMinWriteBytes) {
+    co_await upcall.get_state().large_writes.wait_for_iteration();
+  }
   PermissionRefresher& permissions = upcall.get_state().permissions;
   if (!file.writepage && permissions.is_refreshing(node)) co_await permissions.delay_write();
   const std::size_t byte_count = data.size();

@@ -10,13 +10,14 @@
 
 #include "base/limits.h"
 #include "mount/init_flags.h"
+#include "mount/read_ahead.h"
 
 namespace tetherfs::mount {
 namespace {
 
 // After this many upcalls or bytes, the loop sends their requests and polls the network.
 constexpr int kMaxUpcallsPerWakeUp = 64;
-constexpr std::size_t kMaxBytesPerWakeUp = kMebibyte;
+constexpr std::size_t kMaxBytesPerWakeUp = 4 * kMebibyte;
 // Changes of the caller among upcalls that are read without a pause.
 constexpr int kMinBacklogCallerCount = 3;
 
@@ -50,7 +51,8 @@ void DeviceReader::read_upcalls() {
       device_.set_interest({});
       return on_unmount_();
     }
-    if (!std::exchange(has_read_init_, true) && negotiate_init_flags(state_.session, buffer_)) {
+    const bool is_init = !std::exchange(has_read_init_, true);
+    if (is_init && negotiate_init_flags(state_.session, buffer_)) {
       state_.page_cache.enable_direct_mmap();
     }
     byte_count += result;
@@ -63,6 +65,7 @@ void DeviceReader::read_upcalls() {
     }
     state_.current_header = {header.opcode, header.nodeid};
     fuse_session_process_buf(&state_.session, &buffer_);
+    if (is_init) raise_read_ahead(state_.mountpoint);
   }
 }
 

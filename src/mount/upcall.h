@@ -17,6 +17,7 @@
 #include "mount/descriptor_table.h"
 #include "mount/fuse.h"
 #include "mount/kernel_locks.h"
+#include "mount/large_write_queue.h"
 #include "mount/node_table.h"
 #include "mount/operand_prefetcher.h"
 #include "mount/operand_tracker.h"
@@ -69,6 +70,7 @@ struct MountState {
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   TruncationTracker truncations{loop, syscall_threads, permissions, nodes,
                                 page_cache.get_size_bounds()};
+  LargeWriteQueue large_writes{loop};
   ReplyWriter replies{};
   BusyPoller poller{loop};
   unsigned protocol_minor_version = 0;  // Of the kernel.
