@@ -107,6 +107,10 @@ The guess that a `GETATTR` comes from under a lock is checked by the caller's ne
 `chmod("..")` sends only `SETATTR`, so both used the old parent. The guess is now made only for system calls that are known to check
 their last directory. Every other gets `ESTALE`, and its repetition waits before it takes a lock.
 
+That broke `open_by_handle_at`, which was on neither list and which the kernel does not repeat: 4 of 7 black-box runs of 15 minutes got
+`ESTALE` in a call of over 1 s. `HandleOpensAfterALongWaitForAKernelLock` reproduces it. That call, `inotify_add_watch` and the others
+that take no lock now wait without a limit.
+
 ## Options that were weighed from the source and not built
 
 | Option | Fault |

@@ -72,9 +72,10 @@ void add_kernel_cache_option(CLI::App& command, mount::KernelCacheLevel& level) 
   command
       .add_option_function<std::string>(
           "--kernel-cache", [levels, &level](const std::string& name) { level = levels.at(name); },
-          "What the kernel caches; use names on a virtual machine that can be paused")
+          "What the kernel caches; attributes is fastest, but can be outdated after a pause of the "
+          "host")
       ->check(CLI::IsMember(levels))
-      ->default_str("attributes");
+      ->default_str("names");
 }
 
 }  // namespace

@@ -35,9 +35,7 @@ Attributes keep_inode_linked(const Upcall& upcall, fuse_ino_t node, Attributes o
 
 // stat(2) copies the reply, and checks no permission of a non-directory.
 bool is_in_stat_call(pid_t thread) {
-  if (!has_own_proc_file_system()) return false;
-  const SystemCall call = read_system_call(thread);
-  return call.is_lock_free && call.may_return_attributes;
+  return has_own_proc_file_system() && read_system_call(thread).is_stat;
 }
 
 // Answers the GETATTR of TruncationTracker::lower_kernel_size.

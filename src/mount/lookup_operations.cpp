@@ -33,9 +33,9 @@ Task<Reply> lookup_handle(Upcall upcall, fuse_ino_t node) {
 // it.
 Task<Reply> lookup_parent(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
-  const bool is_connected = co_await state.reconnector.reconnect_node(
-      node, Reconnector::kLongLockTimeout, Reconnector::Takeover::kAllowed);
-  if (is_connected) co_return co_await lookup_handle(upcall, FUSE_ROOT_ID);
+  if (co_await state.reconnector.connect_handle(node)) {
+    co_return co_await lookup_handle(upcall, FUSE_ROOT_ID);
+  }
   const auto parent = co_await state.client.get_parent(upcall.get_context_without_groups(),
                                                        state.nodes.get_object(node));
   if (!parent) co_return parent.error();

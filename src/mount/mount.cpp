@@ -118,14 +118,15 @@ Mount::Mount(const fs::path& path, const MountOptions& options)
 Mount::~Mount() { fuse_session_unmount(session_.get()); }
 
 void Mount::serve(const client::ClientConfig& config) {
-  const ConnectionReaper reaper(fuse_session_fd(session_.get()), path_);
+  InvalidationList invalidations;
+  const ConnectionReaper reaper(fuse_session_fd(session_.get()), path_, invalidations);
   runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
   const auto client =
       client::create_client(loop, network, config, {}, [&](rpc::ChunkClient& local_client) {
         return std::make_unique<client::ThreadedChunkClient>(loop, config, local_client);
       });
-  MountState state{loop, *client, *session_, path_, cache_level_};
+  MountState state{loop, *client, *session_, path_, cache_level_, &invalidations};
   state_ = &state;
   runtime::TaskScope shutdown;
   const auto start_shutdown = [&] {

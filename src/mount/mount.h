@@ -17,7 +17,7 @@ struct MountOptions {
   // lookup per entry only once the kernel may cache entries. With zero timeouts it only adds a
   // request per upcall, so it is off. See journal/listings.md.
   bool uses_readdirplus = false;
-  KernelCacheLevel cache_level = KernelCacheLevel::kAttributes;
+  KernelCacheLevel cache_level = KernelCacheLevel::kNames;
 };
 
 // Returns the absolute path of `mountpoint`. Throws SetupError if it is no directory or if FUSE is

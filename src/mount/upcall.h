@@ -50,11 +50,13 @@ struct MountState {
   fuse_session& session;
   std::filesystem::path mountpoint{};
   KernelCacheLevel cache_level = KernelCacheLevel::kNone;
+  InvalidationList* invalidations = nullptr;  // Required for KernelCacheLevel::kAttributes.
   SyscallThreadPool syscall_threads{loop, mountpoint};
   NodeTable nodes{loop.generate_random()};
   EntryTimeouts entry_timeouts{loop, client, nodes, cache_level != KernelCacheLevel::kNone};
-  AttributeTimeouts attribute_timeouts{loop, client.get_cache(), session, nodes,
-                                       cache_level == KernelCacheLevel::kAttributes};
+  AttributeTimeouts attribute_timeouts{loop,          client.get_cache(),
+                                       session,       nodes,
+                                       invalidations, cache_level == KernelCacheLevel::kAttributes};
   InstalledAttributes installed_attributes{};
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
   Reconnector reconnector{loop, client, nodes, entry_timeouts, syscall_threads};

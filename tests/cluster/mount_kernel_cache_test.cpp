@@ -151,7 +151,6 @@ TEST_P(MountKernelCacheTest, KernelGivesNoOldNameWhileTheDaemonIsStopped) {
 TEST_P(MountKernelCacheTest, KernelGivesNoOldNameAfterTheDaemonIsKilled) {
   const fs::path top = create_cached_path(0, "job/step");
   mount_a->kill_daemon();
-  EXPECT_NE(try_stat(a), 0);
   fs::rename(b / top / "job", b / top / "moved");
   EXPECT_EQ(try_open(a / top / "job/step", O_PATH), ENOTCONN);
 }

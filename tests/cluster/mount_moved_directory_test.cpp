@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdio>
+#include <future>
 #include <thread>
 
 #include <fmt/core.h>
@@ -277,6 +278,25 @@ TEST_P(MountMovedDirectoryTest, ChmodNeverChangesTheOldParent) {
     if (pid_namespace == PidNamespace::kOwn && error == ESTALE) return;
     EXPECT_EQ(fs::status(b / "new").permissions(), fs::perms::owner_all);
   });
+}
+
+// The first lock makes the daemon connect the handle at its old entry. The kernel then sends a
+// GETATTR that it does not repeat after ESTALE, and the second lock delays that.
+TEST_P(MountMovedDirectoryTest, HandleOpensAfterALongWaitForAKernelLock) {
+  if (geteuid() != 0) GTEST_SKIP() << "open_by_handle_at requires root";
+  for (const char* name : {"first/job", "new"}) fs::create_directories(b / name);
+  KernelHandle handle(b / "first/job");
+  std::optional<RenameLockHolder> first_lock(std::in_place, *cluster, a, "first");
+  std::optional<RenameLockHolder> second_lock(std::in_place, *cluster, a, "second");
+  auto result = std::async(std::launch::async, [&] { return get_errno(handle.open_on(a).get()); });
+  if (pid_namespace == PidNamespace::kShared) {
+    while (!has_dentry_job(*mount_a)) std::this_thread::yield();
+  }
+  fs::rename(b / "first/job", b / "new/job");
+  first_lock.reset();
+  result.wait_for(std::chrono::seconds(2));
+  second_lock.reset();
+  EXPECT_THAT(result.get(), testing::AnyOf(0, pid_namespace == PidNamespace::kOwn ? ESTALE : 0));
 }
 
 TEST_P(MountMovedDirectoryTest, CallsInsideADirectorySucceedWhileItKeepsMoving) {

@@ -42,14 +42,15 @@ std::jthread start_blocked_call(long number, bool is_lock_wait, std::function<vo
 
 }  // namespace
 
-RenameLockHolder::RenameLockHolder(const TestCluster& cluster, const std::filesystem::path& root)
-    : stopped_mount_(cluster, "stopped") {
-  const std::filesystem::path source = root / "locked/file";
-  const std::filesystem::path target = root / "renamed/file";
+RenameLockHolder::RenameLockHolder(const TestCluster& cluster, const std::filesystem::path& root,
+                                   const std::string& name)
+    : stopped_mount_(cluster, "stopped-" + name) {
+  const std::filesystem::path source = root / name / "file";
+  const std::filesystem::path target = root / (name + "-target") / "file";
   for (const auto& path : {source, target}) create_directory(path.parent_path());
   write_text_file(source, std::string(kBufferBytes, 'x'));
   buffer_ = mmap(nullptr, kBufferBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE,
-                 open_file(stopped_mount_.get_path() / "locked/file", O_RDONLY).get(), 0);
+                 open_file(stopped_mount_.get_path() / name / "file", O_RDONLY).get(), 0);
   EXPECT_NE(buffer_, MAP_FAILED);
   kill(stopped_mount_.get_pid(), SIGSTOP);
   siginfo_t status{};

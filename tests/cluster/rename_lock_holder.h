@@ -14,7 +14,9 @@ namespace tetherfs::cluster_test {
 // rename(2) out of that directory waits for it under the rename lock.
 class RenameLockHolder {
  public:
-  RenameLockHolder(const TestCluster& cluster, const std::filesystem::path& root);
+  // Also blocks the uncached lookups in the subdirectory `name`, which it creates.
+  RenameLockHolder(const TestCluster& cluster, const std::filesystem::path& root,
+                   const std::string& name = "locked");
   RenameLockHolder(const RenameLockHolder&) = delete;
   RenameLockHolder& operator=(const RenameLockHolder&) = delete;
   ~RenameLockHolder();

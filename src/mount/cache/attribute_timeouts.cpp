@@ -19,16 +19,17 @@ constexpr auto kGuardMargin = 30ms;
 }  // namespace
 
 AttributeTimeouts::AttributeTimeouts(runtime::EventLoop& loop, client::MetadataCache& cache,
-                                     fuse_session& session, NodeTable& nodes, bool is_enabled)
-    : loop_(loop), cache_(cache), session_(session), nodes_(nodes) {
+                                     fuse_session& session, NodeTable& nodes,
+                                     InvalidationList* invalidations, bool is_enabled)
+    : loop_(loop), cache_(cache), session_(session), nodes_(nodes), invalidations_(invalidations) {
   if (!is_enabled || !cache.is_enabled()) return;
   try {
-    guard_ = std::make_unique<ExpiryGuard>(fuse_session_fd(&session));
+    guard_ = std::make_unique<ExpiryGuard>(fuse_session_fd(&session), *invalidations);
   } catch (const std::system_error& error) {
     spdlog::info("the kernel caches names but no attributes: {}", error.what());
     return;
   }
-  slots_.resize(ExpiryGuard::kSlotCount);
+  slots_.resize(InvalidationList::kSlotCount);
   cache_.set_observer(this);
   nodes_.get_directories().set_change_handler([this](fuse_ino_t node) { cancel_subtree(node); });
 }
@@ -47,7 +48,7 @@ runtime::Duration AttributeTimeouts::start_timeout(fuse_ino_t node,
     next_slot_ = (next_slot_ + 1) % slots_.size();
     cancel_timeout(slots_[next_slot_].node);
     slots_by_node_[node] = next_slot_;
-    guard_->set_node(next_slot_, node);
+    invalidations_->set_node(next_slot_, node);
   }
   slots_[slots_by_node_.at(node)] = {node, lease_expiry};
   if (lease_expiry < earliest_expiry_) set_earliest_expiry(lease_expiry);
@@ -61,7 +62,7 @@ void AttributeTimeouts::cancel_timeout(fuse_ino_t node) {
   if (!record) return;
   fuse_lowlevel_notify_inval_inode(&session_, node, /*off=*/-1, /*len=*/0);
   slots_[record.mapped()] = {};
-  guard_->set_node(record.mapped(), 0);
+  invalidations_->set_node(record.mapped(), 0);
 }
 
 void AttributeTimeouts::suspend_timeout(pid_t thread, fuse_ino_t node) {

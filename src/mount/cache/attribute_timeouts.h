@@ -20,12 +20,13 @@ namespace tetherfs::mount {
 //
 // A timeout ends before the lease, unless its reply is written or applied late. It is therefore
 // also cancelled, which voids such a reply: before a recall is acknowledged, before the lease ends,
-// and by the ExpiryGuard if the daemon cannot run.
+// and by the ExpiryGuard if the daemon cannot run. The ConnectionReaper does that if the daemon
+// dies.
 class AttributeTimeouts final : private client::CacheObserver {
  public:
   // Stays disabled if there can be no ExpiryGuard.
   AttributeTimeouts(runtime::EventLoop& loop, client::MetadataCache& cache, fuse_session& session,
-                    NodeTable& nodes, bool is_enabled);
+                    NodeTable& nodes, InvalidationList* invalidations, bool is_enabled);
   AttributeTimeouts(const AttributeTimeouts&) = delete;
   AttributeTimeouts& operator=(const AttributeTimeouts&) = delete;
   ~AttributeTimeouts() override;
@@ -67,8 +68,9 @@ class AttributeTimeouts final : private client::CacheObserver {
   client::MetadataCache& cache_;
   fuse_session& session_;
   NodeTable& nodes_;
+  InvalidationList* invalidations_;
   std::unique_ptr<ExpiryGuard> guard_;
-  std::vector<Slot> slots_;  // Those of the guard, reused in a ring.
+  std::vector<Slot> slots_;  // Those of `invalidations_`, reused in a ring.
   std::size_t next_slot_ = 0;
   absl::flat_hash_map<fuse_ino_t, std::size_t> slots_by_node_;
   runtime::MonotonicTime earliest_expiry_ = runtime::kNoDeadline;

@@ -1,7 +1,6 @@
 #include "mount/cache/expiry_guard.h"
 
 #include <fcntl.h>
-#include <linux/fuse.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -18,12 +17,7 @@ namespace {
 
 constexpr std::array kClocks{CLOCK_BOOTTIME, CLOCK_REALTIME};
 // Set the flag, wait, and clear the flag.
-constexpr std::size_t kOperationCount = 3 + ExpiryGuard::kSlotCount;
-
-struct Invalidation {
-  fuse_out_header header{.len = sizeof(Invalidation), .error = FUSE_NOTIFY_INVAL_INODE};
-  fuse_notify_inval_inode_out arguments{.off = -1};  // Takes no lock, since it leaves the pages.
-};
+constexpr std::size_t kOperationCount = 3 + InvalidationList::kSlotCount;
 
 int check_call(long result, const char* name) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), name);
@@ -53,15 +47,15 @@ iocb make_operation(std::uint16_t opcode, int descriptor, const void* buffer, st
 // The kernel reads each operation and its buffer only when it starts that operation.
 struct ExpiryGuard::Memory {
   std::atomic<bool> is_waiting = false;  // Written by the kernel.
-  std::array<Invalidation, kSlotCount> invalidations;
   std::array<iocb, kOperationCount> operations;
   std::array<iocb*, kOperationCount> operation_pointers;
   std::array<io_event, kOperationCount> results;
 };
 
-ExpiryGuard::ExpiryGuard(int device) : memory_(std::make_unique<Memory>()) {
+ExpiryGuard::ExpiryGuard(int device, const InvalidationList& invalidations)
+    : memory_(std::make_unique<Memory>()) {
   try {
-    prepare_operations(device);
+    prepare_operations(device, invalidations);
     start_thread();
   } catch (const std::system_error&) {
     release_resources();
@@ -70,10 +64,6 @@ ExpiryGuard::ExpiryGuard(int device) : memory_(std::make_unique<Memory>()) {
 }
 
 ExpiryGuard::~ExpiryGuard() { release_resources(); }
-
-void ExpiryGuard::set_node(std::size_t slot, std::uint64_t node) {
-  std::atomic_ref(memory_->invalidations.at(slot).arguments.ino) = node;
-}
 
 void ExpiryGuard::set_deadline(runtime::MonotonicTime deadline) {
   deadline_ = deadline;
@@ -97,9 +87,7 @@ bool ExpiryGuard::is_armed() const {
   return memory_->is_waiting && runtime::BootClock::now() < deadline_;
 }
 
-void ExpiryGuard::prepare_operations(int device) {
-  // A killed thread cannot fault pages in.
-  check_call(mlock(memory_.get(), sizeof(Memory)), "mlock");
+void ExpiryGuard::prepare_operations(int device, const InvalidationList& invalidations) {
   check_call(syscall(SYS_io_setup, kOperationCount, &context_), "io_setup");
   flag_values_ =
       runtime::FileDescriptor(check_call(memfd_create("flags", MFD_CLOEXEC), "memfd_create"));
@@ -119,8 +107,9 @@ void ExpiryGuard::prepare_operations(int device) {
   add_operation(make_operation(IOCB_CMD_PREAD, flag_values_.get(), flag, 1, /*offset=*/1));
   add_operation(make_operation(IOCB_CMD_PREAD, pipe_reader_.get(), flag, 1));
   add_operation(make_operation(IOCB_CMD_PREAD, flag_values_.get(), flag, 1, /*offset=*/0));
-  for (const Invalidation& message : memory_->invalidations) {
-    add_operation(make_operation(IOCB_CMD_PWRITE, device, &message, sizeof message));
+  for (std::size_t slot = 0; slot < InvalidationList::kSlotCount; ++slot) {
+    const auto message = invalidations.get_message(slot);
+    add_operation(make_operation(IOCB_CMD_PWRITE, device, message.data(), message.size()));
   }
 }
 
@@ -168,7 +157,6 @@ void ExpiryGuard::release_resources() {
   pipe_writer_ = {};
   if (thread_.joinable()) thread_.join();
   if (context_ != 0) syscall(SYS_io_destroy, context_);
-  munlock(memory_.get(), sizeof(Memory));
 }
 
 }  // namespace tetherfs::mount

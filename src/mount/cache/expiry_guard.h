@@ -10,30 +10,28 @@
 #include <thread>
 #include <vector>
 
+#include "mount/cache/invalidation_list.h"
 #include "runtime/event_loop.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::mount {
 
 // Makes the kernel invalidate the attributes of a set of inodes at a deadline, and before the
-// daemon stops, freezes or dies. See journal/kernel-cache.md.
+// daemon stops or freezes. See journal/kernel-cache.md.
 //
 // A real-time thread sleeps in one io_submit(2), whose operations are a read of an empty pipe and
-// then a FUSE_NOTIFY_INVAL_INODE for each slot. Any signal ends the read, and takes effect only on
-// the return to user mode, after the invalidations. The deadline is a timer's signal.
+// then a FUSE_NOTIFY_INVAL_INODE for each slot. Any signal but a fatal one ends the read, and takes
+// effect only on the return to user mode, after the invalidations. The deadline is a timer's
+// signal.
 class ExpiryGuard {
  public:
   // `device` is the FUSE device. Throws std::system_error if the kernel refuses asynchronous I/O or
   // real-time scheduling.
-  explicit ExpiryGuard(int device);
+  ExpiryGuard(int device, const InvalidationList& invalidations);
   ExpiryGuard(const ExpiryGuard&) = delete;
   ExpiryGuard& operator=(const ExpiryGuard&) = delete;
   ~ExpiryGuard();
 
-  static constexpr std::size_t kSlotCount = 1000;
-
-  // `node` is 0 for an unused slot.
-  void set_node(std::size_t slot, std::uint64_t node);
   // `deadline` may be runtime::kNoDeadline.
   void set_deadline(runtime::MonotonicTime deadline);
   // Returns whether the present nodes will be invalidated after this call, by the deadline.
@@ -42,7 +40,7 @@ class ExpiryGuard {
  private:
   struct Memory;
 
-  void prepare_operations(int device);
+  void prepare_operations(int device, const InvalidationList& invalidations);
   void start_thread();
   void run_thread();
   void release_resources();

@@ -11,8 +11,12 @@ enum class KernelCacheLevel : std::uint8_t {
   kNone,
   // One upcall per component, and no outdated answer. See EntryTimeouts.
   kNames,
-  // No upcall for an unchanging directory. It acts as kNames where the daemon cannot start an
-  // ExpiryGuard. See AttributeTimeouts.
+  // No upcall for an unchanging directory, and a third as many in all. It is off by default because
+  // an answer
+  // can be outdated after a pause of the host, or if the daemon and its ConnectionReaper are killed
+  // together.
+  // Choose it where neither happens. It acts as kNames without an ExpiryGuard. See
+  // AttributeTimeouts.
   kAttributes,
 };
 

@@ -35,9 +35,31 @@ constexpr auto kCallsWithoutAttributes = std::to_array<long>({
     SYS_truncate,  SYS_chdir,      SYS_getxattr,  SYS_lgetxattr,
 });
 
-constexpr auto kOtherLockFreeCalls =
-    std::to_array<long>({SYS_name_to_handle_at, SYS_chdir, SYS_fchdir, SYS_fstat, SYS_statfs,
-                         SYS_faccessat, SYS_faccessat2});
+constexpr auto kOtherLockFreeCalls = std::to_array<long>({
+#ifdef SYS_open
+    SYS_access,
+    SYS_readlink,
+#endif
+    SYS_name_to_handle_at,
+    SYS_open_by_handle_at,
+    SYS_chdir,
+    SYS_fchdir,
+    SYS_chroot,
+    SYS_fstat,
+    SYS_statfs,
+    SYS_faccessat,
+    SYS_faccessat2,
+    SYS_readlinkat,
+    SYS_execve,
+    SYS_execveat,
+    SYS_getxattr,
+    SYS_lgetxattr,
+    SYS_fgetxattr,
+    SYS_listxattr,
+    SYS_llistxattr,
+    SYS_inotify_add_watch,
+    SYS_fanotify_mark,
+});
 
 // Together with rename(2), stat(2) and open(2) without O_PATH.
 constexpr auto kCallsThatCheckTheLastDirectory = std::to_array<long>({
@@ -111,9 +133,11 @@ SystemCall parse_system_call(const std::string& line) {
   return {.may_return_attributes = !absl::c_linear_search(kCallsWithoutAttributes, number),
           .is_lock_free = path_index || (open_flags && !is_creating_open) ||
                           absl::c_linear_search(kOtherLockFreeCalls, number),
-          .checks_last_directory = is_rename(number) || path_index ||
+          .checks_last_directory = (number == SYS_utimensat && arguments[1] == 0) ||
+                                   is_rename(number) || path_index ||
                                    (open_flags && (*open_flags & O_PATH) == 0) ||
                                    absl::c_linear_search(kCallsThatCheckTheLastDirectory, number),
+          .is_stat = path_index || number == SYS_fstat,
           .is_creating_open = is_creating_open,
           .is_rename = is_rename(number),
           .stat_path_address = path_index ? arguments.at(*path_index) : 0};

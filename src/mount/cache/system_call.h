@@ -23,6 +23,7 @@ struct SystemCall {
   // walks no path.
   bool checks_last_directory = false;
   bool is_running = false;  // The thread is not yet asleep, so its call is unknown.
+  bool is_stat = false;
   bool is_creating_open = false;
   bool is_rename = false;
   std::uintptr_t stat_path_address = 0;  // 0 unless the call is a stat(2) of a path.

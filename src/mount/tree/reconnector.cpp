@@ -18,6 +18,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{1};
 constexpr std::chrono::milliseconds kLookupLockTimeout{4};
+constexpr int kMaxHandleTimeoutCount = 60;
 constexpr int kMaxNameCheckCount = 8;
 constexpr int kMaxAttemptCount = 1000;
 
@@ -93,6 +94,16 @@ Task<bool> Reconnector::reconnect_node(fuse_ino_t node, runtime::Duration lock_t
     if (!co_await wait_for_job(job, lock_timeout, is_forgotten)) break;
     // An earlier job may have read the path before the rename that this caller must see.
     if (job->start > start) co_return job->error == 0;
+  }
+  co_return false;
+}
+
+// The caller may hold the lock of `node`, which only a move from an entry needs.
+Task<bool> Reconnector::connect_handle(fuse_ino_t node) {
+  for (int count = 0; count < kMaxHandleTimeoutCount; ++count) {
+    co_await reconnect_node(node, kLongLockTimeout, Takeover::kAllowed);
+    if (nodes_.is_connected_directory(node)) co_return true;
+    if (!reconnections_.contains(node)) break;
   }
   co_return false;
 }

@@ -37,6 +37,9 @@ class Reconnector {
   // With Takeover::kAllowed, and only until it returns, it may unhash other nodes of them.
   Task<bool> reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout,
                             Takeover takeover = Takeover::kRefused);
+  // Like reconnect_node for the node of a file handle, but waits much longer while it has no entry.
+  // Returns whether it has one.
+  Task<bool> connect_handle(fuse_ino_t node);
   // Starts that work if `node` still has its temporary name. Call when the LOOKUP of prepare_lookup
   // ends.
   void finish_lookup(fuse_ino_t node);
