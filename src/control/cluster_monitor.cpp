@@ -48,7 +48,7 @@ void ClusterMonitor::record_group(const GroupHealth& health, runtime::MonotonicT
   group.in_sync_servers = health.in_sync_servers;
   group.digests = health.digests;
   const std::uint32_t old_leader =
-      std::exchange(history.leader, health.leader ? health.leader->leader() : 0);
+      std::exchange(group.leader, health.leader ? health.leader->leader() : 0);
   if (!health.leader) return;
   const proto::ReplicaStatus& leader = *health.leader;
   group.voters.assign(leader.membership().voters().begin(), leader.membership().voters().end());
@@ -59,7 +59,7 @@ void ClusterMonitor::record_group(const GroupHealth& health, runtime::MonotonicT
     group.completed_move_version = placement.move().version();
 
   const std::uint64_t old_count = std::exchange(history.request_count, leader.request_count());
-  if (old_leader != history.leader || old_count > history.request_count) return;
+  if (old_leader != group.leader || old_count > history.request_count) return;
   using Seconds = std::chrono::duration<double>;
   const double window_seconds = Seconds(options_.request_rate_window).count();
   group.requests_per_second = (group.requests_per_second * window_seconds +

@@ -25,8 +25,7 @@ class ClusterMonitor {
   struct GroupHistory {
     std::uint32_t preferred_leader = 0;
     runtime::MonotonicTime next_leader_change_time;
-    // The leader at the previous poll, or 0, and its request count.
-    std::uint32_t leader = 0;
+    // Of the leader at the previous poll.
     std::uint64_t request_count = 0;
   };
 

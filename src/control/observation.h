@@ -21,6 +21,7 @@ struct ServerObservation {
 };
 
 struct GroupObservation {
+  std::uint32_t leader = 0;  // 0 if none answered.
   // From the leader. Both are empty if no leader answered.
   std::vector<std::uint32_t> voters;
   std::vector<std::uint32_t> caught_up_servers;  // The voters that also answered.

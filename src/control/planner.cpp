@@ -82,6 +82,14 @@ void raise_feature_version(proto::ClusterMap& map, const ClusterObservation& obs
   map.set_feature_version(std::max(version, map.feature_version()));
 }
 
+void prefer_current_leader(proto::GroupPlacement& group, const Topology& topology,
+                           const ClusterObservation& observation) {
+  auto& servers = *group.mutable_servers();
+  const auto leader = std::ranges::find(servers, observation.get_group(group.group()).leader);
+  if (leader != servers.end() && topology.is_usable(*leader))
+    std::iter_swap(servers.begin(), leader);
+}
+
 void balance_leaders(google::protobuf::RepeatedPtrField<proto::GroupPlacement>& groups,
                      const Topology& topology, const ClusterObservation& observation,
                      const ControlOptions& options) {
@@ -99,7 +107,9 @@ void balance_leaders(google::protobuf::RepeatedPtrField<proto::GroupPlacement>& 
 
   for (proto::GroupPlacement& group : groups) {
     const GroupObservation& observed = observation.get_group(group.group());
-    if (observed.has_recent_leader_change || !is_steady(group, topology, observed)) continue;
+    if (observed.has_recent_leader_change || is_leader_pinned(group, topology) ||
+        !is_steady(group, topology, observed))
+      continue;
     auto& servers = *group.mutable_servers();
     const auto target = std::ranges::min_element(
         servers, {}, [&](std::uint32_t server) { return loads.get_load(server); });
@@ -123,6 +133,9 @@ proto::ClusterMap plan_next_map(const proto::ClusterMap& map, const ClusterObser
   rebuild_diverged_replicas(next, observation);
 
   const Topology topology(next, observation);
+  if (is_leader_pinned(next.partitions(0), topology)) {
+    prefer_current_leader(*next.mutable_partitions(0), topology, observation);
+  }
   plan_replicas(next, topology, observation, options);
   balance_leaders(*next.mutable_partitions(), topology, observation, options);
   balance_leaders(*next.mutable_chunk_groups(), topology, observation, options);

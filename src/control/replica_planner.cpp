@@ -183,6 +183,7 @@ class KindPlanner {
     const int old_excess = topology_.get_excess_span(group.servers(), group.servers(0));
     std::optional<std::tuple<int, double, std::uint32_t, std::uint32_t>> best;
     for (const std::uint32_t source : group.servers()) {
+      if (source == group.servers(0) && is_leader_pinned(group, topology_)) continue;
       const ServerList others = exclude_server(group.servers(), source);
       for (const std::uint32_t target :
            topology_.get_neighbors(others.empty() ? source : others.front())) {

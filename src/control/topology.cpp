@@ -151,6 +151,11 @@ double Topology::compute_mean(std::span<const double> values) const {
   return sum / std::max(server_count, 1);
 }
 
+bool is_leader_pinned(const proto::GroupPlacement& group, const Topology& topology) {
+  constexpr std::size_t kMinServerCount = 10;
+  return GroupId{group.group()} == kRootPartition && topology.get_ring().size() >= kMinServerCount;
+}
+
 bool is_steady(const proto::GroupPlacement& group, const Topology& topology,
                const GroupObservation& observation) {
   return !group.has_move() && std::ranges::all_of(group.servers(), [&](std::uint32_t server) {

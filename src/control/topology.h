@@ -86,4 +86,8 @@ class Topology {
 [[nodiscard]] bool is_steady(const proto::GroupPlacement& group, const Topology& topology,
                              const GroupObservation& observation);
 
+// Every client holds leases from the root's leader, so each handover delays the whole cluster.
+// Among many servers, the load of that one partition does not justify it.
+[[nodiscard]] bool is_leader_pinned(const proto::GroupPlacement& group, const Topology& topology);
+
 }  // namespace tetherfs::control

@@ -244,6 +244,23 @@ TEST(PlannerTest, ReplicasAreBalancedBySizeAndNoiseMovesNone) {
   EXPECT_EQ(cluster.move_count, move_count);
 }
 
+TEST(PlannerTest, RootOfALargeClusterChangesItsLeaderOnlyThroughAFailure) {
+  ModelCluster cluster(12);
+  const auto get_root_leader = [&] { return cluster.get_map().partitions(0).servers(0); };
+  for (std::uint32_t group = 0; group < 4; ++group) cluster.request_rates[group] = 50'000;
+  cluster.run_until_steady();
+  ASSERT_EQ(get_root_leader(), 1);
+  const std::uint32_t successor = cluster.get_map().partitions(0).servers(1);
+
+  cluster.stop_server(1);
+  cluster.run_until_steady();
+  EXPECT_EQ(get_root_leader(), successor);
+
+  cluster.start_server(1);
+  cluster.run_until_steady();
+  EXPECT_EQ(get_root_leader(), successor);
+}
+
 TEST(PlannerTest, LeadersAreBalancedByRequestRateAndDoNotFlap) {
   ModelCluster cluster(3);
   std::mt19937 random(1);
