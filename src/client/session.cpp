@@ -126,6 +126,9 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   if (const auto status = co_await start_request(partition, call.deadline); !status) {
     co_return status.error();
   }
+  MutationWindow::Slot slot(mutation_windows_.try_emplace(partition, loop_).first->second,
+                            call.deadline);
+  if (slot.is_waiting() && !co_await slot.wait_for_admission()) co_return Error::kUnavailable;
   while (sequencer_.is_window_full(partition)) {
     constexpr runtime::Duration kPollInterval = std::chrono::milliseconds(10);
     if (loop_.get_monotonic_time() >= call.deadline) co_return Error::kUnavailable;

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "client/cache/cache_view.h"
 #include "client/cache/lease_client.h"
 #include "client/cache/prefetch_policy.h"
 #include "client/config.h"
+#include "client/mutation_window.h"
 #include "client/request_sequencer.h"
 #include "protocol/features.h"
 #include "protocol/rpc.pb.h"
@@ -98,6 +100,7 @@ class Session {
   rpc::ClusterChunkClient chunks_;
   std::unique_ptr<rpc::ChunkClient> decorated_chunks_;
   RequestSequencer sequencer_;
+  std::map<GroupId, MutationWindow> mutation_windows_;
   std::size_t listing_byte_count_ = 0;
   bool is_fetching_map_ = false;
 };
