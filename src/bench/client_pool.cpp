@@ -87,7 +87,10 @@ ClientPool::ClientPool(const BackendFactory& create_backend, std::size_t client_
                         .observer = create_backend(thread.loop, index + 1),
                         .loop = thread.loop});
   }
-  for (LoopThread& thread : threads_) thread.loop.start("bench");
+  for (LoopThread& thread : threads_) {
+    thread.loop.enable_response_pacing();
+    thread.loop.start("bench");
+  }
 }
 
 ClientPool::~ClientPool() {

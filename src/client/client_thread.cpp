@@ -20,6 +20,7 @@ struct ClientThread::State {
 
 ClientThread::ClientThread(const std::filesystem::path& config_path, const ClientOptions& options)
     : state_(std::make_unique<State>(client::load_client_config(config_path), options)) {
+  state_->loop.enable_response_pacing();
   state_->loop.start("tetherfs-client");
 }
 

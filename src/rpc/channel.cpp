@@ -142,9 +142,7 @@ void Channel::handle_refusal(const std::string& refusal) {
     spdlog::error("cannot use server {} at {}: {}", to_underlying(endpoint_.server),
                   server_.address, refusal);
   }
-  while (!waiting_calls_.empty()) {
-    finish_call(*waiting_calls_.begin()->second, Error::kIncompatible);
-  }
+  while (has_calls()) finish_call(take_any_call(), Error::kIncompatible);
   refusal_ = refusal;
   close_connection();
 }

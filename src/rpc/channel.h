@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 
 #include "rpc/backoff.h"
+#include "rpc/call_queue.h"
 #include "rpc/connection_pool.h"
 #include "rpc/send_window.h"
 #include "rpc/silence_monitor.h"
@@ -37,22 +38,20 @@ class Channel final : private runtime::ConnectionHandler {
 
  private:
   struct PendingCall;
-  using CallMap = absl::btree_map<std::uint64_t, PendingCall*>;
 
   [[nodiscard]] bool is_queue_full() const;
-  [[nodiscard]] bool has_waiting_calls() const {
-    return !waiting_calls_.empty() || !late_calls_.empty();
-  }
+  [[nodiscard]] bool has_waiting_calls() const { return !waiting_calls_.is_empty(); }
   [[nodiscard]] bool has_calls() const { return !sent_calls_.empty() || has_waiting_calls(); }
   [[nodiscard]] bool is_window_full() const { return window_ && window_->is_full(last_call_id_); }
   void submit_call(PendingCall& call);
   void send_waiting_calls(runtime::MonotonicTime now);
-  [[nodiscard]] PendingCall& choose_waiting_call(runtime::MonotonicTime now);
   void send_call(PendingCall& call, runtime::MonotonicTime now);
   void transmit(PendingCall& call, runtime::MonotonicTime now);
   void watch_deadline(PendingCall& call, runtime::MonotonicTime now);
   void finish_call(PendingCall& call, Result<proto::Response> result);
   void unregister_call(PendingCall& call);
+  // Returns a sent or waiting call, which the caller must unregister.
+  [[nodiscard]] PendingCall& take_any_call();
   void fail_call(PendingCall& call);
 
   void on_frame(std::string_view frame) override;
@@ -96,12 +95,8 @@ class Channel final : private runtime::ConnectionHandler {
   runtime::MonotonicTime relay_budget_time_ = runtime::MonotonicTime::min();
 
   std::uint64_t last_call_id_ = 0;
-  CallMap sent_calls_;  // By call id.
-  // Calls that wait for the handshake, the window or the queue, by their order of arrival. A call
-  // that has waited for much of its timeout is late, and yields to the others.
-  std::uint64_t arrival_count_ = 0;
-  CallMap waiting_calls_;
-  CallMap late_calls_;
+  absl::btree_map<std::uint64_t, PendingCall*> sent_calls_;  // By call id.
+  CallQueue<PendingCall> waiting_calls_;  // For the handshake, the window or the queue.
 };
 
 }  // namespace tetherfs::rpc

@@ -17,8 +17,6 @@ using runtime::MonotonicTime;
 constexpr std::size_t kCongestedQueueBytes = 256 * kKibibyte;
 // After a request of this size, further ones wait for the next iteration of the loop.
 constexpr std::size_t kLargeRequestBytes = 256 * kKibibyte;
-// A call is late after waiting for the reciprocal of this of its timeout.
-constexpr int kTimeoutPerWaitingTime = 8;
 // For Request.follows_response.
 constexpr runtime::Duration kMaxThinkTime = std::chrono::microseconds(300);
 
@@ -31,15 +29,9 @@ bool is_urgent(const proto::Request& request) {
 
 // Lives in the frame of Channel::call.
 struct Channel::PendingCall {
-  void move_to(CallMap* new_map, std::uint64_t new_key) {
-    if (map != nullptr) map->erase(key);
-    map = new_map;
-    key = new_key;
-    if (map != nullptr) map->emplace_hint(map->end(), key, this);
-  }
-
-  CallMap* map = nullptr;  // Null once the call has finished or the channel is destroyed.
-  std::uint64_t key = 0;
+  bool is_registered = true;  // Until the call has finished or the channel is destroyed.
+  std::uint64_t queue_key = 0;
+  std::uint64_t call_id = 0;  // 0 while the call waits.
   proto::Request& request;
   MonotonicTime start_time;
   MonotonicTime deadline;
@@ -49,9 +41,7 @@ struct Channel::PendingCall {
 };
 
 Channel::~Channel() {
-  for (CallMap* calls : {&sent_calls_, &late_calls_, &waiting_calls_}) {
-    while (!calls->empty()) unregister_call(*calls->begin()->second);
-  }
+  while (has_calls()) unregister_call(take_any_call());
 }
 
 Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTime deadline) {
@@ -73,7 +63,9 @@ Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTi
                    .deadline = deadline,
                    .result = runtime::Promise<Result<proto::Response>>(loop_),
                    .deadline_timer = runtime::Timer(loop_)};
-  const absl::Cleanup unregister_on_cancel = [&call] { call.move_to(nullptr, 0); };
+  const absl::Cleanup unregister_on_cancel = [this, &call] {
+    if (call.is_registered) unregister_call(call);
+  };
   monitor_.start(now);
   submit_call(call);
   co_return co_await call.result.get_future();
@@ -86,7 +78,7 @@ void Channel::submit_call(PendingCall& call) {
     watch_deadline(call, call.start_time);
     return send_call(call, call.start_time);
   }
-  call.move_to(&waiting_calls_, ++arrival_count_);
+  call.queue_key = waiting_calls_.add_call(call, call.start_time, call.deadline);
   if (call.deadline != runtime::kNoDeadline) {
     call.deadline_timer.start_at(call.deadline, [this, &call] { fail_call(call); });
   }
@@ -99,30 +91,24 @@ void Channel::send_waiting_calls(MonotonicTime now) {
       if (window_->start_probe(last_call_id_, now)) send_ping();
       return;
     }
-    send_call(choose_waiting_call(now), now);
+    send_call(waiting_calls_.take_next_call(now), now);
   }
 }
 
-// In a queue that only grows, the order of arrival would send every call just before its deadline.
-Channel::PendingCall& Channel::choose_waiting_call(MonotonicTime now) {
-  while (!waiting_calls_.empty()) {
-    PendingCall& call = *waiting_calls_.begin()->second;
-    if (now - call.start_time <= (call.deadline - call.start_time) / kTimeoutPerWaitingTime) {
-      return call;
-    }
-    call.move_to(&late_calls_, call.key);
-  }
-  return *late_calls_.rbegin()->second;
+Channel::PendingCall& Channel::take_any_call() {
+  if (!sent_calls_.empty()) return *sent_calls_.begin()->second;
+  return waiting_calls_.take_next_call(MonotonicTime::min());
 }
 
 void Channel::send_call(PendingCall& call, MonotonicTime now) {
   if (now >= call.deadline) return fail_call(call);
-  call.move_to(&sent_calls_, ++last_call_id_);
+  call.call_id = ++last_call_id_;
+  sent_calls_.emplace_hint(sent_calls_.end(), call.call_id, &call);
   transmit(call, now);
 }
 
 void Channel::transmit(PendingCall& call, MonotonicTime now) {
-  call.request.set_call_id(call.key);
+  call.request.set_call_id(call.call_id);
   call.request.set_deadline_milliseconds(server_clock_.encode_deadline(call.deadline));
   if (!send_request(*connection_, call.request)) return finish_call(call, Error::kInvalidArgument);
   call.transmit_time = now;
@@ -143,7 +129,8 @@ void Channel::finish_call(PendingCall& call, Result<proto::Response> result) {
 }
 
 void Channel::unregister_call(PendingCall& call) {
-  call.move_to(nullptr, 0);
+  call.is_registered = false;
+  if (sent_calls_.erase(call.call_id) == 0) waiting_calls_.remove_call(call.queue_key);
   call.deadline_timer.cancel();
 }
 
@@ -152,16 +139,17 @@ void Channel::fail_call(PendingCall& call) {
 }
 
 void Channel::fail_all_calls() {
-  for (CallMap* calls : {&sent_calls_, &late_calls_, &waiting_calls_}) {
-    while (!calls->empty()) fail_call(*calls->begin()->second);
-  }
+  while (has_calls()) fail_call(take_any_call());
 }
 
 void Channel::handle_response(proto::Response& response, MonotonicTime now) {
   server_clock_ = {response.clock_milliseconds(), now};
   pool_.response_time_ = now;
   const auto entry = sent_calls_.find(response.call_id());
-  if (entry != sent_calls_.end()) finish_call(*entry->second, std::move(response));
+  if (entry == sent_calls_.end()) return;
+  PendingCall& call = *entry->second;
+  loop_.record_response(now, now - call.start_time, call.request.follows_response());
+  finish_call(call, std::move(response));
 }
 
 // Retransmits in the order of call ids, because the server executes only ids that rise.

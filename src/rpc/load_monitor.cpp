@@ -15,8 +15,8 @@ constexpr Duration kIntervalLength = std::chrono::milliseconds(100);
 constexpr std::size_t kMinQueueLength = 1024;
 // A mutation may spend the reciprocal of this of its remaining time in the queue.
 constexpr int kRemainingTimePerDelay = 32;
-// If requests are further apart than this on average, waiting would not fill a batch.
-constexpr Duration kMaxBatchedRequestGap = std::chrono::milliseconds(4);
+// Waiting for a smaller batch would add latency and save little.
+constexpr int kMinRequestsPerBatch = 2;
 
 }  // namespace
 
@@ -48,7 +48,7 @@ void LoadMonitor::advance_interval(MonotonicTime now) {
   const Duration length = now - interval_.start_time;
   if (length < kIntervalLength) return;
   queueing_delay_ = interval_.min_latency != Duration::max() ? interval_.min_latency : Duration();
-  if (kMaxBatchedRequestGap * interval_.request_count >= length &&
+  if (batching_interval_ * interval_.request_count >= kMinRequestsPerBatch * length &&
       2 * interval_.latency_bound_count < interval_.request_count) {
     loop_.pace_iterations(batching_interval_, now + 2 * kIntervalLength);
   }

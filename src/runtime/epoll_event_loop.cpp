@@ -84,10 +84,10 @@ void EpollEventLoop::join() {
 }
 
 void EpollEventLoop::run_iteration(MonotonicTime deadline) {
-  if (last_input_time_ < pacing_end_time_) {
-    std::this_thread::sleep_for(last_input_time_ + pacing_interval_ - get_monotonic_time());
-  }
-  poll_descriptors(prepare_to_sleep(deadline));
+  const bool is_paced = last_poll_time_ < pacing_end_time_;
+  if (is_paced)
+    std::this_thread::sleep_for(last_poll_time_ + pacing_interval_ - get_monotonic_time());
+  poll_descriptors(!is_paced && prepare_to_sleep(deadline));
   // A timer that starts from now on fires after the next poll, even if it has no delay.
   const MonotonicTime now = get_monotonic_time();
   {
@@ -95,7 +95,7 @@ void EpollEventLoop::run_iteration(MonotonicTime deadline) {
     is_sleeping_ = false;
     received_.swap(posted_);
   }
-  if (!pending_events_.empty() || !received_.empty()) last_input_time_ = now;
+  last_poll_time_ = now;
   slice_end_time_ = now + kTimeSlice;
   dispatch_events();
   run_batch(received_);
@@ -179,7 +179,14 @@ void EpollEventLoop::defer_until_idle(Callback callback) {
 
 void EpollEventLoop::pace_iterations(Duration interval, MonotonicTime end_time) {
   pacing_interval_ = interval;
-  pacing_end_time_ = end_time;
+  pacing_end_time_ = interval > Duration() ? end_time : MonotonicTime();
+}
+
+void EpollEventLoop::record_response(MonotonicTime now, Duration latency, bool is_sequential) {
+  if (!response_pacer_) return;
+  if (const auto interval = response_pacer_->record_response(now, latency, is_sequential)) {
+    pace_iterations(*interval, now + 2 * ResponsePacer::kWindowLength);
+  }
 }
 
 void EpollEventLoop::run_deferred_callbacks() {

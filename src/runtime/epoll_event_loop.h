@@ -14,6 +14,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/response_pacer.h"
 #include "runtime/timer_queue.h"
 
 namespace tetherfs::runtime {
@@ -49,6 +50,9 @@ class EpollEventLoop final : public EventLoop {
   // running.
   void run_iteration(MonotonicTime deadline = kNoDeadline);
 
+  // Lets record_response pace the loop. For a loop that has no input but calls and responses.
+  void enable_response_pacing() { response_pacer_.emplace(); }
+
   void post(Callback callback) override;
   void poll_until(MonotonicTime end_time) override { polling_end_time_ = end_time; }
   [[nodiscard]] MonotonicTime get_monotonic_time() const override;
@@ -57,6 +61,7 @@ class EpollEventLoop final : public EventLoop {
   void defer(Callback callback) override;
   void defer_until_idle(Callback callback) override;
   void pace_iterations(Duration interval, MonotonicTime end_time) override;
+  void record_response(MonotonicTime now, Duration latency, bool is_sequential) override;
   TimerId add_timer(MonotonicTime expiry, Callback callback) override;
   void cancel_timer(TimerId id) override;
 
@@ -88,7 +93,8 @@ class EpollEventLoop final : public EventLoop {
   std::span<epoll_event> pending_events_;
   std::deque<DescriptorWatcher*> low_priority_queue_;
   MonotonicTime slice_end_time_;
-  MonotonicTime last_input_time_;
+  MonotonicTime last_poll_time_;
+  std::optional<ResponsePacer> response_pacer_;
   Duration pacing_interval_{};
   MonotonicTime pacing_end_time_;
 

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include <absl/functional/any_invocable.h>
 
@@ -53,9 +54,11 @@ class EventLoop : public Executor {
   // processed, before the loop polls again. Batches are flushed here.
   virtual void defer_until_idle(Callback callback) = 0;
 
-  // A hint: until `end_time`, poll at most once per `interval`, so that more input shares a
-  // wake-up.
+  // A hint: until `end_time`, poll once per `interval`, so that more input shares a wake-up.
   virtual void pace_iterations(Duration /*interval*/, MonotonicTime /*end_time*/) {}
+  // A hint: a call has ended. `is_sequential` if its caller had just received another response.
+  virtual void record_response(MonotonicTime /*now*/, Duration /*latency*/,
+                               bool /*is_sequential*/) {}
 
   // Prefer Timer, which cancels on destruction.
   virtual TimerId add_timer(MonotonicTime expiry, Callback callback) = 0;
