@@ -37,7 +37,6 @@ std::shared_ptr<SSL_CTX> create_configuration(const Key& key) {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_BOTH);
   SSL_CTX_sess_set_cache_size(context, kMaxSessionCount);
   SSL_CTX_sess_set_new_cb(context, TlsSession::store_session);
-  SSL_CTX_set_keylog_callback(context, TlsSession::store_secret);
   SSL_CTX_set_max_cert_list(context, kMaxHandshakeBytes);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, TlsSession::verify_peer, nullptr);

@@ -7,9 +7,13 @@
 
 #include "base/check.h"
 #include "runtime/openssl.h"
+#include "runtime/receive_buffer.h"
 
 namespace tetherfs::runtime {
 namespace {
+
+// The header, the content type and the authentication tag.
+constexpr std::size_t kRecordOverheadBytes = 5 + 1 + 16;
 
 // Returns "" unless the OpenSSL error `reason` is the peer's refusal of the key at `key_path`.
 std::string describe_alert(int reason, const std::filesystem::path& key_path) {
@@ -40,13 +44,10 @@ TlsSession::TlsSession(std::shared_ptr<TlsContext> context, Side side,
       ssl_(nullptr, SSL_free),
       records_per_traffic_key_(records_per_traffic_key) {}
 
-TlsSession::~TlsSession() { release_ssl(); }
-
 // Frames have lengths, so connections end without close_notify. OpenSSL would forget their
 // sessions.
-void TlsSession::release_ssl() {
-  if (ssl_ && state_ == State::kEstablished) SSL_set_shutdown(ssl_.get(), SSL_SENT_SHUTDOWN);
-  ssl_.reset();
+TlsSession::~TlsSession() {
+  if (state_ == State::kEstablished) SSL_set_shutdown(ssl_.get(), SSL_SENT_SHUTDOWN);
 }
 
 // A memory BIO would add a copy in each direction and never release its buffer.
@@ -64,9 +65,9 @@ const BIO_METHOD* TlsSession::get_bio_method() {
 }
 
 int TlsSession::read_input(BIO* bio, char* data, std::size_t capacity, std::size_t* byte_count) {
-  std::span<char>& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
-  *byte_count = std::string_view(input.data(), input.size()).copy(data, capacity);
-  input = input.subspan(*byte_count);
+  std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+  *byte_count = input.copy(data, capacity);
+  input.remove_prefix(*byte_count);
   if (*byte_count != 0) return 1;
   BIO_set_retry_read(bio);
   return 0;
@@ -101,39 +102,33 @@ int TlsSession::store_session(SSL* ssl, SSL_SESSION* session) {
   return 0;  // No reference to `session` is kept.
 }
 
-void TlsSession::store_secret(const SSL* ssl, const char* line) {
-  const std::string_view text(line);
-  const bool is_of_opener = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (!is_of_opener && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
-  auto& self = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-  TrafficSecret& secret =
-      self.secrets_[to_underlying(is_of_opener ? Side::kOpener : Side::kAcceptor)].emplace();
-  std::size_t byte_count = 0;
-  const int result = OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &byte_count,
-                                           &line[text.rfind(' ') + 1], /*sep=*/'\0');
-  check(result == 1 && byte_count == secret.size(), "a traffic secret has 32 bytes");
+bool TlsSession::is_resumed() const { return ssl_ && SSL_session_reused(ssl_.get()) == 1; }
+
+std::span<char> TlsSession::prepare_input(std::size_t capacity) {
+  check(input_.empty(), "earlier TLS input has been used up");
+  if (std::exchange(input_capacity_, capacity) != capacity) {
+    input_buffer_ = std::make_unique_for_overwrite<char[]>(capacity);
+  }
+  return {input_buffer_.get(), capacity};
 }
 
-void TlsSession::create_ciphers(std::string_view final_output) {
-  // An acceptor's last output is its session ticket, which the traffic secret already protects.
-  std::uint64_t sent_record_count = 0;
-  for (; side_ == Side::kAcceptor && get_record_size(final_output) != 0; ++sent_record_count) {
-    final_output = final_output.substr(get_record_size(final_output));
-  }
-  const std::optional<TrafficSecret>& own_secret = secrets_[to_underlying(side_)];
-  const std::optional<TrafficSecret>& peer_secret = secrets_[1 - to_underlying(side_)];
-  check(own_secret && peer_secret, "a handshake yields both traffic secrets");
-  encryptor_.emplace(RecordCipher::Direction::kEncrypt, *own_secret, sent_record_count);
-  decryptor_.emplace(RecordCipher::Direction::kDecrypt, *peer_secret, /*sequence_number=*/0);
-  for (auto& secret : secrets_) OPENSSL_cleanse(secret->data(), secret->size());
+std::string_view TlsSession::get_output() const {
+  return std::string_view(output_).substr(consumed_bytes_);
+}
+
+void TlsSession::consume_output(std::size_t byte_count) {
+  consumed_bytes_ += byte_count;
+  if (consumed_bytes_ >= get_output().size()) output_.erase(0, std::exchange(consumed_bytes_, 0));
+}
+
+void TlsSession::shrink_output() {
+  if (output_.capacity() > kMaxIdleBufferBytes) output_.shrink_to_fit();
 }
 
 void TlsSession::advance_handshake() {
   if (!ssl_) create_ssl();
   handshake_bytes_ += input_.size();
-  const std::size_t earlier_output_bytes = get_output().size();
   const int result = SSL_do_handshake(ssl_.get());
-  is_resumed_ = SSL_session_reused(ssl_.get()) == 1;
   if (result != 1) {
     handle_error(result);
     if (handshake_bytes_ > kMaxHandshakeBytes) state_ = State::kFailed;
@@ -146,8 +141,6 @@ void TlsSession::advance_handshake() {
   }
   check(peer_.has_value(), "a handshake verifies the peer's certificate");
   state_ = State::kEstablished;
-  create_ciphers(get_output().substr(earlier_output_bytes));
-  if (side_ == Side::kAcceptor) release_ssl();
 }
 
 int TlsSession::verify_peer(X509_STORE_CTX* store, void* /*unused*/) {
@@ -187,15 +180,46 @@ int TlsSession::check_certificate(X509& certificate) {
 // Each failure empties the thread's error queue, which SSL_get_error requires.
 void TlsSession::handle_error(int result) {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
-  fail_session(ERR_GET_REASON(ERR_peek_last_error()));
+  state_ = State::kFailed;
+  if (refusal_.empty()) {
+    const int reason = ERR_GET_REASON(ERR_peek_last_error());
+    refusal_ = describe_alert(reason, context_->get_key_path());
+    is_own_key_revoked_ = reason == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED && peer_.has_value();
+  }
   ERR_clear_error();
 }
 
-void TlsSession::fail_session(int reason) {
-  state_ = State::kFailed;
-  if (!refusal_.empty()) return;
-  refusal_ = describe_alert(reason, context_->get_key_path());
-  is_own_key_revoked_ = reason == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED && peer_.has_value();
+bool TlsSession::has_input() const { return !input_.empty() || SSL_pending(ssl_.get()) > 0; }
+
+std::size_t TlsSession::decrypt(std::span<char> space) {
+  std::size_t total_bytes = 0;
+  while (total_bytes < space.size() && has_input()) {
+    std::size_t byte_count = 0;
+    const int result =
+        SSL_read_ex(ssl_.get(), &space[total_bytes], space.size() - total_bytes, &byte_count);
+    if (result != 1) {
+      handle_error(result);
+      break;
+    }
+    total_bytes += byte_count;
+  }
+  return total_bytes;
+}
+
+void TlsSession::encrypt(std::string_view plaintext) {
+  if (plaintext.empty() || state_ == State::kFailed) return;
+  const std::size_t new_record_count = (plaintext.size() - 1) / kMaxRecordBytes + 1;
+  if (record_count_ >= records_per_traffic_key_) {
+    record_count_ = 0;
+    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return handle_error(0);
+  }
+  record_count_ += new_record_count;
+  output_.reserve(output_.size() + plaintext.size() + new_record_count * kRecordOverheadBytes);
+  std::size_t byte_count = 0;
+  const int result = SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &byte_count);
+  if (result == 1) return;
+  handle_error(result);
+  state_ = State::kFailed;  // Also if OpenSSL asks for input first, since `plaintext` is lost.
 }
 
 }  // namespace tetherfs::runtime

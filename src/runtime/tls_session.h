@@ -11,18 +11,17 @@
 #include <openssl/bio.h>
 
 #include "base/limits.h"
-#include "runtime/record_cipher.h"
 #include "runtime/tls_context.h"
 
 namespace tetherfs::runtime {
 
 // A peer may send this much before it has authenticated. A handshake needs about 1 KiB.
 inline constexpr std::size_t kMaxHandshakeBytes = 8 * kKibibyte;
+// The most plaintext in one TLS record.
+inline constexpr std::size_t kMaxRecordBytes = 16 * kKibibyte;
 
 // One end of a mutually authenticated TLS 1.3 connection, without I/O: the owner moves ciphertext
 // between its buffers and a socket. One thread at a time may use it.
-//
-// OpenSSL performs the handshake, and then passes its traffic secrets to two RecordCiphers.
 class TlsSession {
  public:
   enum class Side : std::uint8_t { kOpener, kAcceptor };
@@ -40,7 +39,7 @@ class TlsSession {
 
   // For an opener, before its handshake. It may then resume the latest session with `address`.
   void set_server_address(std::string address) { server_address_ = std::move(address); }
-  [[nodiscard]] bool is_resumed() const { return is_resumed_; }
+  [[nodiscard]] bool is_resumed() const;
 
   [[nodiscard]] State get_state() const { return state_; }
   // Present once the peer's key has been verified. The peer of an opener is always a server.
@@ -53,9 +52,7 @@ class TlsSession {
   // Returns `capacity` bytes for the next read from the socket. Earlier input must have been used
   // up, which it is after advance_handshake has left the state unchanged or has_input is false.
   [[nodiscard]] std::span<char> prepare_input(std::size_t capacity);
-  void commit_input(std::size_t byte_count) {
-    input_ = {input_.data(), input_.size() + byte_count};
-  }
+  void commit_input(std::size_t byte_count) { input_ = {input_buffer_.get(), byte_count}; }
 
   // Returns the bytes that are due for the socket. After a failure they may hold an alert.
   [[nodiscard]] std::string_view get_output() const;
@@ -77,8 +74,6 @@ class TlsSession {
   static int verify_peer(X509_STORE_CTX* store, void* unused);
   // OpenSSL's callback for a session that can be resumed.
   static int store_session(SSL* ssl, SSL_SESSION* session);
-  // OpenSSL's callback for each secret of a handshake, in the SSLKEYLOGFILE format.
-  static void store_secret(const SSL* ssl, const char* line);
 
  private:
   static const BIO_METHOD* get_bio_method();
@@ -89,37 +84,25 @@ class TlsSession {
   // Returns X509_V_OK or the error that selects the alert.
   [[nodiscard]] int check_certificate(X509& certificate);
   void handle_error(int result);
-  // `reason` is OpenSSL's code for the cause, if there is one.
-  void fail_session(int reason = 0);
-  // `final_output` is what the last step of the handshake has produced.
-  void create_ciphers(std::string_view final_output);
-  void release_ssl();
-  void read_record(std::span<char> space);
-  void accept_ticket(std::span<char> record);
 
   std::shared_ptr<TlsContext> context_;
   Side side_;
   State state_ = State::kHandshaking;
-  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;             // An opener keeps it for the first record.
-  std::array<std::optional<TrafficSecret>, 2> secrets_;  // By sending Side, during the handshake.
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::optional<Certificate> peer_;
   std::string refusal_;
   bool is_own_key_revoked_ = false;
-  bool is_resumed_ = false;
   std::string server_address_;
 
   std::unique_ptr<char[]> input_buffer_;
   std::size_t input_capacity_ = 0;
-  std::span<char> input_;       // The unread part of input_buffer_.
-  std::string_view plaintext_;  // Decrypted, but not yet returned.
+  std::string_view input_;  // The unread part of input_buffer_.
   std::size_t handshake_bytes_ = 0;
 
   std::string output_;
   std::size_t consumed_bytes_ = 0;  // The prefix of output_ that the socket has accepted.
   std::uint64_t records_per_traffic_key_;
-  bool is_key_update_requested_ = false;
-  std::optional<RecordCipher> encryptor_;
-  std::optional<RecordCipher> decryptor_;
+  std::uint64_t record_count_ = 0;  // Sent with the current traffic key.
 };
 
 }  // namespace tetherfs::runtime

@@ -5,7 +5,6 @@
 
 #include <gmock/gmock.h>
 
-#include "runtime/openssl.h"
 #include "unit/runtime/test_keys.h"
 
 namespace tetherfs::runtime {
@@ -72,121 +71,6 @@ TEST_F(TlsSessionTest, DataSurvivesChangesOfTheTrafficKey) {
   }
   EXPECT_GT(sizes[2], sizes[1]);  // It includes a KeyUpdate message.
   EXPECT_EQ(sizes[3], sizes[1]);
-}
-
-TEST_F(TlsSessionTest, ChangedBitInAnyByteYieldsNoPlaintext) {
-  const auto client_key = keys.create_context();
-  for (std::size_t index = 0; index < 1 + kRecordOverheadBytes; ++index) {
-    TlsSession sender(client_key, Side::kOpener);
-    TlsSession receiver(server_key, Side::kAcceptor);
-    run_handshake(sender, receiver);
-    sender.encrypt("x");
-    sender.encrypt(std::string(kKibibyte, 'y'));
-    std::string ciphertext(sender.get_output());
-    ciphertext[index] ^= 1;
-    transfer_bytes(ciphertext, receiver);
-    EXPECT_EQ(decrypt_all(receiver), "") << "index " << index;
-    EXPECT_EQ(receiver.get_state(), State::kFailed) << "index " << index;
-  }
-}
-
-TEST_F(TlsSessionTest, RepeatedEmptyOrOversizedRecordFailsTheSession) {
-  using namespace std::string_literals;
-  for (const std::string& header : {""s, "\x17\3\3\0\0"s, "\x17\3\3\x40\x12"s}) {
-    TlsSession sender(keys.create_context(), Side::kOpener);
-    TlsSession receiver(server_key, Side::kAcceptor);
-    run_handshake(sender, receiver);
-    sender.encrypt("once");
-    const std::string record(sender.get_output());
-    transfer_bytes(record + (header.empty() ? record : header), receiver);
-    EXPECT_EQ(decrypt_all(receiver), "once");
-    EXPECT_EQ(receiver.get_state(), State::kFailed);
-  }
-}
-
-TEST_F(TlsSessionTest, InputAndPlaintextMayBeSplitAnywhere) {
-  TlsSession opener(keys.create_context(), Side::kOpener);
-  run_handshake(opener, acceptor);
-  std::string expected;
-  while (expected.size() < 3 * kMaxRecordBytes) expected += std::to_string(expected.size());
-  for (const std::size_t read_bytes : {1, 7, 5000, 20000}) {
-    for (const std::size_t space_bytes : {std::size_t{3}, kMaxRecordBytes, kMaxRecordBytes + 1}) {
-      opener.encrypt(expected);
-      std::string received;
-      std::string space(space_bytes, '\0');
-      while (!opener.get_output().empty()) {
-        const std::string_view part = opener.get_output().substr(0, read_bytes);
-        transfer_bytes(part, acceptor);
-        opener.consume_output(part.size());
-        while (acceptor.has_input()) received.append(space, 0, acceptor.decrypt(space));
-      }
-      ASSERT_EQ(received, expected) << read_bytes << " bytes per read, space of " << space_bytes;
-    }
-  }
-}
-
-// The peer uses OpenSSL's record layer, as release 0.1.0 does. The parameter is this end's side.
-class TlsInteroperabilityTest : public TlsSessionTest, public testing::WithParamInterface<Side> {
- protected:
-  TlsInteroperabilityTest() {
-    const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
-    const std::shared_ptr<SSL_CTX> credentials = server_key->get_current_configuration();
-    SSL_CTX_use_certificate(context.get(), SSL_CTX_get0_certificate(credentials.get()));
-    SSL_CTX_use_PrivateKey(context.get(), SSL_CTX_get0_privatekey(credentials.get()));
-    SSL_CTX_set_num_tickets(context.get(), 1);
-    peer.reset(SSL_new(context.get()));
-    SSL_set_bio(peer.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-    (GetParam() == Side::kOpener ? SSL_set_accept_state : SSL_set_connect_state)(peer.get());
-    for (int flight = 0; flight < 4; ++flight) {
-      if (session.get_state() == State::kHandshaking) {
-        receive_from_peer();
-        session.advance_handshake();
-      }
-      send_to_peer();
-      SSL_do_handshake(peer.get());
-    }
-  }
-
-  void send_to_peer() {
-    const std::string output(session.get_output());
-    BIO_write(SSL_get_rbio(peer.get()), output.data(), static_cast<int>(output.size()));
-    session.consume_output(output.size());
-  }
-
-  void receive_from_peer() {
-    transfer_bytes(copy_memory_bio(*SSL_get_wbio(peer.get())), session);
-    BIO_reset(SSL_get_wbio(peer.get()));
-  }
-
-  TlsSession session{server_key, GetParam(), /*records_per_traffic_key=*/300};
-  OpenSslPointer<SSL> peer;
-};
-
-INSTANTIATE_TEST_SUITE_P(, TlsInteroperabilityTest,
-                         testing::Values(Side::kOpener, Side::kAcceptor));
-
-TEST_P(TlsInteroperabilityTest, ExchangesPaddedRecordsAndKeyUpdates) {
-  ASSERT_EQ(session.get_state(), State::kEstablished);
-  const int ticket_count = GetParam() == Side::kAcceptor ? 1 : 0;
-  SSL_set_block_padding(peer.get(), 64);
-  for (int size = 1; size < 1000; ++size) {
-    if (size == 400) SSL_key_update(peer.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
-    if (size == 800) SSL_key_update(peer.get(), SSL_KEY_UPDATE_REQUESTED);
-    const std::string message(size, static_cast<char>(size));
-    ASSERT_EQ(SSL_write(peer.get(), message.data(), size), size);
-    receive_from_peer();
-    ASSERT_EQ(decrypt_all(session), message);
-
-    session.encrypt(message);
-    const bool has_key_update = session.get_output().size() > size + kRecordOverheadBytes;
-    ASSERT_EQ(has_key_update,
-              size + ticket_count == 301 || size + ticket_count == 601 || size == 800)
-        << "size " << size;
-    send_to_peer();
-    std::string echo(size, '?');
-    ASSERT_EQ(SSL_read(peer.get(), echo.data(), size), size);
-    ASSERT_EQ(echo, message);
-  }
 }
 
 class TlsResumptionTest : public TlsSessionTest {
