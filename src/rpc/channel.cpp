@@ -16,13 +16,15 @@ namespace {
 
 using runtime::MonotonicTime;
 
-// Each check that finds silence sends a ping, so one lost frame does not fail the calls.
+// At least two checks that find silence send a ping, so one lost frame does not fail the calls.
 constexpr int kChecksPerSilenceTimeout = 4;
 // A server may be silent because thousands of clients congest it. Their pings, retries and
 // reconnects would keep it so. After a silence, a client therefore multiplies its timeouts for a
 // while. See journal/root-congestion.md.
 constexpr int kTimeoutBackoffFactor = 4;
 constexpr runtime::Duration kTimeoutBackoffDuration = std::chrono::seconds(10);
+// For the same reason, the interval between its unanswered pings grows up to this.
+constexpr runtime::Duration kMaxPingInterval = std::chrono::milliseconds(400);
 // Each attempt to connect costs a server that is at its capacity a handshake.
 constexpr runtime::Duration kFullServerDelay = std::chrono::seconds(2);
 // An endpoint gets a connection once its calls are this many ahead of one per interval.
@@ -81,6 +83,7 @@ bool Channel::is_queue_full() const { return get_queued_bytes() > pool_.options_
 
 void Channel::on_frame(std::string_view frame) {
   monitor_.record_input();
+  next_ping_silence_ = {};
   is_unresponsive_ = false;
   const MonotonicTime now = loop_.get_monotonic_time();
   if (now >= timeout_backoff_end_time_) scale_timeouts(1);
@@ -208,7 +211,13 @@ void Channel::check_connection() {
     hit_probe<"rpc.silent_connection_closed">();
     return on_close();
   }
-  if (is_established_ && (silence > runtime::Duration() || is_window_full())) send_ping();
+  if (is_established_ && silence >= next_ping_silence_ &&
+      (silence > runtime::Duration() || is_window_full())) {
+    send_ping();
+    if (pool_.options_.backs_off_timeouts) {
+      next_ping_silence_ = silence + std::min(2 * silence, kMaxPingInterval);
+    }
+  }
   service_calls();
 }
 

@@ -83,6 +83,7 @@ class Channel final : private runtime::ConnectionHandler {
   Backoff reconnect_backoff_;
   runtime::MonotonicTime reconnect_time_ = runtime::MonotonicTime::min();
   SilenceMonitor monitor_;
+  runtime::Duration next_ping_silence_{};  // No ping is sent before this much silence.
   runtime::MonotonicTime timeout_backoff_end_time_;
   runtime::MonotonicTime connect_time_;
   ServerClock server_clock_;

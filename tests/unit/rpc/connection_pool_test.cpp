@@ -1,5 +1,7 @@
 #include <set>
 
+#include "rpc/envelope.h"
+#include "rpc/handshake.h"
 #include "unit/rpc/simulated_rpc.h"
 
 namespace tetherfs::rpc {
@@ -125,6 +127,41 @@ TEST_F(ConnectionPoolTest, SlowHandshakeDoesNotDelayTheDetectionOfALaterPause) {
   get_server_process().pause();
   start_call();
   EXPECT_LE(wait_for_calls(), 260ms);
+}
+
+// Completes the handshake and answers nothing else, like a server with a long input queue.
+struct CongestedServer final : runtime::ConnectionHandler {
+  void on_frame(std::string_view frame) override {
+    proto::Envelope envelope;
+    ASSERT_TRUE(parse_envelope(frame, envelope));
+    if (envelope.has_ping()) ++ping_count;
+    if (!envelope.has_hello()) return;
+    const ServerIdentity identity{kFileSystemId, kEndpoint, 1};
+    send_envelope(*connection,
+                  make_hello_reply(identity, connection->get_peer(), envelope.hello()));
+  }
+  void on_close() override {}
+
+  static constexpr Endpoint kEndpoint{ServerId{2}, 0};
+  std::unique_ptr<runtime::Connection> connection;
+  int ping_count = 0;
+};
+
+TEST_F(ConnectionPoolTest, ClientBacksOffItsUnansweredPings) {
+  simulation::Process process(simulation, get_address(2));
+  CongestedServer congested;
+  process.get_network().set_accept_handler([&](std::unique_ptr<runtime::Connection> connection) {
+    congested.connection = std::move(connection);
+    congested.connection->start(congested);
+  });
+  reset_pool({kFileSystemId, {}}, {.backs_off_timeouts = true});
+  pool->set_address(ServerId{2}, get_address(2));
+  proto::Request request;
+  EXPECT_THAT(simulation.run_task(pool->call(CongestedServer::kEndpoint, request, make_deadline())),
+              fails_with(Error::kInterrupted));
+  EXPECT_EQ(congested.ping_count, 2);
+  simulation.run_for(1s);
+  EXPECT_EQ(congested.ping_count, 4);
 }
 
 TEST_F(ConnectionPoolTest, PausedServerFailsCallsUntilItAnswersAgain) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "runtime/when_all.h"
 #include "unit/rpc/simulated_rpc.h"
 
 namespace tetherfs::rpc {
@@ -108,6 +109,42 @@ TEST_F(RouterTest, CircularAndUnknownHintsDoNotHideTheLeader) {
     EXPECT_THAT(call_leader(), succeeds());
   }
   EXPECT_THAT(get_request_counts(), ElementsAre(2, 2, 2, 0));
+}
+
+TEST_F(RouterTest, RateOfRetriesDoesNotGrowWithTheNumberOfCalls) {
+  constexpr std::size_t kCallCount = 200;
+  set_error_everywhere(Error::kNotLeader);
+  runtime::Timer election(loop);
+  election.start_after(1s, [this] { get_handler(3).response.clear_error(); });
+  std::vector<Task<Result<proto::Response>>> calls;
+  calls.reserve(kCallCount);
+  while (calls.size() < kCallCount) calls.push_back(router->call(make_query(), make_deadline(2s)));
+  const runtime::Duration start = simulation.get_time();
+  EXPECT_THAT(simulation.run_task(runtime::when_all(loop, std::move(calls))),
+              testing::Each(succeeds()));
+  EXPECT_LT(simulation.get_time() - start, 1100ms);
+  // The first and the last round of each call, and one round per 10 ms.
+  EXPECT_LE(get_handler(3).requests.size(), (2 * kCallCount) + 110);
+}
+
+TEST_F(RouterTest, HotGroupIsCalledThroughTheRelayUntilCallsAreFrequent) {
+  router->set_group_hot(kGroup, true);
+  router->set_cached_leader(GroupId{0}, ServerId{4});
+  ASSERT_THAT(call_leader(make_query(GroupId{0})), succeeds());
+  get_handler(4).response.set_leader_hint(2);
+  for (int count = 0; count < 10; ++count) ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_THAT(get_request_counts(), ElementsAre(0, 0, 0, 11));
+  for (int count = 0; count < 30; ++count) ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_GT(get_handler(2).requests.size(), 10);
+}
+
+TEST_F(RouterTest, HotGroupIsCalledDirectlyIfTheRelayCannotReachIt) {
+  router->set_group_hot(kGroup, true);
+  router->set_cached_leader(GroupId{0}, ServerId{4});
+  ASSERT_THAT(call_leader(make_query(GroupId{0})), succeeds());
+  get_handler(4).set_error(Error::kUnavailable);
+  EXPECT_THAT(call_leader(), succeeds());
+  EXPECT_EQ(get_handler(1).requests.size(), 1);
 }
 
 TEST_F(RouterTest, FailsOverFromAKilledLeaderWithoutDelay) {
