@@ -54,6 +54,7 @@ inline constexpr std::size_t kMaxPrefetchBytes = 256 * kKibibyte;
 inline constexpr std::size_t kMaxAttributeBatch = 4096;
 inline constexpr std::size_t kMaxPathBatch = 64;
 inline constexpr std::size_t kMaxOpenReportBatch = 65536;
+inline constexpr std::size_t kMaxOpenReportPartitions = 64;
 // resolve_paths returns Error::kNameTooLong for a longer path.
 inline constexpr std::size_t kMaxResolvedPathBytes = 64 * kKibibyte;
 

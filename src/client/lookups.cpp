@@ -71,6 +71,7 @@ Task<Result<proto::LookupReply>> send_lookup(Session& session, const Call& call,
   if (cache.is_enabled() && detail == proto::LookupRequest::ATTRIBUTES) {
     request.set_prefetch_bytes(kMaxInlineBytes);
   }
+  const PendingMisses::Guard pending_miss(session.get_pending_misses(), directory, names.front());
   auto result = co_await session.send_query(call, get_partition(directory), std::move(query));
   if (!result) co_return result.error();
   proto::LookupReply& reply = *result->mutable_lookup();
@@ -84,6 +85,14 @@ std::optional<EntryTarget> find_cached_entry(Session& session, const Call& call,
                                              std::string_view name) {
   const auto entry = session.view_cache(call).find_entry(directory, name);
   return entry ? std::optional(entry->value) : std::nullopt;
+}
+
+// Returns whether another call's query has cached the entry.
+Task<bool> wait_for_entry(Session& session, const Call& call, ObjectId directory,
+                          std::string_view name) {
+  co_return co_await session.get_pending_misses().wait_for_hit(directory, name, call.deadline, [&] {
+    return find_cached_entry(session, call, directory, name).has_value();
+  });
 }
 
 std::optional<Result<Attributes>> find_cached_object(Session& session, const Call& call,
@@ -191,6 +200,10 @@ Task<Result<Attributes>> walk_path(Session& session, const Call& call, Names nam
     if (needs_attributes && walk.remaining.size() == 1) {
       co_return co_await lookup(session, call, directory, std::string(walk.remaining.front()));
     }
+    if (session.get_pending_misses().has_query(directory, walk.remaining.front()) &&
+        co_await wait_for_entry(session, call, directory, walk.remaining.front())) {
+      continue;
+    }
     const auto reply = co_await send_lookup(session, call, directory, walk.remaining, detail);
     if (!reply) co_return reply.error();
     const Names from_last_resolved = walk.remaining.subspan(reply->ancestors_size());
@@ -211,6 +224,9 @@ Error to_path_error(Error error) { return error == Error::kStale ? Error::kNotFo
 
 Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId directory,
                                           std::string name) {
+  if (session.get_pending_misses().has_query(directory, name)) {
+    co_await wait_for_entry(session, call, directory, name);
+  }
   std::optional<EntryTarget> target = find_cached_entry(session, call, directory, name);
   if (target) {
     co_await session.record_hit();
@@ -226,6 +242,11 @@ Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId 
 }
 
 Task<Result<Attributes>> lookup(Session& session, Call call, ObjectId directory, std::string name) {
+  if (session.get_pending_misses().has_query(directory, name)) {
+    co_await session.get_pending_misses().wait_for_hit(directory, name, call.deadline, [&] {
+      return find_cached_object(session, call, directory, name).has_value();
+    });
+  }
   auto cached = find_cached_object(session, call, directory, name);
   if (cached) {
     co_await session.record_hit();

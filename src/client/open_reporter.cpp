@@ -35,38 +35,105 @@ Task<void> OpenReporter::report_while_retained() {
   while (!retentions_.empty()) {
     const runtime::MonotonicTime start_time = loop.get_monotonic_time();
     const runtime::MonotonicTime end_time = start_time + interval;
-    std::vector<proto::Request> reports = make_reports(start_time - interval / 2);
+    update_sets(start_time - interval / 2);
+    std::map<ServerId, std::vector<GroupId>> partitions_by_server;
+    for (const auto& [partition, set] : sets_) {
+      partitions_by_server[session_.guess_leader(partition)].push_back(partition);
+    }
     std::vector<Task<void>> tasks;
-    for (proto::Request& report : reports) {
-      const runtime::Duration delay = interval / 2 / std::ssize(reports) * std::ssize(tasks);
-      tasks.push_back(send_report(std::move(report), delay, end_time));
+    for (auto& [server, partitions] : partitions_by_server) {
+      const runtime::Duration delay =
+          interval / 2 / std::ssize(partitions_by_server) * std::ssize(tasks);
+      tasks.push_back(report_to_server(server, std::move(partitions), delay, end_time));
     }
     co_await runtime::when_all(loop, std::move(tasks));
     co_await runtime::sleep_for(loop, std::max(end_time - loop.get_monotonic_time(), {}));
   }
+  sets_.clear();
 }
 
-std::vector<proto::Request> OpenReporter::make_reports(
-    runtime::MonotonicTime max_start_time) const {
-  std::vector<proto::Request> reports;
-  for (const auto& [object, retention] : retentions_) {
-    if (retention.start_time > max_start_time) continue;
-    const std::uint32_t group = to_underlying(get_partition(object));
-    if (reports.empty() || reports.back().group() != group ||
-        reports.back().report_open().objects_size() == kMaxOpenReportBatch) {
-      reports.emplace_back().set_group(group);
+void OpenReporter::update_sets(runtime::MonotonicTime max_start_time) {
+  std::map<GroupId, OpenSet> sets;
+  for (auto retention = retentions_.begin(); retention != retentions_.end();) {
+    const GroupId partition = get_partition(retention->first);
+    OpenSet& set = sets_[partition];
+    std::vector<std::uint64_t> objects;
+    for (; retention != retentions_.end() && get_partition(retention->first) == partition;
+         ++retention) {
+      const std::uint64_t object = to_underlying(retention->first);
+      // An orphan that was released and retained again must not be removed.
+      if (retention->second.start_time <= max_start_time || set.has_object(object)) {
+        objects.push_back(object);
+      }
     }
-    reports.back().mutable_report_open()->add_objects(to_underlying(object));
+    if (objects.empty()) continue;
+    set.start_round(std::move(objects));
+    sets.emplace(partition, std::move(set));
   }
-  return reports;
+  sets_ = std::move(sets);
 }
 
-Task<void> OpenReporter::send_report(proto::Request report, runtime::Duration delay,
-                                     runtime::MonotonicTime deadline) {
-  co_await runtime::sleep_for(session_.get_loop(), delay);
-  const GroupId partition{report.group()};
-  // The next round repeats a report that failed.
-  std::ignore = co_await session_.send_request(partition, std::move(report), deadline);
+Task<void> OpenReporter::report_to_server(ServerId server, std::vector<GroupId> partitions,
+                                          runtime::Duration delay,
+                                          runtime::MonotonicTime deadline) {
+  runtime::EventLoop& loop = session_.get_loop();
+  co_await runtime::sleep_for(loop, delay);
+  if (partitions.size() > 1 && session_.is_feature_active(protocol::Feature::kOpenReportBatches)) {
+    const runtime::MonotonicTime now = loop.get_monotonic_time();
+    while (co_await send_batch(server, partitions, now + (deadline - now) / 4)) {
+    }
+  }
+  // What the batches have not delivered follows each partition's leader, with retries.
+  std::vector<Task<void>> tasks;
+  tasks.reserve(partitions.size());
+  for (const GroupId partition : partitions) {
+    tasks.push_back(report_to_partition(partition, deadline));
+  }
+  co_await runtime::when_all(loop, std::move(tasks));
+}
+
+Task<bool> OpenReporter::send_batch(ServerId server, const std::vector<GroupId>& partitions,
+                                    runtime::MonotonicTime deadline) {
+  proto::Request request;
+  proto::ReportOpenBatchRequest& batch = *request.mutable_report_open_batch();
+  std::size_t remaining_id_count = kMaxOpenReportBatch;
+  for (const GroupId partition : partitions) {
+    if (remaining_id_count == 0 || batch.reports_size() == kMaxOpenReportPartitions) break;
+    if (!sets_.at(partition).is_report_due()) continue;
+    batch.add_partitions(to_underlying(partition));
+    const auto& report = *batch.add_reports() = make_report(partition, remaining_id_count);
+    remaining_id_count -= report.objects_size() + report.removed_objects_size();
+  }
+  if (batch.reports().empty()) co_return false;
+  const auto response = co_await session_.send_to_server(server, request, deadline);
+  if (!response || response->report_open_batch().replies_size() != batch.reports_size()) {
+    co_return false;
+  }
+  bool has_error = false;
+  for (int index = 0; index < batch.reports_size(); ++index) {
+    const proto::ReportOpenReply& reply = response->report_open_batch().replies(index);
+    has_error |= reply.error() != 0;
+    if (reply.error() != 0) continue;
+    sets_.at(GroupId{batch.partitions(index)}).confirm_report(batch.reports(index), reply);
+  }
+  co_return !has_error;
+}
+
+Task<void> OpenReporter::report_to_partition(GroupId partition, runtime::MonotonicTime deadline) {
+  OpenSet& set = sets_.at(partition);
+  while (set.is_report_due()) {
+    proto::Request request;
+    *request.mutable_report_open() = make_report(partition, kMaxOpenReportBatch);
+    const auto response = co_await session_.send_request(partition, request, deadline);
+    if (!response) co_return;  // The next round repeats the report.
+    set.confirm_report(request.report_open(), response->report_open());
+  }
+}
+
+proto::ReportOpenRequest OpenReporter::make_report(GroupId partition, std::size_t max_id_count) {
+  proto::ReportOpenRequest report = sets_.at(partition).make_report(++last_version_, max_id_count);
+  report.set_client(session_.get_client_id());
+  return report;
 }
 
 }  // namespace tetherfs::client

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include <absl/container/btree_map.h>
 
+#include "client/open_set.h"
 #include "client/session.h"
 #include "runtime/task_scope.h"
 
@@ -13,7 +15,8 @@ namespace tetherfs::client {
 // Keeps retained objects from being collected as orphans. A round of reports starts every third of
 // the orphan grace period and is spread over half of that interval. It skips objects that were
 // retained only just, so a short open costs no request, and every object is still reported within
-// two thirds of the grace period.
+// two thirds of the grace period. A round normally sends one request to each server, with only the
+// changes since the last round.
 class OpenReporter {
  public:
   // Retains an object during its lifetime.
@@ -44,13 +47,20 @@ class OpenReporter {
   };
 
   Task<void> report_while_retained();
-  [[nodiscard]] std::vector<proto::Request> make_reports(
-      runtime::MonotonicTime max_start_time) const;
-  Task<void> send_report(proto::Request report, runtime::Duration delay,
-                         runtime::MonotonicTime deadline);
+  // Starts a round in each set that has objects, and erases the others.
+  void update_sets(runtime::MonotonicTime max_start_time);
+  Task<void> report_to_server(ServerId server, std::vector<GroupId> partitions,
+                              runtime::Duration delay, runtime::MonotonicTime deadline);
+  // Returns whether there were due reports, and all have succeeded.
+  Task<bool> send_batch(ServerId server, const std::vector<GroupId>& partitions,
+                        runtime::MonotonicTime deadline);
+  Task<void> report_to_partition(GroupId partition, runtime::MonotonicTime deadline);
+  [[nodiscard]] proto::ReportOpenRequest make_report(GroupId partition, std::size_t max_id_count);
 
   Session& session_;
   absl::btree_map<ObjectId, Retention> retentions_;  // The order groups objects by partition.
+  std::map<GroupId, OpenSet> sets_;
+  std::uint64_t last_version_ = 0;
   runtime::TaskScope scope_;
 };
 

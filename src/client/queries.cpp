@@ -60,7 +60,15 @@ proto::ReadReply make_read_reply(const CachedContent& content, std::uint64_t off
 
 Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId object, Via via,
                                         std::uint32_t access_mask) {
-  if (const auto cached = session.view_cache(call).find_attributes(object, access_mask)) {
+  const auto find_cached = [&] {
+    return session.view_cache(call).find_attributes(object, access_mask);
+  };
+  PendingMisses& misses = session.get_pending_misses();
+  if (misses.has_query(object, {})) {
+    co_await misses.wait_for_hit(object, {}, call.deadline,
+                                 [&] { return find_cached().has_value(); });
+  }
+  if (const auto cached = find_cached()) {
     co_await session.record_hit();
     co_return cached->value;
   }
@@ -69,6 +77,7 @@ Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId ob
   request.add_objects(to_underlying(object));
   request.set_via_descriptor(via == Via::kDescriptor);
   request.set_access_mask(access_mask);
+  const PendingMisses::Guard pending_miss(misses, object, {});
   const auto reply = co_await session.send_query(call, get_partition(object), std::move(query));
   if (!reply) co_return reply.error();
   const auto& items = reply->get_attributes().items();

@@ -16,7 +16,6 @@
 namespace tetherfs::client {
 namespace {
 
-constexpr std::chrono::milliseconds kMapPollInterval{5};
 constexpr std::uint64_t kHitsPerYield = 1024;
 
 std::vector<SeedServer> load_seeds(const ClientConfig& config) {
@@ -66,20 +65,28 @@ Call Session::start_call(Context context) const {
 }
 
 Task<Result<void>> Session::load_cluster_map(runtime::MonotonicTime deadline) {
-  // The fetching call may be cancelled or reach its own deadline, so the others poll for their
-  // turn.
+  // The fetching call may be cancelled or reach its own deadline. Another then takes over.
   while (!has_cluster_map() && is_fetching_map_) {
-    if (loop_.get_monotonic_time() >= deadline) co_return Error::kUnavailable;
-    co_await runtime::sleep_for(loop_, kMapPollInterval);
+    if (!co_await map_fetch_ended_.wait(deadline)) co_return Error::kUnavailable;
   }
   if (has_cluster_map()) co_return {};
   is_fetching_map_ = true;
-  const absl::Cleanup end_fetch = [this] { is_fetching_map_ = false; };
+  const absl::Cleanup end_fetch = [this] {
+    is_fetching_map_ = false;
+    map_fetch_ended_.notify_all();
+  };
   co_return co_await router_.refresh_cluster_map(deadline);
 }
 
 bool Session::is_feature_active(protocol::Feature feature) const {
   return protocol::is_feature_active(*router_.get_cluster_map(), feature);
+}
+
+ServerId Session::guess_leader(GroupId partition) const {
+  if (const auto leader = router_.get_cached_leader(partition)) return *leader;
+  const proto::ClusterMap& map = *router_.get_cluster_map();
+  const proto::GroupPlacement* placement = protocol::find_group(map, partition);
+  return placement != nullptr ? protocol::list_hosts(map, *placement).front() : ServerId{};
 }
 
 runtime::Duration Session::get_lock_lease_period() const {
@@ -106,6 +113,12 @@ Task<Result<proto::Response>> Session::send_to_any_server(proto::Request request
   co_return co_await router_.call_any_server(std::move(request), deadline);
 }
 
+Task<Result<proto::Response>> Session::send_to_server(ServerId server, proto::Request& request,
+                                                      runtime::MonotonicTime deadline) {
+  ++counters_.request_count;
+  return pool_.call(pool_.get_any_endpoint(server), request, deadline);
+}
+
 Task<Result<proto::QueryReply>> Session::send_query(const Call& call, GroupId partition,
                                                     proto::Query query) {
   if (const auto status = co_await start_request(partition, call.deadline); !status) {
@@ -130,10 +143,14 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
                             call.deadline);
   if (slot.is_waiting() && !co_await slot.wait_for_admission()) co_return Error::kUnavailable;
   while (sequencer_.is_window_full(partition)) {
-    constexpr runtime::Duration kPollInterval = std::chrono::milliseconds(10);
-    if (loop_.get_monotonic_time() >= call.deadline) co_return Error::kUnavailable;
-    co_await runtime::sleep_for(loop_, kPollInterval);
+    if (!co_await window_opened_.wait(call.deadline)) co_return Error::kUnavailable;
   }
+  // Runs after the destruction of the reservation.
+  const absl::Cleanup wake_waiters = [this, partition] {
+    if (window_opened_.has_waiters() && !sequencer_.is_window_full(partition)) {
+      window_opened_.notify_all();
+    }
+  };
   const RequestSequencer::Reservation reservation(sequencer_, partition);
   proto::RequestId& id = *mutation.mutable_id();
   id.set_client(client_id_);

@@ -7,6 +7,7 @@
 
 #include "client/cache/cache_view.h"
 #include "client/cache/lease_client.h"
+#include "client/cache/pending_misses.h"
 #include "client/cache/prefetch_policy.h"
 #include "client/config.h"
 #include "client/mutation_window.h"
@@ -18,6 +19,7 @@
 #include "rpc/router.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "runtime/notifier.h"
 #include "tetherfs/client.h"
 #include "tetherfs/client_options.h"
 
@@ -52,6 +54,7 @@ class Session {
   [[nodiscard]] MetadataCache& get_cache() { return leases_.get_cache(); }
   [[nodiscard]] CacheView view_cache(const Call& call) { return {get_cache(), call.credentials}; }
   [[nodiscard]] PrefetchPolicy& get_prefetch_policy() { return prefetch_policy_; }
+  [[nodiscard]] PendingMisses& get_pending_misses() { return pending_misses_; }
   // Await it for each query that the cache answers. It rarely suspends, so that a caller that polls
   // the cache lets the event loop receive recalls.
   Task<void> record_hit();
@@ -64,6 +67,7 @@ class Session {
   [[nodiscard]] runtime::Duration get_lock_lease_period() const;
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const;
   [[nodiscard]] bool is_feature_active(protocol::Feature feature) const;
+  [[nodiscard]] ServerId guess_leader(GroupId partition) const;  // 0 for an unknown partition.
   // Its calls require a successful load_cluster_map.
   [[nodiscard]] rpc::ChunkClient& get_chunk_client() {
     return decorated_chunks_ ? *decorated_chunks_ : chunks_;
@@ -79,6 +83,9 @@ class Session {
   // For a request that every server answers.
   Task<Result<proto::Response>> send_to_any_server(proto::Request request,
                                                    runtime::MonotonicTime deadline);
+  // One attempt, as in ConnectionPool::call.
+  Task<Result<proto::Response>> send_to_server(ServerId server, proto::Request& request,
+                                               runtime::MonotonicTime deadline);
   Task<Result<proto::QueryReply>> send_query(const Call& call, GroupId partition,
                                              proto::Query query);
   Task<Result<proto::MutationReply>> send_mutation(const Call& call, GroupId partition,
@@ -96,11 +103,14 @@ class Session {
   rpc::Router router_;
   LeaseClient leases_;
   PrefetchPolicy prefetch_policy_;
+  PendingMisses pending_misses_{loop_, router_};
   ClientCounters counters_;  // Without those of `leases_`.
   rpc::ClusterChunkClient chunks_;
   std::unique_ptr<rpc::ChunkClient> decorated_chunks_;
   RequestSequencer sequencer_;
   std::map<GroupId, MutationWindow> mutation_windows_;
+  runtime::Notifier window_opened_{loop_};  // That of `sequencer_`, in any partition.
+  runtime::Notifier map_fetch_ended_{loop_};
   std::size_t listing_byte_count_ = 0;
   bool is_fetching_map_ = false;
 };

@@ -12,7 +12,8 @@ enum class Feature : std::uint32_t {
   kExtentCompaction = 2,  // ReplaceExtentsCommand and ClearWindowMarksCommand.
   kIdentifierSkip = 3,    // PartitionCommand.identifier_skip and MapUpdate.skipped_version_count.
   kLeases = 3,  // A new leader waits for the leases of earlier terms, and Plan.recalled is checked.
-  kCycleProof = 3,  // Plan.cyclic_directory.
+  kOpenReportBatches = 3,  // ReportOpenBatchRequest.
+  kCycleProof = 3,         // Plan.cyclic_directory.
   // ExpireLeaseCommand.max_lock_count and InitializeCommand.defers_lock_erasure.
   kBoundedLockExpiry = 3,
   // RemoveRequest.required_object, RenameRequest.required_target and

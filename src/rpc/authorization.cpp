@@ -17,6 +17,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kQuery:
     case Request::kResolvePaths:
     case Request::kReportOpen:
+    case Request::kReportOpenBatch:
     case Request::kRenewLease:
     case Request::kUpdateLease:
     case Request::kGetSpace:

@@ -12,6 +12,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "server/clock_correction.h"
+#include "server/open_report_batch.h"
 #include "server/shard_recovery.h"
 
 namespace tetherfs::server {
@@ -184,6 +185,8 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
     case proto::Request::kNotifyClients:
       notifications_.deliver_batch(std::move(*request.mutable_notify_clients()));
       return answer_with_status({});
+    case proto::Request::kReportOpenBatch:
+      return handle_open_report_batch(loop_, *this, request);
     case proto::Request::kResolvePaths:
       return metadata_->resolve_paths(request);
     case proto::Request::kGetSpace:

@@ -41,6 +41,19 @@ TEST(BenchLibraryTest, OpenLoopMixByPathIsCorrectThroughKills) {
   expect_correct_runs_through_kills(TestCluster(), {"mix", "--threads=2", "--paths", "--rate=500"});
 }
 
+TEST(BenchLibraryTest, MixRunsShareADirectoryAndChangeTheRoot) {
+  const TestCluster cluster;
+  for (int run = 0; run < 2; ++run) {
+    const auto report = nlohmann::json::parse(
+        run_tetherfs({"bench", "mix", "--config", cluster.get_client_config(), "--paths", "--json",
+                      "--clients=2", "--threads=1", "--files=100", "--operations=1000",
+                      "--ancestor-rate=10", "--shared-directory=reference"})
+            .output);
+    EXPECT_EQ(report.at("violations"), 0);
+    EXPECT_GT(report.at("operations_by_name").at("ancestor_create"), 0);
+  }
+}
+
 TEST(BenchLibraryTest, MixByPathSendsAboutOneRequestPerOperationUnlessTheCacheIsOff) {
   const TestCluster cluster;
   Arguments arguments{"bench",        "mix",        "--config",    cluster.get_client_config(),

@@ -115,6 +115,12 @@ Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
   } else {
     ++term_.shard.counters.recall_acknowledgements;
   }
+  if (const auto item = status ? term_.leases.find_widely_recalled_item(lease, request, response)
+                               : std::nullopt) {
+    co_await term_.leases.wait_for_change(*item);
+    response.Clear();
+    status = co_await dispatch_request(request, response);
+  }
   // Grants cover the values in a query's reply, so nothing may suspend between its read and this.
   if (status) term_.leases.add_update(lease, request, response);
   co_return status;
@@ -136,7 +142,7 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kQuery:
       return handle_query(request.query(), response);
     case proto::Request::kReportOpen:
-      return handle_report_open(request.report_open());
+      return handle_report_open(request.report_open(), response);
     case proto::Request::kScan:
       return handle_scan(request.scan(), response);
     case proto::Request::kPrepare:
@@ -245,8 +251,9 @@ Task<Result<void>> Leader::handle_scan(const proto::ScanRequest& request,
   co_return store_reply(std::move(page), *response.mutable_scan());
 }
 
-Task<Result<void>> Leader::handle_report_open(const proto::ReportOpenRequest& request) {
-  orphan_collector_.handle_report(request);
+Task<Result<void>> Leader::handle_report_open(const proto::ReportOpenRequest& request,
+                                              proto::Response& response) {
+  *response.mutable_report_open() = orphan_collector_.handle_report(request);
   // The client must report again if a later leader already exists.
   return term_.wait_for_read_barrier();
 }

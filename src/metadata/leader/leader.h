@@ -41,7 +41,8 @@ class Leader {
   Task<Result<void>> handle_read_links(const proto::ReadLinksRequest& request,
                                        proto::Response& response);
   Task<Result<void>> handle_scan(const proto::ScanRequest& request, proto::Response& response);
-  Task<Result<void>> handle_report_open(const proto::ReportOpenRequest& request);
+  Task<Result<void>> handle_report_open(const proto::ReportOpenRequest& request,
+                                        proto::Response& response);
   Task<Result<void>> handle_fence_chunks(const proto::FenceChunksRequest& request,
                                          proto::Response& response);
   Task<Result<void>> handle_get_load(proto::Response& response);

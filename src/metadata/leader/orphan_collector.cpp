@@ -15,15 +15,11 @@ constexpr std::size_t kMaxOrphansPerCommand = 256;
 OrphanCollector::OrphanCollector(LeaderTerm& term)
     : term_(term), grace_period_(term.shard.get_orphan_grace_period()) {}
 
-void OrphanCollector::handle_report(const proto::ReportOpenRequest& request) {
-  if (is_planted(PlantedBug::kOpenReportIgnored)) return;
-  for (const std::uint64_t object : request.objects()) {
-    // A client may report any id. Only ids that exist may grow the set beyond the object count.
-    if (reported_in_this_period_.size() < term_.state.header->object_count() ||
-        reported_in_this_period_.contains(object) || term_.state.objects.find(ObjectId{object})) {
-      reported_in_this_period_.insert(object);
-    }
-  }
+proto::ReportOpenReply OrphanCollector::handle_report(const proto::ReportOpenRequest& request) {
+  proto::ReportOpenReply reply;
+  reply.set_is_stored(is_planted(PlantedBug::kOpenReportIgnored) ||
+                      open_objects_.apply_report(request));
+  return reply;
 }
 
 Task<void> OrphanCollector::collect_periodically() {
@@ -39,7 +35,7 @@ Task<void> OrphanCollector::collect_periodically() {
     elapsed += interval;
     if (elapsed - period_start >= grace_period_) {
       period_start = elapsed;
-      reported_in_previous_period_ = std::exchange(reported_in_this_period_, {});
+      open_objects_.start_period();
     }
     if (elapsed - checkpoints_.front().time >= grace_period_) {
       co_await collect_up_to(checkpoints_.front().applied_index);
@@ -58,8 +54,7 @@ Task<void> OrphanCollector::collect_up_to(LogIndex max_index) {
       auto& orphan = *command.mutable_collect_orphans()->add_orphans();
       orphan.set_queue_index(item.index);
       orphan.set_object(to_underlying(item.object));
-      orphan.set_is_open(reported_in_this_period_.contains(orphan.object()) ||
-                         reported_in_previous_period_.contains(orphan.object()));
+      orphan.set_is_open(open_objects_.is_open(orphan.object()));
       if (!orphan.is_open()) ++freed_count;
     }
     if (!co_await term_.propose(command)) co_return;

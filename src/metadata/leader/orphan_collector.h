@@ -3,9 +3,8 @@
 #include <cstdint>
 #include <deque>
 
-#include <absl/container/flat_hash_set.h>
-
 #include "metadata/leader/leader_term.h"
+#include "metadata/leader/open_objects.h"
 
 namespace tetherfs::metadata {
 
@@ -17,7 +16,7 @@ class OrphanCollector {
 
   void start() { term_.spawn(collect_periodically()); }
 
-  void handle_report(const proto::ReportOpenRequest& request);
+  [[nodiscard]] proto::ReportOpenReply handle_report(const proto::ReportOpenRequest& request);
 
  private:
   struct Checkpoint {
@@ -32,10 +31,7 @@ class OrphanCollector {
   runtime::Duration grace_period_;
   std::deque<Checkpoint> checkpoints_;
   OrphanQueue::Item last_collected_;
-
-  // A report protects its objects for one to two periods.
-  absl::flat_hash_set<std::uint64_t> reported_in_this_period_;
-  absl::flat_hash_set<std::uint64_t> reported_in_previous_period_;
+  OpenObjects open_objects_{term_.state};
 };
 
 }  // namespace tetherfs::metadata

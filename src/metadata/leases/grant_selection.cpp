@@ -68,6 +68,8 @@ class GrantSelector {
     if (mutation.has_set_xattr()) grant_object(mutation.set_xattr().object());
   }
 
+  [[nodiscard]] LeaseItems take_pending_items() { return std::move(pending_items_); }
+
  private:
   // Fails for an object of another partition and for an orphan. The parts within `scope` on which
   // add_grant succeeds are current.
@@ -89,6 +91,7 @@ class GrantSelector {
   proto::Grant* add_grant(LeaseItem item, const Lock& lock) {
     if (changes_.is_pending(item) || view_.has_conflict(lock)) {
       hit_probe<"lease.grant_withheld_during_change">();
+      pending_items_.push_back(item);
       return nullptr;
     }
     if (changes_.is_busy(item, now_)) {
@@ -224,17 +227,19 @@ class GrantSelector {
   proto::LeaseUpdate& update_;
   const runtime::MonotonicTime now_ = shard_.loop.get_monotonic_time();
   ObjectId last_directory_{};
+  LeaseItems pending_items_;
 };
 
 }  // namespace
 
-void select_grants(ShardContext& shard, const PartitionState& state, const PendingCommits& commits,
-                   const ChangeTracker& changes, const proto::Request& request,
-                   proto::Response& response) {
+LeaseItems select_grants(ShardContext& shard, const PartitionState& state,
+                         const PendingCommits& commits, const ChangeTracker& changes,
+                         const proto::Request& request, proto::Response& response) {
   GrantSelector selector(shard, state, commits, changes, request, *response.mutable_lease());
   if (request.has_query()) selector.grant_query_items(request.query(), response.query());
   if (request.has_mutation())
     selector.grant_mutation_items(request.mutation(), response.mutation());
+  return selector.take_pending_items();
 }
 
 }  // namespace tetherfs::metadata

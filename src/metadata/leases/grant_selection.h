@@ -8,8 +8,9 @@ namespace tetherfs::metadata {
 
 // Adds to response.lease.grants the current value of each item that the successful `request` has
 // read or changed and that may be granted. The state must be that from which a query was answered.
-void select_grants(ShardContext& shard, const PartitionState& state, const PendingCommits& commits,
-                   const ChangeTracker& changes, const proto::Request& request,
-                   proto::Response& response);
+// Returns the items that were withheld because of a pending change.
+LeaseItems select_grants(ShardContext& shard, const PartitionState& state,
+                         const PendingCommits& commits, const ChangeTracker& changes,
+                         const proto::Request& request, proto::Response& response);
 
 }  // namespace tetherfs::metadata

@@ -69,25 +69,26 @@ LeaseSession* GrantTable::recall_holder(Holders::iterator position, runtime::Mon
   return holder.recall_deadline > now ? session : nullptr;
 }
 
-LeaseItems GrantTable::recall_items(std::span<const LeaseItem> items) {
+LeaseItems GrantTable::recall_items(std::span<const LeaseItem> items, WideRecalls& wide_recalls) {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   LeaseItems held_items;
   std::vector<LeaseSession*> holding_sessions;
   for (const LeaseItem item : items) {
     const bool is_recall_in_progress = waits_.contains(item);
-    bool is_held = is_recall_in_progress;
+    const std::size_t earlier_holder_count = holding_sessions.size();
     auto holder = is_recall_in_progress ? holders_.end() : holders_.lower_bound({item, 0});
     while (holder != holders_.end() && holder->first.first == item) {
       if (LeaseSession* session = recall_holder(holder, now, shard_.counters.grants_recalled)) {
         holding_sessions.push_back(session);
-        is_held = true;
         ++holder;
       } else {
         hit_probe<"lease.recall_of_lapsed_holder">();
         holder = erase_holder(holder);
       }
     }
-    if (is_held) held_items.push_back(item);
+    const std::size_t holder_count = holding_sessions.size() - earlier_holder_count;
+    if (is_recall_in_progress || holder_count > 0) held_items.push_back(item);
+    if (holder_count >= shard_.options.hot_session_count) wide_recalls.add_item(item, holder_count);
   }
   for (LeaseSession* session : holding_sessions) sessions_.notify_client(*session);
   return held_items;

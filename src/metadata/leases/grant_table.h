@@ -10,6 +10,7 @@
 #include <absl/container/btree_map.h>
 
 #include "metadata/leases/lease_sessions.h"
+#include "metadata/leases/wide_recalls.h"
 #include "metadata/operations/changed_items.h"
 #include "runtime/future.h"
 #include "runtime/timer.h"
@@ -28,8 +29,10 @@ class GrantTable {
   // Applies the acknowledgement and the releases in `request`.
   void apply_request(const proto::LeaseRequest& request);
 
-  // Recalls every grant on `items`, and returns the items that a client may still use.
-  [[nodiscard]] LeaseItems recall_items(std::span<const LeaseItem> items);
+  // Recalls every grant on `items`, and returns the items that a client may still use. Adds
+  // those with at least ServiceOptions::hot_session_count such clients to `wide_recalls`.
+  [[nodiscard]] LeaseItems recall_items(std::span<const LeaseItem> items,
+                                        WideRecalls& wide_recalls);
   // Ends when no client may use `item`, or at clear. The item must not be granted meanwhile.
   Task<void> wait_for_recall(LeaseItem item);
 

@@ -54,6 +54,23 @@ void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Requ
   if (!response.lease().has_session()) response.clear_lease();
 }
 
+std::optional<LeaseItem> LeaseIssuer::find_widely_recalled_item(const proto::LeaseRequest& lease,
+                                                                const proto::Request& request,
+                                                                proto::Response& response) {
+  if (wide_recalls_.is_empty() || is_stopped_ || !request.has_query() || !lease.accepts_grants()) {
+    return std::nullopt;
+  }
+  const LeaseItems pending_items =
+      select_grants(shard_, state_, pending_commits_, changes_, request, response);
+  response.clear_lease();
+  for (const LeaseItem item : pending_items) {
+    if (!wide_recalls_.has_item(item)) continue;
+    hit_probe<"lease.query_waited_for_wide_recall">();
+    return item;
+  }
+  return std::nullopt;
+}
+
 void LeaseIssuer::apply_batch(const proto::RelayLeasesRequest& batch) {
   Counters& counters = shard_.counters;
   ++counters.lease_batches;

@@ -3,6 +3,7 @@
 #include "metadata/leases/certificate_issuer.h"
 #include "metadata/leases/change_tracker.h"
 #include "metadata/leases/grant_table.h"
+#include "metadata/leases/wide_recalls.h"
 #include "metadata/state/partition_state.h"
 
 namespace tetherfs::metadata {
@@ -22,7 +23,13 @@ class LeaseIssuer {
   void add_update(const proto::LeaseRequest& lease, const proto::Request& request,
                   proto::Response& response);
 
-  // The same two steps for a relay's request. The second follows a read barrier.
+  // Call before add_update. If there is an item, await wait_for_change and run the query again.
+  [[nodiscard]] std::optional<LeaseItem> find_widely_recalled_item(const proto::LeaseRequest& lease,
+                                                                   const proto::Request& request,
+                                                                   proto::Response& response);
+  Task<bool> wait_for_change(LeaseItem item) { return wide_recalls_.wait_for_removal(item); }
+
+  // As apply_request and add_update, for a relay's request. The second follows a read barrier.
   void apply_batch(const proto::RelayLeasesRequest& batch);
   void answer_batch(const proto::RelayLeasesRequest& batch, proto::RelayLeasesReply& reply);
 
@@ -50,6 +57,7 @@ class LeaseIssuer {
   GrantTable grants_;
   ChangeTracker changes_;
   CertificateIssuer certificates_;
+  WideRecalls wide_recalls_{shard_.loop};
   runtime::Timer cleanup_timer_;
   bool have_earlier_leases_ended_ = false;
   bool has_ended_leases_ = false;

@@ -47,11 +47,11 @@ constexpr Principal kClient;
 constexpr Principal kAdmin{.role = Role::kAdmin};
 
 TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
-  EXPECT_THAT(
-      list_requests(kSquashedClient),
-      UnorderedElementsAre("mutation", "query", "resolve_paths", "report_open", "renew_lease",
-                           "get_space", "admit_chunk", "write_chunk", "read_chunk",
-                           "get_cluster_map", "get_shard_status", "update_lease"));
+  EXPECT_THAT(list_requests(kSquashedClient),
+              UnorderedElementsAre("mutation", "query", "resolve_paths", "report_open",
+                                   "renew_lease", "get_space", "admit_chunk", "write_chunk",
+                                   "read_chunk", "get_cluster_map", "get_shard_status",
+                                   "update_lease", "report_open_batch"));
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
               UnorderedElementsAre("scan", "lookup_chunks"));
   EXPECT_THAT(

@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "runtime/timer.h"
+#include "simulation/discard_result.h"
 #include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
@@ -151,6 +152,27 @@ TEST_F(LeaseRelayTest, FrozenClientDelaysAChangeByAtMostOneLease) {
   EXPECT_EQ(sum_server_counter("recall_timeouts"), 2);  // The permissions and the attributes.
   readers_.front().process.resume();
   run_for(200ms);
+}
+
+TEST_F(LeaseRelayTest, MissesDuringAWideRecallAreRateLimitedAndNotStalled) {
+  readers_.front().process.pause();
+  runtime::TaskScope scope;
+  scope.spawn(simulation::discard_result(
+      writer_->set_attributes({}, top_, {.mode = mode_ + 1}, Via::kHandle)));
+  run_for(10ms);
+  poll_interval_ = 1ms;
+  // A query that has waited is counted twice.
+  EXPECT_LE(measure_root_counter("queries", 200ms), 2 * 4000);
+  EXPECT_LT(longest_stall_, 50ms);
+}
+
+TEST_F(LeaseRelayTest, ConcurrentMissesOfAClientShareOneQuery) {
+  poll_interval_ = 1h;
+  run_for(100ms);
+  change_mode();
+  Reader& reader = readers_.front();
+  for (int count = 0; count < 20; ++count) start_polling(reader);
+  EXPECT_EQ(measure_root_counter("queries", 100ms), 1);
 }
 
 TEST_F(LeaseRelayTest, DeadClientDelaysNobodyAfterASecond) {

@@ -1,0 +1,98 @@
+#include "metadata/leader/open_objects.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tetherfs::metadata {
+namespace {
+
+// Beyond either, a client has no set and must report all its objects each time.
+constexpr std::size_t kMaxSetCount = 65536;
+constexpr std::size_t kMaxMemberCount = std::size_t{1} << 24;
+
+std::vector<std::uint64_t> sort_unique_ids(const auto& ids) {
+  std::vector<std::uint64_t> sorted(ids.begin(), ids.end());
+  std::ranges::sort(sorted);
+  sorted.erase(std::ranges::unique(sorted).begin(), sorted.end());
+  return sorted;
+}
+
+}  // namespace
+
+bool OpenObjects::may_add_object(const auto& table, std::uint64_t object) const {
+  return table.size() < state_.header->object_count() || table.contains(object) ||
+         state_.objects.find(ObjectId{object});
+}
+
+void OpenObjects::protect_temporarily(const auto& objects) {
+  for (const std::uint64_t object : objects) {
+    if (may_add_object(reported_in_this_period_, object)) reported_in_this_period_.insert(object);
+  }
+}
+
+void OpenObjects::release_object(std::uint64_t object) {
+  --member_count_;
+  const auto count = set_counts_.find(object);
+  if (--count->second == 0) set_counts_.erase(count);
+}
+
+bool OpenObjects::apply_report(const proto::ReportOpenRequest& report) {
+  const auto position = sets_.find(report.client());
+  const std::uint64_t version = position != sets_.end() ? position->second.version : 0;
+  if (version != 0 && report.version() <= version) return true;  // A duplicate.
+  const bool has_base = report.base_version() == 0 || report.base_version() == version;
+  const bool has_capacity = (version != 0 || sets_.size() < kMaxSetCount) &&
+                            member_count_ + report.objects_size() <= kMaxMemberCount;
+  if (report.version() == 0 || !has_base || !has_capacity) {
+    protect_temporarily(report.objects());
+    return false;
+  }
+  ClientSet& set = sets_[report.client()];
+  set.version = report.version();
+  set.is_reported_in_this_period = true;
+  update_objects(set, report);
+  return true;
+}
+
+void OpenObjects::update_objects(ClientSet& set, const proto::ReportOpenRequest& report) {
+  std::vector<std::uint64_t>& objects = set.objects;
+  if (report.base_version() == 0) {
+    protect_temporarily(objects);  // The new set may take several reports.
+    for (const std::uint64_t object : std::exchange(objects, {})) release_object(object);
+  }
+  if (const auto removed = sort_unique_ids(report.removed_objects()); !removed.empty()) {
+    std::erase_if(objects, [&](std::uint64_t object) {
+      const bool is_removed = std::ranges::binary_search(removed, object);
+      if (is_removed) release_object(object);
+      return is_removed;
+    });
+  }
+  const std::ptrdiff_t kept_count = std::ssize(objects);
+  for (const std::uint64_t object : sort_unique_ids(report.objects())) {
+    if (std::binary_search(objects.begin(), objects.begin() + kept_count, object) ||
+        !may_add_object(set_counts_, object)) {
+      continue;
+    }
+    objects.push_back(object);
+    ++set_counts_[object];
+    ++member_count_;
+  }
+  if (std::ssize(objects) > kept_count) std::ranges::sort(objects);
+}
+
+bool OpenObjects::is_open(std::uint64_t object) const {
+  return set_counts_.contains(object) || reported_in_this_period_.contains(object) ||
+         reported_in_previous_period_.contains(object);
+}
+
+void OpenObjects::start_period() {
+  reported_in_previous_period_ = std::exchange(reported_in_this_period_, {});
+  absl::erase_if(sets_, [this](auto& entry) {
+    ClientSet& set = entry.second;
+    if (std::exchange(set.is_reported_in_this_period, false)) return false;
+    for (const std::uint64_t object : set.objects) release_object(object);
+    return true;
+  });
+}
+
+}  // namespace tetherfs::metadata
