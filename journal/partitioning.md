@@ -29,6 +29,10 @@ The first version spread round-robin. A server leads consecutive partitions, so 
 `mix` run all landed on one server, which made 99.9% of the proposals. The choice now steps by the
 golden ratio.
 
+The margin was first 50,000 objects. With 10 million files, each project of `mix` exceeded it during the preload and was scattered:
+51% of the renames crossed partitions, against 3% with a million files, and the loops spent 90 µs per operation instead of 55. Two
+billion files are about 4 million per partition, so the margin is now a million.
+
 A rule that spills every Nth directory of a long run was considered and dropped without being built.
 Most directories are leaves, so it would mostly move leaves, which adds transactions and moves no
 load.

@@ -7,7 +7,7 @@ namespace tetherfs::metadata {
 namespace {
 
 // A partition spills when a measure exceeds twice the sample's by more than its margin.
-constexpr std::uint64_t kObjectCountMargin = 50'000;
+constexpr std::uint64_t kObjectCountMargin = 1'000'000;
 constexpr std::uint64_t kRequestRateMargin = 20'000;
 
 constexpr runtime::Duration kSampleInterval = std::chrono::milliseconds(250);
