@@ -17,6 +17,8 @@ using runtime::MonotonicTime;
 constexpr std::size_t kCongestedQueueBytes = 256 * kKibibyte;
 // After a request of this size, further ones wait for the next iteration of the loop.
 constexpr std::size_t kLargeRequestBytes = 256 * kKibibyte;
+// For Response.prefers_relay.
+constexpr runtime::Duration kSaturationDuration = std::chrono::seconds(1);
 // For Request.follows_response.
 constexpr runtime::Duration kMaxThinkTime = std::chrono::microseconds(300);
 
@@ -149,6 +151,11 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
   if (entry == sent_calls_.end()) return;
   PendingCall& call = *entry->second;
   loop_.record_response(now, now - call.start_time, call.request.follows_response());
+  if (response.prefers_relay()) {
+    const GroupId group{call.request.group()};
+    server_.saturated_shard = get_shard(group, server_.shard_count.value_or(1));
+    server_.saturation_end_time = now + kSaturationDuration;
+  }
   finish_call(call, std::move(response));
 }
 

@@ -130,9 +130,23 @@ void ConnectionPool::set_close_handler(EndpointHandler handler) {
   close_handler_ = std::move(handler);
 }
 
+Channel* ConnectionPool::find_relaying_channel(Endpoint endpoint) {
+  const Server& server = servers_.at(endpoint.server);
+  const std::uint32_t shard_count = server.shard_count.value_or(1);
+  if (server.saturated_shard != endpoint.shard || shard_count == 1 ||
+      server.saturation_end_time <= loop_.get_monotonic_time()) {
+    return nullptr;
+  }
+  const ShardIndex shard = (endpoint.shard + 1 + shared_shard_ % (shard_count - 1)) % shard_count;
+  Channel* channel = find_or_create_channel({endpoint.server, shard});
+  return channel->connect() && channel->is_established() ? channel : nullptr;
+}
+
 Channel* ConnectionPool::choose_channel(Endpoint endpoint) {
   Channel* direct = find_or_create_channel(endpoint);
-  if (!options_.shares_connections || direct == nullptr || direct->is_established()) return direct;
+  if (!options_.shares_connections || direct == nullptr) return direct;
+  if (Channel* relaying = find_relaying_channel(endpoint)) return relaying;
+  if (direct->is_established()) return direct;
   const Server& server = servers_.at(endpoint.server);
   if (server.shard_count && shared_shard_ % *server.shard_count != endpoint.shard) {
     if (!server.relays_requests) return direct;

@@ -151,6 +151,9 @@ class ConnectionPool {
     runtime::MonotonicTime suspicion_end_time = runtime::MonotonicTime::min();
     runtime::MonotonicTime input_time = runtime::MonotonicTime::min();
     bool relays_requests = false;
+    // The shard that has last set Response.prefers_relay, and when that expires.
+    ShardIndex saturated_shard = 0;
+    runtime::MonotonicTime saturation_end_time = runtime::MonotonicTime::min();
     runtime::LogThrottle capacity_log;
 
     [[nodiscard]] bool is_suspected(runtime::MonotonicTime now) const {
@@ -162,6 +165,8 @@ class ConnectionPool {
   // Returns null if the server has no address.
   Channel* find_or_create_channel(Endpoint endpoint);
   Channel* choose_channel(Endpoint endpoint);
+  // Returns an established channel to another shard if `endpoint` is saturated, and otherwise null.
+  Channel* find_relaying_channel(Endpoint endpoint);
 
   runtime::EventLoop& loop_;
   runtime::Network& network_;

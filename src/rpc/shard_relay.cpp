@@ -8,6 +8,7 @@ namespace tetherfs::rpc {
 namespace {
 
 constexpr int kChecksPerSilenceTimeout = 4;
+constexpr std::size_t kMaxResponseBatch = 16;
 
 proto::Response make_failure(Error error) {
   proto::Response response;
@@ -54,10 +55,26 @@ Task<proto::Response> ShardRelay::relay_request(ShardIndex shard, proto::Request
 
 Task<void> ShardRelay::serve_request(Link& link, std::uint64_t call_id, proto::Request request) {
   proto::Response response = co_await handler_.handle_request(request);
-  link.source.loop_.post([&link, call_id, response = std::move(response)]() mutable {
-    if (const auto call = link.calls.extract(call_id)) call.mapped().set_value(std::move(response));
-    link.record_input();
+  link.finished_calls.push_back({call_id, std::move(request), std::move(response)});
+  if (link.finished_calls.size() == kMaxResponseBatch) {
+    link.return_finished_calls();
+  } else if (link.finished_calls.size() == 1) {
+    loop_.defer_until_idle([&link] { link.return_finished_calls(); });
+  }
+}
+
+// A batch shares one wake-up of the source.
+void ShardRelay::Link::return_finished_calls() {
+  if (finished_calls.empty()) return;
+  source.loop_.post([this, batch = std::exchange(finished_calls, {})]() mutable {
+    for (FinishedCall& finished : batch) {
+      if (const auto call = calls.extract(finished.call_id)) {
+        call.mapped().set_value(std::move(finished.response));
+      }
+    }
+    record_input();
   });
+  finished_calls.reserve(kMaxResponseBatch);
 }
 
 }  // namespace tetherfs::rpc

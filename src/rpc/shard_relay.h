@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 
@@ -34,18 +35,27 @@ class ShardRelay {
   [[nodiscard]] std::uint64_t get_relayed_count() const { return last_call_id_; }
 
  private:
-  // Used only on the loop of the relay that owns it.
+  // Has the request, so that the loop which has allocated it also frees it.
+  struct FinishedCall {
+    std::uint64_t call_id;
+    proto::Request request;
+    proto::Response response;
+  };
+
+  // Used only on the loop of the relay that owns it, except for `finished_calls`.
   struct Link {
     Link(ShardRelay& owner, ShardIndex shard);
 
     void check_target();
     void record_input();
+    void return_finished_calls();
 
     ShardRelay& source;
     ShardRelay& target;
     SilenceMonitor monitor;
     bool is_unresponsive = false;
     absl::btree_map<std::uint64_t, runtime::Promise<proto::Response>> calls;
+    std::vector<FinishedCall> finished_calls;  // On the target's loop, until that is idle.
   };
 
   Task<void> serve_request(Link& link, std::uint64_t call_id, proto::Request request);

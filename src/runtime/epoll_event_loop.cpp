@@ -101,6 +101,7 @@ void EpollEventLoop::run_iteration(MonotonicTime deadline) {
   run_batch(received_);
   while (timers_.get_next_expiry() <= now && !is_stopped_) timers_.take_next()();
   run_deferred_callbacks();
+  busy_time_ += get_monotonic_time() - now;
 }
 
 void EpollEventLoop::dispatch_events() {

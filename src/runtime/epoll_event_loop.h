@@ -58,6 +58,7 @@ class EpollEventLoop final : public EventLoop {
   [[nodiscard]] MonotonicTime get_monotonic_time() const override;
   [[nodiscard]] Timestamp get_wall_time() const override;
   [[nodiscard]] std::uint64_t generate_random() override;
+  [[nodiscard]] Duration get_busy_time() const override { return busy_time_; }
   void defer(Callback callback) override;
   void defer_until_idle(Callback callback) override;
   void pace_iterations(Duration interval, MonotonicTime end_time) override;
@@ -97,6 +98,7 @@ class EpollEventLoop final : public EventLoop {
   std::optional<ResponsePacer> response_pacer_;
   Duration pacing_interval_{};
   MonotonicTime pacing_end_time_;
+  Duration busy_time_{};
 
   std::mutex post_mutex_;  // Guards the next two members.
   std::vector<Callback> posted_;

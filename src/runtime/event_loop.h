@@ -60,6 +60,9 @@ class EventLoop : public Executor {
   virtual void record_response(MonotonicTime /*now*/, Duration /*latency*/,
                                bool /*is_sequential*/) {}
 
+  // Returns the time that completed iterations have spent on callbacks.
+  [[nodiscard]] virtual Duration get_busy_time() const { return {}; }
+
   // Prefer Timer, which cancels on destruction.
   virtual TimerId add_timer(MonotonicTime expiry, Callback callback) = 0;
   // Does nothing if the timer has fired.

@@ -81,9 +81,9 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   const ConfigTable table = ConfigTable::load(
       path, {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
              "cache_mebibytes", "wal_mebibytes", "followers", "scrub_period_seconds",
-             "scrub_mebibytes_per_second", "log_level", "feature_version", "directory_spread_depth",
-             "commit_protocol", "batching_microseconds", "commit_interval_microseconds",
-             "test_duplicate_delay_ms"});
+             "scrub_mebibytes_per_second", "log_level", "feature_version", "offload_busy_percent",
+             "directory_spread_depth", "commit_protocol", "batching_microseconds",
+             "commit_interval_microseconds", "test_duplicate_delay_ms"});
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
@@ -116,6 +116,8 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
       table.get_integer<std::int64_t>("commit_interval_microseconds", 0, kMaxBatchingMicroseconds,
                                       commit_interval / std::chrono::microseconds(1)));
   config.options.replication.sends_effects = get_sends_effects(table);
+  std::uint32_t& busy_percent = config.options.offload_busy_percent;
+  busy_percent = table.get_integer<std::uint32_t>("offload_busy_percent", 0, 100, busy_percent);
   load_commit_protocol(table, config.options.metadata);
   load_budgets(table, config);
   load_scrub_options(table, config.options);

@@ -48,7 +48,9 @@ Task<proto::Response> Dispatcher::track_request(GroupId group, Task<proto::Respo
 
 Task<proto::Response> Dispatcher::run_request(Group& group, Task<proto::Response> task) {
   ++group.request_count;
+  offload_policy_.count_request();
   proto::Response response = co_await task;
+  response.set_prefers_relay(offload_policy_.prefers_relay());
   if (++group.finished_count == group.request_count && group.all_finished) {
     group.all_finished->set_value({});
   }
@@ -121,6 +123,7 @@ Task<proto::Response> Dispatcher::forward_request(proto::Request request, Server
                                                                            : response.error());
   }
 
+  response->clear_prefers_relay();
   router_.observe_map_version(target, response->map_version());
   const bool is_leader = response->error() != to_underlying(Error::kNotLeader);
   if (is_leader) {

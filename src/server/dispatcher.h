@@ -15,6 +15,7 @@
 #include "rpc/router.h"
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
+#include "server/offload_policy.h"
 
 namespace tetherfs::server {
 
@@ -26,12 +27,14 @@ class Dispatcher {
 
   // The references must outlive the Dispatcher, which shares the map and leader cache of `router`.
   Dispatcher(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
-             const rpc::ServerIdentity& identity, runtime::Duration forward_timeout)
+             const rpc::ServerIdentity& identity, runtime::Duration forward_timeout,
+             OffloadPolicy offload_policy)
       : loop_(loop),
         pool_(pool),
         router_(router),
         identity_(identity),
-        forward_timeout_(forward_timeout) {}
+        forward_timeout_(forward_timeout),
+        offload_policy_(std::move(offload_policy)) {}
 
   // `handler` answers the requests for the group of `replica` while that leads.
   void add_group(const replication::Replica& replica, Handler handler);
@@ -65,7 +68,7 @@ class Dispatcher {
     std::optional<runtime::Promise<std::monostate>> all_finished;  // Set by remove_group.
   };
 
-  static Task<proto::Response> run_request(Group& group, Task<proto::Response> task);
+  Task<proto::Response> run_request(Group& group, Task<proto::Response> task);
   Task<proto::Response> redirect_request(const proto::Request& request);
   Task<proto::Response> forward_request(proto::Request request, ServerId target);
   void skip_replica(GroupId group, ServerId target);
@@ -75,6 +78,7 @@ class Dispatcher {
   rpc::Router& router_;
   rpc::ServerIdentity identity_;
   runtime::Duration forward_timeout_;
+  OffloadPolicy offload_policy_;
   absl::flat_hash_map<GroupId, std::unique_ptr<Group>> groups_;
   rpc::RetryPacer forward_pacer_;
   std::uint64_t forwarded_count_ = 0;

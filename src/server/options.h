@@ -31,6 +31,9 @@ struct ServerOptions {
   // The server reports this version, so a lower value keeps newer features inactive.
   std::uint32_t feature_version = protocol::kMaxFeatureVersion;
 
+  // See OffloadPolicy. 100 turns it off.
+  std::uint32_t offload_busy_percent = 80;
+
   // A forwarded request that is unanswered for this long gets Error::kInterrupted.
   runtime::Duration forward_timeout = std::chrono::seconds(10);
 

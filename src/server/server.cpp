@@ -43,6 +43,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       *chunk_disk_,
       liveness_,
       commit_policy_,
+      request_counts_,
       snapshot_limiters_,
       chunk_limiters_,
       disk_state_,

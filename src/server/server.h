@@ -20,6 +20,7 @@
 #include "server/certificate_cache.h"
 #include "server/disk_executors.h"
 #include "server/disk_state_file.h"
+#include "server/offload_policy.h"
 #include "server/options.h"
 #include "storage/key_value_store.h"
 #include "storage/row_store.h"
@@ -104,6 +105,7 @@ class Server {
   storage::StoreWriter store_writer_;
   replication::ServerLiveness liveness_;
   replication::CommitPolicy commit_policy_;
+  std::vector<ShardRequestCount> request_counts_{runtime_.shards.size()};
   replication::SnapshotLimiters snapshot_limiters_;
   chunk::RateLimiters chunk_limiters_;
   CertificateCache certificates_;

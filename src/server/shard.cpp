@@ -57,7 +57,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                                                           identity, shared.find_relay,
                                                           router_.get_cluster_map(), options)
                          : nullptr),
-      dispatcher_(loop_, pool_, router_, identity, options.forward_timeout),
+      dispatcher_(loop_, pool_, router_, identity, options.forward_timeout,
+                  OffloadPolicy(loop_, shared.request_counts, identity.endpoint.shard,
+                                options.offload_busy_percent)),
       space_tracker_(loop_, router_, identity.endpoint.server, runtime.get_disk_space),
       duplicating_caller_(options.duplicate_request_delay
                               ? std::make_unique<DuplicatingCaller>(

@@ -40,6 +40,7 @@ struct SharedServices {
   runtime::Disk& chunk_disk;
   replication::ServerLiveness& liveness;
   replication::CommitPolicy& commit_policy;
+  std::span<ShardRequestCount> request_counts;
   replication::SnapshotLimiters& snapshot_limiters;
   chunk::RateLimiters& chunk_limiters;
   DiskStateFile& disk_state;

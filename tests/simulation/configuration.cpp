@@ -99,6 +99,8 @@ server::ServerOptions generate_server_options(Random& random) {
       vary_option(random, options.metadata.session_timeout, {2s, 10s});
   options.metadata.intent_timeout =
       vary_option(random, options.metadata.intent_timeout, {2ms, 20ms});
+  // Simulated loops are never busy.
+  options.offload_busy_percent = vary_option(random, options.offload_busy_percent, {0});
   options.metadata.commits_in_parallel = vary_option(random, true, {false});
   options.metadata.max_resolution_delay =
       vary_option(random, options.metadata.max_resolution_delay, {100us, 300ms});

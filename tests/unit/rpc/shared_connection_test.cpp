@@ -45,6 +45,25 @@ TEST_F(SharedConnectionTest, ConnectionsFollowTheRateOfCalls) {
   EXPECT_EQ(count_connections(), 1);
 }
 
+TEST_F(SharedConnectionTest, CallsAvoidAShardWhileItPrefersARelay) {
+  call_each_shard(100, 10ms);
+  auto& handlers = servers.at(1).handlers;
+  // Returns how many of 100 calls for a group of shard 0 have arrived at that shard.
+  const auto count_direct_calls = [&](bool prefers_relay) {
+    for (ScriptedHandler& handler : handlers) handler.response.set_prefers_relay(prefers_relay);
+    handlers.front().requests.clear();
+    proto::Request request;
+    for (int index = 0; index < 100; ++index) {
+      EXPECT_THAT(simulation.run_task(pool->call({ServerId{1}, 0}, request, make_deadline())),
+                  succeeds());
+      simulation.run_for(100ms);
+    }
+    return handlers.front().requests.size();
+  };
+  EXPECT_EQ(count_direct_calls(true), 1);
+  EXPECT_GE(count_direct_calls(false), 90);
+}
+
 TEST_F(SharedConnectionTest, NoCallWaitsForAServerThatWasReportedSilent) {
   call_each_shard(1, 1s);
   servers.at(1).process.pause();
