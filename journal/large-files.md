@@ -46,6 +46,18 @@ first touch of its target is not.
 
 A receive buffer now grows to a large frame in one step, and the client reuses the memory of blocks that have been read. Neither was measured alone.
 
+## Result
+
+| Target | Before, quiet | After the first four changes, quiet | After all, at a load average of 35 |
+| --- | --- | --- | --- |
+| Write 1,220 MB/s, and 80% of the limit, which is 667 | 708 (485 to 755) | 741 (594 to 787), but 563 to 663 in 15 later runs with other mount settings | 578 (573 to 579) |
+| Read 2,060 MB/s | 1,700 (1,590 to 1,990) | 1,450, and 2,350 (1,630 to 2,420) with the read-ahead | 2,420 (1,990 to 2,610) |
+| Slowest `stat` 20 ms | 32 and 99 | 24 and 25 | 15, 19 and 15 |
+| Library, write MB/s with 4 and 256 clients, one run | 650 and 180 | 559 and 386 | |
+
+Writes by a few clients were limited by the disk before and did not improve. The final code has not run on the quiet machine, and the
+remaining loss with 256 clients is unexplained.
+
 ## Why many writers collapsed
 
 A leader refused a chunk above its budget only after receiving it, and the writer sent it again. The leader also held up to 128 MiB while a
