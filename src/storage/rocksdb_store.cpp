@@ -49,6 +49,10 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   // Bounds the dirty pages that a sync of the write-ahead log may have to wait for.
   database.bytes_per_sync = kMebibyte;
   database.level_compaction_dynamic_level_bytes = true;
+  // New objects have adjacent keys, so small files let a compaction skip most of the old ones.
+  database.target_file_size_base = 8 * kMebibyte;
+  // Each compaction of level 0 rewrites the whole next level.
+  database.level0_file_num_compaction_trigger = 8;
   database.compression = rocksdb::kLZ4Compression;
   // Nearly every row that misses the cache exists, so the last level needs no filter.
   database.optimize_filters_for_hits = true;
