@@ -29,6 +29,22 @@ void add_rows(const PartitionState& state, const proto::PartitionCommand& comman
   }
 }
 
+// Adds the object that `mutation` removes or moves, if its entry is cached.
+void add_target_row(const PartitionState& state, const proto::Mutation& mutation, RowList& rows) {
+  const auto add_target = [&](ObjectId directory, std::string_view name) {
+    if (!state.store.prefetch_cells(state.objects.get_row(directory),
+                                    state.entries.get_column(name), 0))
+      return;
+    const auto target = state.entries.find(directory, name);
+    if (target && state.is_local(target->id)) rows.push_back(state.objects.get_row(target->id));
+  };
+  if (mutation.has_remove()) {
+    add_target(ObjectId{mutation.remove().directory()}, mutation.remove().name());
+  } else if (mutation.has_rename()) {
+    add_target(ObjectId{mutation.rename().source_directory()}, mutation.rename().source_name());
+  }
+}
+
 }  // namespace
 
 void CommandWindow::announce_commands(const PartitionState& state, LogIndex first_index,
@@ -42,6 +58,14 @@ void CommandWindow::announce_commands(const PartitionState& state, LogIndex firs
     if (command.mutate().mutation().has_create()) {
       rows.push_back(state.objects.get_row(ObjectId{++serial}));
     }
+    ++index;
+  }
+  state.store.announce_rows(rows);
+
+  if (commands.size() < replication::kMaxAnnouncedCommands / 2) return;
+  rows.clear();
+  for (LogIndex index = first_index; const std::string_view bytes : commands) {
+    add_target_row(state, get_parser(index).parse_command(index, bytes).mutate().mutation(), rows);
     ++index;
   }
   state.store.announce_rows(rows);

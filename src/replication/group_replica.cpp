@@ -285,14 +285,15 @@ void GroupReplica::tick() {
   snapshot_receiver_.tick();
   compactor_.tick();
   effect_channel_.tick();
+  is_batch_due_ = get_applied_index() < node_.get_commit_index();
   if (!is_leading()) return;
   move_executor_.tick(*state_machine_);
   leadership_policy_.tick(*state_machine_);
 }
 
 bool GroupReplica::needs_tick() const {
-  return node_.needs_tick() || effect_channel_.needs_tick() || compactor_.needs_tick() ||
-         snapshot_receiver_.needs_tick() ||
+  return node_.needs_tick() || is_collecting_batch() || effect_channel_.needs_tick() ||
+         compactor_.needs_tick() || snapshot_receiver_.needs_tick() ||
          (is_leading() && (move_executor_.needs_tick() || leadership_policy_.needs_tick()));
 }
 
@@ -343,12 +344,10 @@ void GroupReplica::record_election() {
 bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
   if (snapshot_receiver_.is_installing()) return true;
   const LogIndex last_index = std::min(node_.get_commit_index(), get_applied_index() + max_count);
-  bool is_waiting = preloader_.is_waiting();
-  while (get_applied_index() < last_index && !shard_.store.is_backlogged()) {
-    if (!try_apply_entry(get_applied_index() + 1)) {
-      is_waiting = true;
-      break;
-    }
+  bool is_waiting = preloader_.is_waiting() || is_collecting_batch();
+  while (!is_waiting && get_applied_index() < last_index && !shard_.store.is_backlogged()) {
+    is_waiting = !try_apply_entry(get_applied_index() + 1);
+    is_batch_due_ = get_applied_index() < node_.get_commit_index();
   }
   node_.set_applied_index(get_applied_index());
   if (is_leading()) {
@@ -369,6 +368,14 @@ void GroupReplica::evict_entries() {
                       options.cached_entry_bytes);
   node_.evict_entries(get_applied_index(),
                       options.cached_entry_bytes + options.raft.max_uncommitted_bytes);
+}
+
+// Nobody waits for a partition's follower, and entries cost less when many are applied together.
+bool GroupReplica::is_collecting_batch() const {
+  const LogIndex entry_count = node_.get_commit_index() - get_applied_index();
+  return entry_count > 0 && entry_count < shard_.options.follower_apply_batch && !is_batch_due_ &&
+         is_partition(group_) && !leader_term_ &&
+         get_leader().value_or(shard_.server) != shard_.server && !is_backlogged();
 }
 
 // Unlike leader_term_, this ends as soon as the node steps down.

@@ -114,6 +114,7 @@ class GroupReplica final : public Replica {
   [[nodiscard]] ReplicaParts get_parts() { return {shard_, group_, node_, store_, placement_}; }
   [[nodiscard]] bool is_leading() const;
   [[nodiscard]] bool is_backlogged() const;
+  [[nodiscard]] bool is_collecting_batch() const;
   void track_peers();
   void update_term_floor();
   void record_election();
@@ -138,6 +139,7 @@ class GroupReplica final : public Replica {
   raft::Node node_;
   raft::ServerList tracked_peers_;
 
+  bool is_batch_due_ = false;  // Until every committed entry is applied.
   Term won_term_ = 0;
   // The proposals and barriers belong to this term and are in order.
   std::optional<Term> leader_term_;

@@ -52,8 +52,12 @@ struct ReplicationOptions {
   // Entries per group and loop iteration, so that a replay does not delay liveness messages. Groups
   // that replay at the same time divide it among themselves.
   std::uint32_t max_apply_batch = 512;
+  // A partition's follower waits for this many committed entries, or for the next tick.
+  std::uint32_t follower_apply_batch = 64;
 
-  // Leaders send the effects of their commands, which followers apply in their place.
+  // Leaders send the effects of their commands, which followers apply in their place. That saves
+  // about 2% of the CPU time of `mix` and costs 3% of that of `publish`, so turn it on only if few
+  // files have inline content. See journal/follower-effects.md.
   bool sends_effects = false;
 
   // Each transfer has one chunk in flight.

@@ -224,8 +224,14 @@ void RowCache::put_cell(RowPage& page, RowPage::SearchResult position, std::stri
 
   const std::size_t used_bytes = page.count_bytes(0, page.get_cell_count());
   const std::size_t cell_bytes = RowPage::count_cell_bytes(column, value);
-  RowPage::Pointer copy =
-      copy_page(page, cell_bytes + choose_free_bytes(page, used_bytes, cell_bytes));
+  // A row that is used as a queue grows only at its end.
+  const bool is_append = !page.cache_state.is_whole_row &&
+                         position.index == page.get_cell_count() &&
+                         !find_range_end(page.cache_state.row, column);
+  const std::size_t free_bytes =
+      is_append ? kMaxPageBytes - std::min(used_bytes + cell_bytes, kMaxPageBytes)
+                : choose_free_bytes(page, used_bytes, cell_bytes);
+  RowPage::Pointer copy = copy_page(page, cell_bytes + free_bytes);
   check(copy->try_set_cell(position, column, value, state), "a cell fits in the page made for it");
   RowPage& larger_page = *copy;
   changes.replace_page(larger_page);

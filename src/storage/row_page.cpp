@@ -9,6 +9,8 @@
 namespace tetherfs::storage {
 namespace {
 
+constexpr std::size_t kScanPrefetchDistance = 6;
+
 // jemalloc has four size classes between two powers of 2, so the rounding costs no memory.
 std::size_t round_to_size_class(std::size_t byte_count) {
   const std::size_t step = std::max<std::size_t>(std::bit_floor(byte_count) / 4, 16);
@@ -82,6 +84,9 @@ bool RowPage::is_empty() const {
 
 bool RowPage::visit_cells(std::string_view first_column, RowStore::CellVisitor visitor) const {
   for (std::size_t index = search_column(first_column).index; index < cell_count_; ++index) {
+    if (index + kScanPrefetchDistance < cell_count_) {
+      __builtin_prefetch(get_value(index + kScanPrefetchDistance).data());
+    }
     if (get_state(index) == CellState::kErased) continue;
     if (!visitor(get_column(index), get_value(index))) return false;
   }

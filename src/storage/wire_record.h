@@ -55,7 +55,7 @@ class RecordWriter {
     return Stream::WriteTagToArray(make_wire_tag(field_number, type), end_);
   }
 
-  absl::FixedArray<std::uint8_t, 512> buffer_;
+  absl::FixedArray<std::uint8_t, 1024> buffer_;
   std::uint8_t* end_;
 };
 

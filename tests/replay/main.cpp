@@ -28,7 +28,7 @@ namespace tetherfs::replay {
 namespace {
 
 constexpr std::uint32_t kCommandEntryKind = 1;
-constexpr std::size_t kEntriesPerPoll = 1024;
+constexpr std::size_t kEntriesPerPoll = 64;
 
 enum class Mode : std::uint8_t { kRunCommands, kRecordEffects, kApplyEffects };
 
@@ -73,14 +73,23 @@ class Replay {
   }
 
   void apply_entries(std::span<Entry> entries) {
+    double start_time = get_cpu_nanoseconds(CLOCK_THREAD_CPUTIME_ID);
     for (std::size_t count = 0; Entry & entry : entries) {
       apply_entry(entry);
-      if (++count % kEntriesPerPoll == 0) wait_until([&] { return !shard_.is_backlogged(); });
+      if (++count % kEntriesPerPoll != 0) continue;
+      wait_until([] { return true; });
+      longest_batch_time_ =
+          std::max(longest_batch_time_, get_cpu_nanoseconds(CLOCK_THREAD_CPUTIME_ID) - start_time);
+      if (shard_.is_backlogged()) wait_until([&] { return !shard_.is_backlogged(); });
+      start_time = get_cpu_nanoseconds(CLOCK_THREAD_CPUTIME_ID);
     }
     runtime::TaskScope syncs;
     for (Partition& partition : partitions_) syncs.spawn(partition.store.sync_applied_state());
     wait_until([&] { return syncs.get_task_count() == 0; });
   }
+
+  // Returns the most CPU nanoseconds that kEntriesPerPoll entries and one poll have taken.
+  [[nodiscard]] double get_longest_batch_time() const { return longest_batch_time_; }
 
   [[nodiscard]] std::uint64_t compute_digest() const {
     std::uint64_t digest = 0;
@@ -120,6 +129,7 @@ class Replay {
   }
 
   Mode mode_;
+  double longest_batch_time_ = 0;
   storage::ScratchDirectory directory_;
   std::unique_ptr<storage::KeyValueStore> store_ =
       storage::open_rocksdb_store(directory_.get_path(), {});
@@ -150,9 +160,10 @@ void measure_replay(const char* name, Mode mode, const proto::ClusterMap& map,
   }
   const auto count = static_cast<double>(entries.size());
   fmt::print(
-      "{:<15} {:5.0f} ns on the loop, {:5.0f} ns on other threads, {:4} bytes, digest {:016x}\n",
+      "{:<15} {:5.0f} ns on the loop, {:5.0f} ns on other threads, {:4} bytes, "
+      "longest batch {:.1f} ms, digest {:016x}\n",
       name, loop_time / count, (total_time - loop_time) / count, byte_count / entries.size(),
-      replay.compute_digest());
+      replay.get_longest_batch_time() / 1e6, replay.compute_digest());
 }
 
 void run_benchmark(const std::filesystem::path& data_directory, std::size_t skipped_count) {

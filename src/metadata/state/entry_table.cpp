@@ -60,6 +60,8 @@ proto::ReadDirectoryReply EntryTable::list(const Object& directory, std::uint64_
                                            std::uint32_t max_entries) const {
   proto::ReadDirectoryReply page;
   page.set_is_last(true);
+  page.mutable_entries()->Reserve(
+      static_cast<int>(std::min<std::uint64_t>(directory.size, max_entries)));
   std::uint64_t last_cookie = std::min(after_cookie, protocol::kMaxCookie);
   std::uint32_t entry_count = 0;
   store_.scan_row(objects_.get_row(directory.id), make_column(kEntryPrefix, {last_cookie + 1, {}}),

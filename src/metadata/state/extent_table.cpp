@@ -5,6 +5,7 @@
 
 #include "base/planted_bug.h"
 #include "protocol/extent.h"
+#include "storage/wire_record.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -15,8 +16,8 @@ using protocol::get_end_offset;
 constexpr int kMaxPageExtents = 1024;
 constexpr std::size_t kMaxPageInlineBytes = kMebibyte;
 
-std::string make_extent_column(std::uint64_t end_offset) {
-  return make_column(kExtentPrefix, {end_offset, {}});
+ColumnBuffer make_extent_column(std::uint64_t end_offset) {
+  return {kExtentPrefix, {end_offset, {}}};
 }
 
 }  // namespace
@@ -65,14 +66,16 @@ void ExtentTable::write(Object& file, const ExtentList& extents, std::uint64_t b
   }
 }
 
-void ExtentTable::write_initial_content(Object& object, std::string data, LogIndex index) {
+void ExtentTable::write_initial_content(Object& object, std::string_view data, LogIndex index) {
   if (data.empty()) return;
   object.size = object.allocated_bytes = data.size();
-  proto::ExtentRecord record;
-  record.set_version(index);
-  record.mutable_extent()->set_length(static_cast<std::uint32_t>(data.size()));
-  record.mutable_extent()->set_data(std::move(data));
-  put(object.id, record);
+  storage::RecordWriter extent(proto::Extent::kDataFieldNumber, data.size());
+  extent.add_varint(proto::Extent::kLengthFieldNumber, data.size());
+  extent.add_bytes(proto::Extent::kDataFieldNumber, data);
+  storage::RecordWriter record(proto::ExtentRecord::kVersionFieldNumber, extent.get_bytes().size());
+  record.add_bytes(proto::ExtentRecord::kExtentFieldNumber, extent.get_bytes());
+  record.add_varint(proto::ExtentRecord::kVersionFieldNumber, index);
+  store_.put(objects_.get_row(object.id), make_extent_column(data.size()), record.get_bytes());
 }
 
 void ExtentTable::place(Object& file, proto::Extent extent, LogIndex index) {

@@ -35,7 +35,7 @@ class ExtentTable {
   // cover every extent that is not a hole.
   void write(Object& file, const ExtentList& extents, std::uint64_t base_offset, LogIndex index);
   // Gives an empty object the content `data`, of at most kMaxInlineBytes.
-  void write_initial_content(Object& object, std::string data, LogIndex index);
+  void write_initial_content(Object& object, std::string_view data, LogIndex index);
 
   // Erases a bounded number of the extents beyond the size, and returns that number. Sets
   // file.has_dead_extents if more may remain.

@@ -58,7 +58,7 @@ TEST(RecordEncodingTest, ObjectRecordKeepsItsBytes) {
   }
 }
 
-TEST(RecordEncodingTest, EntryAndSessionRecordsMatchTheGeneratedCode) {
+TEST(RecordEncodingTest, OtherRecordsMatchTheGeneratedCode) {
   MapRowStore store;
   EntryHistory history({});
   PartitionState state(kRootPartition, store, {}, history);
@@ -69,6 +69,16 @@ TEST(RecordEncodingTest, EntryAndSessionRecordsMatchTheGeneratedCode) {
   entry.set_target_type(to_underlying(ObjectType::kSymlink));
   EXPECT_EQ(store.get(state.objects.get_row(directory.id), state.entries.get_column("name")),
             entry.SerializeAsString());
+
+  Object file;
+  file.id = ObjectId{300};
+  proto::ExtentRecord extent;
+  extent.set_version(200);
+  extent.mutable_extent()->set_length(2000);
+  extent.mutable_extent()->set_data(std::string(2000, 'x'));
+  state.extents.write_initial_content(file, extent.extent().data(), 200);
+  EXPECT_EQ(store.get(state.objects.get_row(file.id), make_column(kExtentPrefix, {2000, {}})),
+            extent.SerializeAsString());
 
   state.header.update([](proto::PartitionHeader& header) { header.set_session_horizon(-5); });
   proto::RequestId id;
