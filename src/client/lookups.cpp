@@ -111,10 +111,17 @@ PrefetchPolicy::Prefetch record_miss(Session& session, const Call& call, ObjectI
   return session.get_prefetch_policy().record_lookup_miss(view, directory, name);
 }
 
-Task<Result<proto::ReadReply>> read_object(Session& session, const Call& call, ObjectId object,
+Task<Result<proto::ReadReply>> read_object(Session& session, const Call& call, EntryTarget target,
                                            Detail detail) {
+  const ObjectId object = target.id;
   if (detail == proto::LookupRequest::CONTENT) {
     co_return co_await read_extents(session, call, object, 0, kMaxFileBytes, Via::kHandle);
+  }
+  // As within one partition, the lookup brings the content of a small, readable file.
+  if (target.type == ObjectType::kFile && session.get_cache().is_enabled() &&
+      !session.view_cache(call).find_attributes(object)) {
+    auto file = co_await read_extents(session, call, object, 0, kMaxInlineBytes, Via::kHandle);
+    if (!file.has_error(Error::kAccessDenied)) co_return file;
   }
   const auto attributes = co_await get_attributes(session, call, object, Via::kHandle);
   if (!attributes) co_return attributes.error();
@@ -149,7 +156,7 @@ Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call,
     }
     // Only a damaged tree has an entry that outlives its object. Retrying would never end.
     if (target->id == stale_object) co_return Error::kStale;
-    auto content = co_await read_object(session, call, target->id, detail);
+    auto content = co_await read_object(session, call, *target, detail);
     if (!content.has_error(Error::kStale)) co_return content;
     stale_object = target->id;
   }

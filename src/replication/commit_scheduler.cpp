@@ -7,8 +7,9 @@
 namespace tetherfs::replication {
 namespace {
 
-// If commits are further apart, wake-ups are a small share of their latency.
-constexpr std::chrono::milliseconds kPollingDuration{2};
+// If commits are further apart, wake-ups are a small share of their latency. A single caller on a
+// mount takes several milliseconds to return to a partition. See journal/mount-mutations.md.
+constexpr std::chrono::milliseconds kPollingDuration{10};
 constexpr std::size_t kMaxPendingCountForPolling = 2;
 
 }  // namespace

@@ -54,12 +54,18 @@ PrefetchPolicy::Prefetch PrefetchPolicy::record_lookup_miss(CacheView& view, Obj
 }
 
 PrefetchPolicy::Prefetch PrefetchPolicy::record_content_miss(CacheView& view, ObjectId file) {
-  const auto position = view.find_listed_position(file);
+  auto position = view.find_listed_position(file);
   if (!position) return std::nullopt;
   const auto attributes = view.find_attributes(file, kAccessRead);
   if (!attributes || attributes->value.size > kMaxInlineBytes) return std::nullopt;
   reads_.add_miss(position->directory);
-  if (reads_.miss_count < 2 || !view.find_attributes(position->directory)) return std::nullopt;
+  const auto directory = view.find_attributes(position->directory);
+  if (reads_.miss_count < 2 || !directory) return std::nullopt;
+  // cp(1) reads in the order of inode numbers, and not in that of the listing.
+  if (directory->value.size <= kContentWindowEntries &&
+      !std::exchange(reads_.is_prefetched, true)) {
+    position->cookie = protocol::kMinCookie;
+  }
   proto::ReadDirectoryRequest request = make_prefetch(*position, kContentWindowEntries);
   request.set_prefetch_bytes(kMaxInlineBytes);
   return request;

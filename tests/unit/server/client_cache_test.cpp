@@ -165,6 +165,17 @@ TEST_F(ClientCacheTest, ReaderReleasesFilesThatAreRemovedAfterOneReadUntilItNeed
   EXPECT_EQ(reader_.take_request_count(), 0);
 }
 
+TEST_F(ClientCacheTest, LookupBringsReadableContentFromAnotherPartition) {
+  set_mode(file_, 0600);
+  ASSERT_TRUE(run(writer_->rename({}, leaf_, "file", kRootId, "moved", RenameMode::kReplace)));
+  run_for(1s);
+  ASSERT_TRUE(run(reader_->lookup({}, kRootId, "moved")));
+  EXPECT_EQ(run(reader_->read({}, file_, 0, 9, Via::kHandle)).value().data, "old");
+  EXPECT_EQ(reader_.take_request_count(), 2);
+  const ClientHost other(cluster_, "other:1");
+  EXPECT_EQ(run(other->lookup(kUser, kRootId, "moved")).value().size, 3);
+}
+
 TEST_F(ClientCacheTest, DisabledCacheSendsEveryQuery) {
   ClientHost uncached(cluster_, "uncached:1", {.cache_bytes = 0});
   for (int count = 0; count < 2; ++count) {
