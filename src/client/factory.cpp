@@ -2,19 +2,19 @@
 
 #include <utility>
 
-#include "client/buffered_file.h"
-#include "client/content_reader.h"
-#include "client/file_table.h"
-#include "client/handle_batches.h"
-#include "client/listings.h"
-#include "client/lock_manager.h"
-#include "client/lookups.h"
-#include "client/mutations.h"
+#include "client/data/buffered_file.h"
+#include "client/data/content_reader.h"
+#include "client/data/file_table.h"
+#include "client/data/write_barrier.h"
+#include "client/locks/lock_manager.h"
 #include "client/open_reporter.h"
-#include "client/queries.h"
+#include "client/operations/handle_batches.h"
+#include "client/operations/listings.h"
+#include "client/operations/lookups.h"
+#include "client/operations/mutations.h"
+#include "client/operations/queries.h"
+#include "client/operations/xattrs.h"
 #include "client/session.h"
-#include "client/write_barrier.h"
-#include "client/xattrs.h"
 
 namespace tetherfs::client {
 namespace {

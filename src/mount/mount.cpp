@@ -11,8 +11,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "client/data/threaded_chunk_client.h"
 #include "client/factory.h"
-#include "client/threaded_chunk_client.h"
 #include "mount/connection_reaper.h"
 #include "mount/device_reader.h"
 #include "mount/operations.h"

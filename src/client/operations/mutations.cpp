@@ -1,10 +1,10 @@
-#include "client/mutations.h"
+#include "client/operations/mutations.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/limits.h"
-#include "client/queries.h"
+#include "client/operations/queries.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::client {

@@ -1,4 +1,4 @@
-#include "client/handle_batches.h"
+#include "client/operations/handle_batches.h"
 
 #include <algorithm>
 #include <span>

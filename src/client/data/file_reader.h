@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "client/content_reader.h"
+#include "client/data/content_reader.h"
 
 namespace tetherfs::client {
 

@@ -1,4 +1,4 @@
-#include "client/chunk_cache.h"
+#include "client/data/chunk_cache.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "client/file_reader.h"
+#include "client/data/file_reader.h"
 
 #include <algorithm>
 #include <utility>

@@ -5,7 +5,7 @@
 #include <span>
 #include <string>
 
-#include "client/chunk_cache.h"
+#include "client/data/chunk_cache.h"
 #include "client/extended_client.h"
 #include "client/session.h"
 #include "tetherfs/file.h"

@@ -1,11 +1,11 @@
-#include "client/queries.h"
+#include "client/operations/queries.h"
 
 #include <algorithm>
 #include <optional>
 #include <utility>
 
 #include "base/error_table.h"
-#include "client/listings.h"
+#include "client/operations/listings.h"
 #include "protocol/conversions.h"
 #include "protocol/extent.h"
 

@@ -1,10 +1,10 @@
-#include "client/change_merger.h"
+#include "client/data/change_merger.h"
 
 #include <algorithm>
 #include <array>
 #include <utility>
 
-#include "client/dirty_ranges.h"
+#include "client/data/dirty_ranges.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::client {

@@ -1,4 +1,4 @@
-#include "client/listings.h"
+#include "client/operations/listings.h"
 
 #include <limits>
 #include <optional>
@@ -6,9 +6,9 @@
 
 #include "base/limits.h"
 #include "base/probe.h"
-#include "client/handle_batches.h"
 #include "client/notifier.h"
-#include "client/page_queue.h"
+#include "client/operations/handle_batches.h"
+#include "client/operations/page_queue.h"
 #include "protocol/conversions.h"
 #include "runtime/task_scope.h"
 

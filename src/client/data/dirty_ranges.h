@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "client/content_writer.h"
+#include "client/data/content_writer.h"
 
 namespace tetherfs::client {
 

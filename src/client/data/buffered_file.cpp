@@ -1,4 +1,4 @@
-#include "client/buffered_file.h"
+#include "client/data/buffered_file.h"
 
 #include <sys/stat.h>
 
@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "client/change_merger.h"
-#include "client/file_reader.h"
+#include "client/data/change_merger.h"
+#include "client/data/file_reader.h"
 
 namespace tetherfs::client {
 namespace {

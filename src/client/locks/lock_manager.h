@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 
-#include "client/file_table.h"
+#include "client/data/file_table.h"
 #include "client/session.h"
 #include "protocol/lock_ranges.h"
 #include "runtime/future.h"

@@ -1,4 +1,4 @@
-#include "client/content_reader.h"
+#include "client/data/content_reader.h"
 
 #include <xxhash.h>
 
@@ -9,8 +9,8 @@
 
 #include "base/limits.h"
 #include "base/probe.h"
-#include "client/lookups.h"
-#include "client/queries.h"
+#include "client/operations/lookups.h"
+#include "client/operations/queries.h"
 #include "client/run_concurrently.h"
 #include "protocol/conversions.h"
 #include "protocol/extent.h"

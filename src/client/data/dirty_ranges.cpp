@@ -1,4 +1,4 @@
-#include "client/dirty_ranges.h"
+#include "client/data/dirty_ranges.h"
 
 #include <algorithm>
 #include <iterator>

@@ -4,8 +4,8 @@
 #include <string_view>
 #include <vector>
 
-#include "client/content_reader.h"
-#include "client/content_writer.h"
+#include "client/data/content_reader.h"
+#include "client/data/content_writer.h"
 
 // Implements File::write_changes. A change is a byte of `data` that differs from the byte at the
 // same index of `baseline`, which is as long.

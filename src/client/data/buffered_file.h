@@ -3,8 +3,8 @@
 #include <memory>
 #include <optional>
 
-#include "client/content_reader.h"
-#include "client/file_table.h"
+#include "client/data/content_reader.h"
+#include "client/data/file_table.h"
 #include "tetherfs/file.h"
 
 namespace tetherfs::client {

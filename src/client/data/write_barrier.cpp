@@ -1,4 +1,4 @@
-#include "client/write_barrier.h"
+#include "client/data/write_barrier.h"
 
 #include <chrono>
 #include <optional>
@@ -7,9 +7,9 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "client/listings.h"
-#include "client/lookups.h"
-#include "client/queries.h"
+#include "client/operations/listings.h"
+#include "client/operations/lookups.h"
+#include "client/operations/queries.h"
 #include "client/run_concurrently.h"
 #include "runtime/when_all.h"
 

@@ -1,4 +1,4 @@
-#include "client/file_table.h"
+#include "client/data/file_table.h"
 
 #include <algorithm>
 #include <utility>
@@ -6,8 +6,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/mutations.h"
-#include "client/queries.h"
+#include "client/operations/mutations.h"
+#include "client/operations/queries.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::client {

@@ -1,4 +1,4 @@
-#include "client/xattrs.h"
+#include "client/operations/xattrs.h"
 
 #include <utility>
 

@@ -1,10 +1,10 @@
-#include "client/content_writer.h"
+#include "client/data/content_writer.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
-#include "client/mutations.h"
+#include "client/operations/mutations.h"
 #include "client/run_concurrently.h"
 #include "protocol/conversions.h"
 

@@ -1,6 +1,6 @@
 #include "tetherfs/file.h"
 
-#include "client/change_merger.h"
+#include "client/data/change_merger.h"
 
 namespace tetherfs {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/file_table.h"
-#include "client/mutations.h"
+#include "client/data/file_table.h"
+#include "client/operations/mutations.h"
 
 namespace tetherfs::client {
 

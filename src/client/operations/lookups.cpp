@@ -1,4 +1,4 @@
-#include "client/lookups.h"
+#include "client/operations/lookups.h"
 
 #include <optional>
 #include <span>
@@ -10,8 +10,8 @@
 
 #include "base/access.h"
 #include "base/limits.h"
-#include "client/listings.h"
-#include "client/queries.h"
+#include "client/operations/listings.h"
+#include "client/operations/queries.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::client {

@@ -9,8 +9,8 @@
 #include <string_view>
 #include <vector>
 
-#include "client/content_reader.h"
-#include "client/dirty_ranges.h"
+#include "client/data/content_reader.h"
+#include "client/data/dirty_ranges.h"
 #include "client/notifier.h"
 #include "runtime/task_scope.h"
 

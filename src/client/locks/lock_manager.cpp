@@ -1,4 +1,4 @@
-#include "client/lock_manager.h"
+#include "client/locks/lock_manager.h"
 
 #include <algorithm>
 #include <tuple>

@@ -1,4 +1,4 @@
-#include "client/page_queue.h"
+#include "client/operations/page_queue.h"
 
 #include <utility>
 

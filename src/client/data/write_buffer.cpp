@@ -1,10 +1,10 @@
-#include "client/write_buffer.h"
+#include "client/data/write_buffer.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
-#include "client/change_merger.h"
+#include "client/data/change_merger.h"
 
 namespace tetherfs::client {
 namespace {

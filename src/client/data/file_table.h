@@ -9,9 +9,9 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "client/lock_leases.h"
+#include "client/data/write_buffer.h"
+#include "client/locks/lock_leases.h"
 #include "client/open_reporter.h"
-#include "client/write_buffer.h"
 #include "tetherfs/file.h"
 
 namespace tetherfs::client {

@@ -1,4 +1,4 @@
-#include "client/threaded_chunk_client.h"
+#include "client/data/threaded_chunk_client.h"
 
 #include <algorithm>
 #include <thread>
