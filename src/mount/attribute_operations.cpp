@@ -53,6 +53,7 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   const pid_t thread = upcall.get_thread();
   state.entry_timeouts.record_progress(thread);
   if (DentryWalker* walker = upcall.find_walker()) {
+    if (walker->take_restart()) co_return Error::kStale;
     const auto attributes = co_await walker->answer_get_attributes(state.nodes.get_object(node));
     co_return attributes ? Reply(*attributes) : attributes.error();
   }

@@ -200,9 +200,9 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   // A reply that waits for the PermissionRefresher gets no timeout: the refresher's GETATTR of the
   // parent could wait for that timeout, which starts only after the reply.
   if (cached_node == reply->ino &&
-      state.permissions.record_reply(upcall.get_thread(), reply->ino, reply->attr) &&
-      state.entry_timeouts.try_start_timeout(upcall.get_thread(), reply->ino)) {
-    reply->entry_timeout = std::chrono::duration<double>(kKernelCacheTimeout).count();
+      state.permissions.record_reply(upcall.get_thread(), reply->ino, reply->attr)) {
+    const std::chrono::duration<double> timeout = state.entry_timeouts.start_timeout(upcall.get_thread(), reply->ino);
+    reply->entry_timeout = std::max(reply->entry_timeout, timeout.count());
   }
   co_return *reply;
 }
@@ -234,6 +234,7 @@ void add_lookup_operations(fuse_lowlevel_ops& operations) {
     state.nodes.remove_references(node, count);
     if (!state.nodes.contains(node)) {
       state.permissions.remove_node(node);
+      state.entry_timeouts.record_expiry(node);
       state.installed_attributes.remove_node(node);
     }
     fuse_reply_none(request);

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
 #include "mount/upcall.h"
@@ -49,6 +50,18 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   if (!object) co_return object.error();
   if (object->type == ObjectType::kFile) co_await state.page_cache.revalidate(*object);
   co_return add_descriptor(upcall, node, *object, flags);
+}
+
+// The attributes of a directory whose entries keep changing would need a request.
+Task<Reply> open_directory(Upcall upcall, fuse_ino_t node, int flags) {
+  MountState& state = upcall.get_state();
+  const ObjectId id = state.nodes.get_object(node);
+  const Context context = upcall.get_permitted_context(id, kAccessRead);
+  if (!client::CacheView(state.client.get_cache(), context.credentials).find_permissions(id, kAccessRead)) {
+    co_return co_await open_object(upcall, node, flags);
+  }
+  std::ignore = state.threads.record_open(upcall.get_thread(), id, /*is_orphan=*/false);
+  co_return add_descriptor(upcall, node, {.id = id, .type = ObjectType::kDirectory}, flags);
 }
 
 // Another client created the name after the kernel's lookup. The kernel takes the object for a new
@@ -110,7 +123,9 @@ void add_open_operations(fuse_lowlevel_ops& operations) {
   operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     Upcall::serve(request, release_descriptor, get_object(request, node), file->fh);
   };
-  operations.opendir = operations.open;
+  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    Upcall::serve(request, open_directory, node, file->flags);
+  };
   operations.releasedir = operations.release;
 }
 

@@ -59,7 +59,7 @@ struct MountState {
                                        invalidations, cache_level == KernelCacheLevel::kAttributes};
   InstalledAttributes installed_attributes{};
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
-  Reconnector reconnector{loop, client, nodes, entry_timeouts, syscall_threads};
+  Reconnector reconnector{loop, client, nodes, entry_timeouts, attribute_timeouts, syscall_threads};
   ThreadMap<CallState> calls{};
   PageCache page_cache{loop, client, session, nodes};
   DescriptorTable descriptors{client};

@@ -44,7 +44,7 @@ class CacheView {
   [[nodiscard]] std::optional<Hit<Attributes>> find_attributes(ObjectId id,
                                                                std::uint32_t access_mask = 0);
   [[nodiscard]] std::optional<Hit<const DirectoryPermissions*>> find_permissions(
-      ObjectId directory);
+      ObjectId directory, std::uint32_t access_mask = 0);
   // For a regular file or a symbolic link.
   [[nodiscard]] std::optional<Hit<CachedContent>> find_content(ObjectId id, Via via);
   [[nodiscard]] std::optional<Hit<const CachedListing*>> find_listing(ObjectId directory);

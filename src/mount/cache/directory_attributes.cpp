@@ -90,6 +90,8 @@ Task<bool> DirectoryAttributes::is_permission_check(pid_t thread, fuse_ino_t nod
   }
   const SystemCall call = read_system_call(thread);
   if (!call.may_return_attributes) co_return true;
+  if (call.is_running) co_return false;
+  if (const auto is_check = read_permission_check(thread)) co_return *is_check;
   // A stat(2) of a path below the directory, unless a link or another mount leads back to it.
   if (call.stat_path_address == 0 || has_submounts()) co_return false;
   const SyscallThreadPool::Handle reader = threads_.try_acquire();

@@ -12,7 +12,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // Bounds the work of validating one directory.
-constexpr std::size_t kMaxChildCount = 32;
+constexpr std::size_t kMaxChildCount = 128;
+// A name that is used more rarely would only delay the calls that follow its change.
+constexpr auto kMaxLookupInterval = 1s;
 // The kernel rounds a timeout up, and keeps an entry valid during the tick of its expiry.
 constexpr int kRoundingTickCount = 2;
 // Far more than a caller needs from waking up to applying its reply.
@@ -40,34 +42,40 @@ EntryTimeouts::EntryTimeouts(runtime::EventLoop& loop, client::ExtendedClient& c
       client_(client),
       nodes_(nodes),
       is_enabled_(is_enabled && has_own_proc_file_system()),
-      max_lifetime_(kKernelCacheTimeout + kRoundingTickCount * call_tick_clock(clock_getres)) {}
+      rounding_(kRoundingTickCount * call_tick_clock(clock_getres)) {}
 
-bool EntryTimeouts::try_start_timeout(pid_t thread, fuse_ino_t node) {
-  if (!is_enabled_ || thread == kUnknownThread || suspension_counts_.contains(node)) return false;
+runtime::Duration EntryTimeouts::start_timeout(pid_t thread, fuse_ino_t node) {
+  if (!is_enabled_ || thread == kUnknownThread || suspension_counts_.contains(node)) return {};
   Dentry& dentry = *nodes_.get_directories().find(node);
-  // A name that is used rarely would only delay the calls that follow its change.
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
-  if (now - std::exchange(dentry.last_lookup_time, now) > 2 * max_lifetime_) return false;
+  if (now - std::exchange(dentry.last_lookup_time, now) > kMaxLookupInterval) {
+ dentry.last_timeout = {};
+ return {};
+}
   const auto directory = directories_.find(dentry.entry.parent);
   if (directory != directories_.end() && directory->second.children.size() >= kMaxChildCount &&
       !timeouts_.contains(node)) {
-    return false;
+    return {};
   }
   // The name must be current now, for the callers whose GETATTR has already been answered.
   const ObjectId parent = nodes_.get_object(dentry.entry.parent);
   const auto permissions = client::CacheView(client_.get_cache(), {}).find_permissions(parent);
-  if (!permissions) return false;
+  if (!permissions) return {};
   const Credentials owner{.uid = permissions->value->uid, .gid = permissions->value->gid};
   client::CacheView view(client_.get_cache(), owner);
-  if (!has_entry(view, parent, dentry.entry.name, dentry.object)) return false;
+  if (!has_entry(view, parent, dentry.entry.name, dentry.object)) return {};
 
   add_child(node).owner = owner;
   ++timeouts_[node].pending_count;
-  callers_[thread].started_node = node;
+  const runtime::Duration timeout = std::clamp<runtime::Duration>(2 * dentry.last_timeout, kMinEntryTimeout, kMaxEntryTimeout);
+  dentry.last_timeout = timeout;
+  Caller& caller = callers_[thread];
+  caller.started_node = node;
+  caller.timeout = timeout;
   if (!cleanup_timer_.is_pending()) {
     cleanup_timer_.start_after(kCleanupInterval, [this] { remove_expired_records(); });
   }
-  return true;
+  return timeout;
 }
 
 bool EntryTimeouts::record_reply(pid_t thread) {
@@ -82,7 +90,8 @@ void EntryTimeouts::record_progress(pid_t thread) {
   const Caller& caller = record.mapped();
   if (caller.started_node != 0) {
     Timeout& timeout = timeouts_.at(caller.started_node);
-    timeout = {get_tick_time() + max_lifetime_, timeout.pending_count - 1};
+    timeout.expiry = std::max(timeout.expiry, get_tick_time() + caller.timeout + rounding_);
+    --timeout.pending_count;
   }
   for (const fuse_ino_t parent : caller.removal_parents) {
     const auto directory = directories_.find(parent);
@@ -112,7 +121,7 @@ bool EntryTimeouts::try_validate_children(fuse_ino_t parent) {
 Task<void> EntryTimeouts::validate_children(fuse_ino_t parent) {
   // A child that is added meanwhile is current at that time.
   const Directory directory = directories_.at(parent);
-  const Context context{.credentials = directory.owner, .timeout = kKernelCacheTimeout};
+  const Context context{.credentials = directory.owner, .timeout = kMinEntryTimeout};
   for (const Child& child : directory.children) {
     const auto is_usable = [&] { return has_timeout(child.node) && has_child(parent, child.id); };
     if (child.remover != 0) poll_callers();
@@ -120,8 +129,7 @@ Task<void> EntryTimeouts::validate_children(fuse_ino_t parent) {
     const auto entry =
         co_await client_.lookup_entry(context, nodes_.get_object(parent), child.name);
     if (entry && entry->id == child.object) continue;
-    const auto suspension = suspend_timeouts(child.node);
-    co_await wait_while(is_usable);
+    co_await wait_while(child.node, is_usable);
   }
 }
 
@@ -132,9 +140,15 @@ bool EntryTimeouts::has_timeout(fuse_ino_t node) const {
 }
 
 Task<void> EntryTimeouts::wait_for_expiry(fuse_ino_t node) {
-  const auto suspension = suspend_timeouts(node);
   const auto is_running = [&] { return has_timeout(node); };
-  co_await wait_while(is_running);
+  co_await wait_while(node, is_running);
+}
+
+void EntryTimeouts::record_expiry(fuse_ino_t node) {
+  const auto timeout = timeouts_.find(node);
+  if (timeout == timeouts_.end()) return;
+  timeout->second.expiry = {};
+  changed_.notify_all();
 }
 
 void EntryTimeouts::record_removal(pid_t thread, const NodeEntry& entry) {
@@ -169,8 +183,14 @@ bool EntryTimeouts::has_child(fuse_ino_t parent, std::uint64_t id) const {
          std::ranges::count(directory->second.children, id, &Child::id) > 0;
 }
 
-Task<void> EntryTimeouts::wait_while(absl::FunctionRef<bool()> condition) {
+Task<void> EntryTimeouts::wait_while(fuse_ino_t node, absl::FunctionRef<bool()> condition) {
+  const auto suspension = suspend_timeouts(node);
   while (condition()) {
+    Timeout& timeout = timeouts_.at(node);
+    if (expiry_handler_ && timeout.pending_count == 0 && get_tick_time() >= timeout.next_handler_time) {
+      timeout.next_handler_time = get_tick_time() + kMinEntryTimeout;
+      tasks_.spawn(run_expiry_handler(node));
+    }
     if (!poll_timer_.is_pending()) {
       poll_timer_.start_after(kPollInterval, [this] {
         poll_callers();
@@ -179,6 +199,12 @@ Task<void> EntryTimeouts::wait_while(absl::FunctionRef<bool()> condition) {
     }
     co_await changed_.wait();
   }
+}
+
+Task<void> EntryTimeouts::run_expiry_handler(fuse_ino_t node) {
+  const auto suspension = suspend_timeouts(node);
+  const bool has_expired = co_await expiry_handler_(node);
+  if (has_expired) record_expiry(node);
 }
 
 // Between a revalidation's reply and the start of its timeout, a caller never sleeps.

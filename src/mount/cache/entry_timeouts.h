@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,11 +17,14 @@
 #include "client/notifier.h"
 #include "mount/node_table.h"
 #include "mount/thread_progress.h"
+#include "runtime/task_scope.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::mount {
 
-inline constexpr std::chrono::milliseconds kKernelCacheTimeout{20};
+// The timeout of a name starts at the first value, and doubles while the name stays in use.
+inline constexpr std::chrono::milliseconds kMinEntryTimeout{20};
+inline constexpr std::chrono::milliseconds kMaxEntryTimeout{320};
 
 // Lets the kernel use the names of frequently visited subdirectories without a LOOKUP, and never an
 // outdated one. See journal/kernel-cache.md.
@@ -36,9 +40,14 @@ class EntryTimeouts {
   EntryTimeouts(runtime::EventLoop& loop, client::ExtendedClient& client, NodeTable& nodes,
                 bool is_enabled);
 
+  // While an upcall waits for a timeout, `handler` tries to make the kernel end it early, and returns whether it did.
+  void set_expiry_handler(std::function<Task<bool>(fuse_ino_t)> handler) {
+    expiry_handler_ = std::move(handler);
+  }
+
   // Call for a LOOKUP that found the directory `node` at the entry where it was hashed. Returns
-  // whether the reply gets kKernelCacheTimeout.
-  [[nodiscard]] bool try_start_timeout(pid_t thread, fuse_ino_t node);
+  // the timeout of the reply, possibly 0.
+  [[nodiscard]] runtime::Duration start_timeout(pid_t thread, fuse_ino_t node);
   // Call for each reply. If it returns true, write the reply before the event loop continues.
   [[nodiscard]] bool record_reply(pid_t thread);
   // Call for each LOOKUP and GETATTR, which shows that `thread` has applied its last reply.
@@ -57,6 +66,8 @@ class EntryTimeouts {
     });
   }
   Task<void> wait_for_expiry(fuse_ino_t node);
+  // Call when the kernel has forgotten `node`, or has reset its timeout.
+  void record_expiry(fuse_ino_t node);
 
   // Call before the reply that makes `thread` unhash or move the dentry at `entry`.
   void record_removal(pid_t thread, const NodeEntry& entry);
@@ -70,6 +81,7 @@ class EntryTimeouts {
   struct Timeout {
     TickTime expiry{};
     int pending_count = 0;  // Of callers that may be yet to start it again.
+    TickTime next_handler_time{};
   };
   struct Child {
     std::uint64_t id = 0;
@@ -87,6 +99,7 @@ class EntryTimeouts {
   // A thread that may be yet to apply its reply.
   struct Caller {
     fuse_ino_t started_node = 0;
+    runtime::Duration timeout{};
     absl::InlinedVector<fuse_ino_t, 2> removal_parents;
     bool has_reply = false;
     std::optional<ThreadProgress> progress;
@@ -95,7 +108,9 @@ class EntryTimeouts {
   [[nodiscard]] static TickTime get_tick_time();
   Directory& add_child(fuse_ino_t node);
   [[nodiscard]] bool has_child(fuse_ino_t parent, std::uint64_t id) const;
-  Task<void> wait_while(absl::FunctionRef<bool()> condition);
+  // `condition` must not hold once the timeout of `node` has ended.
+  Task<void> wait_while(fuse_ino_t node, absl::FunctionRef<bool()> condition);
+  Task<void> run_expiry_handler(fuse_ino_t node);
   void poll_callers();
   void remove_expired_records();
 
@@ -103,7 +118,8 @@ class EntryTimeouts {
   client::ExtendedClient& client_;
   NodeTable& nodes_;
   const bool is_enabled_;
-  const TickTime max_lifetime_;
+  const TickTime rounding_;
+  std::function<Task<bool>(fuse_ino_t)> expiry_handler_;
   std::uint64_t last_child_id_ = 0;
   absl::flat_hash_map<fuse_ino_t, Timeout> timeouts_;
   absl::flat_hash_map<fuse_ino_t, int> suspension_counts_;
@@ -112,6 +128,7 @@ class EntryTimeouts {
   client::Notifier changed_{loop_};
   runtime::Timer poll_timer_{loop_};
   runtime::Timer cleanup_timer_{loop_};
+  runtime::TaskScope tasks_;
 };
 
 }  // namespace tetherfs::mount

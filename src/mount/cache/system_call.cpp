@@ -155,6 +155,17 @@ SystemCall read_system_call(pid_t thread) {
   return {.is_running = true};
 }
 
+std::optional<bool> parse_permission_check(std::string_view stack) {
+  if (stack.find(" fuse_getattr+") != std::string_view::npos) return false;
+  if (stack.find(" fuse_permission+") != std::string_view::npos) return true;
+  return std::nullopt;
+}
+
+std::optional<bool> read_permission_check(pid_t thread) {
+  constexpr std::size_t kMaxStackBytes = 512;
+  return parse_permission_check(read_bytes(open_proc_file(thread, "stack"), kMaxStackBytes, /*offset=*/0));
+}
+
 std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address) {
   const auto root = identify_directory(fmt::format("/proc/{}/root", thread));
   if (!root || root != identify_directory("/")) return std::nullopt;

@@ -34,6 +34,12 @@ struct SystemCall {
 // Never blocks. Returns an unknown call if the daemon may not trace `thread`.
 [[nodiscard]] SystemCall read_system_call(pid_t thread);
 
+// `stack` is the content of /proc/TID/stack. Returns whether it shows a permission check or a
+// stat(2), or nothing for neither.
+[[nodiscard]] std::optional<bool> parse_permission_check(std::string_view stack);
+// Never blocks. Returns nothing without CAP_SYS_ADMIN. `thread` must have been seen asleep.
+[[nodiscard]] std::optional<bool> read_permission_check(pid_t thread);
+
 // Returns the string at `address`, if absolute paths mean to `thread` what they mean to the daemon.
 // May wait for a page fault on the mount, so call it on a SyscallThread.
 [[nodiscard]] std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address);

@@ -60,6 +60,10 @@ std::vector<fuse_ino_t> DentryTable::list_path(fuse_ino_t node) const {
   return path;
 }
 
+bool DentryTable::is_path_hashed(fuse_ino_t node) const {
+  return std::ranges::all_of(list_path(node), [this](fuse_ino_t ancestor) { return dentries_.at(ancestor).is_hashed; });
+}
+
 bool DentryTable::is_path_verified(fuse_ino_t node, ObservationId observation) const {
   return std::ranges::all_of(list_path(node), [&](fuse_ino_t ancestor) {
     const Dentry& dentry = dentries_.at(ancestor);
@@ -73,6 +77,7 @@ Dentry& DentryTable::attach(fuse_ino_t node, ObjectId object, const NodeEntry& e
   unhash_entry(entry);
   if (dentry.entry != entry) {
     dentry.is_pinned = false;
+    dentry.last_timeout = {};
     if (dentry.entry.parent != 0) record_past_entry(node, dentry.entry);
   }
   release_entry(node, dentry.entry);

@@ -70,6 +70,7 @@ struct Dentry {
   ObservationId suspected_by{};
   ObservationId verified_by{};
   runtime::MonotonicTime last_lookup_time{};
+  runtime::Duration last_timeout{};
 };
 
 // The daemon's model of the kernel's directory dentries. The root has no record.
@@ -101,6 +102,7 @@ class DentryTable {
   // Returns `node` and its ancestors below the root, upwards.
   [[nodiscard]] std::vector<fuse_ino_t> list_path(fuse_ino_t node) const;
 
+  [[nodiscard]] bool is_path_hashed(fuse_ino_t node) const;
   // Returns whether `node` and its ancestors are verified, and unchanged since `observation`.
   [[nodiscard]] bool is_path_verified(fuse_ino_t node, ObservationId observation) const;
 

@@ -106,6 +106,22 @@ Task<int> DentryWalker::unhash_node(fuse_ino_t node) {
   co_return 0;
 }
 
+Task<int> DentryWalker::expire_node(fuse_ino_t node) {
+  const Dentry* dentry = dentries_.find(node);
+  if (dentry == nullptr || !dentries_.is_path_hashed(node)) co_return ENOENT;
+  const DentryMove move{node, dentry->object, dentry->entry};
+  Script script{.lookup = move, .version = dentry->version, .needs_restart = true};
+  const int error = co_await open_node(move.target.parent);
+  if (error != 0) co_return error;
+  if (get_version(node) != script.version) co_return EINTR;
+  open_node_ = 0;
+  auto open = make_open_function(std::exchange(descriptor_, -1), move.target.name);
+  const std::uint64_t version = script.version;
+  const int result = co_await run_script(std::move(script), std::move(open));
+  if (result < 0 && result != -EXDEV) co_return -result;
+  co_return has_last_script_answered_ && get_version(node) == version ? 0 : EINTR;
+}
+
 bool DentryWalker::is_takeover_refused(const DentryMove& move) const {
   const auto owner = dentries_.find_hashed_node(move.target);
   return control_.takeover_count == 0 && owner && owner != move.node &&
@@ -137,8 +153,11 @@ Task<Result<DentryWalker::LookupAnswer>> DentryWalker::answer_lookup(NodeEntry e
   const auto attributes = co_await answer_get_attributes(move.object);
   if (!attributes || !is_permitted(move) || !is_entry_stable(entry)) co_return Error::kInterrupted;
   const Dentry* dentry = dentries_.find(move.node);
+  if (dentry != nullptr && dentry->version != script_.version &&
+      (dentry->entry != entry || !dentry->is_hashed)) {
+    co_return Error::kInterrupted;
+  }
   if (dentry != nullptr && dentry->entry != entry) {
-    if (dentry->version != script_.version) co_return Error::kInterrupted;
     // The source of a rename has only its name changed, under its parent's lock.
     if (!script_.rename) {
       start_move(move);
@@ -270,6 +289,7 @@ Task<int> DentryWalker::run_script(Script script, SyscallThread::Function functi
   script_.last_answer = dentries_.start_observation();
   const int result = co_await thread_->run(std::move(function));
   script = std::exchange(script_, {});
+  has_last_script_answered_ = script.has_answered;
   const std::optional<DentryMove>& move = script.started_move;
   Dentry* dentry = move ? dentries_.find(move->node) : nullptr;
   if (move && dentry != nullptr && dentry->mover == thread_.get()) {

@@ -69,13 +69,15 @@ bool is_transient(int error) {
 }  // namespace
 
 Reconnector::Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
-                         EntryTimeouts& timeouts, SyscallThreadPool& threads)
+                         EntryTimeouts& timeouts, AttributeTimeouts& attribute_timeouts, SyscallThreadPool& threads)
     : loop_(loop),
       client_(client),
       nodes_(nodes),
       dentries_(nodes.get_directories()),
       timeouts_(timeouts),
-      threads_(threads) {}
+      attribute_timeouts_(attribute_timeouts), threads_(threads) {
+ timeouts_.set_expiry_handler([this](fuse_ino_t node) { return expire_node(node); });
+}
 
 DentryWalker* Reconnector::find_walker(pid_t thread) const {
   const auto walker = walkers_.find(thread);
@@ -147,6 +149,20 @@ void Reconnector::finish_lookup(fuse_ino_t node) {
                             dentry->entry.name == DentryTable::make_temporary_name(node))) {
     start_reconnection(node);
   }
+}
+
+Task<bool> Reconnector::expire_node(fuse_ino_t node) {
+  const JobPointer job = start_job([this, node](DentryWalker& walker) {
+    if (const Dentry* dentry = dentries_.find(node)) {
+      attribute_timeouts_.cancel_timeout(dentry->entry.parent);
+    }
+    return walker.expire_node(node);
+  });
+  const absl::Cleanup cancel_job = [&job] { job->control.is_cancelled = true; };
+  const auto has_expired = [&] { return !timeouts_.has_timeout(node); };
+  runtime::Duration lock_timeout = kShortLockTimeout;
+  co_await wait_for_job(job, lock_timeout, has_expired);
+  co_return job->error == 0;
 }
 
 Reconnector::JobPointer Reconnector::start_reconnection(fuse_ino_t node) {

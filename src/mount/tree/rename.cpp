@@ -44,7 +44,7 @@ Task<Result<void>> send_rename(Upcall upcall, fuse_ino_t source_node, client::En
 // GETATTR of its parent would use the moved dentry unchecked.
 Task<void> validate_target(MountState& state, Context context, fuse_ino_t node, NodeEntry target) {
   const ObjectId directory = state.nodes.get_object(target.parent);
-  context.timeout = kKernelCacheTimeout;
+  context.timeout = kMinEntryTimeout;
   std::ignore = co_await state.client.lookup_entry(context, directory, target.name);
   const auto entry = client::CacheView(state.client.get_cache(), context.credentials)
                          .find_entry(directory, target.name);

@@ -36,6 +36,12 @@ TEST(SystemCallTest, CallsWithHiddenOpenFlagsMayEndWithoutAnUpcall) {
   EXPECT_FALSE(parse_call(SYS_io_uring_enter).checks_last_directory);
 }
 
+TEST(SystemCallTest, KernelStackSeparatesAPathWalkFromTheEndOfAStat) {
+  EXPECT_EQ(parse_permission_check("[<0>] fuse_permission+0x1/0x2\n[<0>] vfs_statx+0x1/0x2"), true);
+  EXPECT_EQ(parse_permission_check("[<0>] fuse_getattr+0x1/0x2 [fuse]"), false);
+  EXPECT_EQ(parse_permission_check("[<0>] fuse_do_getattr+0x1/0x2"), std::nullopt);
+}
+
 TEST(SystemCallTest, OnlyAStatHasAPathAddress) {
   EXPECT_EQ(parse_call(SYS_statx).stat_path_address, 0x1234);
   EXPECT_EQ(parse_call(SYS_fstat).stat_path_address, 0);
