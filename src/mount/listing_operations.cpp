@@ -46,8 +46,6 @@ void count_reference(const Upcall& /*upcall*/, const struct stat& /*entry*/) {}
 void count_reference(const Upcall& upcall, const fuse_entry_param& entry) {
   if (entry.ino == 0) return;
   upcall.get_state().nodes.add_reference(entry.ino);
-  std::ignore = upcall.get_state().installed_attributes.record_attributes(
-      kUnknownThread, entry.ino, hash_attributes(entry.attr));
   upcall.get_state().permissions.record_unordered_reply(entry.ino, entry.attr);
 }
 

@@ -201,7 +201,8 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   // parent could wait for that timeout, which starts only after the reply.
   if (cached_node == reply->ino &&
       state.permissions.record_reply(upcall.get_thread(), reply->ino, reply->attr)) {
-    const std::chrono::duration<double> timeout = state.entry_timeouts.start_timeout(upcall.get_thread(), reply->ino);
+    const std::chrono::duration<double> timeout =
+        state.entry_timeouts.start_timeout(upcall.get_thread(), reply->ino);
     reply->entry_timeout = std::max(reply->entry_timeout, timeout.count());
   }
   co_return *reply;
@@ -214,11 +215,31 @@ Task<Reply> lookup_for_walker(Upcall upcall, DentryWalker* walker, NodeEntry ent
   co_return upcall.make_entry(answer->attributes, answer->node);
 }
 
+// No caller waits for the TimeoutInstaller, so its lookups must change no dentry.
+Task<Reply> lookup_for_installer(Upcall upcall, NodeEntry entry) {
+  MountState& state = upcall.get_state();
+  const DentryTable& dentries = state.nodes.get_directories();
+  const auto node = dentries.find_hashed_node(entry);
+  if (!node ||
+      absl::c_any_of(dentries.list_past_nodes(entry),
+                     [&](fuse_ino_t past) { return past != node; }) ||
+      !find_path_expiry(state, *node)) {
+    co_return InterruptedReply{};
+  }
+  const ObjectId object = state.nodes.get_object(*node);
+  const auto hit = client::CacheView(state.client.get_cache(), {}).find_attributes(object);
+  const auto attributes = hit ? hit->value : state.directory_attributes.find_permissions(object);
+  co_return attributes ? Reply(upcall.make_entry(*attributes, node)) : InterruptedReply{};
+}
+
 Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
   if (entry.name == ".") return lookup_handle(upcall, entry.parent);
   if (entry.name == "..") return lookup_parent(upcall, entry.parent);
   if (DentryWalker* walker = upcall.find_walker()) {
     return lookup_for_walker(upcall, walker, std::move(entry));
+  }
+  if (upcall.get_state().attribute_timeouts.is_installer(upcall.get_thread())) {
+    return lookup_for_installer(upcall, std::move(entry));
   }
   return lookup_name(upcall, std::move(entry));
 }

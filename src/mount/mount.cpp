@@ -35,8 +35,7 @@ constexpr std::chrono::seconds kUnlockTimeout{10};
 fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   fuse_lowlevel_ops operations{};
   // The writeback cache stays off, because the kernel would trust its own copy of each file's size.
-  operations.init = [](void* state, fuse_conn_info* connection) {
-    (*static_cast<MountState**>(state))->protocol_minor_version = connection->proto_minor;
+  operations.init = [](void* /*user_data*/, fuse_conn_info* connection) {
     connection->want |= FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_ATOMIC_O_TRUNC;
     // It would add a GETATTR to every read(2). Opens and locks revalidate the pages instead.
     connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
@@ -78,6 +77,7 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop) {
   state.is_stopping = true;
   state.upcalls.cancel_all();
   state.reconnector.stop();
+  state.attribute_timeouts.stop();
   // Only now, so that no write of a process that believes it holds a lock follows the unlock.
   if (!co_await state.client.release_all_locks({.timeout = kUnlockTimeout})) {
     spdlog::error(

@@ -57,7 +57,8 @@ Task<Reply> open_directory(Upcall upcall, fuse_ino_t node, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
   const Context context = upcall.get_permitted_context(id, kAccessRead);
-  if (!client::CacheView(state.client.get_cache(), context.credentials).find_permissions(id, kAccessRead)) {
+  if (!client::CacheView(state.client.get_cache(), context.credentials)
+           .find_permissions(id, kAccessRead)) {
     co_return co_await open_object(upcall, node, flags);
   }
   std::ignore = state.threads.record_open(upcall.get_thread(), id, /*is_orphan=*/false);

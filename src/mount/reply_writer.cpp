@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "runtime/processor_load.h"
+
 namespace tetherfs::mount {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr std::size_t kHandoffsPerBacklog = 32;
 // Waking a thread costs as much as writing one reply.
 constexpr std::size_t kRepliesPerAwakeThread = 3;
 constexpr std::chrono::microseconds kPollDuration{30};
+constexpr std::chrono::microseconds kIdleHostPollDuration{200};
 
 std::size_t get_max_thread_count() {
   static const std::size_t count = std::min(std::thread::hardware_concurrency() / 8, 4U);
@@ -64,7 +67,8 @@ void ReplyWriter::run_thread() {
     has_replies_ = !replies_.empty();
     lock.unlock();
     write_reply(request, reply);
-    const auto deadline = std::chrono::steady_clock::now() + kPollDuration;
+    const auto deadline = std::chrono::steady_clock::now() +
+                          (runtime::has_idle_processor() ? kIdleHostPollDuration : kPollDuration);
     while (!(has_replies_ && lock.try_lock()) && std::chrono::steady_clock::now() < deadline) {
     }
     if (!lock) lock.lock();

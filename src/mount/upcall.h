@@ -54,9 +54,13 @@ struct MountState {
   SyscallThreadPool syscall_threads{loop, mountpoint};
   NodeTable nodes{loop.generate_random()};
   EntryTimeouts entry_timeouts{loop, client, nodes, cache_level != KernelCacheLevel::kNone};
-  AttributeTimeouts attribute_timeouts{loop,          client.get_cache(),
-                                       session,       nodes,
-                                       invalidations, cache_level == KernelCacheLevel::kAttributes};
+  AttributeTimeouts attribute_timeouts{loop,
+                                       client.get_cache(),
+                                       session,
+                                       nodes,
+                                       syscall_threads,
+                                       invalidations,
+                                       cache_level == KernelCacheLevel::kAttributes};
   InstalledAttributes installed_attributes{};
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
   Reconnector reconnector{loop, client, nodes, entry_timeouts, attribute_timeouts, syscall_threads};
@@ -75,9 +79,8 @@ struct MountState {
   LargeWriteQueue large_writes{loop};
   ReplyWriter replies{};
   BusyPoller poller{loop};
-  unsigned protocol_minor_version = 0;  // Of the kernel.
-  UpcallHeader current_header{};        // Of the upcall that libfuse is dispatching.
-  bool is_stopping = false;             // Every upcall then fails with ENOTCONN.
+  UpcallHeader current_header{};  // Of the upcall that libfuse is dispatching.
+  bool is_stopping = false;       // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
 };
 

@@ -43,7 +43,8 @@ std::optional<Hit<Attributes>> CacheView::find_attributes(ObjectId id, std::uint
   return make_hit(object->attributes->value, object->attributes->version);
 }
 
-std::optional<Hit<const DirectoryPermissions*>> CacheView::find_permissions(ObjectId directory, std::uint32_t access_mask) {
+std::optional<Hit<const DirectoryPermissions*>> CacheView::find_permissions(
+    ObjectId directory, std::uint32_t access_mask) {
   const CachedDirectory* cached = find_directory(directory, access_mask);
   if (cached == nullptr) return std::nullopt;
   return make_hit(&cached->permissions->value, cached->permissions->version);

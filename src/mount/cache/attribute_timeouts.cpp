@@ -20,10 +20,12 @@ constexpr auto kGuardMargin = 30ms;
 
 AttributeTimeouts::AttributeTimeouts(runtime::EventLoop& loop, client::MetadataCache& cache,
                                      fuse_session& session, NodeTable& nodes,
-                                     InvalidationList* invalidations, bool is_enabled)
+                                     SyscallThreadPool& threads, InvalidationList* invalidations,
+                                     bool is_enabled)
     : loop_(loop), cache_(cache), session_(session), nodes_(nodes), invalidations_(invalidations) {
   if (!is_enabled || !cache.is_enabled()) return;
   try {
+    installer_ = std::make_unique<TimeoutInstaller>(loop, threads, nodes.get_directories());
     guard_ = std::make_unique<ExpiryGuard>(fuse_session_fd(&session), *invalidations);
   } catch (const std::system_error& error) {
     spdlog::info("the kernel caches names but no attributes: {}", error.what());
@@ -40,10 +42,14 @@ AttributeTimeouts::~AttributeTimeouts() {
   nodes_.get_directories().set_change_handler(nullptr);
 }
 
-runtime::Duration AttributeTimeouts::start_timeout(fuse_ino_t node,
+runtime::Duration AttributeTimeouts::start_timeout(pid_t thread, fuse_ino_t node,
                                                    runtime::MonotonicTime lease_expiry) {
   const runtime::Duration timeout = lease_expiry - kTimeoutMargin - loop_.get_monotonic_time();
   if (timeout <= 0ms || std::ranges::count(suspensions_, node, &Suspension::node) > 0) return 0ms;
+  if (!is_installer(thread)) {
+    installer_->request_timeout(node);
+    return 0ms;
+  }
   if (!slots_by_node_.contains(node)) {
     next_slot_ = (next_slot_ + 1) % slots_.size();
     cancel_timeout(slots_[next_slot_].node);

@@ -10,6 +10,7 @@
 
 #include "client/cache/metadata_cache.h"
 #include "mount/cache/expiry_guard.h"
+#include "mount/cache/timeout_installer.h"
 #include "mount/node_table.h"
 #include "runtime/timer.h"
 
@@ -18,24 +19,29 @@ namespace tetherfs::mount {
 // Lets the kernel use granted attributes without a GETATTR, so that a path walk through unchanging
 // directories needs no upcall. See journal/kernel-cache.md.
 //
-// A timeout ends before the lease, unless its reply is written or applied late. It is therefore
-// also cancelled, which voids such a reply: before a recall is acknowledged, before the lease ends,
-// and by the ExpiryGuard if the daemon cannot run. The ConnectionReaper does that if the daemon
-// dies.
+// A timeout ends before the lease, and is cancelled before a recall is acknowledged. A daemon that
+// was stopped could write its reply late, but the ExpiryGuard has voided that reply by then.
 class AttributeTimeouts final : private client::CacheObserver {
  public:
   // Stays disabled if there can be no ExpiryGuard.
   AttributeTimeouts(runtime::EventLoop& loop, client::MetadataCache& cache, fuse_session& session,
-                    NodeTable& nodes, InvalidationList* invalidations, bool is_enabled);
+                    NodeTable& nodes, SyscallThreadPool& threads, InvalidationList* invalidations,
+                    bool is_enabled);
   AttributeTimeouts(const AttributeTimeouts&) = delete;
   AttributeTimeouts& operator=(const AttributeTimeouts&) = delete;
   ~AttributeTimeouts() override;
 
   [[nodiscard]] bool is_enabled() const { return guard_ != nullptr; }
+  [[nodiscard]] bool is_installer(pid_t thread) const {
+    return installer_ && installer_->get_thread() == thread;
+  }
+  // Call before SyscallThreadPool::stop. No timeout may be started afterwards.
+  void stop() { installer_.reset(); }
 
-  // Returns the timeout, possibly 0, for a reply with the granted attributes of the primary `node`.
-  // The kernel must have that inode.
-  [[nodiscard]] runtime::Duration start_timeout(fuse_ino_t node,
+  // Returns the timeout for a reply to `thread` with the granted attributes of the directory
+  // `node`. That is 0 for any thread but the TimeoutInstaller's, which is then asked to repeat the
+  // GETATTR.
+  [[nodiscard]] runtime::Duration start_timeout(pid_t thread, fuse_ino_t node,
                                                 runtime::MonotonicTime lease_expiry);
   void cancel_timeout(fuse_ino_t node);
 
@@ -70,6 +76,7 @@ class AttributeTimeouts final : private client::CacheObserver {
   NodeTable& nodes_;
   InvalidationList* invalidations_;
   std::unique_ptr<ExpiryGuard> guard_;
+  std::unique_ptr<TimeoutInstaller> installer_;
   std::vector<Slot> slots_;  // Those of `invalidations_`, reused in a ring.
   std::size_t next_slot_ = 0;
   absl::flat_hash_map<fuse_ino_t, std::size_t> slots_by_node_;

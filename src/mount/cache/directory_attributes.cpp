@@ -5,7 +5,6 @@
 
 #include <fstream>
 #include <memory>
-#include <ranges>
 #include <utility>
 
 #include "client/cache/cache_view.h"
@@ -85,7 +84,7 @@ Task<void> DirectoryAttributes::send_requests(ObjectId directory) {
 }
 
 Task<bool> DirectoryAttributes::is_permission_check(pid_t thread, fuse_ino_t node) {
-  if (!can_inspect_threads_ || thread == kUnknownThread || threads_.contains(thread)) {
+  if (!can_inspect_threads_ || thread == kUnknownThread) {
     co_return false;
   }
   const SystemCall call = read_system_call(thread);
@@ -93,7 +92,7 @@ Task<bool> DirectoryAttributes::is_permission_check(pid_t thread, fuse_ino_t nod
   if (call.is_running) co_return false;
   if (const auto is_check = read_permission_check(thread)) co_return *is_check;
   // A stat(2) of a path below the directory, unless a link or another mount leads back to it.
-  if (call.stat_path_address == 0 || has_submounts()) co_return false;
+  if (call.stat_path_address == 0 || threads_.contains(thread) || has_submounts()) co_return false;
   const SyscallThreadPool::Handle reader = threads_.try_acquire();
   if (!reader) co_return false;
   const auto path = std::make_shared<std::string>();
@@ -102,20 +101,11 @@ Task<bool> DirectoryAttributes::is_permission_check(pid_t thread, fuse_ino_t nod
     return 0;
   };
   co_await reader->run(std::move(read_path));
-  if (!is_path_below(*path, get_path(node))) co_return false;
+  if (!is_path_below(*path, mountpoint_.string() + nodes_.get_directories().get_path(node)))
+    co_return false;
   SymlinkUse& symlink_use = symlink_uses_[thread];
   if (std::exchange(symlink_use.is_new, false)) symlink_use.path = *path;
   co_return symlink_use.path != *path;
-}
-
-std::string DirectoryAttributes::get_path(fuse_ino_t node) {
-  DentryTable& dentries = nodes_.get_directories();
-  std::string path = mountpoint_;
-  const std::vector<fuse_ino_t> nodes = dentries.list_path(node);
-  for (const fuse_ino_t ancestor : std::views::reverse(nodes)) {
-    path += '/' + dentries.find(ancestor)->entry.name;
-  }
-  return path;
 }
 
 bool DirectoryAttributes::has_submounts() {

@@ -53,7 +53,6 @@ class DirectoryAttributes {
   Task<Result<Attributes>> fetch_attributes(ObjectId directory);
   Task<void> send_requests(ObjectId directory);
   Task<bool> is_permission_check(pid_t thread, fuse_ino_t node);
-  [[nodiscard]] std::string get_path(fuse_ino_t node);
   [[nodiscard]] bool has_submounts();
 
   runtime::EventLoop& loop_;

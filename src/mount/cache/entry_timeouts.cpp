@@ -49,9 +49,9 @@ runtime::Duration EntryTimeouts::start_timeout(pid_t thread, fuse_ino_t node) {
   Dentry& dentry = *nodes_.get_directories().find(node);
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   if (now - std::exchange(dentry.last_lookup_time, now) > kMaxLookupInterval) {
- dentry.last_timeout = {};
- return {};
-}
+    dentry.last_timeout = {};
+    return {};
+  }
   const auto directory = directories_.find(dentry.entry.parent);
   if (directory != directories_.end() && directory->second.children.size() >= kMaxChildCount &&
       !timeouts_.contains(node)) {
@@ -67,7 +67,8 @@ runtime::Duration EntryTimeouts::start_timeout(pid_t thread, fuse_ino_t node) {
 
   add_child(node).owner = owner;
   ++timeouts_[node].pending_count;
-  const runtime::Duration timeout = std::clamp<runtime::Duration>(2 * dentry.last_timeout, kMinEntryTimeout, kMaxEntryTimeout);
+  const runtime::Duration timeout =
+      std::clamp<runtime::Duration>(2 * dentry.last_timeout, kMinEntryTimeout, kMaxEntryTimeout);
   dentry.last_timeout = timeout;
   Caller& caller = callers_[thread];
   caller.started_node = node;
@@ -187,7 +188,8 @@ Task<void> EntryTimeouts::wait_while(fuse_ino_t node, absl::FunctionRef<bool()> 
   const auto suspension = suspend_timeouts(node);
   while (condition()) {
     Timeout& timeout = timeouts_.at(node);
-    if (expiry_handler_ && timeout.pending_count == 0 && get_tick_time() >= timeout.next_handler_time) {
+    if (expiry_handler_ && timeout.pending_count == 0 &&
+        get_tick_time() >= timeout.next_handler_time) {
       timeout.next_handler_time = get_tick_time() + kMinEntryTimeout;
       tasks_.spawn(run_expiry_handler(node));
     }

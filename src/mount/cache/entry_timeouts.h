@@ -40,7 +40,8 @@ class EntryTimeouts {
   EntryTimeouts(runtime::EventLoop& loop, client::ExtendedClient& client, NodeTable& nodes,
                 bool is_enabled);
 
-  // While an upcall waits for a timeout, `handler` tries to make the kernel end it early, and returns whether it did.
+  // While an upcall waits for a timeout, `handler` tries to make the kernel end it early, and
+  // returns whether it did.
   void set_expiry_handler(std::function<Task<bool>(fuse_ino_t)> handler) {
     expiry_handler_ = std::move(handler);
   }

@@ -11,12 +11,10 @@ enum class KernelCacheLevel : std::uint8_t {
   kNone,
   // One upcall per component, and no outdated answer. See EntryTimeouts.
   kNames,
-  // No upcall for an unchanging directory, and a third as many in all. It is off by default because
+  // No upcall for an unchanging directory, which halves their number. It is off by default because
   // an answer
-  // can be outdated after a pause of the host, or if the daemon and its ConnectionReaper are killed
-  // together.
-  // Choose it where neither happens. It acts as kNames without an ExpiryGuard. See
-  // AttributeTimeouts.
+  // can be outdated for about 1 ms after a virtual machine resumes. Choose it on hosts that are
+  // never paused. It acts as kNames without an ExpiryGuard. See AttributeTimeouts.
   kAttributes,
 };
 

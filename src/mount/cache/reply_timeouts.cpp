@@ -1,9 +1,6 @@
 #include "mount/cache/reply_timeouts.h"
 
 #include <linux/fuse.h>
-#include <unistd.h>
-
-#include <cerrno>
 
 #include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
@@ -12,68 +9,44 @@
 namespace tetherfs::mount {
 namespace {
 
-using Seconds = std::chrono::duration<double>;
-
-// From Linux 6.14 on, evicting an inode voids the timeouts of the lookups in progress.
-constexpr unsigned kMinProtocolVersionForLookups = 42;
-
-// Returns whether a cancellation would void the reply to a LOOKUP of `node`. It cannot if that
-// reply creates the inode, and the FORGET of a node in the table may still be queued.
-bool can_void_lookup(MountState& state, fuse_ino_t node) {
-  if (state.protocol_minor_version < kMinProtocolVersionForLookups) return false;
-  const struct {
-    fuse_out_header header;
-    fuse_notify_store_out arguments;
-  } empty_store{{.len = sizeof empty_store, .error = FUSE_NOTIFY_STORE}, {.nodeid = node}};
-  // EINVAL means that the inode is not a regular file.
-  return write(fuse_session_fd(&state.session), &empty_store, sizeof empty_store) >= 0 ||
-         errno == EINVAL;
-}
-
-Seconds start_timeout(const Upcall& upcall, fuse_ino_t node, const struct stat& attributes) {
-  MountState& state = upcall.get_state();
-  const std::size_t hash = hash_attributes(attributes);
-  const std::uint32_t opcode = upcall.get_header().opcode;
-  if (!state.installed_attributes.record_attributes(upcall.get_thread(), node, hash) ||
-      (opcode != FUSE_GETATTR && opcode != FUSE_LOOKUP) || NodeTable::is_alias(node) ||
-      state.syscall_threads.contains(upcall.get_thread())) {
-    return {};
-  }
-  const ObjectId object{node};
-  const auto hit = client::CacheView(state.client.get_cache(), {}).find_attributes(object);
-  if (!hit || hash_attributes(to_stat(hit->value)) != hash) return {};
-  runtime::MonotonicTime expiry = hit->expiry;
-  if (S_ISDIR(attributes.st_mode)) {
-    const auto path_expiry = find_path_expiry(state, node);
-    if (!path_expiry || !state.entry_timeouts.try_validate_children(node)) return {};
-    expiry = std::min(expiry, *path_expiry);
-  } else if (state.descriptors.is_open(object)) {
-    return {};  // PageCache needs the GETATTRs of an open file.
-  }
-  if (opcode == FUSE_LOOKUP && !can_void_lookup(state, node)) return {};
-  return state.attribute_timeouts.start_timeout(node, expiry);
+// Returns the end of the leases that cover everything that a GETATTR of `node` checks.
+std::optional<runtime::MonotonicTime> find_lease_expiry(MountState& state, fuse_ino_t node,
+                                                        const Attributes& directory) {
+  const auto hit = client::CacheView(state.client.get_cache(), {}).find_attributes(directory.id);
+  if (!hit || hit->value != directory) return std::nullopt;
+  const auto path_expiry = find_path_expiry(state, node);
+  if (!path_expiry || !state.entry_timeouts.try_validate_children(node)) return std::nullopt;
+  return std::min(hit->expiry, *path_expiry);
 }
 
 }  // namespace
 
 void add_attribute_timeout(const Upcall& upcall, Reply& reply) {
   MountState& state = upcall.get_state();
-  if (!state.attribute_timeouts.is_enabled()) return;
-  state.installed_attributes.record_reply(upcall.get_thread());
-  state.attribute_timeouts.record_reply(upcall.get_thread());
+  AttributeTimeouts& timeouts = state.attribute_timeouts;
+  if (!timeouts.is_enabled()) return;
+  const pid_t thread = upcall.get_thread();
+  InstalledAttributes& installed = state.installed_attributes;
+  installed.record_reply(thread);
+  timeouts.record_reply(thread);
+  const auto* entry = std::get_if<fuse_entry_param>(&reply);
+  if (entry != nullptr && S_ISDIR(entry->attr.st_mode)) {
+    std::ignore = installed.record_attributes(thread, entry->ino, hash_attributes(entry->attr));
+  }
+  const auto* directory = std::get_if<Attributes>(&reply);
   const fuse_ino_t node = upcall.get_header().node;
-  if (const auto* attributes = std::get_if<Attributes>(&reply)) {
-    reply = CacheableReply{*attributes, start_timeout(upcall, node, to_stat(*attributes))};
-  } else if (auto* entry = std::get_if<fuse_entry_param>(&reply)) {
-    entry->attr_timeout =
-        std::max(entry->attr_timeout, start_timeout(upcall, entry->ino, entry->attr).count());
-  } else if (const auto* truncated = std::get_if<TruncateReply>(&reply)) {
-    start_timeout(upcall, node, to_stat(truncated->file));
-  } else if (const auto* created = std::get_if<CreateReply>(&reply)) {
-    start_timeout(upcall, created->entry.ino, created->entry.attr);
-    state.attribute_timeouts.cancel_timeout(created->entry.attr.st_ino);
-  } else if (upcall.get_header().opcode == FUSE_OPEN) {
-    state.attribute_timeouts.cancel_timeout(to_underlying(state.nodes.get_object(node)));
+  if (directory == nullptr || directory->type != ObjectType::kDirectory ||
+      !installed.record_attributes(thread, node, hash_attributes(to_stat(*directory))) ||
+      upcall.get_header().opcode != FUSE_GETATTR || NodeTable::is_alias(node)) {
+    return;
+  }
+  // The next LOOKUP would end the timeout.
+  if (upcall.get_call().is_lookup_result() && !state.entry_timeouts.has_timeout(node) &&
+      !timeouts.is_installer(thread)) {
+    return;
+  }
+  if (const auto expiry = find_lease_expiry(state, node, *directory)) {
+    reply = CacheableReply{*directory, timeouts.start_timeout(thread, node, *expiry)};
   }
 }
 

@@ -117,6 +117,26 @@ std::string read_bytes(const runtime::FileDescriptor& file, std::size_t max_byte
   return bytes;
 }
 
+// Keeps one file of /proc open for recent callers, because opening it costs more than reading it.
+class ProcFileCache {
+ public:
+  explicit ProcFileCache(std::string_view name) : name_(name) {}
+
+  std::string read_file(pid_t thread, std::size_t max_bytes) {
+    auto& [owner, file] = files_.at(thread % files_.size());
+    // The file of an earlier thread with this id is empty.
+    std::string content = owner == thread ? read_bytes(file, max_bytes, /*offset=*/0) : "";
+    if (!content.empty()) return content;
+    owner = thread;
+    file = open_proc_file(thread, name_);
+    return read_bytes(file, max_bytes, /*offset=*/0);
+  }
+
+ private:
+  std::string_view name_;
+  std::array<std::pair<pid_t, runtime::FileDescriptor>, 61> files_{};
+};
+
 }  // namespace
 
 SystemCall parse_system_call(const std::string& line) {
@@ -147,9 +167,9 @@ SystemCall parse_system_call(const std::string& line) {
 // threads have exited, and that call checks no directory, so a waiting caller cannot be affected.
 SystemCall read_system_call(pid_t thread) {
   constexpr std::size_t kMaxLineBytes = 256;
-  const runtime::FileDescriptor file = open_proc_file(thread, "syscall");
+  thread_local ProcFileCache files("syscall");
   for (int count = 0; count < kMaxReadCount; ++count) {
-    const std::string line = read_bytes(file, kMaxLineBytes, /*offset=*/0);
+    const std::string line = files.read_file(thread, kMaxLineBytes);
     if (!line.starts_with("running")) return parse_system_call(line);
   }
   return {.is_running = true};
@@ -163,7 +183,8 @@ std::optional<bool> parse_permission_check(std::string_view stack) {
 
 std::optional<bool> read_permission_check(pid_t thread) {
   constexpr std::size_t kMaxStackBytes = 512;
-  return parse_permission_check(read_bytes(open_proc_file(thread, "stack"), kMaxStackBytes, /*offset=*/0));
+  thread_local ProcFileCache files("stack");
+  return parse_permission_check(files.read_file(thread, kMaxStackBytes));
 }
 
 std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address) {

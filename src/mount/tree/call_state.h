@@ -32,6 +32,8 @@ class CallState {
   };
 
   [[nodiscard]] Phase record_get_attributes(fuse_ino_t node);
+  // Returns whether that was Phase::kAfterLookup.
+  [[nodiscard]] bool is_lookup_result() const { return is_lookup_result_; }
   // True from kRestart until the repeated call first looks up a name, so it cannot have a lock yet.
   [[nodiscard]] bool is_repeating_walk() const { return is_repeating_walk_; }
   // True if the last lookup was recent and ended a path. A rename(2) whose source has a timeout
@@ -76,6 +78,7 @@ class CallState {
   Lookup lookup_;
   std::optional<Lookup> source_lookup_;  // Directly preceded `lookup_`.
   bool is_after_lookup_ = false;
+  bool is_lookup_result_ = false;
   fuse_ino_t last_get_attributes_node_ = 0;
   fuse_ino_t invalidated_node_ = 0;
   // The GETATTRs that a mutation would send next, in order.

@@ -1,5 +1,7 @@
 #include "mount/tree/dentry_table.h"
 
+#include <ranges>
+
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
@@ -60,8 +62,18 @@ std::vector<fuse_ino_t> DentryTable::list_path(fuse_ino_t node) const {
   return path;
 }
 
+std::string DentryTable::get_path(fuse_ino_t node) const {
+  std::string path;
+  const std::vector<fuse_ino_t> nodes = list_path(node);
+  for (const fuse_ino_t ancestor : std::views::reverse(nodes)) {
+    path += '/' + dentries_.at(ancestor).entry.name;
+  }
+  return path;
+}
+
 bool DentryTable::is_path_hashed(fuse_ino_t node) const {
-  return std::ranges::all_of(list_path(node), [this](fuse_ino_t ancestor) { return dentries_.at(ancestor).is_hashed; });
+  return std::ranges::all_of(
+      list_path(node), [this](fuse_ino_t ancestor) { return dentries_.at(ancestor).is_hashed; });
 }
 
 bool DentryTable::is_path_verified(fuse_ino_t node, ObservationId observation) const {

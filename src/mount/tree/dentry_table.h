@@ -102,6 +102,8 @@ class DentryTable {
   // Returns `node` and its ancestors below the root, upwards.
   [[nodiscard]] std::vector<fuse_ino_t> list_path(fuse_ino_t node) const;
 
+  // Returns a slash and a name for each of those nodes, downwards.
+  [[nodiscard]] std::string get_path(fuse_ino_t node) const;
   [[nodiscard]] bool is_path_hashed(fuse_ino_t node) const;
   // Returns whether `node` and its ancestors are verified, and unchanged since `observation`.
   [[nodiscard]] bool is_path_verified(fuse_ino_t node, ObservationId observation) const;

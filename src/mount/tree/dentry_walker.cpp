@@ -119,7 +119,7 @@ Task<int> DentryWalker::expire_node(fuse_ino_t node) {
   const std::uint64_t version = script.version;
   const int result = co_await run_script(std::move(script), std::move(open));
   if (result < 0 && result != -EXDEV) co_return -result;
-  co_return has_last_script_answered_ && get_version(node) == version ? 0 : EINTR;
+  co_return has_last_script_answered_&& get_version(node) == version ? 0 : EINTR;
 }
 
 bool DentryWalker::is_takeover_refused(const DentryMove& move) const {

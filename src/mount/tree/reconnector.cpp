@@ -69,14 +69,16 @@ bool is_transient(int error) {
 }  // namespace
 
 Reconnector::Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
-                         EntryTimeouts& timeouts, AttributeTimeouts& attribute_timeouts, SyscallThreadPool& threads)
+                         EntryTimeouts& timeouts, AttributeTimeouts& attribute_timeouts,
+                         SyscallThreadPool& threads)
     : loop_(loop),
       client_(client),
       nodes_(nodes),
       dentries_(nodes.get_directories()),
       timeouts_(timeouts),
-      attribute_timeouts_(attribute_timeouts), threads_(threads) {
- timeouts_.set_expiry_handler([this](fuse_ino_t node) { return expire_node(node); });
+      attribute_timeouts_(attribute_timeouts),
+      threads_(threads) {
+  timeouts_.set_expiry_handler([this](fuse_ino_t node) { return expire_node(node); });
 }
 
 DentryWalker* Reconnector::find_walker(pid_t thread) const {

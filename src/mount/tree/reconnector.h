@@ -27,8 +27,8 @@ class Reconnector {
   static constexpr std::chrono::milliseconds kShortLockTimeout{10};
   static constexpr std::chrono::milliseconds kLongLockTimeout{1000};
 
-  Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes, EntryTimeouts& timeouts, AttributeTimeouts& attribute_timeouts,
-              SyscallThreadPool& threads);
+  Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes, EntryTimeouts& timeouts,
+              AttributeTimeouts& attribute_timeouts, SyscallThreadPool& threads);
 
   // Returns the walker that must answer the upcalls of `thread`, or null for any other caller.
   [[nodiscard]] DentryWalker* find_walker(pid_t thread) const;
