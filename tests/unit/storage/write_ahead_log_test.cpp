@@ -305,5 +305,29 @@ TEST(WriteAheadLogSizeTest, NewLogIsSmall) {
   EXPECT_LT(server.disk.open_file(get_segment_name(1))->get_size(), 128 * kKibibyte);
 }
 
+TEST(LogReadTest, SegmentsAreNotReusedDuringARead) {
+  constexpr GroupId kReadGroup{1};
+  LogServer server(kOptions, /*seed=*/1);
+  server.start();
+  simulation::SimulatedExecutor& reader = server.process->create_executor();
+  server.log.emplace(server.disk, server.process->create_executor(), kOptions, /*random_seed=*/2,
+                     &reader);
+  const auto replace_entry = [&](LogIndex index) {
+    LogBatch batch;
+    batch.append_entry(kReadGroup, index, /*term=*/1, /*kind=*/1, "payload");
+    batch.compact_log(kReadGroup, {index - 1, 1});
+    server.write_durably(batch);
+  };
+  replace_entry(1);
+  reader.set_paused(true);
+  auto entries = server.log->read_entries(server.process->get_loop(), kReadGroup, 1, 1, kMebibyte);
+  for (LogIndex index = 2; index < 100; ++index) replace_entry(index);
+  reader.set_paused(false);
+
+  ASSERT_TRUE(
+      server.simulation.run_until([&] { return entries.await_ready(); }, std::chrono::seconds(1)));
+  EXPECT_EQ(entries.await_resume(), std::vector({LogEntry{1, 1, 1, "payload"}}));
+}
+
 }  // namespace
 }  // namespace tetherfs::storage

@@ -1,0 +1,53 @@
+# Stalls under load, and a server's return
+
+## Problem
+
+Stalls had been measured only at low load. `scripts/bench_stalls.sh` offers 1,024 clients 70% of the peak of two servers, injects a
+fault into the third, and brings it back 3 s later. The targets are 500 ms, and 50 ms for a drain. A new leader waits 444 ms for the
+leases of the old one, which is the floor for the first three faults.
+
+The slowest operation in ms, counted from its scheduled start, during the fault and after the return. Each column is one run on an
+idle 32-core machine. The first used one cluster for all faults, which was already saturated before its drain.
+
+| Fault | Before, 97,000/s | After, 114,000/s | After, 131,000/s |
+| --- | --- | --- | --- |
+| Kill | 473; 154 | 523; 330 | 846; 271 |
+| Pause | 826; 630 | 571; 59 | 1,210; 2,887 |
+| Cut-off | 842; 396 | 574; 97 | 712; 510 |
+| Drain | 478; 858 | 44; 98 | 66; 100 |
+
+**The targets are not met at this load.** In the later runs, the operations that finished within 500 ms of the fault took at most 480
+to 487 ms, and the maxima came afterwards, while clients worked off their backlog. The likely cause is imbalance: 21 projects fall
+on 8 event loops, and the peak is measured in a closed loop, in which the clients of the busiest loop just run slower. 70% of it,
+divided equally, can saturate that loop, as the steadily growing backlog of the last pause suggests. This was not profiled. Placing
+leaders by load is the untried remedy. At 40,000 to 50,000/s on a loaded machine, a kill or pause gave 483 to 487 ms.
+
+## Causes
+
+A temporary trace of each call's attempts showed these.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| 830 ms after a pause or a cut-off | Clients whose handshake had been slow, when all connected at once, kept the fourfold silence timeout for 10 s | That backoff ends with the handshake. After a silence of an established connection, a second fault within 10 s still takes 800 ms |
+| 130 ms in a drain, on a loaded machine | The guess was a slow election. But all groups moved at one instant, and all their clients opened connections to both other servers | Groups move in 8 steps of 100 ms |
+| By reading: slow commits while a member catches up | Each group's read of up to 1 MiB ran on the log's thread | Reads run one at a time on a reader of the store, and pin their segments |
+
+The longer path of a read made `MoveTest` fail: under load, a new member chased the end of the log through reads without reaching it. A
+read now fills the member's whole window, and the leader keeps up to 8 MiB of unsent entries in memory.
+
+The changed timing also made a seed of `RandomFaultTest` find cells of a deleted replica. Deletion skipped its sync if the group looked
+empty, which an unsynced erasure of an abandoned snapshot can make it.
+
+## Retaining the log
+
+The log's 256 MiB hold well under a minute of peak load, and compaction did not wait for a dead member.
+
+| Option | Finding |
+| --- | --- |
+| A larger budget | Every restart reads the whole log, at about 1 s per 256 MiB |
+| The leader waits for an unreachable member | A change of leader during the outage loses the entries |
+| All replicas wait, for 5 minutes or up to 8 times the budget (chosen) | The log is large only during an outage. A server that restarts then needs up to 8 times the usual time and memory |
+
+On a loaded machine at 50,000 operations/s, a server that had been down for 25 s caught up on 490,000 entries in 1.7 s, without a
+snapshot, and no operation meanwhile took over 120 ms. In one run with an outage of 32 s, operations took up to 824 ms after the
+return. That run had no trace, and other work on the machine may explain it.
