@@ -85,14 +85,13 @@ void EpollEventLoop::join() {
 
 void EpollEventLoop::run_iteration(MonotonicTime deadline) {
   const bool is_paced = last_poll_time_ < pacing_end_time_;
-  if (is_paced)
-    std::this_thread::sleep_for(last_poll_time_ + pacing_interval_ - get_monotonic_time());
+  if (is_paced) wait_for_pacing_interval();
   poll_descriptors(!is_paced && prepare_to_sleep(deadline));
   // A timer that starts from now on fires after the next poll, even if it has no delay.
   const MonotonicTime now = get_monotonic_time();
   {
     const std::scoped_lock lock(post_mutex_);
-    is_sleeping_ = false;
+    wait_state_ = WaitState::kNone;
     received_.swap(posted_);
   }
   last_poll_time_ = now;
@@ -102,6 +101,15 @@ void EpollEventLoop::run_iteration(MonotonicTime deadline) {
   while (timers_.get_next_expiry() <= now && !is_stopped_) timers_.take_next()();
   run_deferred_callbacks();
   busy_time_ += get_monotonic_time() - now;
+}
+
+// A client's posted callbacks start calls. Delayed, they would no longer look sequential.
+void EpollEventLoop::wait_for_pacing_interval() {
+  const Duration delay = last_poll_time_ + pacing_interval_ - get_monotonic_time();
+  if (delay <= Duration()) return;
+  std::unique_lock lock(post_mutex_);
+  if (response_pacer_) wait_state_ = WaitState::kPacing;
+  callback_posted_.wait_for(lock, delay, [this] { return response_pacer_ && !posted_.empty(); });
 }
 
 void EpollEventLoop::dispatch_events() {
@@ -135,8 +143,8 @@ bool EpollEventLoop::prepare_to_sleep(MonotonicTime deadline) {
   if (alarm_expiry_ <= now) alarm_expiry_ = kNoDeadline;
   if (expiry < alarm_expiry_) arm_alarm(expiry);
   const std::scoped_lock lock(post_mutex_);
-  is_sleeping_ = posted_.empty();
-  return is_sleeping_;
+  if (posted_.empty()) wait_state_ = WaitState::kPolling;
+  return posted_.empty();
 }
 
 void EpollEventLoop::poll_descriptors(bool may_sleep) {
@@ -156,12 +164,12 @@ void EpollEventLoop::arm_alarm(MonotonicTime expiry) {
 }
 
 void EpollEventLoop::post(Callback callback) {
-  {
-    const std::scoped_lock lock(post_mutex_);
-    posted_.push_back(std::move(callback));
-    if (!std::exchange(is_sleeping_, false)) return;
-  }
-  wake_up();
+  std::unique_lock lock(post_mutex_);
+  posted_.push_back(std::move(callback));
+  const WaitState state = std::exchange(wait_state_, WaitState::kNone);
+  lock.unlock();
+  if (state == WaitState::kPolling) wake_up();
+  if (state == WaitState::kPacing) callback_posted_.notify_one();
 }
 
 void EpollEventLoop::wake_up() const { eventfd_write(wake_up_event_.get(), 1); }

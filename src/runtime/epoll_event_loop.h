@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <random>
@@ -74,8 +75,12 @@ class EpollEventLoop final : public EventLoop {
  private:
   friend class DescriptorWatcher;
 
+  // The wait that post has to interrupt.
+  enum class WaitState : std::uint8_t { kNone, kPolling, kPacing };
+
   static constexpr std::size_t kMaxEventsPerPoll = 1024;
 
+  void wait_for_pacing_interval();
   // Returns whether the loop has no work. post then wakes it.
   [[nodiscard]] bool prepare_to_sleep(MonotonicTime deadline);
   void poll_descriptors(bool may_sleep);
@@ -102,7 +107,8 @@ class EpollEventLoop final : public EventLoop {
 
   std::mutex post_mutex_;  // Guards the next two members.
   std::vector<Callback> posted_;
-  bool is_sleeping_ = false;
+  WaitState wait_state_ = WaitState::kNone;
+  std::condition_variable callback_posted_;
 
   std::vector<Callback> received_;  // Taken from `posted_`.
   std::mt19937_64 random_;
