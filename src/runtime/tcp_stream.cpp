@@ -28,6 +28,9 @@ constexpr std::size_t kReadGrowthFactor = 8;
 constexpr std::size_t kSliceBytes = 256 * kKibibyte;
 // A connection yields to the loop's other work after this many slices.
 constexpr int kMaxSlicesPerFlush = 4;
+// A connection with this many reads in this time retains its TLS buffers.
+constexpr std::uint32_t kReadsPerSample = 16;
+constexpr Duration kMaxBusySampleLength = std::chrono::milliseconds(500);
 
 template <typename T>
 std::string_view get_bytes(const T& value) {
@@ -179,10 +182,17 @@ bool TcpStream::read_input() {
 
   const auto byte_count = static_cast<std::size_t>(result);
   session_->commit_input(byte_count);
+  if (state_ == State::kOpen && ++read_count_ % kReadsPerSample == 0) measure_read_rate();
   if (byte_count == space.size()) read_capacity_ *= kReadGrowthFactor;
   if (byte_count < space.size() / (2 * kReadGrowthFactor)) read_capacity_ /= 2;
   read_capacity_ = std::clamp(read_capacity_, kMinReadBytes, kMaxReadBytes);
   return byte_count == space.size() && byte_count < kMaxReadBytes;
+}
+
+void TcpStream::measure_read_rate() {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  const Duration sample_length = now - std::exchange(read_sample_time_, now);
+  session_->set_record_buffers_retained(sample_length < kMaxBusySampleLength);
 }
 
 void TcpStream::send_in_place(std::size_t size, FrameWriter write_frame) {

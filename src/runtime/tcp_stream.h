@@ -65,6 +65,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void advance_handshake();
   [[nodiscard]] bool deliver_frames();
   [[nodiscard]] bool read_input();
+  void measure_read_rate();
   void encrypt_slice();
   void flush_or_postpone();
   void flush();
@@ -80,6 +81,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
 
   ReceiveBuffer input_;
   std::size_t read_capacity_ = 0;
+  std::uint32_t read_count_ = 0;
+  MonotonicTime read_sample_time_;
   bool needs_input_ = false;  // All earlier input has been used up, and more is acceptable.
   bool is_receive_paused_ = false;
 

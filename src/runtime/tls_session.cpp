@@ -125,6 +125,14 @@ void TlsSession::shrink_output() {
   if (output_.capacity() > kMaxIdleBufferBytes) output_.shrink_to_fit();
 }
 
+void TlsSession::set_record_buffers_retained(bool is_retained) {
+  if (is_retained) {
+    SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
+  } else {
+    SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
+  }
+}
+
 void TlsSession::advance_handshake() {
   if (!ssl_) create_ssl();
   handshake_bytes_ += input_.size();

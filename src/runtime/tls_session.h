@@ -61,6 +61,8 @@ class TlsSession {
   void consume_output(std::size_t byte_count);
   // Frees the output buffer if it is large. For a connection that has become idle.
   void shrink_output();
+  // After the handshake. OpenSSL otherwise allocates a buffer of 16 KiB for each record.
+  void set_record_buffers_retained(bool is_retained);
 
   // In State::kHandshaking. Costs up to a millisecond.
   void advance_handshake();

@@ -140,6 +140,18 @@ TEST_F(EventLoopTest, SlowWatchersOfLowPriorityAlternateAndYieldToOtherWork) {
   EXPECT_EQ(values, (std::vector{kNormalIndex, 0, kTimerValue, kNormalIndex, 2, kNormalIndex, 0}));
 }
 
+TEST_F(EventLoopTest, PostInterruptsThePacingOfAClient) {
+  loop.enable_response_pacing();
+  loop.post([&] { loop.pace_iterations(std::chrono::hours(1), kNoDeadline); });
+  loop.run_iteration();
+  const std::jthread caller([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    loop.post([&] { values.push_back(1); });
+  });
+  loop.run_iteration();
+  EXPECT_EQ(values, std::vector{1});
+}
+
 TEST(TimerQueueTest, RandomOperationsMatchAnOrderedMap) {
   std::mt19937 random(1);
   TimerQueue queue;
