@@ -26,8 +26,9 @@ each other. Deeper directories stay with their parent until that partition has t
 the request rate of a sampled one, plus a margin.
 
 The first version spread round-robin. A server leads consecutive partitions, so the five projects of a
-`mix` run all landed on one server, which made 99.9% of the proposals. The choice now steps by the
-golden ratio.
+`mix` run all landed on one server, which made 99.9% of the proposals. Steps of the golden ratio
+balanced the servers but not their event loops: the projects of 256 clients often kept only four loops busy. The choice now alternates
+between leaders and takes each leader's partitions in order, so it visits every loop before it repeats one.
 
 The margin was first 50,000 objects. With 10 million files, each project of `mix` exceeded it during the preload and was scattered:
 51% of the renames crossed partitions, against 3% with a million files, and the loops spent 90 µs per operation instead of 55. Two

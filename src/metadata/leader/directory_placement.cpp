@@ -1,6 +1,7 @@
 #include "metadata/leader/directory_placement.h"
 
 #include <chrono>
+#include <map>
 #include <utility>
 
 namespace tetherfs::metadata {
@@ -33,9 +34,27 @@ std::optional<std::uint32_t> find_depth(const PartitionState& state, ObjectId di
 
 }  // namespace
 
+std::vector<GroupId> interleave_partitions(const proto::ClusterMap& cluster_map) {
+  std::map<std::uint32_t, std::vector<GroupId>> partitions_by_leader;
+  for (int index = 0; index < cluster_map.partitions_size(); ++index) {
+    const auto& servers = cluster_map.partitions(index).servers();
+    partitions_by_leader[servers.empty() ? 0 : servers[0]].push_back(static_cast<GroupId>(index));
+  }
+  std::vector<GroupId> order;
+  for (std::size_t round = 0; std::cmp_less(order.size(), cluster_map.partitions_size()); ++round) {
+    // Each leader starts at another shard, which spreads the followers' work too.
+    std::size_t index = round;
+    for (const auto& [leader, partitions] : partitions_by_leader) {
+      if (round < partitions.size()) order.push_back(partitions[index % partitions.size()]);
+      ++index;
+    }
+  }
+  return order;
+}
+
 DirectoryPlacement::DirectoryPlacement(LeaderTerm& term)
     : term_(term),
-      spread_fraction_(static_cast<std::uint32_t>(term.shard.loop.generate_random())),
+      spread_index_(term.shard.loop.generate_random()),
       window_start_(term.shard.loop.get_monotonic_time()) {}
 
 std::optional<GroupId> DirectoryPlacement::choose_partition(const proto::CreateRequest& request) {
@@ -64,13 +83,12 @@ GroupId DirectoryPlacement::apply_policy(const proto::CreateRequest& request) {
                                                         : term_.state.partition;
 }
 
-// Consecutive partitions share a leader. Steps of the golden ratio spread any few successive
-// choices evenly over the whole range, and therefore over the servers.
 GroupId DirectoryPlacement::get_next_partition() {
-  constexpr std::uint32_t kGoldenRatioFraction = 0x9e3779b9;
-  spread_fraction_ += kGoldenRatioFraction;
-  const std::uint64_t partition_count = term_.shard.cluster_map.partitions().size();
-  return GroupId{static_cast<std::uint32_t>(spread_fraction_ * partition_count >> 32)};
+  const proto::ClusterMap& cluster_map = term_.shard.cluster_map;
+  if (std::exchange(spread_map_version_, cluster_map.version()) != cluster_map.version()) {
+    spread_order_ = interleave_partitions(cluster_map);
+  }
+  return spread_order_[++spread_index_ % spread_order_.size()];
 }
 
 proto::GetLoadReply DirectoryPlacement::measure_load() {

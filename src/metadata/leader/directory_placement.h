@@ -2,10 +2,15 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "metadata/leader/leader_term.h"
 
 namespace tetherfs::metadata {
+
+// Returns each partition once, in an order that alternates between their preferred leaders. A
+// leader's consecutive partitions are on different shards, so neighbors share no event loop.
+[[nodiscard]] std::vector<GroupId> interleave_partitions(const proto::ClusterMap& cluster_map);
 
 // Chooses the partition of each new directory. Directories near the root are spread over all
 // partitions. Deeper ones stay with their parent, which keeps most renames local, unless this
@@ -31,7 +36,9 @@ class DirectoryPlacement {
   Task<void> sample_load();
 
   LeaderTerm& term_;
-  std::uint32_t spread_fraction_;  // In units of 2^-32.
+  std::uint64_t spread_index_;
+  std::vector<GroupId> spread_order_;
+  std::optional<std::uint64_t> spread_map_version_;
 
   std::optional<Sample> sample_;
   runtime::MonotonicTime next_sample_time_;
