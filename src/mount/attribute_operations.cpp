@@ -57,6 +57,11 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
     const auto attributes = co_await walker->answer_get_attributes(state.nodes.get_object(node));
     co_return attributes ? Reply(*attributes) : attributes.error();
   }
+  // The TimeoutInstaller causes no requests.
+  if (state.attribute_timeouts.is_installer(thread) &&
+      !state.directory_attributes.find_cached(state.nodes.get_object(node))) {
+    co_return InterruptedReply{};
+  }
   state.threads.record_get_attributes(thread);
   const auto path_status = co_await check_path(upcall, node);
   if (!path_status) co_return path_status.error();

@@ -226,9 +226,7 @@ Task<Reply> lookup_for_installer(Upcall upcall, NodeEntry entry) {
       !find_path_expiry(state, *node)) {
     co_return InterruptedReply{};
   }
-  const ObjectId object = state.nodes.get_object(*node);
-  const auto hit = client::CacheView(state.client.get_cache(), {}).find_attributes(object);
-  const auto attributes = hit ? hit->value : state.directory_attributes.find_permissions(object);
+  const auto attributes = state.directory_attributes.find_cached(state.nodes.get_object(*node));
   co_return attributes ? Reply(upcall.make_entry(*attributes, node)) : InterruptedReply{};
 }
 

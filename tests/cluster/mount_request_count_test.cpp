@@ -58,19 +58,23 @@ class MountRequestCountTest : public MountTest, public testing::WithParamInterfa
   }
 
   // Calls `operation` with the path of each file, and expects at most `limit` requests per call.
-  // Leases cost requests per time, and not per call: one per ancestor to resume, and renewals.
   void expect_requests(double limit, const std::function<void(const fs::path&)>& operation) const {
+    expect_total_requests(static_cast<std::size_t>(limit * kFileCount), [&] {
+      for (int index = 0; index < kFileCount; ++index) operation(directory / std::to_string(index));
+    });
+  }
+
+  // Leases cost requests per time, and not per call: one per ancestor to resume, and renewals.
+  void expect_total_requests(std::size_t limit, const std::function<void()>& workload) const {
     const auto before = read_counters();
     const auto start = std::chrono::steady_clock::now();
-    for (int index = 0; index < kFileCount; ++index) operation(directory / std::to_string(index));
+    workload();
     const auto duration = std::chrono::steady_clock::now() - start;
     const auto after = read_counters();
     const auto count = [&](const char* name) { return after.at(name) - before.at(name); };
     const std::uint64_t request_count = count("queries") + count("mutations");
-    std::cout << fmt::format("{} calls: {} requests, {} renewals\n", kFileCount, request_count,
-                             count("lease_renewals"));
-    EXPECT_LE(request_count, static_cast<std::size_t>(limit * kFileCount) +
-                                 ancestors.size() * (1 + duration / 300ms));
+    std::cout << fmt::format("{} requests, {} renewals\n", request_count, count("lease_renewals"));
+    EXPECT_LE(request_count, limit + ancestors.size() * (1 + duration / 300ms));
     EXPECT_LE(count("lease_renewals"), ancestors.size() * (1 + duration / 100ms));
   }
 
@@ -90,6 +94,34 @@ TEST_P(MountRequestCountTest, FirstReadAndReadAfterTheLeasesHaveLapsed) {
   expect_requests(1.3, read_file);
   std::this_thread::sleep_for(1s);
   expect_requests(0.1, read_file);
+}
+
+// Makes the calls of a Python import of 20 packages with 200 modules.
+TEST_P(MountRequestCountTest, WarmImportBeforeAndAfterTheLeasesHaveLapsed) {
+  constexpr int kPackageCount = 20;
+  constexpr int kModuleCount = 10;
+  for (int package = 0; package < kPackageCount; ++package) {
+    const ObjectId id =
+        get_value(writer->create_directory(ancestors.back(), fmt::format("package-{}", package)))
+            .id;
+    for (int module = 0; module < kModuleCount; ++module) {
+      get_value(writer->create_file(id, fmt::format("{}.py", module), {.content = "pass"}));
+    }
+  }
+  const auto import_packages = [this] {
+    for (int index = 0; index < kPackageCount; ++index) {
+      const fs::path package = directory / fmt::format("package-{}", index);
+      for (const std::string& name : list_names(package)) {
+        EXPECT_EQ(try_stat(package), 0);
+        EXPECT_EQ(try_stat(package / (name + ".so")), ENOENT);
+        EXPECT_EQ(read_content(package / name), "pass");
+      }
+    }
+  };
+  import_packages();
+  expect_total_requests(100, import_packages);
+  std::this_thread::sleep_for(1s);
+  expect_total_requests(100, import_packages);
 }
 
 TEST_P(MountRequestCountTest, CreateWriteCloseAndRename) {

@@ -47,9 +47,11 @@ PrefetchPolicy::Prefetch PrefetchPolicy::record_lookup_miss(CacheView& view, Obj
   const std::uint64_t threshold = lookups_.is_listed
                                       ? 1 + entry_count / kEntriesPerMissAfterListing
                                       : kMinMissCount + entry_count / kEntriesPerMiss;
-  if (lookups_.miss_count < threshold || std::exchange(lookups_.is_prefetched, true)) {
+  // A prefetch that overlaps a change of the directory gets no grant of the listing.
+  if (lookups_.miss_count < threshold || (lookups_.is_prefetched && view.find_listing(directory))) {
     return std::nullopt;
   }
+  lookups_ = {.directory = directory, .is_prefetched = true};
   return make_prefetch({directory, protocol::kMinCookie}, kMaxPageEntries);
 }
 

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr auto kTimeoutMargin = 80ms;
 constexpr auto kCancellationMargin = 60ms;
 constexpr auto kGuardMargin = 30ms;
+// A directory that changed more recently would soon lose its timeout.
+constexpr auto kMinQuietTime = 10ms;
 
 }  // namespace
 
@@ -47,7 +49,10 @@ runtime::Duration AttributeTimeouts::start_timeout(pid_t thread, fuse_ino_t node
   const runtime::Duration timeout = lease_expiry - kTimeoutMargin - loop_.get_monotonic_time();
   if (timeout <= 0ms || std::ranges::count(suspensions_, node, &Suspension::node) > 0) return 0ms;
   if (!is_installer(thread)) {
-    installer_->request_timeout(node);
+    const Change& change = recent_changes_.at(node % recent_changes_.size());
+    if (change.node != node || loop_.get_monotonic_time() - change.time > kMinQuietTime) {
+      installer_->request_timeout(node);
+    }
     return 0ms;
   }
   if (!slots_by_node_.contains(node)) {
@@ -89,7 +94,11 @@ void AttributeTimeouts::record_reply(pid_t thread) {
 
 // The names in a directory change only together with its attributes.
 void AttributeTimeouts::on_item_dropped(protocol::LeaseItem item) {
-  cancel_timeout(to_underlying(item.object));
+  const fuse_ino_t primary = to_underlying(item.object);
+  cancel_timeout(primary);
+  if (nodes_.is_connected_directory(primary)) {
+    recent_changes_.at(primary % recent_changes_.size()) = {primary, loop_.get_monotonic_time()};
+  }
   if (item.part != protocol::LeaseItem::kPermissions) return;
   for (const fuse_ino_t node : nodes_.get_directories().list_nodes(item.object)) {
     cancel_subtree(node);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <utility>
@@ -54,6 +55,10 @@ class AttributeTimeouts final : private client::CacheObserver {
     fuse_ino_t node = 0;
     runtime::MonotonicTime lease_expiry;
   };
+  struct Change {
+    fuse_ino_t node = 0;
+    runtime::MonotonicTime time;
+  };
   struct Suspension {
     pid_t thread = 0;
     fuse_ino_t node = 0;
@@ -81,6 +86,7 @@ class AttributeTimeouts final : private client::CacheObserver {
   std::size_t next_slot_ = 0;
   absl::flat_hash_map<fuse_ino_t, std::size_t> slots_by_node_;
   runtime::MonotonicTime earliest_expiry_ = runtime::kNoDeadline;
+  std::array<Change, 251> recent_changes_{};  // Direct-mapped.
   std::vector<Suspension> suspensions_;
   runtime::Timer timer_{loop_};
 };

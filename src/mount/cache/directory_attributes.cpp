@@ -15,8 +15,9 @@
 namespace tetherfs::mount {
 namespace {
 
-// After this time the servers are asked again, because they may now grant the attributes.
-constexpr std::chrono::milliseconds kMaxSampleAge{250};
+// After this time the servers are asked again in the background, because they may now grant the
+// attributes.
+constexpr std::chrono::seconds kMaxSampleAge{1};
 constexpr std::size_t kMaxSampleCount = 4096;
 constexpr const char* kMountTablePath = "/proc/self/mounts";
 
@@ -50,8 +51,7 @@ std::optional<Attributes> DirectoryAttributes::find_permissions(ObjectId directo
   if (sample == samples_.end()) return std::nullopt;
   const Credentials root;
   client::CacheView view(client_.get_cache(), root);
-  if (loop_.get_monotonic_time() - sample->second.time > kMaxSampleAge ||
-      view.find_attributes(directory)) {
+  if (view.find_attributes(directory)) {
     samples_.erase(sample);
     return std::nullopt;
   }
@@ -61,14 +61,23 @@ std::optional<Attributes> DirectoryAttributes::find_permissions(ObjectId directo
   attributes.mode = permissions->value->mode;
   attributes.uid = permissions->value->uid;
   attributes.gid = permissions->value->gid;
+  if (const auto now = loop_.get_monotonic_time(); now - sample->second.time > kMaxSampleAge) {
+    sample->second.time = now;
+    std::ignore = fetch_attributes(directory);
+  }
   return attributes;
 }
 
-Task<Result<Attributes>> DirectoryAttributes::fetch_attributes(ObjectId directory) {
+std::optional<Attributes> DirectoryAttributes::find_cached(ObjectId directory) {
+  const auto hit = client::CacheView(client_.get_cache(), {}).find_attributes(directory);
+  return hit ? hit->value : find_permissions(directory);
+}
+
+runtime::Future<Result<Attributes>> DirectoryAttributes::fetch_attributes(ObjectId directory) {
   const auto [waiters, is_first] = waiters_.try_emplace(directory);
   const auto promise = waiters->second.emplace_back(loop_);
   if (is_first) tasks_.spawn(send_requests(directory));
-  co_return co_await promise.get_future();
+  return promise.get_future();
 }
 
 Task<void> DirectoryAttributes::send_requests(ObjectId directory) {

@@ -34,6 +34,9 @@ class DirectoryAttributes {
   // suffices for the reply to a LOOKUP, which a stat(2) follows with a GETATTR.
   [[nodiscard]] std::optional<Attributes> find_permissions(ObjectId directory);
 
+  // The same, or all attributes if they are granted.
+  [[nodiscard]] std::optional<Attributes> find_cached(ObjectId directory);
+
   // Call for each READLINK.
   void record_symlink(pid_t thread) { symlink_uses_[thread] = {.is_new = true}; }
 
@@ -50,7 +53,7 @@ class DirectoryAttributes {
   using Waiters = std::vector<runtime::Promise<Result<Attributes>>>;
 
   // Shares a request with other callers, but never one that was sent before the call.
-  Task<Result<Attributes>> fetch_attributes(ObjectId directory);
+  runtime::Future<Result<Attributes>> fetch_attributes(ObjectId directory);
   Task<void> send_requests(ObjectId directory);
   Task<bool> is_permission_check(pid_t thread, fuse_ino_t node);
   [[nodiscard]] bool has_submounts();
