@@ -14,13 +14,17 @@ namespace {
 constexpr LogIndex kLookaheadEntryCount = 64;
 // A cache that is too small may evict the rows as fast as they are loaded.
 constexpr int kMaxWaitsPerEntry = 3;
+// Waiting is then useless for the next entries too, so this many are applied without it.
+constexpr LogIndex kUnpreparedEntryCount = 16;
 
 }  // namespace
 
 bool EntryPreloader::prepare_entry(StateMachine& state_machine, LogIndex index) {
   if (is_waiting()) return false;
   if (index > announced_index_) announce_entries(state_machine, index);
-  if (wait_count_ == kMaxWaitsPerEntry || preload_entry(state_machine, index)) {
+  const bool is_ready = index < next_prepared_index_ || preload_entry(state_machine, index);
+  if (is_ready || wait_count_ == kMaxWaitsPerEntry) {
+    if (!is_ready) next_prepared_index_ = index + kUnpreparedEntryCount;
     wait_count_ = 0;
     return true;
   }

@@ -28,6 +28,7 @@ class EntryPreloader {
 
   ReplicaParts replica_;
   LogIndex announced_index_ = 0;
+  LogIndex next_prepared_index_ = 0;
   int wait_count_ = 0;  // For the next entry.
   runtime::TaskScope wait_;
 };

@@ -99,7 +99,10 @@ void GroupReplica::set_placement(ReplicaPlacement placement) {
 }
 
 void GroupReplica::update_election_priority() {
-  node_.set_yields_elections(!placement_.is_active(shard_.server) ||
+  // A leader serves only once it has applied its whole log.
+  const bool is_replaying =
+      node_.get_commit_index() > get_applied_index() + shard_.options.raft.max_apply_lag_entries;
+  node_.set_yields_elections(is_replaying || !placement_.is_active(shard_.server) ||
                              shard_.disk_monitor.is_stalled());
 }
 
@@ -354,6 +357,7 @@ bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
     complete_barriers();
   } else {
     end_leadership();
+    update_election_priority();
     begin_leadership_when_due();
   }
   evict_entries();

@@ -21,6 +21,27 @@ TEST_F(ReplicaHostTest, SingleReplicaCommitsReadsAndRestarts) {
   EXPECT_EQ(cluster->get_replica(kServer1).get_applied_index(), 5);
 }
 
+TEST_F(ReplicaHostTest, EntriesStopWaitingForACacheThatKeepsNothing) {
+  constexpr int kCommandCount = 64;
+  start_cluster({.server_count = 1});
+  cluster->get_history().are_rows_cached = false;
+  ASSERT_TRUE(cluster->commit_commands(kCommandCount));
+  EXPECT_LT(cluster->get_history().preload_count, kCommandCount);
+}
+
+TEST_F(ReplicaHostTest, ReplicaThatIsFarBehindInApplyingYieldsTheElection) {
+  for (const ServerId slow_server : {kServer2, kServer3}) {
+    ClusterOptions options{.store = {.dirty_bytes = 1}};
+    options.replication.raft.max_apply_lag_entries = 20;
+    start_cluster(options);
+    cluster->get_store_executor(slow_server).set_paused(true);
+    for (int count = 0; count < 50; ++count) cluster->start_proposal(kServer1, kGroup);
+    run_for(200ms);
+    cluster->crash_server(kServer1);
+    EXPECT_TRUE(cluster->wait_until([&] { return cluster->find_leader().has_value(); }, 400ms));
+  }
+}
+
 TEST_F(ReplicaHostTest, FollowerRefusesProposalsAndBarriers) {
   start_cluster();
   std::optional<Result<void>> proposal;

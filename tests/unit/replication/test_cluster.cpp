@@ -36,6 +36,11 @@ class RecordingStateMachine final : public StateMachine {
     digest_ = replica_.get_store().get(kDigestRow, "").value_or("");
   }
 
+  bool preload_rows(LogIndex index, std::string_view /*command*/) override {
+    if (index == replica_.get_applied_index() + 1) ++history_.preload_count;
+    return history_.are_rows_cached;
+  }
+
   std::any apply(LogIndex index, std::string_view command) override {
     digest_ = std::to_string(std::hash<std::string>{}(digest_ + std::string(command)));
     replica_.get_store().put(kDigestRow, "", digest_);

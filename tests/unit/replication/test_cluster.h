@@ -21,6 +21,8 @@ namespace tetherfs::replication {
 
 // What all replicas of one group have done, across restarts.
 struct GroupHistory {
+  bool are_rows_cached = true;
+  int preload_count = 0;                    // For the next entry of any replica.
   std::map<LogIndex, std::string> digests;  // Of all commands up to the index.
   std::map<Term, ServerId> leaders;
   LogIndex acknowledged_index = 0;
@@ -61,6 +63,7 @@ class TestCluster {
   [[nodiscard]] simulation::Simulation& get_simulation() { return simulation_; }
   [[nodiscard]] simulation::SimulatedNetwork& get_network() { return simulation_.get_network(); }
   [[nodiscard]] const std::vector<ServerId>& get_servers() const { return servers_; }
+  [[nodiscard]] GroupHistory& get_history(GroupId group = {}) { return histories_[group]; }
   [[nodiscard]] static std::string get_address(ServerId server);
 
   void start_server(ServerId server, std::uint32_t shard_count = 1);
