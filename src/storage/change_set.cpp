@@ -63,6 +63,4 @@ std::vector<PageId> ChangeSet::write_changes(KeySpace keys, BatchWriter batch) c
   return empty_pages;
 }
 
-void ChangeSet::clear() { *this = ChangeSet(number_); }
-
 }  // namespace tetherfs::storage

@@ -44,7 +44,6 @@ class ChangeSet {
   // Passes the changes to `batch` in key order, and returns the ids of the pages that have no cell
   // left. Callable on any thread while the set is frozen.
   std::vector<PageId> write_changes(KeySpace keys, BatchWriter batch) const;
-  void clear();
 
  private:
   std::uint64_t number_;

@@ -192,9 +192,9 @@ std::shared_ptr<ChangeSet> RowCache::begin_change_set() {
   return change_sets_[number] = std::make_shared<ChangeSet>(number);
 }
 
-void RowCache::end_change_set(ChangeSet& changes) {
-  changes.clear();
+ChangeSet RowCache::end_change_set(ChangeSet& changes) {
   change_sets_.erase(changes.get_number());
+  return std::exchange(changes, ChangeSet(changes.get_number()));
 }
 
 RowPage& RowCache::make_writable(RowPage& page, ChangeSet& changes) {

@@ -62,8 +62,9 @@ class RowCache {
 
   // The pages of the result are pinned until it is passed to end_change_set.
   [[nodiscard]] std::shared_ptr<ChangeSet> begin_change_set();
-  // Call once the KeyValueStore shows `changes`, or if their namespace is no longer used.
-  void end_change_set(ChangeSet& changes);
+  // Call once the KeyValueStore shows `changes`, or if their namespace is no longer used. Empties
+  // `changes` and returns its former content.
+  ChangeSet end_change_set(ChangeSet& changes);
   // Adds `page` to `changes`, or a copy of it if it is frozen, and returns the page to change.
   [[nodiscard]] RowPage& make_writable(RowPage& page, ChangeSet& changes);
   // Sets the cell at `position` of `page`, which is in `changes`.

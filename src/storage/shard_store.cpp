@@ -49,7 +49,8 @@ Task<void> ShardStore::run_flush(std::shared_ptr<Flush> flush, KeySpace keys,
       });
 
   cache_.finish_flush(number);
-  cache_.end_change_set(*flush->changes);
+  // Freeing the retained pages can take milliseconds.
+  writer_.get_write_executor().post([content = cache_.end_change_set(*flush->changes)] {});
   release_flushing_bytes(byte_count);
   for (std::span<const PageId> ids = *empty_pages; !ids.empty();) {
     const std::size_t id_count = std::min(ids.size(), kMaxDroppedPagesPerIteration);
