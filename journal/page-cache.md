@@ -3,6 +3,8 @@
 Unless noted, figures are for `bench mix --clients 256` by handle on 3 servers of one event loop, on a 32-core AMD EPYC VM. CPU is
 summed over the servers.
 
+[store-hot-path.md](store-hot-path.md) has since replaced the copying flush and the row table, and bounded the memory.
+
 ## Problem
 
 In a profile of 134 µs per operation on a loaded machine, applying entries took 27 µs, the leader's reads 8 µs and the store's write
