@@ -29,7 +29,8 @@ std::vector<SeedServer> load_seeds(const ClientConfig& config) {
 }
 
 rpc::RouterOptions make_router_options(const ClientConfig& config, const ClientOptions& options) {
-  rpc::RouterOptions router_options{.load_seeds = std::bind_front(load_seeds, config)};
+  rpc::RouterOptions router_options{.forwards_first_calls = true,
+                                    .load_seeds = std::bind_front(load_seeds, config)};
   if (!options.pinned_server) return router_options;
   const ServerId server{*options.pinned_server};
   if (std::ranges::count(config.servers, server, &SeedServer::id) == 0) {
@@ -80,13 +81,6 @@ Task<Result<void>> Session::load_cluster_map(runtime::MonotonicTime deadline) {
 
 bool Session::is_feature_active(protocol::Feature feature) const {
   return protocol::is_feature_active(*router_.get_cluster_map(), feature);
-}
-
-ServerId Session::guess_leader(GroupId partition) const {
-  if (const auto leader = router_.get_cached_leader(partition)) return *leader;
-  const proto::ClusterMap& map = *router_.get_cluster_map();
-  const proto::GroupPlacement* placement = protocol::find_group(map, partition);
-  return placement != nullptr ? protocol::list_hosts(map, *placement).front() : ServerId{};
 }
 
 runtime::Duration Session::get_lock_lease_period() const {

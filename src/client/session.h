@@ -67,7 +67,9 @@ class Session {
   [[nodiscard]] runtime::Duration get_lock_lease_period() const;
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const;
   [[nodiscard]] bool is_feature_active(protocol::Feature feature) const;
-  [[nodiscard]] ServerId guess_leader(GroupId partition) const;  // 0 for an unknown partition.
+  [[nodiscard]] ServerId guess_leader(GroupId partition) const {
+    return router_.guess_leader(partition);
+  }
   // Its calls require a successful load_cluster_map.
   [[nodiscard]] rpc::ChunkClient& get_chunk_client() {
     return decorated_chunks_ ? *decorated_chunks_ : chunks_;

@@ -4,12 +4,13 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
-#include <absl/container/inlined_vector.h>
 
 #include "base/error_table.h"
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "protocol/request_cost.h"
 #include "rpc/backoff.h"
+#include "rpc/route.h"
 #include "runtime/future.h"
 #include "runtime/timer.h"
 
@@ -23,8 +24,8 @@ using ResponsePromise = runtime::Promise<Result<proto::Response>>;
 // leader.
 constexpr runtime::Duration kMaxElectionDuration = std::chrono::milliseconds(500);
 
-Error get_error(const Result<proto::Response>& result) {
-  return result ? decode_error(result->error()) : result.error();
+bool is_small_request(const proto::Request& request) {
+  return !request.has_scan() && !(request.has_query() && protocol::is_bulk_query(request.query()));
 }
 
 // A partition refuses a mutation that is stamped before its session horizon, which a wrong clock
@@ -47,49 +48,6 @@ Task<void> run_local_handler([[maybe_unused]] std::shared_ptr<const proto::Reque
 
 }  // namespace
 
-// Where one call may go, and where it has gone in the current round. A round tries each candidate
-// once, and the backoff lies between rounds.
-struct Router::Route {
-  enum class Target : std::uint8_t { kLeader, kAnyServer, kEndpoint };
-
-  struct Round {
-    absl::InlinedVector<Endpoint, 8> tried;
-    std::size_t refusal_count = 0;
-    bool is_local_handler_tried = false;
-    bool has_response = false;
-    bool has_left_group = false;
-    bool is_relay_tried = false;
-    bool is_overloaded = false;
-  };
-
-  Target target;
-  GroupId group;
-  Endpoint endpoint;  // For Target::kEndpoint.
-  Round round;
-  bool is_hot = false;  // Until the call has failed for too long.
-  bool needs_relay = false;
-  // Set by the first failed round.
-  std::optional<MonotonicTime> escalation_time;
-  bool may_be_applied = false;
-  // A refusal for a sequence number below the watermark repeats with every send time.
-  bool is_restamped = false;
-
-  // Returns whether `result` ends the call.
-  bool record_attempt(const Result<proto::Response>& result) {
-    if (result && result->error() == 0) return true;
-    if (result.has_error(Error::kIncompatible)) {
-      ++round.refusal_count;
-      return false;
-    }
-    const RetryClass retry_class = get_retry_class(get_error(result));
-    may_be_applied |= retry_class == RetryClass::kMaybeApplied;
-    round.has_response |= result.has_value();
-    // Other servers would only forward the request to the same leader.
-    round.is_overloaded = target == Target::kLeader && get_error(result) == Error::kOverloaded;
-    return retry_class == RetryClass::kFinal;
-  }
-};
-
 struct Router::Attempt {
   Task<Result<proto::Response>> task;
   std::optional<ServerId> server;  // Empty for the local handler.
@@ -107,7 +65,8 @@ Task<Result<proto::Response>> Router::call(proto::Request request, MonotonicTime
   Route route{.target = Route::Target::kLeader,
               .group = group,
               .is_hot = is_group_hot(group) && !request.no_forward(),
-              .needs_relay = request.update_lease().is_relayed()};
+              .needs_relay = request.update_lease().is_relayed(),
+              .may_start_at_relay = options_.forwards_first_calls && is_small_request(request)};
   return call_with_retries(std::move(route), std::move(request), deadline);
 }
 
@@ -158,7 +117,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
       }
       if (!route.record_attempt(result)) continue;
       if (route.target == Route::Target::kLeader) retry_pacer_.record_success(route.group);
-      if (!result || result->error() != 0) co_return get_error(result);
+      if (!result || result->error() != 0) co_return Route::get_error(result);
       co_return result;
     }
     // A revocation is permanent and cluster-wide, so an unreachable server would refuse too.
@@ -233,6 +192,7 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
   if (options_.pinned_server) return find_untried_endpoint(route, *options_.pinned_server);
   if (route.target == Route::Target::kAnyServer) return choose_any_server(route);
   if (route.is_hot) return choose_hot_endpoint(route);
+  if (const auto relay = choose_first_call_relay(route)) return relay;
 
   if (const std::optional<ServerId> leader = get_cached_leader(route.group)) {
     if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
@@ -250,40 +210,6 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
   hit_probe<"rpc.request_routed_outside_group">();
   ++any_server_index_;
   return choose_any_server(route);
-}
-
-std::optional<Endpoint> Router::choose_hot_endpoint(Route& route) {
-  if (route.round.is_relay_tried) return std::nullopt;
-  const std::optional<ServerId> leader = get_cached_leader(route.group);
-  if (leader && !route.needs_relay && pool_.find_connected_endpoint(*leader)) {
-    if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
-  }
-  route.round.is_relay_tried = true;
-  if (!relay_) {
-    const std::optional<Endpoint> endpoint = choose_any_server(route);
-    if (!endpoint) return std::nullopt;
-    relay_ = endpoint->server;
-    ++any_server_index_;  // For its successor.
-  }
-  return pool_.get_any_endpoint(*relay_);
-}
-
-void Router::update_relay(const Route& route, ServerId server,
-                          const Result<proto::Response>& result) {
-  if (!result && relay_ == server) relay_.reset();
-  if (!result || result->error() != 0 || route.target != Route::Target::kLeader) return;
-  if (route.round.is_relay_tried && !route.needs_relay && result->leader_hint() != 0) {
-    pool_.record_forwarded_call(pool_.get_endpoint(ServerId{result->leader_hint()}, route.group));
-  }
-  if (!hot_groups_.empty() && !is_group_hot(route.group)) relay_ = server;
-}
-
-void Router::set_group_hot(GroupId group, bool is_hot) {
-  if (!is_hot) {
-    hot_groups_.erase(group);
-  } else if (hot_groups_.insert(group).second && relay_ == get_cached_leader(group)) {
-    relay_.reset();
-  }
 }
 
 std::optional<Endpoint> Router::choose_any_server(const Route& route) {
@@ -327,6 +253,13 @@ void Router::learn_from_response(const Route& route, std::optional<ServerId> ser
 std::optional<ServerId> Router::get_cached_leader(GroupId group) const {
   const auto entry = leaders_.find(group);
   return entry != leaders_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+ServerId Router::guess_leader(GroupId group) const {
+  if (const std::optional<ServerId> leader = get_cached_leader(group)) return *leader;
+  const proto::GroupPlacement* placement = protocol::find_group(*cluster_map_, group);
+  return placement != nullptr ? protocol::list_hosts(*cluster_map_, *placement).front()
+                              : ServerId{};
 }
 
 void Router::set_cached_leader(GroupId group, ServerId leader) { leaders_[group] = leader; }

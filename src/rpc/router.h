@@ -38,6 +38,10 @@ struct RouterOptions {
   std::optional<ServerId> pinned_server;
   // For a server's Router: call sets Request.no_forward and tries only the group's replicas.
   bool no_forward = false;
+  // For a client: a small request for a leader without a connection goes through a connected
+  // server, and only some of them open that connection. So a call waits for no handshake, and
+  // thousands of clients that start to use one server spread theirs over time.
+  bool forwards_first_calls = false;
   // The delay between rounds of attempts doubles from the first to the second value, with jitter.
   runtime::Duration min_backoff = std::chrono::milliseconds(1);
   runtime::Duration max_backoff = std::chrono::milliseconds(25);
@@ -102,6 +106,8 @@ class Router final : public Caller {
 
   // Returns the server that last answered for `group` or was last named as its leader.
   [[nodiscard]] std::optional<ServerId> get_cached_leader(GroupId group) const;
+  // Returns that server, or else the preferred leader, or 0 for an unknown group.
+  [[nodiscard]] ServerId guess_leader(GroupId group) const;
   void set_cached_leader(GroupId group, ServerId leader);
 
   // Thousands of clients use a hot group, and must not all connect to one of its replicas at once.
@@ -144,14 +150,17 @@ class Router final : public Caller {
                                                     Task<proto::Response> handler_task,
                                                     runtime::MonotonicTime deadline);
   std::optional<Endpoint> choose_endpoint(Route& route);
-  std::optional<Endpoint> choose_hot_endpoint(Route& route);
   std::optional<Endpoint> choose_any_server(const Route& route);
   [[nodiscard]] std::optional<Endpoint> find_untried_endpoint(const Route& route,
                                                               ServerId server) const;
-  void update_relay(const Route& route, ServerId server, const Result<proto::Response>& result);
   Task<void> wait_for_next_round(Route& route, Backoff& backoff, runtime::MonotonicTime deadline);
   void learn_from_response(const Route& route, std::optional<ServerId> server,
                            const proto::Response& response);
+
+  // router_relay.cpp
+  std::optional<Endpoint> choose_hot_endpoint(Route& route);
+  std::optional<Endpoint> choose_first_call_relay(Route& route);
+  void update_relay(Route& route, ServerId server, const Result<proto::Response>& result);
 
   // router_map_updates.cpp
   [[nodiscard]] proto::Request make_map_request() const;

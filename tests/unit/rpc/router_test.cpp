@@ -127,6 +127,27 @@ TEST_F(RouterTest, RateOfRetriesDoesNotGrowWithTheNumberOfCalls) {
   EXPECT_LE(get_handler(3).requests.size(), (2 * kCallCount) + 110);
 }
 
+TEST_F(RouterTest, FirstCallsToALeaderAreForwardedAndLaterOnesAreDirect) {
+  reset_router({.forwards_first_calls = true});
+  router->set_cached_leader(GroupId{0}, ServerId{4});
+  ASSERT_THAT(call_leader(make_query(GroupId{0})), succeeds());
+  get_handler(4).response.set_leader_hint(1);
+  ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_THAT(get_request_counts(), ElementsAre(0, 0, 0, 2));
+  for (int count = 0; count < 300; ++count) ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_GT(get_handler(1).requests.size(), 150);
+}
+
+TEST_F(RouterTest, FirstCallGoesToTheGroupIfItsForwardingFails) {
+  reset_router({.forwards_first_calls = true});
+  router->set_cached_leader(GroupId{0}, ServerId{4});
+  ASSERT_THAT(call_leader(make_query(GroupId{0})), succeeds());
+  for (const std::uint32_t id : {2, 3, 4}) get_handler(id).set_error(Error::kUnavailable);
+  const runtime::Duration start = simulation.get_time();
+  EXPECT_THAT(call_leader(), succeeds());
+  EXPECT_LT(simulation.get_time() - start, 20ms);
+}
+
 TEST_F(RouterTest, HotGroupIsCalledThroughTheRelayUntilCallsAreFrequent) {
   router->set_group_hot(kGroup, true);
   router->set_cached_leader(GroupId{0}, ServerId{4});
