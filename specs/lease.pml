@@ -65,6 +65,7 @@ typedef Leader {
   byte proof_age;
   byte earlier_lease_ticks;
   bool has_ended_leases;
+  bool has_handover;
   mtype writer = IDLE;
   /* LeaseSession */
   byte sequence;
@@ -232,8 +233,18 @@ inline erase_holder(term_index) {
 #define IS_RELEASE_CURRENT (LEADER.holder_sequence <= CALL.applied_sequence)
 #endif
 
+#ifdef HANDOVER_ENDS_AT_ANY_REQUEST
+#define HAS_LEFT_EARLIER_SESSION(index) true
+#else
+#define HAS_LEFT_EARLIER_SESSION(index) (CALL.term >= index || CALL.closes_session)
+#endif
+
 /* GrantTable::apply_request */
 inline apply_request(term_index, call_index) {
+  if /* EarlierLeases::observe_request */
+  :: LEADER.has_handover && HAS_LEFT_EARLIER_SESSION(term_index) -> LEADER.earlier_lease_ticks = 0
+  :: else
+  fi;
   if
   :: CALL.term == term_index ->
     LEADER.acknowledged_sequence = MAX(LEADER.acknowledged_sequence, CALL.applied_sequence);
@@ -458,6 +469,13 @@ end:
     }
   :: d_step { HAS_SUCCESSOR -> start_term(LEASE_TICKS - LEADER.proof_age) } /* An election. */
   :: d_step { HAS_SUCCESSOR && !LEADER.has_ended_leases -> end_leases(term_index) }
+#ifdef HANDOVER
+  :: d_step { /* The transfer of a hot partition. */
+      HAS_SUCCESSOR && LEADER.has_ended_leases && LEADER.earlier_lease_ticks == 0 ->
+      leaders[current_term + 1].has_handover = true;
+      start_term(LEADER.lease_ticks)
+    }
+#endif
 #ifdef TRANSFER_BEFORE_ACKNOWLEDGEMENT
   :: d_step { HAS_SUCCESSOR && LEADER.has_ended_leases -> start_term(0) }
 #else

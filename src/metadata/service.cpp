@@ -106,6 +106,8 @@ class PartitionReplica final : public Partition {
     return leader_ ? leader_->end_leases() : runtime::MonotonicTime();
   }
 
+  bool hands_over_leases() const override { return leader_ && leader_->hands_over_leases(); }
+
   std::string make_recovery_command(std::uint64_t epoch) const override {
     proto::PartitionCommand command;
     command.mutable_recover()->set_format_version(kPartitionFormatVersion);

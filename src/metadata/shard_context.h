@@ -94,6 +94,7 @@ struct ShardContext {
   Counters counters;
   // They outlast the term and the replica of the attempt.
   runtime::TaskScope abort_deliveries;
+  runtime::TaskScope lease_handovers{};  // So do these.
   LeaseUsage lease_usage{};
   ReadScheduler read_scheduler{loop};
   AncestorSearch ancestor_search{loop, caller};

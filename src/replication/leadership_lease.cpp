@@ -45,8 +45,8 @@ void LeadershipLease::observe_message(const proto::RaftMessage& message) {
 }
 
 void LeadershipLease::begin_term() {
-  const bool is_handed_over = handover_.term == replica_.node.get_term();
-  earlier_lease_expiry_ = is_handed_over ? handover_.expiry : known_lease_expiry_;
+  is_handed_over_ = handover_.term == replica_.node.get_term();
+  earlier_lease_expiry_ = is_handed_over_ ? handover_.expiry : known_lease_expiry_;
   end_time_.reset();
   last_round_ = 0;
   unconfirmed_rounds_.clear();
@@ -70,7 +70,7 @@ void LeadershipLease::stamp_message(proto::RaftMessage& message) const {
     message.set_extends_leases(is_enabled() || get_time() < known_lease_expiry_);
   } else if (message.has_vote_response() || message.has_timeout_now()) {
     const MonotonicTime expiry =
-        message.has_timeout_now() ? earlier_lease_expiry_ : known_lease_expiry_;
+        message.has_timeout_now() ? successor_lease_expiry_ : known_lease_expiry_;
     const Duration remaining_time = std::max(expiry - get_time(), Duration::zero());
     message.set_remaining_lease_microseconds(
         std::chrono::ceil<std::chrono::microseconds>(remaining_time).count());
@@ -100,6 +100,7 @@ MonotonicTime LeadershipLease::get_earlier_lease_expiry() const {
 }
 
 MonotonicTime LeadershipLease::get_earlier_read_lease_expiry() const {
+  if (is_handed_over_) return {};
   return get_earlier_lease_expiry() - add_drift_margin(kMaxLeaseDuration - kReadLeaseDuration);
 }
 
@@ -120,8 +121,14 @@ bool LeadershipLease::use_read_lease() {
 bool LeadershipLease::end_leases(StateMachine& state_machine) {
   if (!end_time_) end_time_ = get_time();
   const MonotonicTime expiry = state_machine.end_leases();
-  if (expiry > get_time()) return false;
-  handover_ = {replica_.node.get_term() + 1, earlier_lease_expiry_};
+  const MonotonicTime now = get_time();
+  if (now < get_earlier_read_lease_expiry() ||
+      (now < expiry && !state_machine.hands_over_leases())) {
+    return false;
+  }
+  successor_lease_expiry_ =
+      std::max(earlier_lease_expiry_, now + add_drift_margin(std::max(expiry, now) - now));
+  handover_ = {replica_.node.get_term() + 1, successor_lease_expiry_};
   return true;
 }
 

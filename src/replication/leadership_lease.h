@@ -42,8 +42,8 @@ class LeadershipLease {
   // True if no later leader can have answered anything yet. Renews a read lease that is half over.
   [[nodiscard]] bool use_read_lease();
 
-  // Stops the leases of this term for good. Returns true once those of `state_machine` have ended,
-  // which a leadership transfer requires.
+  // Stops the leases of this term for good. Returns true once those of `state_machine` have ended
+  // or can be handed over, which a leadership transfer requires.
   [[nodiscard]] bool end_leases(StateMachine& state_machine);
   // Returns the time of the first call of end_leases in this term.
   [[nodiscard]] std::optional<runtime::MonotonicTime> get_end_time() const { return end_time_; }
@@ -56,7 +56,8 @@ class LeadershipLease {
     Timestamp wall_time;
   };
 
-  // The leader of the term before `term` has stopped its leases. Earlier ones end at `expiry`.
+  // The leader of the term before `term` has stopped its leases, and no read lease is valid. Those
+  // of clients end at `expiry`.
   struct Handover {
     Term term = 0;
     runtime::MonotonicTime expiry;
@@ -74,6 +75,8 @@ class LeadershipLease {
 
   // These belong to the latest term that the node has won.
   runtime::MonotonicTime earlier_lease_expiry_;
+  runtime::MonotonicTime successor_lease_expiry_;  // The Handover::expiry of a transfer.
+  bool is_handed_over_ = false;
   std::optional<runtime::MonotonicTime> end_time_;
   raft::ReadRound last_round_ = 0;
   std::deque<SentRound> unconfirmed_rounds_;

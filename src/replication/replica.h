@@ -56,6 +56,8 @@ class StateMachine {
   // end. It is called once per tick until that time has passed, and only then does a transfer
   // start.
   virtual runtime::MonotonicTime end_leases() { return {}; }
+  // After end_leases: whether the transfer starts at once, and the successor waits for that time.
+  [[nodiscard]] virtual bool hands_over_leases() const { return false; }
 
   // Returns the command that a forced recovery appends to the surviving log, or "" for none. It
   // must keep the identifiers of lost entries from being issued again: see recovery_epoch.h.

@@ -39,7 +39,7 @@ Task<Result<void>> run_in_sequence(Task<void> first, Task<Result<void>> second) 
   co_return co_await second;
 }
 
-Task<Result<void>> fail_with(Error error) { co_return error; }
+Task<Result<void>> return_status(Result<void> status) { co_return status; }
 
 }  // namespace
 
@@ -88,7 +88,7 @@ void Leader::on_command_applied(const AppliedCommand& applied) {
 
 Task<Result<void>> Leader::handle_request(const proto::Request& request,
                                           proto::Response& response) {
-  if (!term_.state.is_initialized()) return fail_with(Error::kUnavailable);
+  if (!term_.state.is_initialized()) return return_status(Error::kUnavailable);
   placement_.count_request();
   if (request.sender_time() != 0) {
     term_.skip_policy.observe_remote_time(protocol::decode_time(request.sender_time()),
@@ -162,12 +162,14 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kRenewLease:
       return store_reply(file_lock_monitor_.handle_renewal(request.renew_lease()),
                          *response.mutable_renew_lease());
+    case proto::Request::kHandOverLeases:
+      return return_status(term_.leases.accept_handover(request.hand_over_leases()));
     case proto::Request::kRelayLeases:
       return handle_relay_leases(request.relay_leases(), response);
     case proto::Request::kFenceChunks:
       return handle_fence_chunks(request.fence_chunks(), response);
     default:
-      return fail_with(Error::kUnsupported);
+      return return_status(Error::kUnsupported);
   }
 }
 

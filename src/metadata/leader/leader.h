@@ -22,6 +22,7 @@ class Leader {
   void start();
   void stop();
   runtime::MonotonicTime end_leases() { return term_.leases.end_leases(); }
+  [[nodiscard]] bool hands_over_leases() const { return term_.leases.hands_over_leases(); }
 
   void on_command_applied(const AppliedCommand& applied);
 

@@ -28,10 +28,12 @@ LeaseIssuer::LeaseIssuer(ShardContext& shard, replication::Replica& replica,
       sessions_(shard, state.partition, term),
       grants_(shard, sessions_),
       certificates_(shard, replica, sessions_),
-      cleanup_timer_(shard.loop) {}
+      cleanup_timer_(shard.loop),
+      earlier_leases_(shard.loop, replica, term) {}
 
 void LeaseIssuer::stop() {
   is_stopped_ = true;
+  earlier_leases_.mark_ended();
   sessions_.clear();
   cleanup_timer_.cancel();
   grants_.clear();
@@ -159,18 +161,15 @@ void LeaseIssuer::schedule_cleanup() {
 }
 
 runtime::MonotonicTime LeaseIssuer::end_leases() {
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   if (!std::exchange(has_ended_leases_, true) && !sessions_.is_empty()) {
     hit_probe<"lease.sessions_closed_for_transfer">();
+    hands_over_leases_ = certificates_.is_partition_hot(now) &&
+                         earlier_leases_.get_remaining_time() == runtime::Duration::zero();
+    if (hands_over_leases_) start_lease_handover(shard_, state_.partition, sessions_);
   }
-  return sessions_.close_all_sessions();
-}
-
-runtime::Duration LeaseIssuer::get_earlier_lease_delay() {
-  if (have_earlier_leases_ended_ || is_stopped_) return {};
-  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
-  const runtime::MonotonicTime expiry = std::max(replica_.get_earlier_lease_expiry(), now);
-  have_earlier_leases_ended_ = expiry == now;
-  return expiry - now;
+  if (!hands_over_leases_) sessions_.close_all_sessions();
+  return sessions_.find_latest_deadline();
 }
 
 }  // namespace tetherfs::metadata

@@ -3,6 +3,7 @@
 #include "metadata/leases/certificate_issuer.h"
 #include "metadata/leases/change_tracker.h"
 #include "metadata/leases/grant_table.h"
+#include "metadata/leases/lease_handover.h"
 #include "metadata/leases/wide_recalls.h"
 #include "metadata/state/partition_state.h"
 
@@ -18,7 +19,10 @@ class LeaseIssuer {
   void stop();
 
   // Call when a request arrives, with its element of Request.leases for this partition.
-  void apply_request(const proto::LeaseRequest& lease) { grants_.apply_request(lease); }
+  void apply_request(const proto::LeaseRequest& lease) {
+    earlier_leases_.observe_request(lease);
+    grants_.apply_request(lease);
+  }
   // Call when that request has succeeded, with no suspension since a query has read the state.
   void add_update(const proto::LeaseRequest& lease, const proto::Request& request,
                   proto::Response& response);
@@ -35,6 +39,10 @@ class LeaseIssuer {
 
   // See StateMachine::end_leases.
   runtime::MonotonicTime end_leases();
+  [[nodiscard]] bool hands_over_leases() const { return hands_over_leases_; }
+  [[nodiscard]] Result<void> accept_handover(const proto::HandOverLeasesRequest& request) {
+    return earlier_leases_.accept_handover(request);
+  }
 
  private:
   friend class PendingChange;
@@ -46,8 +54,6 @@ class LeaseIssuer {
   void renew_lease(LeaseSession& session, runtime::MonotonicTime now, proto::LeaseUpdate& update);
   void schedule_cleanup();
   [[nodiscard]] bool is_granting() const;
-  // Returns how long a change must still wait for the leases of earlier terms.
-  [[nodiscard]] runtime::Duration get_earlier_lease_delay();
 
   ShardContext& shard_;
   replication::Replica& replica_;
@@ -59,7 +65,8 @@ class LeaseIssuer {
   CertificateIssuer certificates_;
   WideRecalls wide_recalls_{shard_.loop};
   runtime::Timer cleanup_timer_;
-  bool have_earlier_leases_ended_ = false;
+  EarlierLeases earlier_leases_;
+  bool hands_over_leases_ = false;
   bool has_ended_leases_ = false;
   bool is_stopped_ = false;
 };

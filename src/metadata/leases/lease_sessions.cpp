@@ -124,12 +124,17 @@ void LeaseSessions::close_session(LeaseSession& session) {
   open_sessions_.erase(session.client);
 }
 
-runtime::MonotonicTime LeaseSessions::close_all_sessions() {
+void LeaseSessions::close_all_sessions() {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
-  runtime::MonotonicTime latest_deadline;
   for (auto& [number, session] : sessions_) {
     close_session(session);
     if (session.deadline > now) notify_client(session);
+  }
+}
+
+runtime::MonotonicTime LeaseSessions::find_latest_deadline() const {
+  runtime::MonotonicTime latest_deadline;
+  for (const auto& [number, session] : sessions_) {
     latest_deadline = std::max(latest_deadline, session.deadline);
   }
   return latest_deadline;

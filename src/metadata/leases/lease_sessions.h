@@ -68,8 +68,9 @@ class LeaseSessions {
   void encode_update(const LeaseSession& session, std::uint64_t base_sequence,
                      proto::LeaseUpdate& update) const;
 
-  // Closes and notifies every session. Returns the latest deadline of those that still exist.
-  runtime::MonotonicTime close_all_sessions();
+  // Closes and notifies every session.
+  void close_all_sessions();
+  [[nodiscard]] runtime::MonotonicTime find_latest_deadline() const;
   // Requires that the client has dropped the session's grants, or that its lease has ended.
   void erase_session(LeaseSession& session);
   void erase_unused_sessions();

@@ -45,10 +45,7 @@ Task<Result<void>> PendingChange::wait_until_ready() {
   if (!held_items_.empty()) ++issuer_.shard_.counters.recall_waits;
   for (const LeaseItem item : held_items_) co_await issuer_.grants_.wait_for_recall(item);
   held_items_.clear();
-  while (!is_ready()) {
-    hit_probe<"lease.change_waited_for_earlier_term">();
-    co_await runtime::sleep_for(issuer_.shard_.loop, issuer_.get_earlier_lease_delay());
-  }
+  co_await issuer_.earlier_leases_.wait_until_ended();
   if (issuer_.is_stopped_) co_return Error::kNotLeader;
   co_return {};
 }

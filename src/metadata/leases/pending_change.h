@@ -25,7 +25,8 @@ class PendingChange {
 
   // Returns whether no client can use any of the items, under a grant of this or an earlier term.
   [[nodiscard]] bool is_ready() const {
-    return held_items_.empty() && issuer_.get_earlier_lease_delay() == runtime::Duration::zero();
+    return held_items_.empty() &&
+           issuer_.earlier_leases_.get_remaining_time() == runtime::Duration::zero();
   }
   // Takes at most about one lease. Fails with Error::kNotLeader.
   Task<Result<void>> wait_until_ready();

@@ -33,6 +33,8 @@ class Validator {
     for (const proto::LeaseRequest& lease : request.leases()) {
       require(std::cmp_less_equal(lease.released_items_size(), protocol::kMaxReleasedItems));
     }
+    const proto::HandOverLeasesRequest& handover = request.hand_over_leases();
+    require(handover.session_numbers_size() == handover.clients_size());
     const proto::RelayLeasesRequest& batch = request.relay_leases();
     require(batch.lease_connections_size() == batch.leases_size() &&
             batch.active_connections_size() == batch.active_clients_size());

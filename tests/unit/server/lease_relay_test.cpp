@@ -88,6 +88,16 @@ class LeaseRelayTest : public testing::Test {
     return sum;
   }
 
+  // Returns once the transfer of the root's partition, which is the first, has started.
+  void drain_root_server() {
+    const std::uint64_t transfer_count = sum_server_counter("leadership_transfers");
+    cluster_.drain_server(kRootServer);
+    for (int count = 0; sum_server_counter("leadership_transfers") == transfer_count; ++count) {
+      ASSERT_LT(count, 1000);
+      run_for(1ms);
+    }
+  }
+
   std::uint64_t count_renewals() {
     std::uint64_t sum = 0;
     for (const Reader& reader : readers_) sum += reader.client->get_counters().renewal_count;
@@ -203,6 +213,26 @@ TEST_F(LeaseRelayTest, RefillAfterAFailoverGoesThroughRelays) {
   EXPECT_EQ(sum_server_counter("recall_acknowledgements"), kReaderCount);
   EXPECT_EQ(sum_server_counter("recall_timeouts"), 0);
   run_for(200ms);
+}
+
+TEST_F(LeaseRelayTest, TransferWithAFrozenClientDelaysOnlyChanges) {
+  sends_requests_ = false;
+  poll_interval_ = 10ms;
+  run_for(100ms);
+  const std::uint64_t query_count = sum_server_counter("queries");
+  readers_.front().process.pause();
+  drain_root_server();
+  EXPECT_GT(change_mode(), 100ms);
+  readers_.front().process.resume();
+  run_for(1s);
+  EXPECT_LE(sum_server_counter("queries") - query_count, 2 * kReaderCount);
+}
+
+TEST_F(LeaseRelayTest, SuccessorChangesOnceAllClientsHaveLeftTheirSessions) {
+  drain_root_server();
+  EXPECT_LT(change_mode(), 50ms);
+  run_for(1s);
+  EXPECT_LT(longest_stall_, 50ms);
 }
 
 TEST_F(LeaseRelayTest, ClientsLeaveAFailedRelay) {
