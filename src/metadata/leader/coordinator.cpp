@@ -42,6 +42,9 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const prot
 }
 
 Task<Result<proto::ReplyRecord>> Coordinator::run() {
+  if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
+    if (const auto status = co_await change_.wait_until_ready(); !status) co_return status.error();
+  }
   runtime::EventLoop& loop = term_.shard.loop;
   for (runtime::Duration backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     auto reply = co_await run_attempt();

@@ -30,6 +30,9 @@ Task<Result<proto::PrepareReply>> Participant::handle_prepare(
   WaitQueue::Waiter waiter(term_.wait_queue, decode(request.priority()),
                            term_.shard.make_deadline());
   PendingChange change(term_.leases);
+  if (!change.is_ready()) {
+    if (const auto status = co_await change.wait_until_ready(); !status) co_return status.error();
+  }
   while (true) {
     // A new directory has no lock until its id is allocated.
     if (!request.step().has_create_directory()) {

@@ -7,7 +7,8 @@ namespace tetherfs::metadata {
 // Keeps the items of one mutation or prepare out of every client's cache. It must exist until its
 // command has been applied or the term has ended.
 //
-// Before each proposal, call begin_recall, and then wait_until_ready unless is_ready.
+// Before each proposal, call begin_recall, and then wait_until_ready unless is_ready. Also wait
+// before the first begin_recall, so that clients can refill while the leases of earlier terms end.
 class PendingChange {
  public:
   explicit PendingChange(LeaseIssuer& issuer) : issuer_(issuer) {}

@@ -184,6 +184,16 @@ TEST_F(LeaseTest, NewLeaderReadsAtOnceAndChangesAfterEarlierLeases) {
   EXPECT_EQ(check_usable_grants(), 0);
 }
 
+TEST_F(LeaseTest, ChangeThatWaitsForEarlierLeasesDoesNotPreventTheRefill) {
+  fail_over(0);
+  const Call& creation = start(make_create(kRootId, "f"));
+  run_for(kMaxUndelayedLatency);
+  ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
+  EXPECT_TRUE(reader_.has_grant(make_entry_item(kRootId, "f")));
+  ASSERT_TRUE(wait_for(creation));
+  EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "f")));
+}
+
 TEST_F(LeaseTest, TransferWaitsOnlyForSessionsThatHaveNotClosed) {
   ASSERT_TRUE(send_as(writer_, make_stat(kRootId)));
   writer_.is_frozen = true;

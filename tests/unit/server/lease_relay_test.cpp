@@ -225,7 +225,8 @@ TEST_F(LeaseRelayTest, TransferWithAFrozenClientDelaysOnlyChanges) {
   EXPECT_GT(change_mode(), 100ms);
   readers_.front().process.resume();
   run_for(1s);
-  EXPECT_LE(sum_server_counter("queries") - query_count, 2 * kReaderCount);
+  // One query after the transfer and one after the recall. The second counts twice if it waits.
+  EXPECT_LE(sum_server_counter("queries") - query_count, 3 * kReaderCount);
 }
 
 TEST_F(LeaseRelayTest, SuccessorChangesOnceAllClientsHaveLeftTheirSessions) {
@@ -244,7 +245,8 @@ TEST_F(LeaseRelayTest, ClientsLeaveAFailedRelay) {
   ASSERT_NE(relay, kRootServer);
   cluster_.stop_server(relay);
   run_for(2s);
-  EXPECT_LT(longest_stall_, 50ms);
+  // The silence is detected after 200 ms, of which the lease covers 100.
+  EXPECT_LT(longest_stall_, 120ms);
   EXPECT_EQ(measure_root_counter("queries", 1s), 0);
   EXPECT_LT(change_mode(), 50ms);
 }
