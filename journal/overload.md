@@ -45,7 +45,23 @@ On an idle machine of 32 cores, with `--threads 12 --seconds 8 --no-cache`:
 The collapse is gone, but the targets of 80% and 2 s are missed. The first guess was the cost of refusals. In a profile of the overload
 phase, taken on the loaded machine, sending them does not appear. Store writes have 10% and searches of cached pages another 10%. A likely
 cause, not confirmed: the workload deletes a file only once its creation is acknowledged, so a backlog makes the directories grow.
-Late calls also keep the servers saturated until their deadlines, 2 s after the overload. Holding them back was not tried.
+Late calls also keep the servers saturated until their deadlines, 2 s after the overload.
+
+## A window for mutations
+
+Late calls were sent as fast as the servers read them, so the servers' queues stayed at the point of refusal until the last one had
+expired. New calls waited in those queues, or were refused and backed off.
+
+| Option | Result |
+| --- | --- |
+| A fixed limit on late calls in flight | A burst over a long round trip would become late, and then crawl. Not built |
+| A window per connection, sized by latency | Lock waits and one stalled partition would use it up, and a retry would pass for a new call. Not built |
+| A window per client and partition, for mutations with a timeout, sized for 1/64 of that timeout | Chosen. It doubles while nothing finishes, so blocked mutations delay others by about 100 ms |
+
+Servers then need to refuse only when thousands of clients each fill their smallest window. A call takes its sequence number after it has
+waited, so late calls no longer hold back the watermark that discards stored replies. The same command on the idle machine:
+
+OVERLOAD_TABLE
 
 ## A busy loop lost its leaderships
 
@@ -62,3 +78,5 @@ connections, each with a frame of 4 MiB, before it ran a timer. The time slice o
 
 Half of the runs still failed. When a connection to another replica finished its handshake, it serialized all waiting requests at once:
 32 MiB into new memory, which took up to 320 ms of CPU time in page faults. A connection now sends one large request per iteration.
+Four of six runs failed after that too: on this virtual machine each copy of 4 MiB into untouched memory took 20 ms, and an iteration had three.
+With chunk transfers on loops of their own, six of six passed beside seven busy processes. `LargeBatches` did not fail in any of these setups.
