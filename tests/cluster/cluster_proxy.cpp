@@ -65,6 +65,7 @@ class ClusterProxy::Port {
   runtime::FileDescriptor reservation_ = runtime::bind_tcp_socket(address_);
   runtime::EpollEventLoop loop_;
   std::list<runtime::TcpNetwork> inbound_networks_;  // One per shard.
+  std::list<runtime::TcpNetwork> transfer_networks_;
   // By the role and server id of the opener.
   std::map<std::pair<runtime::Role, ServerId>, runtime::TcpNetwork> outbound_networks_;
   std::optional<runtime::TcpListener> listener_;
@@ -157,14 +158,20 @@ ClusterProxy::Port::Port(ClusterProxy& proxy, const TestCluster& cluster, int se
     add_outbound_network(load_key(cluster, get_server_key_path(cluster, peer)));
   }
   const auto key = load_key(cluster, get_server_key_path(cluster, server));
-  for (ShardIndex shard = 0; shard < kMaxShardCount; ++shard) {
-    runtime::TcpNetwork& network = inbound_networks_.emplace_back(loop_, key);
+  const auto relay_to_shard = [&](runtime::TcpNetwork& network, ShardIndex shard) {
     network.set_accept_handler([=, this](std::unique_ptr<runtime::Connection> inbound) {
       const runtime::Principal opener = inbound->get_peer();
       relays_.emplace_back(
           *this, std::move(inbound),
           outbound_networks_.at({opener.role, opener.server}).connect(real_address, shard));
     });
+  };
+  static_assert(runtime::kFirstTransferShard % kMaxShardCount == 0);
+  for (ShardIndex shard = 0; shard < kMaxShardCount; ++shard) {
+    relay_to_shard(inbound_networks_.emplace_back(loop_, key), shard);
+    relay_to_shard(transfer_networks_.emplace_back(loop_, key),
+                   runtime::kFirstTransferShard + shard);
+    inbound_networks_.back().set_transfer_network(transfer_networks_.back());
   }
   open_listener();
   loop_.start("proxy");
