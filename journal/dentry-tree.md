@@ -111,6 +111,11 @@ That broke `open_by_handle_at`, which was on neither list and which the kernel d
 `ESTALE` in a call of over 1 s. `HandleOpensAfterALongWaitForAKernelLock` reproduces it. That call, `inotify_add_watch` and the others
 that take no lock now wait without a limit.
 
+A later black-box run (seed 9200016) published `../output` in a wrong parent. The next upcall was compared only with the parent that the
+dentry had at the reply. A move that had waited for a lock through two renames could meanwhile give it a second outdated parent. Every
+parent that the dentry has had since the check now counts. The run had no trace, so this cause is inferred. With a sleep of 30 ms added
+before that reply, a test with `RenameLockHolder` failed 4 of 4 runs before the change and none after it. `DentryTableTest` keeps the rule.
+
 ## Options that were weighed from the source and not built
 
 | Option | Fault |

@@ -47,7 +47,7 @@ AttributeTimeouts::~AttributeTimeouts() {
 runtime::Duration AttributeTimeouts::start_timeout(pid_t thread, fuse_ino_t node,
                                                    runtime::MonotonicTime lease_expiry) {
   const runtime::Duration timeout = lease_expiry - kTimeoutMargin - loop_.get_monotonic_time();
-  if (timeout <= 0ms || std::ranges::count(suspensions_, node, &Suspension::node) > 0) return 0ms;
+  if (timeout <= 0ms || is_suspended()) return 0ms;
   if (!is_installer(thread)) {
     const Change& change = recent_changes_.at(node % recent_changes_.size());
     if (change.node != node || loop_.get_monotonic_time() - change.time > kMinQuietTime) {
@@ -76,13 +76,17 @@ void AttributeTimeouts::cancel_timeout(fuse_ino_t node) {
   invalidations_->set_node(record.mapped(), 0);
 }
 
-void AttributeTimeouts::suspend_timeout(pid_t thread, fuse_ino_t node) {
-  if (!is_enabled()) return;
+bool AttributeTimeouts::is_suspended() {
   std::erase_if(suspensions_, [](const Suspension& suspension) {
     return kill(suspension.thread, /*sig=*/0) != 0 && errno == ESRCH;
   });
-  suspensions_.push_back({thread, node});
-  cancel_timeout(node);
+  return !suspensions_.empty();
+}
+
+void AttributeTimeouts::suspend_timeouts(pid_t thread) {
+  if (!is_enabled()) return;
+  suspensions_.push_back({thread});
+  cancel_timeouts([](const Slot& /*slot*/) { return true; });
 }
 
 void AttributeTimeouts::record_reply(pid_t thread) {

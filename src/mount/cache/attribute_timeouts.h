@@ -46,8 +46,9 @@ class AttributeTimeouts final : private client::CacheObserver {
                                                 runtime::MonotonicTime lease_expiry);
   void cancel_timeout(fuse_ino_t node);
 
-  // Makes `thread` send a GETATTR if it visits `node` directly after its present upcall.
-  void suspend_timeout(pid_t thread, fuse_ino_t node);
+  // Makes `thread` send a GETATTR for the directory that it visits directly after its present
+  // upcall.
+  void suspend_timeouts(pid_t thread);
   void record_reply(pid_t thread);
 
  private:
@@ -61,7 +62,6 @@ class AttributeTimeouts final : private client::CacheObserver {
   };
   struct Suspension {
     pid_t thread = 0;
-    fuse_ino_t node = 0;
     bool has_reply = false;
   };
 
@@ -69,6 +69,7 @@ class AttributeTimeouts final : private client::CacheObserver {
   void on_partition_dropped(GroupId partition) override;
   void on_lease_extended(GroupId /*partition*/, runtime::MonotonicTime /*expiry*/) override {}
 
+  [[nodiscard]] bool is_suspended();
   // The GETATTR of a directory also checks the dentries above it.
   void cancel_subtree(fuse_ino_t directory);
   void cancel_timeouts(absl::FunctionRef<bool(const Slot&)> predicate);

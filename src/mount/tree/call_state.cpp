@@ -28,6 +28,7 @@ CallState::Phase CallState::record_get_attributes(fuse_ino_t node) {
 
 bool CallState::start_lookup(const NodeEntry& entry) {
   outdated_parent_ = 0;
+  outdated_check_.reset();
   is_repeating_walk_ = false;
   // Stays set, because the kernel repeats a revalidation that fails.
   is_restarting_ = has_visited_outdated_parent_;

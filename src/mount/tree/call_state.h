@@ -22,6 +22,11 @@ class CallState {
     fuse_ino_t directory = 0;  // The node in the reply, if that is a directory.
   };
 
+  struct Check {
+    fuse_ino_t node = 0;
+    ObservationId start{};
+  };
+
   enum class Phase : std::uint8_t {
     kUnlocked,
     kAfterLookup,  // The previous upcall returned this directory.
@@ -43,6 +48,11 @@ class CallState {
   }
   // Call if that GETATTR is answered although the directory has left the dentry `parent`.
   void record_outdated_parent(fuse_ino_t parent) { outdated_parent_ = parent; }
+  // Stores the directory of that GETATTR and the start of its check, and returns the previous
+  // value. The dentry may get another outdated parent before the thread follows "..".
+  std::optional<Check> exchange_outdated_check(std::optional<Check> check) {
+    return std::exchange(outdated_check_, check);
+  }
 
   // Call if that GETATTR gets ESTALE instead.
   void record_restart() {
@@ -84,6 +94,7 @@ class CallState {
   // The GETATTRs that a mutation would send next, in order.
   absl::InlinedVector<fuse_ino_t, kMaxLockedCheckCount> locked_nodes_;
   fuse_ino_t outdated_parent_ = 0;
+  std::optional<Check> outdated_check_;
   bool has_visited_outdated_parent_ = false;
   bool is_restarting_ = false;
   bool is_repeating_walk_ = false;

@@ -138,6 +138,22 @@ DentryTable::NodeList DentryTable::list_past_nodes(const NodeEntry& entry,
   return nodes;
 }
 
+bool DentryTable::has_had_outdated_parent(fuse_ino_t node, fuse_ino_t parent,
+                                          ObservationId observation) const {
+  const auto record = dentries_.find(node);
+  if (record != dentries_.end() && record->second.entry.parent == parent) {
+    return record->second.confirmed_by < observation;
+  }
+  // A move in progress recorded its target when it started.
+  const bool is_moving = record != dentries_.end() && record->second.mover != nullptr;
+  for (const PastEntry& past : past_entries_) {
+    if (past.end < observation && !is_moving) return false;
+    if (past.node == node && past.entry.parent == parent) return true;
+  }
+  return parent != node && past_entries_.size() == kMaxPastEntryCount &&
+         past_entries_.back().end > observation;
+}
+
 fuse_ino_t DentryTable::suspect_entry(const NodeEntry& entry, fuse_ino_t unaffected_node) {
   fuse_ino_t latest_node = 0;
   for (const fuse_ino_t node : list_past_nodes(entry)) {

@@ -126,7 +126,11 @@ class DentryTable {
   // Returns the nodes that have `entry` or have had it since `observation`, the latest first.
   [[nodiscard]] NodeList list_past_nodes(const NodeEntry& entry,
                                          ObservationId observation = {}) const;
-  // Makes those nodes unverified, except for `unaffected_node`. Returns the latest of them, or 0.
+  // Returns whether `node` may have had `parent` since `observation` on older evidence.
+  [[nodiscard]] bool has_had_outdated_parent(fuse_ino_t node, fuse_ino_t parent,
+                                             ObservationId observation) const;
+  // Makes the past nodes of `entry` unverified, except for `unaffected_node`. Returns the latest of
+  // them, or 0.
   fuse_ino_t suspect_entry(const NodeEntry& entry, fuse_ino_t unaffected_node = 0);
   // Like attach, for the reply to a caller's LOOKUP.
   Dentry& attach_lookup_result(fuse_ino_t node, ObjectId object, const NodeEntry& entry);

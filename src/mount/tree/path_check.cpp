@@ -134,6 +134,10 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   if (state.syscall_threads.contains(upcall.get_thread())) co_return Result<void>();
+  if (const auto check = upcall.get_call().exchange_outdated_check(std::nullopt);
+      check && dentries.has_had_outdated_parent(check->node, node, check->start)) {
+    upcall.get_call().record_outdated_parent(node);
+  }
   std::optional<Phase> phase = upcall.get_call().record_get_attributes(node);
   if (upcall.get_thread() == kUnknownThread) phase.reset();
   if (phase == Phase::kRestart) co_return Error::kStale;
@@ -145,7 +149,10 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   const auto parent =
       co_await state.client.get_parent(upcall.get_context_without_groups(), dentry->object);
   dentry = dentries.find(node);
-  if (!parent) co_return Result<void>();  // The directory was removed.
+  if (parent.has_error(Error::kStale) || parent.has_error(Error::kNotFound)) {
+    co_return Result<void>();  // The directory was removed.
+  }
+  if (!parent) co_return parent.error();
   if (dentry->mover == nullptr && state.nodes.get_object(dentry->entry.parent) == *parent) {
     dentry->confirmed_by = std::max(dentry->confirmed_by, observation);
     // A walk that only passes through the node must not take the entry from another one.
@@ -169,7 +176,8 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
     upcall.get_call().record_restart();
     co_return Error::kStale;
   }
-  state.attribute_timeouts.suspend_timeout(upcall.get_thread(), dentry->entry.parent);
+  state.attribute_timeouts.suspend_timeouts(upcall.get_thread());
+  upcall.get_call().exchange_outdated_check({{node, observation}});
   upcall.get_call().record_outdated_parent(dentry->entry.parent);
   co_return Result<void>();
 }
