@@ -1,10 +1,11 @@
 #include <algorithm>
 #include <cerrno>
 #include <map>
-#include <random>
+#include <utility>
 
 #include <fmt/format.h>
 
+#include "base/ids.h"
 #include "bench/checks.h"
 #include "bench/mix/tree.h"
 
@@ -21,10 +22,23 @@ struct EntryRange {
   std::size_t end = 0;
 };
 
-// A project lies in few partitions, so in the tree's order one event loop would work at a time.
+// Orders `items` so that all partitions work at once, and each visits its directories by id, which
+// is their order in its store. `get_directory` returns the id of an item's directory.
 template <typename Item>
-void shuffle_items(std::vector<Item>& items) {
-  std::ranges::shuffle(items, std::mt19937_64(items.size()));
+void interleave_partitions(std::vector<Item>& items, const auto& get_directory) {
+  std::ranges::sort(items, {}, get_directory);
+  std::map<GroupId, std::vector<Item>> items_by_partition;
+  for (const Item& item : items)
+    items_by_partition[get_partition(get_directory(item))].push_back(item);
+
+  std::vector<std::pair<double, Item>> items_by_progress;
+  for (const auto& [partition, partition_items] : items_by_partition) {
+    for (double index = 0; const Item& item : partition_items) {
+      items_by_progress.emplace_back(index++ / static_cast<double>(partition_items.size()), item);
+    }
+  }
+  std::ranges::sort(items_by_progress, {}, &std::pair<double, Item>::first);
+  std::ranges::transform(items_by_progress, items.begin(), &std::pair<double, Item>::second);
 }
 
 // Returns the id of the object at `location`, which `creation` or another run has created.
@@ -49,7 +63,8 @@ void create_directories(ClientPool& pool, Tree& tree) {
     nodes_by_depth[tree.nodes[node].depth].push_back(node);
   }
   for (auto& [depth, nodes] : nodes_by_depth) {
-    shuffle_items(nodes);
+    interleave_partitions(
+        nodes, [&](std::size_t node) { return tree.nodes[tree.nodes[node].parent].directory.id; });
     pool.run_bulk_load(nodes.size(), [&](Backend& backend, std::size_t index) {
       Tree::Node& node = tree.nodes[nodes[index]];
       return create_checked_directory(
@@ -99,7 +114,8 @@ void preload_tree(ClientPool& pool, const Directory& root, const WorkloadOptions
   for (const Tree::Project& project : tree.projects) {
     for (const WorkingDirectory& directory : project.directories) append_ranges(directory, ranges);
   }
-  shuffle_items(ranges);
+  interleave_partitions(
+      ranges, [&](const EntryRange& range) { return tree.get_directory(*range.directory).id; });
   pool.run_bulk_load(ranges.size(), [&](Backend& backend, std::size_t index) {
     return create_entries(backend, tree, ranges[index]);
   });
