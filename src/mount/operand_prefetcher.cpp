@@ -21,7 +21,9 @@ std::size_t compute_hash(const client::EntryOperand& entry) {
   return absl::HashOf(entry.directory, entry.name);
 }
 
-Task<void> run_lookup(Client& client, Context context, client::EntryOperand entry) {
+Task<void> run_lookup(Client& client, Context context, client::EntryOperand entry, bool is_predicted) {
+  // A miss of Client::lookup could prefetch the listing, which gets no grant during the creation.
+  if (is_predicted && !co_await client.lookup_entry(context, entry.directory, entry.name)) co_return;
   std::ignore = co_await client.lookup(std::move(context), entry.directory, std::move(entry.name));
 }
 
@@ -30,10 +32,10 @@ Task<void> run_lookup(Client& client, Context context, client::EntryOperand entr
 void OperandPrefetcher::record_creation(const Credentials& caller, pid_t thread, ObjectId directory,
                                         std::string_view name) {
   if (auto target = renames_.predict_target(directory, name)) {
-    start_lookup(caller, std::move(*target));
+    start_lookup(caller, std::move(*target), /*is_predicted=*/true);
   }
   if (auto next_name = names_.predict_next_name(thread, directory, name)) {
-    start_lookup(caller, {directory, std::move(*next_name)});
+    start_lookup(caller, {directory, std::move(*next_name)}, /*is_predicted=*/true);
   }
 }
 
@@ -46,7 +48,7 @@ void OperandPrefetcher::record_rename(const Credentials& caller, const client::E
   target_hashes_[hash % kTargetHashCount] = hash;
   if (remaining_target_count_ == 0) return;
   --remaining_target_count_;
-  start_lookup(caller, target);
+  start_lookup(caller, target, /*is_predicted=*/false);
 }
 
 void OperandPrefetcher::record_removal(const client::EntryOperand& entry) {
@@ -56,10 +58,10 @@ void OperandPrefetcher::record_removal(const client::EntryOperand& entry) {
       std::min(remaining_target_count_ + kTargetsPerRemoval, kMaxRemainingTargetCount);
 }
 
-void OperandPrefetcher::start_lookup(const Credentials& caller, client::EntryOperand entry) {
+void OperandPrefetcher::start_lookup(const Credentials& caller, client::EntryOperand entry, bool is_predicted) {
   if (lookups_.get_task_count() >= kMaxLookupCount) return;
   lookups_.spawn(
-      run_lookup(client_, {.credentials = caller, .timeout = kLookupTimeout}, std::move(entry)));
+      run_lookup(client_, {.credentials = caller, .timeout = kLookupTimeout}, std::move(entry), is_predicted));
 }
 
 }  // namespace tetherfs::mount

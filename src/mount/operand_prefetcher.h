@@ -31,7 +31,7 @@ class OperandPrefetcher {
  private:
   static constexpr std::size_t kTargetHashCount = 1024;
 
-  void start_lookup(const Credentials& caller, client::EntryOperand entry);
+  void start_lookup(const Credentials& caller, client::EntryOperand entry, bool is_predicted);
 
   Client& client_;
   NamePredictor names_;

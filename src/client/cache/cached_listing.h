@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -32,11 +33,15 @@ struct EntryTarget {
 // grants that same version, nobody else has changed the directory.
 class CachedListing {
  public:
-  // `reply` has the whole directory.
+  // For a directory that never had an entry.
+  CachedListing() = default;
+  // `reply` is the first page. The listing has no version until it has the last.
   explicit CachedListing(const proto::ReadDirectoryReply& reply);
+  // Ignores any page but the next one of the same version.
+  void append_page(std::uint64_t after_cookie, const proto::ReadDirectoryReply& reply);
 
   [[nodiscard]] bool has_version(std::uint64_t version) const {
-    return version == version_ && is_exact_ && !has_pending_change();
+    return version == version_ && is_exact_ && !last_cookie_ && !has_pending_change();
   }
   [[nodiscard]] bool has_pending_change() const { return !pending_cookies_.empty(); }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
@@ -56,7 +61,8 @@ class CachedListing {
 
   absl::btree_map<std::uint64_t, DirectoryEntry> entries_;  // By cookie.
   absl::flat_hash_set<std::uint64_t> pending_cookies_;
-  std::uint64_t version_;
+  std::uint64_t version_ = 0;
+  std::optional<std::uint64_t> last_cookie_;  // Empty once no page is missing.
   std::size_t byte_count_ = sizeof(CachedListing);
   // False after two names had one cookie, or two changes of one name had no known order.
   bool is_exact_ = true;

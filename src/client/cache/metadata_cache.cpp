@@ -13,6 +13,10 @@ namespace {
 // A server counts a lease from a later time than its client, and adds a margin for clock drift.
 constexpr std::chrono::seconds kMaxServerExpiryLag{1};
 
+// A hit copies the listing on the event loop, and one listing must not displace the whole cache.
+constexpr std::size_t kMaxListingEntries = 65'536;
+constexpr std::size_t kBudgetBytesPerListedEntry = 1024;
+
 void close_session(LeaseSession& session) {
   ++session.epoch;
   session.expiry = {};
@@ -26,6 +30,7 @@ MetadataCache::MetadataCache(const runtime::EventLoop& loop, std::size_t max_byt
     : loop_(loop),
       start_renewal_(std::move(start_renewal)),
       is_enabled_(max_bytes > 0),
+      max_listing_entries_(std::min(max_bytes / kBudgetBytesPerListedEntry, kMaxListingEntries)),
       objects_(max_bytes) {}
 
 void MetadataCache::add_counters(ClientCounters& counters) const {
@@ -187,12 +192,17 @@ void MetadataCache::store_page(const proto::ReadDirectoryRequest& request,
     }
   }
   CachedDirectory& directory = *object->directory;
-  if (request.after_cookie() >= protocol::kMinCookie || !reply.is_last() ||
-      !directory.entry_version || directory.entry_version->value != reply.version() ||
-      directory.find_granted_listing() != nullptr) {
-    return;
+  if (directory.find_granted_listing() != nullptr) return;
+  if (request.after_cookie() >= protocol::kMinCookie) {
+    if (directory.listing) directory.listing->append_page(request.after_cookie(), reply);
+  } else {
+    // The grant comes with the last page. Granted attributes show that it is likely to.
+    const bool is_cacheable =
+        reply.is_last() ? directory.entry_version && directory.entry_version->value == reply.version()
+                        : request.needs_snapshot() && object->attributes &&
+                              object->attributes->value.size <= max_listing_entries_;
+    if (is_cacheable) directory.listing = std::make_shared<CachedListing>(reply);
   }
-  directory.listing = std::make_shared<CachedListing>(reply);
   objects_.update_byte_count(*object);
   objects_.evict_objects();
 }

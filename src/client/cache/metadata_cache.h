@@ -93,6 +93,7 @@ class MetadataCache {
   CacheObserver* observer_ = nullptr;
 
   absl::flat_hash_map<GroupId, LeaseSession> sessions_;
+  const std::size_t max_listing_entries_;  // For a listing of several pages.
   ObjectCache objects_;
   ReleasePolicy release_policy_;
   std::uint64_t name_hash_seed_ = 0;

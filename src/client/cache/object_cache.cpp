@@ -43,7 +43,7 @@ void install_directory_grant(CachedDirectory& directory, const proto::Grant& gra
     directory.entry_version = {grant.entry_version(), version};
     // A directory that never had an entry.
     if (grant.entry_version() == 0 && !directory.listing) {
-      directory.listing = std::make_shared<CachedListing>(proto::ReadDirectoryReply());
+      directory.listing = std::make_shared<CachedListing>();
     }
   }
 }

@@ -313,6 +313,19 @@ TEST_F(ClientCacheTest, OwnMutationsKeepTheCacheAndNeedNoRecall) {
   EXPECT_EQ(writer_->get_counters().recall_count, recall_count);
 }
 
+TEST_F(ClientCacheTest, ListingOfSeveralPagesIsCachedUntilItChanges) {
+  for (const char* name : {"a", "b", "c", "d"}) create_file(name);
+  ASSERT_TRUE(run(reader_->get_attributes({}, leaf_, Via::kHandle)));
+  const auto pages = reader_->open_directory({}, leaf_, {.max_page_entries = 2});
+  while (!run(pages->read_page()).value().is_last) {
+  }
+  reader_.take_request_count();
+  EXPECT_THAT(list_names(reader_, leaf_), UnorderedElementsAre("file", "a", "b", "c", "d"));
+  EXPECT_EQ(reader_.take_request_count(), 0);
+  create_file("e");
+  EXPECT_THAT(list_names(reader_, leaf_), testing::Contains("e"));
+}
+
 // The directory's version rises by 2, as it would if the rename had moved its entry.
 TEST_F(ClientCacheTest, OwnRenameThatAnotherClientMadeANoOpDoesNotChangeTheListing) {
   create_file("other");
