@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/limits.h"
+#include "client/cache/cache_view.h"
 #include "mount/cache/system_call.h"
 #include "mount/kernel_types.h"
 #include "mount/operations.h"
@@ -44,6 +45,27 @@ Reply lower_size(const Upcall& upcall, Attributes file, std::uint64_t max_size) 
   file.link_count = std::max(file.link_count, 1U);  // See keep_inode_linked.
   upcall.get_state().page_cache.record_truncation(file);
   return TruncateReply{file};
+}
+
+// Four of five upcalls are this case of get_directory_attributes, which needs no coroutine. Returns
+// false if it has not answered.
+bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  if (state.is_stopping || upcall.find_walker() != nullptr) return false;
+  const auto hit =
+      client::CacheView(state.client.get_cache(), {}).find_attributes(state.nodes.get_object(node));
+  CallState& call = upcall.get_call();
+  if (!hit || call.may_restart() || !find_path_expiry(state, node) ||
+      !state.entry_timeouts.try_validate_children(node) ||
+      !state.permissions.record_reply(thread, node, to_stat(hit->value))) {
+    return false;
+  }
+  state.entry_timeouts.record_progress(thread);
+  state.threads.record_get_attributes(thread);
+  std::ignore = call.record_get_attributes(node);
+  upcall.send_reply(hit->value);
+  return true;
 }
 
 // The kernel sends this before each step of a path walk, so its dentries must be current by the
@@ -204,6 +226,7 @@ Task<Reply> get_file_system_statistics(Upcall upcall) {
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     if (Upcall(request).get_state().nodes.is_connected_directory(node)) {
+      if (try_answer_from_cache(Upcall(request), node)) return;
       return Upcall::serve(request, get_directory_attributes, node);
     }
     Upcall::serve(request, get_file_attributes, node, file != nullptr);

@@ -21,9 +21,11 @@ std::size_t compute_hash(const client::EntryOperand& entry) {
   return absl::HashOf(entry.directory, entry.name);
 }
 
-Task<void> run_lookup(Client& client, Context context, client::EntryOperand entry, bool is_predicted) {
+Task<void> run_lookup(Client& client, Context context, client::EntryOperand entry,
+                      bool is_predicted) {
   // A miss of Client::lookup could prefetch the listing, which gets no grant during the creation.
-  if (is_predicted && !co_await client.lookup_entry(context, entry.directory, entry.name)) co_return;
+  if (is_predicted && !co_await client.lookup_entry(context, entry.directory, entry.name))
+    co_return;
   std::ignore = co_await client.lookup(std::move(context), entry.directory, std::move(entry.name));
 }
 
@@ -58,10 +60,11 @@ void OperandPrefetcher::record_removal(const client::EntryOperand& entry) {
       std::min(remaining_target_count_ + kTargetsPerRemoval, kMaxRemainingTargetCount);
 }
 
-void OperandPrefetcher::start_lookup(const Credentials& caller, client::EntryOperand entry, bool is_predicted) {
+void OperandPrefetcher::start_lookup(const Credentials& caller, client::EntryOperand entry,
+                                     bool is_predicted) {
   if (lookups_.get_task_count() >= kMaxLookupCount) return;
-  lookups_.spawn(
-      run_lookup(client_, {.credentials = caller, .timeout = kLookupTimeout}, std::move(entry), is_predicted));
+  lookups_.spawn(run_lookup(client_, {.credentials = caller, .timeout = kLookupTimeout},
+                            std::move(entry), is_predicted));
 }
 
 }  // namespace tetherfs::mount

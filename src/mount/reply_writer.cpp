@@ -8,6 +8,7 @@
 namespace tetherfs::mount {
 namespace {
 
+constexpr int kMaxLockAttempts = 500;
 constexpr std::size_t kHandoffsPerBacklog = 32;
 // Waking a thread costs as much as writing one reply.
 constexpr std::size_t kRepliesPerAwakeThread = 3;
@@ -33,7 +34,11 @@ ReplyWriter::~ReplyWriter() {
 void ReplyWriter::send(fuse_req_t request, Reply reply) {
   if (handoff_count_ == 0) return write_reply(request, reply);
   --handoff_count_;
-  std::unique_lock lock(mutex_);
+  // Sleeping for the mutex would stop all upcalls until the loop is woken.
+  std::unique_lock lock(mutex_, std::defer_lock);
+  for (int count = 0; count < kMaxLockAttempts && !lock.try_lock(); ++count) {
+  }
+  if (!lock) lock.lock();
   replies_.emplace_back(request, std::move(reply));
   has_replies_ = true;
   if (replies_.size() <= awake_count_ * kRepliesPerAwakeThread ||

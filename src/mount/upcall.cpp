@@ -71,19 +71,6 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
   result.set_value(std::move(reply));
 }
 
-void send_reply(const Upcall& upcall, Reply reply) {
-  MountState& state = upcall.get_state();
-  add_attribute_timeout(upcall, reply);
-  // Entry timeouts and truncations can be tracked only if their replies do not wait in a queue.
-  if (state.entry_timeouts.record_reply(upcall.get_thread()) ||
-      std::holds_alternative<TruncateReply>(reply)) {
-    write_reply(upcall.get_request(), reply);
-  } else {
-    state.replies.send(upcall.get_request(), std::move(reply));
-  }
-  state.poller.record_reply();
-}
-
 // A handler that finds its answer in the cache never suspends, and neither does this.
 Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on) {
   fuse_req_t request = upcall.get_request();
@@ -101,7 +88,7 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
     co_await reply.ready.wait();
   }
   std::move(answer_at_shutdown).Cancel();
-  send_reply(upcall, std::move(*reply.value));
+  upcall.send_reply(std::move(*reply.value));
 }
 
 }  // namespace
@@ -143,6 +130,19 @@ fuse_entry_param Upcall::make_entry(const Attributes& attributes,
   fuse_entry_param entry = to_entry(attributes, get_client().get_handle(attributes.id).file_system);
   if (node) entry.ino = *node;
   return entry;
+}
+
+void Upcall::send_reply(Reply reply) const {
+  MountState& state = get_state();
+  add_attribute_timeout(*this, reply);
+  // Entry timeouts and truncations can be tracked only if their replies do not wait in a queue.
+  if (state.entry_timeouts.record_reply(get_thread()) ||
+      std::holds_alternative<TruncateReply>(reply)) {
+    write_reply(get_request(), reply);
+  } else {
+    state.replies.send(get_request(), std::move(reply));
+  }
+  state.poller.record_reply();
 }
 
 void Upcall::spawn(Task<Reply> handler, CancelOn cancel_on) const {

@@ -102,6 +102,8 @@ class Upcall {
     upcall.spawn(handler(upcall, std::move(arguments)...), CancelOn::kFatalSignal);
   }
 
+  // Answers without a handler. `reply` must have neither an entry nor the attributes of a file.
+  void send_reply(Reply reply) const;
   // Runs `handler` and sends its reply, or EINTR if a signal cancels it.
   void spawn(Task<Reply> handler, CancelOn cancel_on) const;
 

@@ -7,11 +7,13 @@
 
 namespace tetherfs::client {
 
-CachedListing::CachedListing(const proto::ReadDirectoryReply& reply) : version_(reply.version()), last_cookie_(0) {
+CachedListing::CachedListing(const proto::ReadDirectoryReply& reply)
+    : version_(reply.version()), last_cookie_(0) {
   append_page(/*after_cookie=*/0, reply);
 }
 
-void CachedListing::append_page(std::uint64_t after_cookie, const proto::ReadDirectoryReply& reply) {
+void CachedListing::append_page(std::uint64_t after_cookie,
+                                const proto::ReadDirectoryReply& reply) {
   if (last_cookie_ != after_cookie || reply.version() != version_) return;
   last_cookie_ = reply.is_last() ? std::nullopt : std::optional(reply.last_cookie());
   for (const proto::Entry& entry : reply.entries()) insert_entry(protocol::decode(entry));

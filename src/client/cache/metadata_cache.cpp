@@ -198,9 +198,10 @@ void MetadataCache::store_page(const proto::ReadDirectoryRequest& request,
   } else {
     // The grant comes with the last page. Granted attributes show that it is likely to.
     const bool is_cacheable =
-        reply.is_last() ? directory.entry_version && directory.entry_version->value == reply.version()
-                        : request.needs_snapshot() && object->attributes &&
-                              object->attributes->value.size <= max_listing_entries_;
+        reply.is_last()
+            ? directory.entry_version && directory.entry_version->value == reply.version()
+            : request.needs_snapshot() && object->attributes &&
+                  object->attributes->value.size <= max_listing_entries_;
     if (is_cacheable) directory.listing = std::make_shared<CachedListing>(reply);
   }
   objects_.update_byte_count(*object);

@@ -39,6 +39,10 @@ class CallState {
   [[nodiscard]] Phase record_get_attributes(fuse_ino_t node);
   // Returns whether that was Phase::kAfterLookup.
   [[nodiscard]] bool is_lookup_result() const { return is_lookup_result_; }
+  // False if the next result cannot be kRestart.
+  [[nodiscard]] bool may_restart() const {
+    return outdated_parent_ != 0 || outdated_check_ || has_visited_outdated_parent_;
+  }
   // True from kRestart until the repeated call first looks up a name, so it cannot have a lock yet.
   [[nodiscard]] bool is_repeating_walk() const { return is_repeating_walk_; }
   // True if the last lookup was recent and ended a path. A rename(2) whose source has a timeout
