@@ -336,7 +336,9 @@ void FaultInjector::lose_recall(ServerNode& /*target*/) {
   simulation_.run_for(450ms);
   isolate_client(reader, 30ms);
   start_creation(writer, entry);
-  simulation_.run_for(50ms);
+  simulation_.run_for(25ms);
+  network_.reset_connections(reader.get_process().get_address());
+  simulation_.run_for(25ms);
   start_polling(reader, entry);
   simulation_.run_for(500ms);
 }
