@@ -35,6 +35,12 @@ The first idea for reports was to look up each reported id and remember only the
 million open files reported every 100 s that is 2 million cold reads a second, so the leader instead
 keeps the ids in two sets that rotate each period, and reads nothing.
 
+Resending every id to every partition would take up to 77,000 requests a second for 4,000 clients and 1,920 partitions. The leader
+now stores each client's set, with a count per object, and a report lists the changes to a version of it. A client batches the
+reports by server, which computes to 2,400 requests a second, and an unchanged set costs the leader one hash lookup. Neither rate was
+measured. Each report still takes a read barrier, and the client still compares all its ids once per round. A leader that lacks
+the base version or the memory says so, and gets all ids, which go into a new set or into the two rotating ones.
+
 The collector counts the intervals it has slept instead of reading a clock. A leader that is paused
 for a grace period hears no reports, and with a clock it would free open files when it resumed.
 

@@ -17,7 +17,7 @@ Our reading is that the failure detector multiplies a delay:
    operation now needed the root.
 3. After 1 s they close their connections and open new ones.
 
-## Options
+## First attempt: longer timeouts
 
 | Change | Closed loop, operations/s | Longest stall | 300,000/s offered, root's leader killed |
 | --- | --- | --- | --- |
@@ -27,18 +27,14 @@ Our reading is that the failure detector multiplies a delay:
 
 The two chosen changes were measured only together. Neither affects safety: a recall that cannot be delivered is waited out.
 
-**The congestion still occurs.** Between episodes the rate is 430,000 to 520,000/s, and an episode now ends after 1.5 to 2 s. They
-recur about every 9 s, which is when the longer timeouts end.
+The congestion still occurred. Between episodes the rate was 430,000 to 520,000/s, and an episode ended after 1.5 to 2 s. They
+recurred about every 9 s, which is when the longer timeouts end.
 
 The third run never started: on all hosts the preload, which had taken under 20 s, took a minute. The killed server was declared lost
 at about that time, so its replicas were being replaced. We do not know whether that or the change was the cause. On one machine with 8 servers and 400
 clients, the same loss and repair caused no stall above 175 ms.
 
-## Not built
-
-- One server that renews for many clients, so that the root sees 60 renewers instead of 4,000. That removes the cause.
-- One lease for all clients of a process, which would help the benchmark and not mounts.
-- Keeping other leaders off the root's server.
+[Lease relays](lease-relay.md) removed the cause.
 
 ## Mounts
 
