@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(ForwardingTest, ExpiredDeadlineDoesNotReplaceTheCachedLeader) {
-  SimulatedCluster cluster(1, {}, /*server_count=*/4);
+  SimulatedCluster cluster(1, {}, /*server_count=*/4, {.replica_count = 3});
   simulation::Simulation& simulation = cluster.get_simulation();
   simulation.run_for(5s);
   std::uint32_t forwarder = 1;

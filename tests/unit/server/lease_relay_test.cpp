@@ -152,7 +152,12 @@ TEST_F(LeaseRelayTest, RecallIsDeliveredAndAcknowledgedInBatches) {
   const std::uint64_t batch_count = sum_server_counter("lease_batches");
   EXPECT_LT(change_mode(), 50ms);
   EXPECT_EQ(sum_server_counter("recall_acknowledgements"), kReaderCount);
-  EXPECT_LT(sum_server_counter("lease_batches") - batch_count, kReaderCount / 10);
+  // A server may fetch a certificate, and each shard sends its first acknowledgement alone.
+  std::uint64_t max_batch_count = 0;
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    max_batch_count += 1 + (2 * cluster_.get_server(server).get_shard_status(0).shard_count());
+  }
+  EXPECT_LE(sum_server_counter("lease_batches") - batch_count, max_batch_count);
   run_for(200ms);
 }
 
@@ -248,6 +253,8 @@ TEST_F(LeaseRelayTest, ClientsLeaveAFailedRelay) {
   // The silence is detected after 200 ms, of which the lease covers 100.
   EXPECT_LT(longest_stall_, 120ms);
   EXPECT_EQ(measure_root_counter("queries", 1s), 0);
+  // The writer may have used the same relay, and detects its failure in this call.
+  ASSERT_TRUE(run(writer_->get_attributes({}, top_, Via::kHandle)));
   EXPECT_LT(change_mode(), 50ms);
 }
 
