@@ -30,11 +30,13 @@ The kernel checks a directory's permissions before it uses a name in it, and wit
 `EntryTimeouts` holds its reply until every name that may be live is confirmed by the cache or a server, or has expired. A stopped
 daemon therefore stops its callers. Recalls are acknowledged at once, and the reader waits instead of the writer.
 
-- A timeout is 20 ms plus two ticks from when its caller is known to have run: its next upcall, a sleep, or 1 ms of CPU time. Only
+- A timeout lasts two ticks longer than its value, from when its caller is known to have run: its next upcall, a sleep, or 1 ms of CPU time. Only
   revalidations get one, because the kernel cannot sleep between their reply and the timeout's start. If a sleeping thread did not
   count as having run, one that waits for a lock of the held caller would block it for ever.
 - Time is read from `CLOCK_MONOTONIC_COARSE`. The event loop's clock includes a suspension, and jiffies do not.
-- Only a name that was looked up within the last two lifetimes gets a timeout, and at most 32 per directory.
+- Only a name that was looked up within the last second gets a timeout, and at most 128 per directory. It doubles from 20 to 320 ms
+  while the name is in use, which left 1.3 lookups per `mix` operation. To end one early, the daemon opens the name and answers its own
+  `GETATTR` with `ESTALE`. The kernel's repetition ignores timeouts, and unlike `FUSE_EXPIRE_ONLY` it takes no lock.
 - A reply that waits for a permission refresh gets no timeout. The refresh sends a `GETATTR` for the root, which could wait for that
   timeout and deadlock. A review found this. `ChmodAndRenameOfACachedDirectoryCauseNoDeadlock` did not hit the race in six runs without the fix.
 - A local rename takes the timeout along. It is made conditional on the source being the cached directory, and otherwise waits for
@@ -49,22 +51,32 @@ With the hold removed, `CachedNamesAndAttributesFollowAnotherMountAtOnce` and `T
 
 ## Attributes
 
-A directory that has not changed for 20 ms gets an attribute timeout while its lease has 220 ms left. `notify_inval_inode` cancels
-it, and any reply in flight, before a recall is acknowledged and before the lease ends. Without that call the first test above fails.
+A granted directory gets an attribute timeout that ends 80 ms before its lease. `notify_inval_inode` cancels it, and any reply in flight,
+before a recall is acknowledged. Without that call the first test above fails. The difficulty is a timeout that starts late while the
+daemon cannot cancel it.
 
-If the daemon is stopped between choosing a timeout and writing the reply, or while the caller is starved for 200 ms, the timeout
-starts after the lease. No test has hit that window. Without `GETATTR`s the daemon also cannot tell which callers hold locks: in
-the black-box test, a rename to `../x` in a moving directory got `ESTALE` while a server was paused.
-
-These would narrow the window. None closes it, so none was built:
-
-| Option | What remains |
+| Case | Solution |
 | --- | --- |
-| A timer signal that zeroes the timeout in the outgoing reply | The starved caller |
-| A watchdog process that cancels timeouts | Both processes frozen, as in one cgroup |
-| Timeouts only in replies to a real-time thread of the daemon | A paused virtual machine, and it needs root |
+| The daemon is stopped or frozen, perhaps before writing a reply | A watchdog process would be frozen too. But signals act only on the return to user mode, and one `io_submit` runs many writes. `ExpiryGuard` sleeps in such a call, so the kernel invalidates before the thread stops, or when a timer signals it |
+| The daemon is killed while a caller that has its reply is starved | Only a real-time thread of the daemon gets timeouts, by calling `stat` on the directory. It uses a detached copy of the mount, so `umount` succeeds |
+| A virtual machine resumes after a pause | None. Calls can run before the tick that advances jiffies and before the guard. The window is estimated at 1 ms, and was not measured |
 
-An absolute expiry time in the FUSE protocol would close it.
+`names` is safe in the last case, so `attributes` stays off. An absolute expiry on a clock, in the FUSE protocol, would close it.
+
+| Wrong guess | What happened |
+| --- | --- |
+| `io_submit` also continues after `SIGKILL`, as in the sources read | Linux 7.3 stopped after the interrupted read. A unit test found it, after 4d1f212 had made the level the default |
+| The real-time thread can open directories by handle | Lookups rose 2.5 times, apparently because that ends the dentry's entry timeout. It uses paths |
+| A directory that has been quiet for 20 ms has its attributes in the inode | A starved caller breaks that. `InstalledAttributes` counts finished requests instead |
+
+Upcalls, from the `fuse:fuse_request_send` tracepoint, on a tree of 634 files:
+
+| | `names` | `attributes` | Timeouts for all callers and for closed files (4d1f212) |
+| --- | --- | --- | --- |
+| `ls -lRA` | 3,809 | 1,877 | 1,513 |
+| `du -a` | 2,293 | 1,805 | 816 |
+| `import numpy, pandas` | 17,461 | 7,179 | 5,053 |
+| One `mix` operation | 15 | 7 | |
 
 ## Requests
 

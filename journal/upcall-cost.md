@@ -25,6 +25,29 @@ every upcall, and only the write of the reply moves, when three upcalls arrive w
 A first version posted batches of 4 or 8 replies to a thread pool. The event loop still spent 43% of its time in wake-ups, now of the
 pool, so the threads poll for 30 µs instead. FUSE over io_uring is disabled in the test kernel and was not tried.
 
+## Where a caller's time goes
+
+All figures here are from a loaded machine. `ls -lRA` of 634 files makes 3,809 upcalls in 0.13 s, against 0.011 s on a local disk. The
+median upcall is answered in 7 µs. Most of the other 25 µs is the caller's wake-up, since this guest halts an idle processor at once.
+
+| Experiment | Seconds, five runs |
+| --- | --- |
+| None | 0.125 to 0.189 |
+| The event loop at `SCHED_IDLE`, so that the caller may wake on its processor | 0.123 to 0.166 |
+| The loop pinned to the processor on which the caller starts | 0.116 to 0.228 |
+| Both pinned to one processor | 0.082 to 0.112 |
+
+So answering on the caller's processor would gain a third at best, and the scheduler does not keep the caller there. Only
+[fewer upcalls](kernel-cache.md#attributes) can approach 0.04 s.
+
+In `mix` at 18,000 operations/s, the 64 callers spent 36% of their time in `GETATTR` (13 per operation, median 55 µs), 9% in `LOOKUP` and 13%
+in mutations. About 37% was outside upcalls: wake-ups, kernel locks and the callers themselves. From 47bd292 to 4e917c8, `mix` rose from
+12,100–12,600 to 15,300–17,100 operations/s. That is the sum of longer entry timeouts, fewer requests for [busy directories](busy-ancestors.md)
+and a `GETATTR` without coroutines, which were not timed separately. The loop's CPU per cached upcall fell from 5.4–5.7 to 4.7–5.5 µs.
+
+Several reader threads were not built. They could answer from a table of the replies to which `attributes` would give a timeout, and check the
+clock themselves. Every other upcall would take one more hop, and must keep its order with `RELEASE` and `INTERRUPT`.
+
 ## Streaming
 
 Before these changes and the cache, on a loaded machine, four streams held up a `stat` for 891 ms and the rename of an empty directory
