@@ -74,8 +74,8 @@ Whenever an ancestor is not granted, every call of every client goes to its lead
 | Concurrent calls of one client | Reasoning | They share a query: 1 instead of 20 in the test |
 
 With 4,000 clients at 32,000 operations/s on the 12 local servers, the longest stall was 459 ms after a kill of the root's leader, and
-546 ms after a pause. A drain gave 942 ms before the handover and 847 ms with it, at load averages of 49 and 98 and before the third
-row was fixed. Those two runs show nothing.
+546 ms after a pause. After a drain it was 942 ms without the handover, and 219 ms with it and the third row's change, at load averages
+of 49 and 38. A run between those two changes, at a load average of 98, gave 847 ms.
 
 ## Reactions that multiplied a delay
 
@@ -95,7 +95,7 @@ shared directory then, so we suspect 4,000 handshakes at its server. Connecting 
 would forward every call of a client that spreads its calls over all servers.
 
 A client without a connection to the leader depends on its relay. If that loses power, a call waits for the 200 ms of failure detection,
-less the 100 ms that its lease had left. Switching relays sooner would turn a slow client host into a source of handshakes.
+less what its lease had left. Switching relays sooner would turn a slow client host into a source of handshakes.
 
 ## What the tests catch
 
