@@ -27,6 +27,8 @@ function(add_planted_scenario_test bug scenario promise faults)
 endfunction()
 
 add_black_box_test(short_run cluster --duration-seconds 30)
+add_black_box_test(hot_path cluster --promises hot-path --hot-path-clients 160 --servers 3
+                   --faults kill,pause,isolate,discard-replies --duration-seconds 6)
 
 if(TETHERFS_PLANTED_BUGS)
   add_planted_bug_test(no-ancestor-validation library atomic-rename none)
@@ -43,6 +45,8 @@ if(TETHERFS_PLANTED_BUGS)
   add_planted_bug_test(no-lock-fence library locks none --lock-lease-seconds 1)
   add_planted_bug_test(observed-time-ignored library timestamps small-clock-skew)
   add_planted_bug_test(vote-after-data-loss library durability empty-disk-and-stale-peer)
+  add_planted_bug_test(certificate-passes-recall library hot-path discard-replies
+                       --hot-path-clients 160)
 
   add_planted_bug_test(no-ancestor-validation mount atomic-rename none)
   add_planted_bug_test(no-stored-reply mount exactly-once discard-replies)

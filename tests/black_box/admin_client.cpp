@@ -22,6 +22,18 @@ nlohmann::json AdminClient::get_status() const {
   return nlohmann::json::parse(result.output);
 }
 
+std::map<int, std::uint64_t> AdminClient::get_counter_values(const std::string& name) const {
+  const CommandResult result = run_command({"status", "--json"});
+  if (result.output.empty()) return {};
+  const nlohmann::json status = nlohmann::json::parse(result.output);
+  const nlohmann::json::json_pointer pointer("/counters/" + name);
+  std::map<int, std::uint64_t> values;
+  for (const nlohmann::json& server : status.value("servers", nlohmann::json::array())) {
+    if (server.contains(pointer)) values.emplace(server.at("id"), server.at(pointer));
+  }
+  return values;
+}
+
 void AdminClient::wait_until_healthy() const {
   const CommandResult result = run_command({"status", "--wait", kTimeoutOption});
   if (result.exit_status == 0) return;

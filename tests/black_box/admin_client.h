@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <map>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -30,6 +32,8 @@ class AdminClient {
 
   // Returns the output of `status --json`. Throws std::runtime_error if there is none.
   [[nodiscard]] nlohmann::json get_status() const;
+  // Returns the counter `name` of each server that answers, by server id.
+  [[nodiscard]] std::map<int, std::uint64_t> get_counter_values(const std::string& name) const;
   // Returns when every group is fully replicated and no replica moves. Throws ViolationError after
   // a timeout.
   void wait_until_healthy() const;

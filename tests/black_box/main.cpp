@@ -20,6 +20,7 @@
 #include "black_box/test_run.h"
 #include "cli/planted_bug_option.h"
 #include "cluster/mount_fixture.h"
+#include "runtime/descriptor_limit.h"
 
 namespace tetherfs::black_box {
 namespace {
@@ -38,6 +39,10 @@ void add_common_options(CLI::App& app, Options& options) {
       ->check(CLI::IsMember(options.workloads));
   app.add_option("--promises", options.promises, "Run only the checkers of these promises")
       ->delimiter(',');
+  // A partition is hot from 128 active clients, and a tenth of these may be idle.
+  app.add_option("--hot-path-clients", options.hot_path_client_count,
+                 "The readers of --promises hot-path")
+      ->check(CLI::Range(150, 2000));
   const char* format_description = "A format option, which must match an existing cluster";
   app.add_option("--object-number-bits", options.object_number_bits, format_description);
   app.add_option("--orphan-grace-seconds", options.orphan_grace_seconds, format_description);
@@ -125,6 +130,8 @@ int run_test(Options& options) {
   if (options.replica_count > options.server_count) {
     throw std::runtime_error("--replicas must not exceed --servers");
   }
+  // Each connection of a client takes three descriptors, with those of the proxy.
+  runtime::raise_descriptor_limit();
   // Servers and mount daemons inherit it.
   setenv("TETHERFS_PLANTED_BUG", options.planted_bug.c_str(), /*replace=*/1);
   std::string directory = fs::temp_directory_path() / "tetherfs-black-box-XXXXXX";

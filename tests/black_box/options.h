@@ -22,6 +22,7 @@ struct Options {
   unsigned object_number_bits = 12;
   int orphan_grace_seconds = 5;
   int lock_lease_seconds = 3;
+  std::size_t hot_path_client_count = 300;
 
   // For a local cluster.
   int server_count = 5;

@@ -88,10 +88,12 @@ void TestRun::test_target(const Target& target) {
                         .directory_name = fmt::format("{}-{}", prefix, name),
                         .seed = options_.seed,
                         .faults = intervals_,
+                        .admin = target.admin,
                         .stop = stop.get_token(),
                         .object_number_bits = options_.object_number_bits,
                         .orphan_grace = std::chrono::seconds(options_.orphan_grace_seconds),
                         .lock_lease = std::chrono::seconds(options_.lock_lease_seconds),
+                        .hot_path_client_count = options_.hot_path_client_count,
                         .promises = options_.promises});
   }
   const bool has_recovered = run_step([&] {

@@ -18,6 +18,8 @@ using WallTime = std::chrono::system_clock::time_point;
 
 [[nodiscard]] inline WallTime get_wall_time() { return WallTime::clock::now(); }
 
+class AdminClient;
+
 // What a workload may ask about the faults. Every method is thread-safe.
 class FaultLog {
  public:
@@ -62,6 +64,7 @@ struct WorkloadContext {
   std::string directory_name;  // Unused in the root directory. The workload stays below it.
   std::uint64_t seed = 0;
   const FaultLog& faults;
+  const AdminClient& admin;
   // Requested once every fault has ended and every server and mount daemon is running.
   std::stop_token stop;
   // The format options of the file system. Numbers are recycled only if they are few, and orphans
@@ -69,7 +72,9 @@ struct WorkloadContext {
   unsigned object_number_bits = 32;
   std::chrono::seconds orphan_grace{300};
   std::chrono::seconds lock_lease{15};
-  // Runs only the checkers of these promises, such as "atomic-rename". Empty runs all.
+  std::size_t hot_path_client_count = 0;
+  // Runs only the checkers of these promises, such as "atomic-rename". Empty runs all but
+  // "hot-path".
   std::vector<std::string> promises;
 };
 

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "client/factory.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -34,6 +35,11 @@ std::size_t Checker::choose_client() const {
 
 std::size_t Checker::choose_routing_client() const {
   return get_random().generate_below(kRoutingClientCount);
+}
+
+std::unique_ptr<Client> Checker::create_client(const std::filesystem::path& config_path) const {
+  return client::create_client(get_loop(), environment_.network,
+                               client::load_client_config(config_path), {});
 }
 
 Task<void> Checker::run_workers(Worker worker) const {

@@ -11,6 +11,7 @@
 
 #include "black_box/workload.h"
 #include "runtime/event_loop.h"
+#include "runtime/network.h"
 #include "simulation/runtime/random.h"
 #include "tetherfs/client.h"
 
@@ -36,6 +37,7 @@ inline constexpr std::size_t kRoutingClientCount = 2;
 struct Environment {
   const WorkloadContext& context;
   runtime::EventLoop& loop;
+  runtime::Network& network;
   runtime::Executor& history_executor;
   simulation::Random random;
   std::vector<std::unique_ptr<Client>> clients;
@@ -76,6 +78,9 @@ class Checker {
   [[nodiscard]] Client& get_client(std::size_t index) const { return *environment_.clients[index]; }
   [[nodiscard]] std::size_t choose_client() const;
   [[nodiscard]] std::size_t choose_routing_client() const;
+  // Returns a routing client that no other checker uses.
+  [[nodiscard]] std::unique_ptr<Client> create_client(
+      const std::filesystem::path& config_path) const;
 
   // Runs one worker per client, so that those of the other servers continue while one is down.
   Task<void> run_workers(Worker worker) const;

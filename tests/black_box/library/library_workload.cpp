@@ -24,6 +24,7 @@ constexpr runtime::Duration kThinkTimePerChecker = 10ms;
 struct PromiseChecker {
   std::string_view promise;
   Task<void> (*run)(Checker&);
+  bool runs_by_default = true;
 };
 
 constexpr std::array kCheckers = std::to_array<PromiseChecker>({
@@ -38,6 +39,8 @@ constexpr std::array kCheckers = std::to_array<PromiseChecker>({
     {"open-orphans", check_open_orphans},
     {"locks", check_locks},
     {"timestamps", check_timestamps},
+    // Its hundreds of clients would leave the other checkers little CPU time on a small machine.
+    {"hot-path", check_hot_path, /*runs_by_default=*/false},
 });
 
 class LibraryWorkload {
@@ -72,6 +75,7 @@ LibraryWorkload::LibraryWorkload(const WorkloadContext& context)
       network_(loop_, client::load_key(config_)),
       environment_{.context = context,
                    .loop = loop_,
+                   .network = network_,
                    .history_executor = history_executor_,
                    .random = simulation::Random(context.seed),
                    .on_violation = [this] { notify_finished(); }} {
@@ -83,7 +87,8 @@ LibraryWorkload::LibraryWorkload(const WorkloadContext& context)
     environment_.clients.push_back(client::create_client(loop_, network_, config_, options));
   }
   for (const PromiseChecker& entry : kCheckers) {
-    if (context.promises.empty() || std::ranges::count(context.promises, entry.promise) > 0) {
+    if (context.promises.empty() ? entry.runs_by_default
+                                 : std::ranges::count(context.promises, entry.promise) > 0) {
       unfinished_promises_.insert(entry.promise);
     }
   }

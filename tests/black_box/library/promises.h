@@ -19,5 +19,6 @@ Task<void> check_publication(Checker& checker);
 Task<void> check_open_orphans(Checker& checker);
 Task<void> check_locks(Checker& checker);
 Task<void> check_timestamps(Checker& checker);
+Task<void> check_hot_path(Checker& checker);
 
 }  // namespace tetherfs::black_box::library

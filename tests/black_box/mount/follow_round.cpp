@@ -2,15 +2,12 @@
 // does, beside threads that call stat. They must read exactly the appended bytes, and must reach
 // the end of the file only after every acknowledged line.
 
-#include <unistd.h>
-
 #include <algorithm>
 
 #include <fmt/format.h>
 
 #include "black_box/mount/polling_delay.h"
 #include "black_box/mount/round.h"
-#include "verify/history_format.h"
 
 namespace tetherfs::black_box::mount {
 namespace {
@@ -85,29 +82,8 @@ class FollowRound final : public Round {
     auto& [file, offset] = follower;
     if (!file.descriptor.is_open()) file = *caller.open({caller.get_top(), path_}, O_RDONLY);
     const std::size_t min_size = acknowledged_size_;
-    std::string bytes(8192, '\0');
-    caller.make_call({fmt::format("pread at {}", offset), {path_}}, {}, [&] {
-      const ssize_t size =
-          pread(file.descriptor.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-      bytes.resize(std::max<ssize_t>(size, 0));
-      return size;
-    });
-    caller.describe_result(fmt::format("{} bytes", bytes.size()));
-    if (bytes.empty() && offset < min_size) {
-      get_log().report_violation(
-          fmt::format("mount {} read the end of the file at offset {}, expected {} or more",
-                      caller.get_mount_index(), offset, min_size),
-          path_);
-    }
-    const std::string_view expected = std::string_view(content_).substr(offset);
-    if (!expected.starts_with(bytes)) {
-      const std::size_t index = std::ranges::mismatch(bytes, expected).in1 - bytes.begin();
-      get_log().report_violation(
-          fmt::format("mount {} read {} at offset {}, expected {}", caller.get_mount_index(),
-                      verify::quote_bytes(bytes.substr(index, 8)), offset + index,
-                      verify::quote_bytes(expected.substr(index, 8))),
-          path_);
-    }
+    const std::string bytes = caller.read_range(file, offset, 8192);
+    check_range(caller, file, offset, bytes, content_, min_size);
     offset += bytes.size();
     return !bytes.empty();
   }

@@ -307,6 +307,19 @@ CallResult<std::string> MountCaller::read(const OpenObject& file, AllowedErrors 
   return content;
 }
 
+std::string MountCaller::read_range(const OpenObject& file, std::size_t offset,
+                                    std::size_t length) {
+  std::string bytes(length, '\0');
+  make_call({fmt::format("pread at {}", offset), {file.path}}, {}, [&] {
+    const ssize_t size =
+        pread(file.descriptor.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    bytes.resize(std::max<ssize_t>(size, 0));
+    return size;
+  });
+  describe_result(fmt::format("{} bytes", bytes.size()));
+  return bytes;
+}
+
 std::optional<std::string> MountCaller::read_possible_orphan(const OpenObject& file) {
   CallResult<std::string> content = read(file, {ESTALE});
   if (content) return std::move(*content);

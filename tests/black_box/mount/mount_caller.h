@@ -120,6 +120,8 @@ class MountCaller {
 
   // Reads from offset 0 to the end.
   CallResult<std::string> read(const OpenObject& file, AllowedErrors allowed = {});
+  // Makes one pread(2) of up to `length` bytes.
+  std::string read_range(const OpenObject& file, std::size_t offset, std::size_t length);
   // Like read, for a file whose removal may have been requested. Returns nothing if the servers may
   // have collected it, because the daemon could not report it for the orphan grace period.
   std::optional<std::string> read_possible_orphan(const OpenObject& file);

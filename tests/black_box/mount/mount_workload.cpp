@@ -51,10 +51,12 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"namespace", promises::kLinearizability, make_namespace_round},
     {"orphan", promises::kOpenOrphans, make_orphan_round},
     {"owner", promises::kLinearizability, make_owner_round, 4, 4s, /*needs_root=*/true},
+    {"preserve", promises::kFileData, make_preserve_round, 4, 3s},
     {"publish", promises::kPublication, make_publish_round},
     {"removal", promises::kLinearizability, make_removal_round, 4, 1s},
     {"rename-race", promises::kAtomicRename, make_race_round},
     {"snapshot", promises::kSnapshotListing, make_snapshot_round, 0},
+    {"truncate", promises::kFileData, make_truncate_round, 4, 3s},
     {"working-directory", promises::kLinearizability, make_working_directory_round, 4, 2s},
 });
 

@@ -1,5 +1,6 @@
 #include "black_box/mount/round.h"
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <charconv>
@@ -9,6 +10,8 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
+
+#include "verify/history_format.h"
 
 namespace tetherfs::black_box::mount {
 namespace {
@@ -114,6 +117,24 @@ void Round::check_version(VersionBounds& bounds, int minimum, int version,
                           path);
   }
   bounds.raise_minimum(version);
+}
+
+void Round::check_range(const MountCaller& caller, const OpenObject& file, std::size_t offset,
+                        std::string_view bytes, std::string_view content, std::size_t min_size) {
+  if (bytes.empty() && offset < min_size) {
+    log_.report_violation(
+        fmt::format("mount {} read the end of the file at offset {}, expected {} or more",
+                    caller.get_mount_index(), offset, min_size),
+        file.path);
+  }
+  const std::string_view expected = content.substr(offset);
+  if (expected.starts_with(bytes)) return;
+  const std::size_t index = std::ranges::mismatch(bytes, expected).in1 - bytes.begin();
+  log_.report_violation(
+      fmt::format("mount {} read {} at offset {}, expected {}", caller.get_mount_index(),
+                  verify::quote_bytes(bytes.substr(index, 8)), offset + index,
+                  verify::quote_bytes(expected.substr(index, 8))),
+      file.path);
 }
 
 }  // namespace tetherfs::black_box::mount

@@ -98,6 +98,10 @@ class Round {
   // Checks the `version` that a read of `path` has just returned. `minimum` is that of `bounds`
   // before the read.
   void check_version(VersionBounds& bounds, int minimum, int version, const std::string& path);
+  // Checks the `bytes` that a read of `file` at `offset` has just returned. Throughout that read,
+  // the file was a prefix of `content` with at least `min_size` bytes.
+  void check_range(const MountCaller& caller, const OpenObject& file, std::size_t offset,
+                   std::string_view bytes, std::string_view content, std::size_t min_size);
 
  private:
   std::string name_;
@@ -123,10 +127,12 @@ std::unique_ptr<Round> make_mapping_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_namespace_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_orphan_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_owner_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_preserve_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_publish_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_race_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_removal_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_snapshot_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_truncate_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_working_directory_round(const RoundParameters& parameters);
 
 }  // namespace tetherfs::black_box::mount
