@@ -226,9 +226,12 @@ class ClusterClient final : public ExtendedClient {
   }
 
   [[nodiscard]] MetadataCache& get_cache() override { return session_.get_cache(); }
-  [[nodiscard]] std::optional<Attributes> find_flushed_attributes(ObjectId object) override {
+  [[nodiscard]] bool has_buffered_writes(ObjectId object) const override {
     const auto state = files_.find(object);
-    if (state && !state->buffer.is_empty()) return std::nullopt;
+    return state && !state->buffer.is_empty();
+  }
+  [[nodiscard]] std::optional<Attributes> find_flushed_attributes(ObjectId object) override {
+    if (has_buffered_writes(object)) return std::nullopt;
     const auto hit = session_.view_cache({}).find_attributes(object);
     return hit ? std::optional(hit->value) : std::nullopt;
   }

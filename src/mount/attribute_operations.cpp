@@ -105,11 +105,12 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
 Task<Result<Attributes>> read_and_apply_truncation(MountState& state, Context context,
                                                    fuse_ino_t node) {
   const ObjectId object = state.nodes.get_object(node);
-  // A size that the kernel gets later is one that the file has during this call.
-  const std::uint64_t max_size = state.page_cache.get_max_size(object);
   for (int attempt = 0; attempt < kMaxSizeAttempts; ++attempt) {
     const auto file = co_await state.client.get_attributes(context, object, Via::kDescriptor);
-    if (!file || file->size >= max_size) co_return file;
+    if (!file) co_return file;
+    state.page_cache.record_attributes(*file);
+    // A size that the kernel gets later is one that the file has during this call.
+    if (file->size >= state.page_cache.get_max_size(object)) co_return file;
     if (!state.page_cache.try_prepare_attributes(*file)) {
       co_await state.page_cache.prepare_attributes(*file);
     }
@@ -201,6 +202,7 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
   upcall.get_state().change_filter.record_change(*attributes);
   if (!changes.size) co_return *attributes;
   PageCache& page_cache = upcall.get_state().page_cache;
+  page_cache.record_attributes(*attributes);
   page_cache.get_size_bounds().confirm_writes(object);
   co_await page_cache.prepare_extension(*attributes);
   page_cache.record_truncation(*attributes);

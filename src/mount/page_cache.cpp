@@ -94,22 +94,39 @@ void PageCache::record_reader(ObjectId file, pid_t thread) {
   threads.push_back(thread);
 }
 
+void PageCache::record_attributes(const Attributes& file) {
+  CachedFile* cached = find_file(file.id);
+  if (cached == nullptr || file.change_time <= cached->newest_change_time ||
+      client_.has_buffered_writes(file.id)) {
+    return;
+  }
+  cached->newest_change_time = file.change_time;
+  cached->newest_size = file.size;
+}
+
 bool PageCache::try_prepare_attributes(const Attributes& file) {
   if (file.type != ObjectType::kFile) return true;
   // An OPEN with older attributes must not keep the pages once this reply has raised the size.
   versions_.clear_version_if_resized(file);
   size_bounds_.record_reply(file.id, file.size);
-  return try_set_size(file.id, file.size, SizeSource::kAttributes);
+  return try_set_size(file.id, file.size, SizeSource::kAttributes) &&
+         limit_outdated_size(file) == file.size;
 }
 
 Task<void> PageCache::prepare_attributes(Attributes file) {
-  co_await evict_padding(file.id, file.size, SizeSource::kAttributes);
+  co_await evict_padding(file, SizeSource::kAttributes);
+  // The padding below an outdated size was not evicted, so the kernel must discard the reply.
+  if (limit_outdated_size(file) < file.size)
+    co_await start_eviction(file.id, {.offset = file.size});
   size_bounds_.record_reply(file.id, file.size);
 }
 
 Task<void> PageCache::prepare_growth(ObjectId file, std::uint64_t end_offset) {
   if (const CachedFile* cached = find_file(file)) {
-    co_await evict_padding(file, std::max(cached->padding_offset, end_offset), SizeSource::kWrite);
+    const Attributes grown_file{.id = file,
+                                .size = std::max(cached->padding_offset, end_offset),
+                                .change_time = Timestamp::max()};
+    co_await evict_padding(grown_file, SizeSource::kWrite);
   }
   size_bounds_.record_write(file, end_offset);
 }
@@ -153,6 +170,7 @@ std::uint64_t PageCache::get_max_size(ObjectId file) {
 
 Task<void> PageCache::raise_size(Attributes file) {
   if (!try_prepare_attributes(file)) co_await prepare_attributes(file);
+  file.size = limit_outdated_size(file);
   if (file.size == 0) co_return;
   files_.try_emplace(file.id, CachedFile{.padding_offset = file.size});
   co_await start_eviction(
@@ -161,11 +179,13 @@ Task<void> PageCache::raise_size(Attributes file) {
 }
 
 Task<void> PageCache::ensure_min_size(Attributes file) {
+  file.size = limit_outdated_size(file);
   while (size_bounds_.get_lower_bound(file.id) < file.size) {
     const CachedFile& cached =
         files_.try_emplace(file.id, CachedFile{.padding_offset = file.size}).first->second;
     if (cached.is_growing) {
       co_await eviction_finished_.wait();
+      file.size = limit_outdated_size(file);
       continue;
     }
     versions_.clear_version_if_resized(file);
@@ -202,6 +222,12 @@ void PageCache::erase_if_unused(ObjectId file) {
   if (cached.descriptor_count == 0 && cached.eviction_count == 0) files_.erase(file);
 }
 
+std::uint64_t PageCache::limit_outdated_size(const Attributes& file) {
+  const CachedFile* cached = find_file(file.id);
+  const bool is_outdated = cached != nullptr && file.change_time < cached->newest_change_time;
+  return is_outdated ? std::min(file.size, cached->newest_size) : file.size;
+}
+
 // Every READ that starts from now on finds at least `size` bytes, or a later truncation.
 bool PageCache::try_set_size(ObjectId file, std::uint64_t size, SizeSource source) {
   CachedFile* cached = find_file(file);
@@ -222,16 +248,17 @@ bool PageCache::try_set_size(ObjectId file, std::uint64_t size, SizeSource sourc
   return !cached->is_growing;
 }
 
-Task<void> PageCache::evict_padding(ObjectId file, std::uint64_t size, SizeSource source) {
-  while (!try_set_size(file, size, source)) {
-    CachedFile& cached = files_.at(file);
+Task<void> PageCache::evict_padding(Attributes file, SizeSource source) {
+  while (!try_set_size(file.id, limit_outdated_size(file), source)) {
+    const std::uint64_t size = limit_outdated_size(file);
+    CachedFile& cached = files_.at(file.id);
     if (cached.is_growing) {
       cached.max_waiting_size = std::max(cached.max_waiting_size, size);
       co_await eviction_finished_.wait();
       continue;
     }
     const std::uint64_t offset = source == SizeSource::kAttributes ? 0 : cached.padding_offset;
-    co_await start_growth(file, offset, size, source);
+    co_await start_growth(file.id, offset, size, source);
     co_return;
   }
 }

@@ -78,6 +78,9 @@ class PageCache {
   void record_truncation(const Attributes& file);
   // Await this before record_truncation. Evicts the padding below the new size of `file`.
   Task<void> prepare_extension(Attributes file);
+  // Call with attributes that the client has just returned. A held reply with older ones then
+  // cannot restore the size from before a truncation.
+  void record_attributes(const Attributes& file);
   // Await this after a direct write or an fallocate up to `end_offset`, before the reply.
   Task<void> prepare_growth(ObjectId file, std::uint64_t end_offset);
   // Returns the largest size that the kernel may have, or get from a reply that is being prepared.
@@ -114,15 +117,20 @@ class PageCache {
     SharedSize growth_size;                // The `min_size` of that eviction.
     std::uint64_t old_padding_offset = 0;  // The `padding_offset` before that eviction.
     std::uint64_t max_waiting_size = 0;    // Of the replies that have waited for that eviction.
+    // From record_attributes.
+    Timestamp newest_change_time = Timestamp::min();
+    std::uint64_t newest_size = 0;
     std::vector<pid_t> reader_threads;
     PageBaselines baselines{static_cast<std::size_t>(getpagesize())};  // Only with writers.
   };
 
   [[nodiscard]] CachedFile* find_file(ObjectId file);
   void erase_if_unused(ObjectId file);
+  // Returns `file.size`, or the size in newer attributes if that is smaller.
+  [[nodiscard]] std::uint64_t limit_outdated_size(const Attributes& file);
   // Returns whether the kernel may set the size of `file` to `size` without evict_padding.
   [[nodiscard]] bool try_set_size(ObjectId file, std::uint64_t size, SizeSource source);
-  Task<void> evict_padding(ObjectId file, std::uint64_t size, SizeSource source);
+  Task<void> evict_padding(Attributes file, SizeSource source);
   // Evicts the pages from `offset`. Requires a CachedFile for `file` that is not `is_growing`.
   runtime::Future<bool> start_growth(ObjectId file, std::uint64_t offset, std::uint64_t size,
                                      SizeSource source);
@@ -132,7 +140,7 @@ class PageCache {
                                        runtime::Callback on_finished = nullptr);
 
   runtime::EventLoop& loop_;
-  Client& client_;
+  client::ExtendedClient& client_;
   const NodeTable& nodes_;
   const bool has_own_proc_ = has_own_proc_file_system();
   bool has_direct_mmap_ = false;

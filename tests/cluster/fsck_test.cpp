@@ -105,7 +105,6 @@ TEST(FsckCommandTest, ReportsNoFalseDefectDuringConflictingOperations) {
                              {.name_count = 8, .max_directory_count = 30, .max_entry_count = 120});
   ConcurrentLoad load(cluster);
   recorded_load.add_workers(load);
-  // One page holds each partition, so an object is rarely suspect in two scans.
   expect_consistent_under_load(cluster, load);
 }
 
