@@ -58,6 +58,8 @@ if(TETHERFS_PLANTED_BUGS)
   # A lost change usually breaks the next call of its round, before the round is audited again.
   add_planted_bug_test(no-log-replay mount publication kill-all --expect-violation durability)
   add_planted_scenario_test(no-recall cache linearizability none)
+  add_planted_scenario_test(no-recall preserve file-data none)
+  add_planted_scenario_test(no-recall truncate file-data none)
   add_planted_scenario_test(no-lease-wait cache linearizability kill,isolate)
   add_planted_scenario_test(lease-counted-from-reply cache linearizability delay-host-inbound)
   foreach(scenario deep-path namespace)

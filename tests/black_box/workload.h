@@ -74,7 +74,7 @@ struct WorkloadContext {
   std::chrono::seconds lock_lease{15};
   std::size_t hot_path_client_count = 0;
   // Runs only the checkers of these promises, such as "atomic-rename". Empty runs all but
-  // "hot-path".
+  // "hot-path" and "truncate".
   std::vector<std::string> promises;
 };
 
