@@ -46,3 +46,12 @@ isolation of `isolate-paused` now includes the pause, because otherwise the resu
 
 - `freeze-mount` stops the daemon and its children, but not the calling threads. A caller that is starved inside the kernel is left to chance.
 - All processes share one monotonic clock. Clock rates differ only in the simulator.
+
+## Hot partitions on real servers
+
+A partition is hot from 128 clients, and the black-box test had about 13, so it never ran a relay. `hot-path` adds 300. All active ones
+read an item as soon as its change is acknowledged, because a stale grant may last only milliseconds. The run ends only once
+`lease_extensions` has risen after the last fault, so it cannot pass without relays.
+
+On a loaded machine, 100 s under all faults had 743,398 reads, 207 changes, 1.4 million extensions and no violation. With 160 clients
+and `discard-replies`, it detected `certificate-passes-recall` in 10 of 10 runs, within 2 to 12 s.

@@ -81,6 +81,29 @@ No notification lowers a size, so `lseek(SEEK_END)` returned the size from befor
 finds a smaller size is held during the daemon's own `statx`, as a short `READ` is. The bound replaced a table of recent replies, which forgot
 a file after 32,768 others and ignored local writes.
 
+## A held reply restored the size from before a truncation
+
+The black-box scenario `truncate` mixes appends and truncations under open readers. Without any fault, `lseek(SEEK_END)` returned an
+earlier size in 2 of 3 runs of 25 s. In a later run, a `pread` failed with `EIO` after 11 s, during which the local `ftruncate` hung.
+
+The cause is inferred from the code. A handler fetched attributes, waited for an eviction or a `statx`, and then raised the kernel's size
+to its outdated value. During a local truncation the kernel discards every reply, so a held `READ` could not lower that size again,
+while the truncation waited for its page.
+
+| Option | Result |
+| --- | --- |
+| Repeat the lowering if an eviction started during it | A wrong size and the `EIO` in 450,000 calls |
+| Limit older attributes to the size of this mount's last truncation | 2 wrong sizes in 250,000 calls, on other mounts |
+| Limit them to the newest size that the daemon has read (chosen) | Neither in 4.5 million calls |
+
+Attributes with buffered writes have an estimated change time, so they are not recorded as the newest.
+
+The scenario still read zeros four times in those calls. Twice they replaced the bytes that an overlapping truncation removed. ext4 and
+tmpfs do that too, in 2 and 1 reads during 20,000 truncations, because `truncate_pagecache` zeroes a page that a reader is copying.
+Twice they replaced bytes that were appended just after a truncation, which is an open defect. One guess was a thread that had installed
+a smaller size and reached `truncate_pagecache` late. Making a growth wait for such threads, as for readers, did not end the zeros and
+was dropped. Another guess is untested: a reader that has used any CPU time counts as having left `filemap_read`.
+
 ## `msync` erased another host's bytes
 
 The kernel writes back whole pages. The daemon now keeps the bytes with which it filled each page while the file has an `O_RDWR`
