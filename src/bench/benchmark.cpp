@@ -48,7 +48,9 @@ void wait_for_start_time(std::chrono::sys_seconds start_time) {
 BenchmarkResult run_benchmark(const BenchmarkOptions& options) {
   const WorkloadOptions workload_options = get_workload_options(options);
   std::optional<ClusterMeter> meter;
-  if (options.collect_cluster_health) meter.emplace(options.collect_cluster_health);
+  if (options.collect_cluster_health && !options.omits_server_figures) {
+    meter.emplace(options.collect_cluster_health);
+  }
   ClientPool pool(options.create_backend, options.workload.client_count, options.thread_count,
                   options.max_backend_count);
   const std::unique_ptr<Workload> workload = options.workload_type.create(workload_options);

@@ -22,6 +22,7 @@ struct BenchmarkOptions {
   std::size_t max_backend_count = ClientPool::kUnlimited;
   runtime::Duration timeline_interval{};           // Zero disables the timeline.
   ClusterMeter::Collector collect_cluster_health;  // Set only for TetherFS.
+  bool omits_server_figures = false;               // It is then called only for the placement map.
   // The wall time at which the measurement starts. Empty means as soon as the preload ends.
   std::optional<std::chrono::sys_seconds> start_time;
   // Runs between the preload and the measurement, with the path of the run's directory.

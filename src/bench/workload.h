@@ -108,6 +108,7 @@ struct WorkloadType {
   // Operations in flight over all clients, if that is more than one per client.
   std::size_t default_concurrency = 0;
   bool needs_library = false;
+  bool needs_server_figures = false;
   bool injects_fault = false;
 };
 

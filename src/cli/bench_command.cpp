@@ -81,9 +81,8 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
   }
   if (arguments.config_path) {
     const client::ClientConfig config = client::load_client_config(*arguments.config_path);
-    if (!arguments.omits_server_figures) {
-      options.collect_cluster_health = [config] { return collect_cluster_health(config); };
-    }
+    options.collect_cluster_health = [config] { return collect_cluster_health(config); };
+    options.omits_server_figures = arguments.omits_server_figures;
     options.create_backend =
         bench::make_library_factory(config, {.uses_paths = arguments.uses_paths,
                                              .disables_cache = arguments.disables_cache,
@@ -107,7 +106,7 @@ int run_bench(const BenchArguments& arguments) {
     print_error(fmt::format("--mount: {} runs only through the library", arguments.workload_name));
     return kExitUsage;
   }
-  if (options.workload_type.needs_library && arguments.omits_server_figures) {
+  if (options.workload_type.needs_server_figures && options.omits_server_figures) {
     print_error(fmt::format("--no-server-figures: {} needs them", arguments.workload_name));
     return kExitUsage;
   }
