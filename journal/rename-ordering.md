@@ -119,3 +119,16 @@ Each row is one run of 30 s on each of three idle 4-core virtual machines: 3 ser
 - The limit first applied only if the *source* named a directory, so the exchange of a file with a directory bypassed it. A move now
   takes its slot when the operation asks for a mark. An exchange knows that only from the intent on its target entry, which it releases
   before it queues: the admitted moves may be waiting for that lock.
+
+## The p99 of `rename-race`
+
+The goal is 100 ms. With 2,000 moves in flight, even a mean of 100 ms needs 20,000 answers/s. A move costs about 500 µs of server CPU on
+a loaded machine, in a flat profile, and the closed loop collects its clients in the admission queue of the busiest shard.
+
+| Moves per shard; two runs of 5 s on a loaded machine | Answers/s | p50, ms | p99, ms | Longest, s |
+| --- | --- | --- | --- | --- |
+| 128 (kept) | 11,500; 7,800 | 59; 135 | 1,150; 1,280 | 1.3; 1.5 |
+| 1,024 | 9,500; 8,400 | 165; 217 | 550; 660 | 1.2; 1.5 |
+
+The higher limit halves the p99, doubles the median and still misses the goal. It was not adopted, because on 4 cores the longest move
+already grew at 256.

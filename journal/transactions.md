@@ -11,8 +11,8 @@ the local case and once as a distributed protocol, would let the two drift apart
 | Option | Rounds before the reply | Verdict |
 | --- | --- | --- |
 | Two-phase commit with a separate coordinator record | 3: begin, prepare, decide | The first is unnecessary if "no record" means aborted |
-| Prepare the others, then one entry in the home partition commits | 2 | Chosen |
-| Prepare everything in parallel; "all prepared" is the commit | 1 | Recovery must fence missing prepares. Left for measurement |
+| Prepare the others, then one entry in the home partition commits | 2 | Chosen first, and still used for directory moves and contended names |
+| Prepare everything in parallel; "all prepared" is the commit | 1 | Recovery must fence missing prepares. Now the default: see parallel-commit.md |
 
 "No record means aborted" is safe because an attempt belongs to one leader in one term. The exception
 is a commit whose proposal was interrupted: the coordinator must then send nothing.
