@@ -20,6 +20,9 @@ few partitions, so one of the 12 loops was busy. With `--paths`, each create als
 | Shuffled, through one client per thread, together with the first two changes below | 12 |
 | The same with `--paths`, which now preloads by handle too | 29 |
 
+The shuffle missed a small cache and rewrote the same key ranges in every compaction. Each partition now visits its directories in
+the order of their ids, which took a preload of 1.7 million files with a budget of 48 MiB from over 60 s to 21.
+
 ## Changes
 
 | Change | Effect, µs per operation |
@@ -60,7 +63,9 @@ pattern of keys to RocksDB at a quarter of the scale, with all sizes divided by 
 | Files of 8 MiB, Zstandard in the last level | 14.2 | | 23.6 | 41 |
 
 Each flush has dense deletion markers, which makes RocksDB push its files to the last level. Scans need that. With large files it
-rewrote the whole store, and with small ones only the range of recent objects.
+rewrote the whole store, and with small ones only the ranges of recent objects. That program had 6 partitions. With 24, those ranges
+again touch most files of a store this small. Tolerating 8 times as many markers then saved 27%, but was not adopted, because some
+scans still step over them on the loop.
 
 Zstandard took 21 of 184 µs per operation with a cache of 96 MiB, in compactions and misses. The last level now uses LZ4 and has no
 filter. That run fell to 143 µs, and the store grew from about 46 to 62 bytes per file.
@@ -73,6 +78,23 @@ below 512 MiB do without them. The peak with 1.5 million files fell from 235 to 
 
 A miss costs about as much as a whole cached operation, and the old default of 1 GiB held under 3 million files on any machine. The
 default now follows the machine's memory.
+
+## Results with 10 million files
+
+Single runs of `mix --no-cache --clients 256` on an idle machine at commit 4e917c8, with an orphan grace period of 10 s. In the second,
+the namespace is 10 times the budget, and the table files were dropped from the kernel's page cache twice a second.
+
+| `cache_mebibytes` | Preload; run, s | Operations/s | p99, ms | µs per operation | Of which flushes; compactions; misses | Peak memory, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| The default | 55; 60 | 116,000 | 9.7 | 103 | 3.4; 16; 0 | 3,404 |
+| 300 | 52; 25 | 64,000 | 20 | 241 | 5.4; 42; 67 | 371 |
+
+**The budget is missed.** The loops spent another 13 µs in the store, against 11 to 12 with 300,000 files, and compaction did not fall
+in the second half of the run. `mix --paths` preloaded a million files in 4 s.
+
+In these runs 40% of the renames crossed partitions, against 3% in small ones. The preload now creates directories fast enough to
+count as a hot partition, whose new directories spill to others. The request rate is therefore now averaged over 30 s. That was not
+measured at this size.
 
 ## Not built
 

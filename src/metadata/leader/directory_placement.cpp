@@ -12,6 +12,8 @@ constexpr std::uint64_t kObjectCountMargin = 1'000'000;
 constexpr std::uint64_t kRequestRateMargin = 20'000;
 
 constexpr runtime::Duration kSampleInterval = std::chrono::milliseconds(250);
+// A placement is permanent, so a burst such as the copy of a tree must not scatter its directories.
+constexpr std::uint64_t kRateAveragingMilliseconds = 30'000;
 
 bool is_much_higher(const proto::GetLoadReply& load, const proto::GetLoadReply& other) {
   return load.object_count() > 2 * other.object_count() + kObjectCountMargin ||
@@ -95,7 +97,9 @@ proto::GetLoadReply DirectoryPlacement::measure_load() {
   const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
   if (const runtime::Duration window = now - window_start_; window >= kSampleInterval) {
     const auto milliseconds = static_cast<std::uint64_t>(window / std::chrono::milliseconds(1));
-    requests_per_second_ = std::exchange(request_count_, 0) * std::milli::den / milliseconds;
+    requests_per_second_ = (requests_per_second_ * kRateAveragingMilliseconds +
+                            std::exchange(request_count_, 0) * std::milli::den) /
+                           (kRateAveragingMilliseconds + milliseconds);
     window_start_ = now;
   }
   proto::GetLoadReply load;
