@@ -4,7 +4,6 @@
 #include <chrono>
 
 #include "base/ids.h"
-#include "base/limits.h"
 #include "protocol/conversions.h"
 #include "protocol/recovery_epoch.h"
 
@@ -20,6 +19,8 @@ constexpr std::uint64_t kMaxSkipDivisor = 32;
 constexpr std::uint64_t kLeaseNumbersPerMicrosecond = 64;
 // Half a second's worth. It separates most histories whose clocks show the same time.
 constexpr std::uint64_t kMaxRandomSerialCount = std::uint64_t{1} << 16;
+// Rounding a skip to a number space of this size loses at most 8 seconds' worth.
+constexpr unsigned kMaxOrderedNumberBits = 20;
 // Clocks that differ by less agree, and no restore is faster.
 constexpr runtime::Duration kClockTolerance = std::chrono::seconds(1);
 // A remote clock that is further ahead is ignored. This bounds the serials that such clocks
@@ -72,7 +73,7 @@ void skip_identifiers_by_time(proto::PartitionHeader& header,
   const std::uint64_t target = header.skip_serial() + skip.random_value() % kMaxRandomSerialCount;
   std::uint64_t skipped_count = std::clamp(target, serial, kMaxSerial) - serial;
   // A narrow number space is used in order, so that its first pass recycles no number.
-  if (parameters.object_number_bits() < kDefaultObjectNumberBits) {
+  if (parameters.object_number_bits() <= kMaxOrderedNumberBits) {
     skipped_count -= skipped_count % (std::uint64_t{1} << parameters.object_number_bits());
   }
   header.set_skipped_serial_count(header.skipped_serial_count() + skipped_count);

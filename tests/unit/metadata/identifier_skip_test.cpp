@@ -64,6 +64,19 @@ TEST_F(IdentifierSkipTest, WrongClientClocksConsumeTheirLeadOnce) {
   EXPECT_LT(create_file(), first_serial + 3700 * kSerialsPerSecond);
 }
 
+TEST_F(IdentifierSkipTest, TenSecondsSeparateHistoriesInEveryNumberSpace) {
+  for (unsigned number_bits = 4; number_bits <= kDefaultObjectNumberBits; ++number_bits) {
+    proto::FileSystemParameters parameters;
+    parameters.set_object_number_bits(number_bits);
+    proto::PartitionHeader lost_header;
+    proto::PartitionHeader header;
+    skip_identifiers_by_time(lost_header, parameters, Timestamp(1h), {});
+    skip_identifiers_by_time(header, parameters, Timestamp(1h + 10s), {});
+    EXPECT_GT(header.last_serial(), lost_header.last_serial() + 8 * kSerialsPerSecond)
+        << number_bits;
+  }
+}
+
 TEST_F(IdentifierSkipTest, HistoriesWithEqualClocksDifferByTheRandomValue) {
   const Timestamp now = process_.get_loop().get_wall_time();
   std::set<std::uint64_t> serials;
