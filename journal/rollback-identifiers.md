@@ -68,8 +68,9 @@ also uses the clocks of the servers that it already compares itself with. A gap 
 ## A counter that the skips broke
 
 `HandleStormTest` failed once with `numbers_recycled` at 91 against 108 recycled handles. An election during the preload had moved the
-position within the narrow number space, so numbers recycled before the counter's threshold. Skips in a narrow space are now multiples
-of its size. The counter also missed entries that committed after their leader had stepped down. It now counts on the replica that led
+position within the narrow number space, so numbers recycled before the counter's threshold. Skips in a space of up to 20 bits are now
+multiples of its size. Rounding in every space below 32 bits, as at first, could cancel hours of a skip.
+The counter also missed entries that committed after their leader had stepped down. It now counts on the replica that led
 the entry's term.
 
 ## Remaining limits

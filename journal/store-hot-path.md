@@ -93,8 +93,8 @@ the namespace is 10 times the budget, and the table files were dropped from the 
 in the second half of the run. `mix --paths` preloaded a million files in 4 s.
 
 In these runs 40% of the renames crossed partitions, against 3% in small ones. The preload now creates directories fast enough to
-count as a hot partition, whose new directories spill to others. The request rate is therefore now averaged over 30 s. That was not
-measured at this size.
+count as a hot partition, whose new directories spill to others. The request rate is therefore now averaged over 30 s. With 100 clients and
+1.2 million files, that took the share from 44% to 0%. It was not measured with 10 million.
 
 ## Not built
 
