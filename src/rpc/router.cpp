@@ -258,8 +258,8 @@ std::optional<ServerId> Router::get_cached_leader(GroupId group) const {
 ServerId Router::guess_leader(GroupId group) const {
   if (const std::optional<ServerId> leader = get_cached_leader(group)) return *leader;
   const proto::GroupPlacement* placement = protocol::find_group(*cluster_map_, group);
-  return placement != nullptr ? protocol::list_hosts(*cluster_map_, *placement).front()
-                              : ServerId{};
+  if (placement == nullptr || placement->servers().empty()) return {};
+  return protocol::list_hosts(*cluster_map_, *placement).front();
 }
 
 void Router::set_cached_leader(GroupId group, ServerId leader) { leaders_[group] = leader; }
