@@ -302,7 +302,7 @@ end:
   :: d_step { STEP.is_commit_sent && HAS_RECORD -> apply_resolution(true, false) }
   :: d_step { STEP.is_abort_sent && HAS_RECORD -> apply_resolution(false, false) }
 
-  /* AttemptRegistry::deliver_decision. The coordinator's own term repeats the provisional one. */
+  /* AttemptRegistry::deliver_commit. The coordinator's own term repeats the provisional one. */
   :: d_step { HAS_COMMIT_RECORD && !(home.acknowledgements & BIT(participant)) ->
        STEP.is_provisional_commit_sent = true;
        apply_resolution(true, true);

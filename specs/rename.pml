@@ -185,7 +185,7 @@ end:
               (locks[lock].intents | locks[lock].ended_intents) == 0 && remaining_faults > 0 ->
        remaining_faults--; locks[lock].ended_intents = BIT(id) }
 
-  /* Applier::resolve, after a decision or an inquiry. */
+  /* TransactionApplier::resolve_intents, after a decision or an inquiry. */
   :: d_step { locks[lock].ended_intents & BIT(id) ->
        locks[lock].ended_intents = locks[lock].ended_intents & ~BIT(id);
        if

@@ -88,7 +88,7 @@ inline discard_dead_messages() {
   fi
 }
 
-/* ---- The state machines: apply.cpp ---- */
+/* ---- The state machines: transaction_applier.cpp ---- */
 
 #ifndef NO_STORED_REPLY
 #define HAS_STORED_REPLY(term) (leaders[term].stored_reply != 0)
@@ -101,7 +101,7 @@ inline apply_step(partition) {
   partition.is_applied = true
 }
 
-/* Applier::mutate, the commit point. The operation would succeed again if it ran again, as an
+/* TransactionApplier::apply_mutation, the commit point. The operation would succeed again if it ran again, as an
  * exchange of two names does, unless one of its conditions fails. */
 inline apply_mutation() {
   attempt = proposed_attempt;
@@ -121,14 +121,14 @@ inline apply_mutation() {
   participant = 0
 }
 
-/* Applier::prepare */
+/* TransactionApplier::prepare_step */
 inline apply_prepare() {
   STEP.last_index++;
   STEP.intents = STEP.intents | BIT(STEP.last_index);
   participants[participant].lock_holder = attempt
 }
 
-/* Applier::resolve: applies the intent that a commit names and drops the attempt's others. */
+/* TransactionApplier::resolve_intents: applies the intent that a commit names and drops the attempt's others. */
 #ifndef COMMIT_NAMES_NO_INDEX
 #define IS_NAMED(index) (index == STEP.prepared_index)
 #else
@@ -282,7 +282,7 @@ end:
   do
   :: atomic { term == current_term && proposed_attempt != NO_ATTEMPT -> apply_mutation() }
 
-  /* AttemptRegistry::forget_delivered_commits */
+  /* The end of AttemptRegistry::deliver_commit */
   :: d_step { term == current_term && CAN_FORGET_COMMIT ->
        HOME.commit_records = 0; HOME.acknowledgements = 0 }
 
@@ -335,7 +335,7 @@ end:
   :: d_step { STEP.is_abort_sent && STEP.intents != 0 -> apply_resolve(false) }
   :: d_step { STEP.is_commit_sent && STEP.intents != 0 -> apply_resolve(true) }
 
-  /* AttemptRegistry::deliver_decision, which each leader repeats until it is acknowledged. */
+  /* AttemptRegistry::deliver_commit, which each leader repeats until it is acknowledged. */
   :: d_step { IS_ACTIVE(current_term) && HAS_COMMIT_RECORD(current_term) &&
               !(HOME.attempts_in_progress & BIT(attempt)) &&
               !(HOME.acknowledgements & BIT(participant)) ->
