@@ -5,9 +5,9 @@ stores. A temporary log line for each upcall and request gave these counts at c7
 
 | Per file | Calls | Upcalls | Commits before | Commits after | Queries |
 | --- | --- | --- | --- | --- | --- |
-| `tar x` as root | create, write, `futimens`, `fchown`, `fchmod` | 17 | 5.2 | 3.2 | 0 |
+| `tar x` as root | create, write, `futimens`, `fchown`, `fchmod` | 17 | 5.2 | 4.2 | 0 |
 | `cp -a` | create, write, `futimens`, `fchmod` | 39 | 4.2 | 3.2 | 1 |
-| `rsync -a` | create, `fchmod`, write, close, `utimensat`, `chmod`, rename | 37 | 6.2 | 5.2 | 0 |
+| `rsync -a` | create, `fchmod`, write, close, `utimensat`, `chmod`, rename | 37 | 6.2 | 6.2 | 0 |
 | `git clone` | create, write, `fstat` | 23 | 2.3 | 2.2 | 0 |
 | `rm -r` | unlink | 6 | 1.0 | 1.0 | 0 |
 | `publish` | create, write, `fsync`, rename, read elsewhere, unlink | 48 | 4, one of them across partitions | 4 | 6 |
@@ -22,10 +22,11 @@ time. A write may now carry the change. If the server refuses either part, neith
 refused `chmod` cannot discard data. This saves one commit per file for `tar` and `cp`.
 The simulator sets times after buffered writes, and caught a server that ignored the change within 8 seeds.
 
-**A `chown` or `chmod` without effect needs none.** `tar` as root sets the owner that the file has, and `rsync` the mode. POSIX still
-marks the change time, but at the file system's granularity: a kernel with coarse timestamps leaves it unchanged within a tick. The mount answers
-from its leased attributes if it has created the file, set the change time within 4 ms, and not returned it from `stat`. The answer is then a
-linearizable read of a durable state. This saves one commit per file for `tar` and `rsync`.
+**A `chown` or `chmod` without effect still needs its commit.** `tar` as root sets the owner that the file has, and `rsync` the mode. For a while the
+mount answered these from its leased attributes, if it had set the change time within 4 ms and not returned it from `stat`, as a kernel with coarse
+timestamps would. That saved one commit per file, and was removed after a review. Another client may have read the change time, and each skipped
+call restarted the 4 ms: after 100 ms of such `fchmod`s a second mount saw an unchanged time in 49 of 50 trials.
+`ChmodAndChownToTheCurrentValuesAdvanceTheChangeTime` fails with the shortcut. The times of `tar` and `rsync` below were measured with it.
 
 Deferring the create or the attributes until `close`, as CephFS does under an exclusive capability, would give one commit per file. It was
 not built, because an acknowledged operation must survive the client's crash.

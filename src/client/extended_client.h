@@ -35,8 +35,6 @@ class ExtendedClient : public Client {
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
   // While this is true, the times in the attributes of `object` are estimates.
   [[nodiscard]] virtual bool has_buffered_writes(ObjectId object) const = 0;
-  // Returns the current attributes if they are cached and `object` has no buffered writes.
-  [[nodiscard]] virtual std::optional<Attributes> find_flushed_attributes(ObjectId object) = 0;
 
   // Client::remove_directory and Client::rename with a condition.
   virtual Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) = 0;

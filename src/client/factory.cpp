@@ -230,11 +230,6 @@ class ClusterClient final : public ExtendedClient {
     const auto state = files_.find(object);
     return state && !state->buffer.is_empty();
   }
-  [[nodiscard]] std::optional<Attributes> find_flushed_attributes(ObjectId object) override {
-    if (has_buffered_writes(object)) return std::nullopt;
-    const auto hit = session_.view_cache({}).find_attributes(object);
-    return hit ? std::optional(hit->value) : std::nullopt;
-  }
   Task<void> close_cache() override { return session_.close_cache(); }
   [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }
 

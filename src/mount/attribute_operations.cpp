@@ -128,7 +128,6 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   }
   upcall.get_state().threads.record_get_attributes(upcall.get_thread());
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
-  if (!created) upcall.get_state().change_filter.remove_file(object);
   Client& client = upcall.get_client();
   const Context context = upcall.get_context_without_groups();
   const auto size_limit = upcall.get_state().truncations.find_size_limit(upcall.get_thread());
@@ -166,20 +165,13 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   co_return *attributes;
 }
 
-Task<Result<Attributes>> change_attributes(Upcall upcall, ObjectId object, AttributeChanges changes,
-                                           Via via) {
+Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object,
+                                           const AttributeChanges& changes, Via via) {
   client::ExtendedClient& client = upcall.get_client();
   if (changes == AttributeChanges{}) {
-    co_return co_await client.clear_privilege_bits(upcall.get_context(), object);
+    return client.clear_privilege_bits(upcall.get_context(), object);
   }
-  RedundantChangeFilter& filter = upcall.get_state().change_filter;
-  const uid_t caller = upcall.get_context_without_groups().credentials.uid;
-  const auto cached = client.find_flushed_attributes(object);
-  if (cached && filter.is_redundant(caller, *cached, changes)) co_return *cached;
-  const auto attributes =
-      co_await client.set_attributes(upcall.get_context(), object, changes, via);
-  if (attributes) filter.record_change(*attributes);
-  co_return attributes;
+  return client.set_attributes(upcall.get_context(), object, changes, via);
 }
 
 // With FUSE_HANDLE_KILLPRIV the kernel sends no mode to clear setuid and setgid, which would undo a
@@ -199,7 +191,6 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
   if (!attributes) co_return attributes.error();
   upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), node,
                                                        to_stat(*attributes));
-  upcall.get_state().change_filter.record_change(*attributes);
   if (!changes.size) co_return *attributes;
   PageCache& page_cache = upcall.get_state().page_cache;
   page_cache.record_attributes(*attributes);

@@ -90,10 +90,7 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, *file, flags);
   if (!file) co_return file.error();
-  if (result->created) {
-    upcall.get_state().descriptors.record_creation(upcall.get_thread(), *file);
-    upcall.get_state().change_filter.record_creation(context.credentials.uid, *file);
-  }
+  if (result->created) upcall.get_state().descriptors.record_creation(upcall.get_thread(), *file);
   upcall.get_state().page_cache.get_size_bounds().record_reply(file->id, file->size);
   const fuse_entry_param entry = upcall.make_entry(*file);
   upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
@@ -102,7 +99,6 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
 
 Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t descriptor) {
   upcall.get_state().descriptors.remove(descriptor);
-  upcall.get_state().change_filter.remove_file(object);
   if (!upcall.get_state().descriptors.is_open(object)) {
     upcall.get_state().page_cache.get_size_bounds().confirm_writes(object);
   }

@@ -22,7 +22,6 @@
 #include "mount/operand_prefetcher.h"
 #include "mount/operand_tracker.h"
 #include "mount/permission_refresher.h"
-#include "mount/redundant_change_filter.h"
 #include "mount/reply_writer.h"
 #include "mount/signal_watcher.h"
 #include "mount/syscall_thread.h"
@@ -72,7 +71,6 @@ struct MountState {
   ThreadTracker threads{};
   OperandTracker operands{};
   OperandPrefetcher prefetcher{client};
-  RedundantChangeFilter change_filter{loop};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   TruncationTracker truncations{loop, syscall_threads, permissions, nodes,
                                 page_cache.get_size_bounds()};

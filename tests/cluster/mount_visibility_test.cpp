@@ -1,8 +1,10 @@
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <map>
 #include <thread>
+#include <utility>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -25,6 +27,21 @@ TEST_F(MountVisibilityTest, FindsNameThatWasJustAbsent) {
   EXPECT_EQ(try_stat(b / "f"), ENOENT);
   write_text_file(a / "f", "");
   EXPECT_EQ(try_stat(b / "f"), 0);
+}
+
+TEST_F(MountVisibilityTest, ChmodAndChownToTheCurrentValuesAdvanceTheChangeTime) {
+  const FileDescriptor file = open_file(a / "f", O_CREAT | O_WRONLY, S_IRUSR | S_IWUSR);
+  const auto read_change_time = [&] {
+    const timespec change_time = get_stat(b / "f").st_ctim;
+    return std::pair(change_time.tv_sec, change_time.tv_nsec);
+  };
+  for (int round = 0; round < 20; ++round) {
+    const auto previous_change_time = read_change_time();
+    ASSERT_EQ(get_errno(round % 2 == 0 ? fchmod(file.get(), S_IRUSR | S_IWUSR)
+                                       : fchown(file.get(), geteuid(), getegid())),
+              0);
+    ASSERT_GT(read_change_time(), previous_change_time) << "round " << round;
+  }
 }
 
 TEST_F(MountVisibilityTest, RenamesADirectoryThatAnotherMountHasMoved) {
