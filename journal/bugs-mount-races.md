@@ -86,3 +86,10 @@ does not send that flag, so the daemon adds it to the reply to `INIT`.
 - Chunk transfers treated a refused handshake like a stopped server, so `close` never returned after a revocation. They
   now ask the other servers, and fail if all refuse. That still waited for a server that was down, so one authenticated
   report of a revocation now suffices. Other refusals can be specific to one server, and must still come from all.
+
+## A second refusal of one `rename`
+
+A black-box run (seed 9300067) got `ESTALE` from a rename onto a directory that other clients removed once and replaced twice during
+the call. The run had no trace. By reading, this order fits: the repetition's revalidation finds the name absent, which the daemon took
+for the end of the call. Its lookup then finds a new directory, gets no alias, and is refused again. Only a second absence now ends the
+repetition (`OperandTrackerTest`).

@@ -7,15 +7,20 @@ namespace tetherfs::mount {
 bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
                                    const Result<Attributes>& object) {
   Thread& state = threads_[thread];
-  // The repetition has ended without an upcall. It may look up `refused_entry` twice, but last.
-  if (!object || (state.has_alias && state.refused_entry != entry)) state.refused_entry.reset();
+  // The repetition looks up `refused_entry` last, and twice: to revalidate its dentry, and to
+  // replace that. The name may be absent only the first time. It may then end without another
+  // upcall.
+  const bool is_refused_entry = state.refused_entry == entry;
+  const bool has_ended =
+      is_refused_entry ? state.is_revalidated && !object : state.is_revalidated || !object;
+  if (has_ended) state.refused_entry.reset();
+  state.is_revalidated = is_refused_entry && !has_ended;
   const bool is_directory = object && object->type == ObjectType::kDirectory;
-  state.has_alias = is_directory && state.refused_entry == entry;
+  const bool needs_alias = is_directory && state.is_revalidated;
   state.last_entry = entry;
-  state.last_directory =
-      is_directory && !state.has_alias ? std::optional(object->id) : std::nullopt;
+  state.last_directory = is_directory && !needs_alias ? std::optional(object->id) : std::nullopt;
   if (object && !is_directory) state.last_non_directory = {entry, *object};
-  return state.has_alias;
+  return needs_alias;
 }
 
 std::optional<ObjectId> OperandTracker::start_removal(pid_t thread, const NodeEntry& entry,

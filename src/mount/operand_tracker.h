@@ -53,7 +53,7 @@ class OperandTracker {
     std::optional<ObjectId> last_directory;  // Found at `last_entry`, and not through an alias.
     Lookup last_non_directory;
     std::optional<NodeEntry> refused_entry;
-    bool has_alias = false;  // For `refused_entry`.
+    bool is_revalidated = false;  // The last lookup was of `refused_entry`.
     std::optional<Link> stale_link;
   };
 
