@@ -116,6 +116,10 @@ dentry had at the reply. A move that had waited for a lock through two renames c
 parent that the dentry has had since the check now counts. The run had no trace, so this cause is inferred. With a sleep of 30 ms added
 before that reply, a test with `RenameLockHolder` failed 4 of 4 runs before the change and none after it. `DentryTableTest` keeps the rule.
 
+Seed 9300066 got `EINVAL` for a valid rename. The lookup of the source is what prevents a false cycle, and an entry timeout omits it. Longer
+timeouts made that likelier. A rename that continues with an outdated path now ends the timeouts above it, and none starts until the path is
+confirmed. `CachedFormerAncestorCanBeMovedWhileTheRenameLockIsBusy` reproduces the symptom.
+
 ## Options that were weighed from the source and not built
 
 | Option | Fault |

@@ -175,6 +175,22 @@ TEST_P(MountMovedDirectoryTest, FormerAncestorCanBeMovedIntoItsFormerDescendant)
   EXPECT_EQ(try_stat(b / "middle/inner/outer"), 0);
 }
 
+// With an entry timeout, the kernel would check for a cycle without looking up the source.
+TEST_P(MountMovedDirectoryTest, CachedFormerAncestorCanBeMovedWhileTheRenameLockIsBusy) {
+  fs::create_directories(b / "outer/middle/inner");
+  const FileDescriptor inner = open_file(a / "outer/middle/inner", O_PATH);
+  std::optional<RenameLockHolder> lock(std::in_place, *cluster, a);
+  fs::rename(b / "outer/middle", b / "locked/middle");  // The daemon cannot queue for the lock.
+  const auto end = std::chrono::steady_clock::now() + std::chrono::milliseconds(400);
+  while (std::chrono::steady_clock::now() < end) ASSERT_EQ(try_stat(a / "outer/missing"), ENOENT);
+  const std::jthread release([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    lock.reset();
+  });
+  EXPECT_THAT(try_rename(a / "outer", make_relative_path(inner, "outer")),
+              testing::AnyOf(0, pid_namespace == PidNamespace::kOwn ? ESTALE : 0));
+}
+
 TEST_P(MountMovedDirectoryTest, NewPathResolvesWhileKernelLocksAreBusy) {
   for (const char* name : {"work", "done"}) fs::create_directory(b / name);
   const auto contention = start_lock_contention(a / "work");

@@ -46,6 +46,7 @@ EntryTimeouts::EntryTimeouts(runtime::EventLoop& loop, client::ExtendedClient& c
 
 runtime::Duration EntryTimeouts::start_timeout(pid_t thread, fuse_ino_t node) {
   if (!is_enabled_ || thread == kUnknownThread || suspension_counts_.contains(node)) return {};
+  if (std::ranges::count(nodes_.get_directories().list_outdated_ancestors(), node) > 0) return {};
   Dentry& dentry = *nodes_.get_directories().find(node);
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   if (now - std::exchange(dentry.last_lookup_time, now) > kMaxLookupInterval) {

@@ -118,6 +118,7 @@ void DentryTable::unhash_entry(const NodeEntry& entry) {
 void DentryTable::remove_node(fuse_ino_t node) {
   const auto record = dentries_.extract(node);
   if (!record) return;
+  outdated_paths_.erase(node);
   release_entry(node, record.mapped().entry);
   nodes_by_object_.erase({record.mapped().object, node});
 }
@@ -162,6 +163,28 @@ fuse_ino_t DentryTable::suspect_entry(const NodeEntry& entry, fuse_ino_t unaffec
     if (latest_node == 0) latest_node = node;
   }
   return latest_node;
+}
+
+void DentryTable::record_outdated_path(fuse_ino_t node, ObservationId observation) {
+  ObservationId& latest = outdated_paths_[node];
+  latest = std::max(latest, observation);
+  for (const fuse_ino_t ancestor : list_path(node)) {
+    Dentry& dentry = dentries_.at(ancestor);
+    dentry.passed_by = std::max(dentry.passed_by, observation);
+  }
+}
+
+std::vector<fuse_ino_t> DentryTable::list_outdated_ancestors() {
+  std::vector<fuse_ino_t> ancestors;
+  absl::erase_if(outdated_paths_, [&](const auto& record) {
+    bool is_outdated = false;
+    for (const fuse_ino_t node : list_path(record.first)) {
+      if (is_outdated) ancestors.push_back(node);
+      is_outdated |= dentries_.at(node).confirmed_by < record.second;
+    }
+    return !is_outdated;
+  });
+  return ancestors;
 }
 
 Dentry& DentryTable::attach_lookup_result(fuse_ino_t node, ObjectId object,

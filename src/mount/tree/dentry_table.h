@@ -65,6 +65,8 @@ struct Dentry {
   ObservationId confirmed_by{};
   // The same for the parent and the name. An older one must neither rename nor replace the dentry.
   ObservationId name_confirmed_by{};
+  // A caller has passed it with an outdated path. No older observation may change the parent.
+  ObservationId passed_by{};
   // The last upcall whose effect on the dentry is unknown, and the start of the last lookup by
   // which a DentryWalker reached it.
   ObservationId suspected_by{};
@@ -132,6 +134,10 @@ class DentryTable {
   // Makes the past nodes of `entry` unverified, except for `unaffected_node`. Returns the latest of
   // them, or 0.
   fuse_ino_t suspect_entry(const NodeEntry& entry, fuse_ino_t unaffected_node = 0);
+  // Call if a caller continues although `observation` found the path of `node` outdated.
+  void record_outdated_path(fuse_ino_t node, ObservationId observation);
+  // Returns the nodes that such paths reach through a parent that is not yet confirmed again.
+  [[nodiscard]] std::vector<fuse_ino_t> list_outdated_ancestors();
   // Like attach, for the reply to a caller's LOOKUP.
   Dentry& attach_lookup_result(fuse_ino_t node, ObjectId object, const NodeEntry& entry);
 
@@ -158,6 +164,7 @@ class DentryTable {
   absl::flat_hash_map<fuse_ino_t, Dentry> dentries_;
   absl::flat_hash_map<NodeEntry, fuse_ino_t, EntryHash> nodes_by_entry_;
   absl::btree_set<std::pair<ObjectId, fuse_ino_t>> nodes_by_object_;
+  absl::flat_hash_map<fuse_ino_t, ObservationId> outdated_paths_;
   std::deque<PastEntry> past_entries_;  // The latest first.
 };
 

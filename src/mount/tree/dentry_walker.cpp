@@ -240,7 +240,8 @@ bool DentryWalker::is_permitted(const DentryMove& move) {
   const Dentry* dentry = dentries_.find(move.node);
   if (dentry == nullptr) return true;
   if (dentry->mover != nullptr && dentry->mover != thread_.get()) return false;
-  if (dentry->entry.parent != move.target.parent) return dentry->confirmed_by < move.observation;
+  if (dentry->entry.parent != move.target.parent)
+    return std::max(dentry->confirmed_by, dentry->passed_by) < move.observation;
   return !dentry->is_hashed || dentry->entry == move.target ||
          dentry->name_confirmed_by < move.observation;
 }

@@ -88,11 +88,26 @@ runtime::Duration get_lock_timeout(const Upcall& upcall, const SystemCall& call,
   return may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
 }
 
+// rename(2) fails with EINVAL if the kernel has its source above `node`. The lookup of the source
+// prevents that, so no outdated ancestor may have an entry timeout.
+Task<void> expire_outdated_ancestors(MountState& state, fuse_ino_t node,
+                                     ObservationId observation) {
+  DentryTable& dentries = state.nodes.get_directories();
+  dentries.record_outdated_path(node, observation);
+  const std::vector<fuse_ino_t> ancestors = dentries.list_outdated_ancestors();
+  for (const fuse_ino_t ancestor : ancestors)
+    co_await state.entry_timeouts.wait_for_expiry(ancestor);
+}
+
 // Returns the system call of the caller, once the path is current or the caller can wait no longer.
-Task<SystemCall> reconnect_path(const Upcall& upcall, fuse_ino_t node, std::optional<Phase> phase) {
+Task<SystemCall> reconnect_path(const Upcall& upcall, fuse_ino_t node, std::optional<Phase> phase,
+                                ObservationId observation) {
+  MountState& state = upcall.get_state();
   const SystemCall call = co_await wait_for_system_call(upcall);
-  co_await upcall.get_state().reconnector.reconnect_node(
+  const bool is_current = co_await state.reconnector.reconnect_node(
       node, get_lock_timeout(upcall, call, phase), Reconnector::Takeover::kAllowed);
+  if (!is_current && call.may_be_rename())
+    co_await expire_outdated_ancestors(state, node, observation);
   co_return call;
 }
 
@@ -159,15 +174,17 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
     const bool is_passing = phase == Phase::kAfterLookup && !dentry->has_had_attribute_timeout &&
                             (dentry->is_verified() || !dentry->is_hashed);
     if (is_passing) co_return Result<void>();
-    if (phase == Phase::kUnderRenameLock) {
-      const SystemCall call = co_await wait_for_system_call(upcall);
-      if (call.may_be_rename()) co_return Result<void>();
-    }
     const bool is_outdated = co_await is_path_outdated(state, node);
-    if (is_outdated) co_await reconnect_path(upcall, node, phase);
+    if (!is_outdated) co_return Result<void>();
+    const SystemCall call = co_await wait_for_system_call(upcall);
+    if (phase == Phase::kUnderRenameLock && call.may_be_rename()) {
+      co_await expire_outdated_ancestors(state, node, observation);
+    } else {
+      co_await reconnect_path(upcall, node, phase, observation);
+    }
     co_return Result<void>();
   }
-  const SystemCall call = co_await reconnect_path(upcall, node, phase);
+  const SystemCall call = co_await reconnect_path(upcall, node, phase, observation);
   dentry = dentries.find(node);
   if (dentry->confirmed_by >= observation) co_return Result<void>();
   // The caller may hold the lock that the move needs. Its next upcall shows whether it follows
