@@ -13,6 +13,8 @@ using runtime::MonotonicTime;
 // Servers refuse a mutation at twice this share of its timeout.
 constexpr int kTimeoutPerTargetLatency = 64;
 constexpr Duration kMinTargetLatency = std::chrono::milliseconds(25);
+// Late mutations use only spare capacity, so they must not build a queue in front of new ones.
+constexpr int kLateTargetDivisor = 4;
 // Per finished mutation, so the size grows by an eighth or shrinks by a quarter per round trip.
 constexpr double kSizeIncrement = 0.125;
 constexpr double kSizeDecrement = 0.25;
@@ -29,6 +31,7 @@ MutationWindow::Slot::Slot(MutationWindow& window, MonotonicTime deadline)
   const MonotonicTime now = window.loop_.get_monotonic_time();
   target_latency_ = std::max((deadline - now) / kTimeoutPerTargetLatency, kMinTargetLatency);
   if (window.is_full()) {
+    late_time_ = rpc::get_late_time(now, deadline);
     queue_key_ = window.waiting_slots_.add_call(*this, now, deadline);
     window.schedule_stall_check();
   } else {
@@ -71,6 +74,7 @@ void MutationWindow::admit_waiting_mutations() {
   const MonotonicTime now = loop_.get_monotonic_time();
   while (!is_full() && !waiting_slots_.is_empty()) {
     Slot& slot = waiting_slots_.take_next_call(now);
+    if (now > slot.late_time_) slot.target_latency_ /= kLateTargetDivisor;
     slot.queue_key_.reset();
     slot.admit(now);
   }

@@ -39,6 +39,7 @@ class MutationWindow {
 
     MutationWindow& window_;
     runtime::MonotonicTime deadline_;
+    runtime::MonotonicTime late_time_;
     runtime::Duration target_latency_{};
     std::optional<std::uint64_t> queue_key_;
     std::optional<runtime::MonotonicTime> admission_time_;

@@ -9,6 +9,12 @@
 
 namespace tetherfs::rpc {
 
+[[nodiscard]] inline runtime::MonotonicTime get_late_time(runtime::MonotonicTime start_time,
+                                                          runtime::MonotonicTime deadline) {
+  constexpr int kTimeoutPerWaitingTime = 8;
+  return start_time + (deadline - start_time) / kTimeoutPerWaitingTime;
+}
+
 // Calls that wait to be sent. They leave in the order of arrival, but in a queue that only grows,
 // that would send each just before its deadline. A call that has waited for an eighth of its
 // timeout is therefore *late*: it yields to all newer ones.
@@ -21,7 +27,7 @@ class CallQueue {
   [[nodiscard]] std::uint64_t add_call(Call& call, runtime::MonotonicTime now,
                                        runtime::MonotonicTime deadline) {
     timely_calls_.emplace_hint(timely_calls_.end(), ++last_key_,
-                               Entry{&call, now + (deadline - now) / kTimeoutPerWaitingTime});
+                               Entry{&call, get_late_time(now, deadline)});
     return last_key_;
   }
 
@@ -41,8 +47,6 @@ class CallQueue {
   }
 
  private:
-  static constexpr int kTimeoutPerWaitingTime = 8;
-
   struct Entry {
     Call* call = nullptr;
     runtime::MonotonicTime late_time;
