@@ -35,5 +35,5 @@ began with that address. An address that did not answer now moves to the end.
 
 A server whose clients never read their responses holds at most 512 MiB of buffers per shard, but its resident size rose from 0.9 to
 between 1.6 and 2.5 GiB. It was no leak: `dirty_decay_ms:0` removed the excess, and so did `lg_extent_max_active_fit:20`, which is now set.
-By default jemalloc does not split a free extent of over 64 times the request. The likely trigger is that small reads began to run at once,
-so that the responses of one connection became adjacent and merged into such an extent when it closed.
+By default jemalloc does not split a free extent of over 64 times the request. The likely trigger was `oversize_threshold:0`
+([large-files.md](large-files.md)), before which such extents were unmapped at once.

@@ -61,7 +61,14 @@ expired. New calls waited in those queues, or were refused and backed off.
 Servers then need to refuse only when thousands of clients each fill their smallest window. A call takes its sequence number after it has
 waited, so late calls no longer hold back the watermark that discards stored replies. The same command on the idle machine:
 
-OVERLOAD_TABLE
+| Commit | Capacity | Goodput | Recovery |
+| --- | --- | --- | --- |
+| `8af438f`, without the window | 255,000/s | 80% | 1.8 s |
+| `a68d2d2`, two runs | 256,000/s; 250,000/s | 107%; 118% | 1.4 s; 0.85 s |
+
+Goodput above 100% means that the closed loop underestimates the capacity. Late calls still kept the windows full, so any further delay
+pushed new calls beyond 100 ms. A late call now aims for a quarter of the latency. In alternating runs of 6 s on the loaded machine, recovery
+took 0.48, 0.82 and 0.48 s with that, and 0.79 and 0.84 s without it. Two earlier runs without it had taken 0.78 and 1.9 s.
 
 ## A busy loop lost its leaderships
 

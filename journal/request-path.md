@@ -18,7 +18,7 @@ in a heap with reused slots. Both versions at the same time, at a load average o
 | `epoll_wait`, `recv` | 1.5, 3.2 | 0.6, 1.5 |
 | Server CPU | 246 µs | 232 µs |
 
-The removed calls were the cheap ones. io_uring was not tried: it would save the entry into `send`, and the cost is TCP's work behind it.
+The removed calls were the cheap ones.
 
 ## Pacing the loop
 
@@ -35,7 +35,65 @@ machine of 32 cores, `bench mix --no-cache --clients 512 --rate 60000 --files 50
 An experiment on the old servers had saved 37% with 1 ms, so far more was expected. The default is 500. Its gain is small here, and it has
 not been measured on a network where each segment costs more. Three saturated servers of one loop used 48 to 52 µs per operation, with 256 clients.
 
-## Measured and left out
+Once the other costs had fallen, three such clusters side by side at 23,000 operations/s used 114, 105 and 98 µs at 0, 500 and 1,000.
+Pacing at first began at 250 requests/s per loop, where it delays every request and batches almost none. It now needs two requests per interval.
+
+## A second budget
+
+`perf` on three servers of four loops with 256 clients, in µs per operation. The machine's load alone moves the total between 53 and 100, so
+later comparisons ran their variants at the same time, which resolves about 1 µs.
+
+| Part | At `c7f533c` | At `0c94996` |
+| --- | --- | --- |
+| `send`: TCP, including the receiver's half on loopback | 13.9 | 10.8 |
+| `send`: waking the receiver | 4.9, and 12 with idle processors | 2.1 |
+| `recv`, `epoll_wait`, sleeping | 12.1 | 7.0 |
+| TLS | 9.4 | 6.3 |
+| `runtime`, `rpc` and `server` | 7.3 | 6.7 |
+| Log and replication | 15.9 | 8.2 |
+| Apply, store and handlers | 19.5 | 15.9 |
+| Protobuf and the allocator with an unknown caller | 14.3 | In the rows above |
+| Total, with the remainder | 100 | 59 |
+
+An operation takes 1.08 requests, 1.3 `send`s and about 1.4 TCP segments from the servers, and 1.6% of the requests change loops. So the counts
+are near their limit, and each message's own cost remains: a bare echo server needs 7 µs per request on this machine. **The 15 µs planned for
+everything between the socket and the handler were missed by a factor of two.**
+
+## Pacing the client
+
+The surprise was that servers pay for waking their clients: on loopback `send` runs the receiver's wake-up, and on a virtual machine that
+interrupt is expensive. A busy client's loop therefore polls on a timer. Across a network only the client's host gains.
+
+| Client's loop, on the idle machine | Server µs, 3 servers and 256 clients | Server µs, 12 servers at 60,000/s | Client CPU seconds in the latter |
+| --- | --- | --- | --- |
+| Sleeps in `epoll_wait` | 61 | 100 | 22 |
+| Spins before it sleeps | 61, for 0.1 ms | 83, for 1 ms | 55 |
+| Waits 300 µs after each input | 58 | 86 | 17 |
+
+Each is one run. A fixed delay would quintuple the latency of a sequence of fast reads, so the interval follows the harmonic mean of the
+latencies. With a quarter of that mean, waking still cost 4.8 µs, against 7.6 unpaced and 1.4 with a fixed interval. With half it costs 2.1.
+A mount's loop is never paced, because upcalls would wait too.
+
+## Smaller steps
+
+| Change | Measurement | Kept |
+| --- | --- | --- |
+| Protobuf and jemalloc linked statically | 65 to 66 µs with 256 clients and 55 to 51 with 1,024; one run each on the idle machine | Yes |
+| OpenSSL keeps the buffers of connections with over 32 reads/s | 1.0 µs less, in each of six pairs that kept all buffers | Yes |
+| A TLS record layer of our own, in `0a52d1a` | TLS took 2.4 to 3.6 µs instead of 6.3 | No: cryptographic code belongs in a widely reviewed library |
+| Kernel TLS | This kernel is built without it | Not measured |
+| io_uring with multishot receives and batched sends | 5.8 instead of 7.1 µs in an echo server, mean of four | No: 2% for a second implementation of sockets, since containers often forbid it |
+| Edge-triggered epoll; Reno instead of BBR | 7.3 µs each in that server | No |
+| All `recv`s first and all `send`s last, for the instruction cache | 4.5 µs more | No |
+| ThinLTO | Within the noise of 3 µs | No |
+| Code in huge pages; larger allocator caches | 1.3 µs more; 0.6 less | No |
+
+On the idle machine, `a68d2d2` needs 61 µs at 132,000 operations/s with 256 clients and 20,000 files, and 73 µs with a million files. With 1,200 clients
+it needs 53 µs at 232,000/s, and twelve servers need 93 to 96 µs. The targets of 40 µs and 300,000/s are missed. Of the first figure, sockets and
+wake-ups are 32% and TLS is 12%. Not tried: profile-guided optimization, and library calls that combine a lookup with `readlink`, `chmod` or an
+overwrite, which would save up to 7% of the requests.
+
+## Measured and left out earlier
 
 | Idea | Measurement | Why not |
 | --- | --- | --- |

@@ -32,7 +32,7 @@ add_layer(bench tetherfs_client tetherfs_control tetherfs_verify)
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(tetherfs ${cli_sources})
 # These archives precede the shared libraries, and so replace them. That saves an indirect call for
-# each field and allocation, and about 5% of a server's CPU time.
+# each field and allocation: see journal/request-path.md.
 find_library(PROTOBUF_ARCHIVE libprotobuf.a REQUIRED)
 find_library(JEMALLOC_ARCHIVE libjemalloc_pic.a REQUIRED)
 if(NOT TETHERFS_SANITIZERS)
