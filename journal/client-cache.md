@@ -46,7 +46,7 @@ several directories at once through one client interrupt each other's sequences,
 
 **No request waits for another.** After a lapse or a failover each call sends the request that it would have sent without
 a cache, and the first response resumes or refills the partition. The load is therefore at most that of an uncached
-client. Combining equal misses was not built.
+client. Combining equal misses came [later](lease-relay.md#misses-are-the-other-storm).
 
 **Hits yield.** A hit does not suspend, so a coroutine that polls a name would keep its event loop from reading the recall
 until the lease ended. Every 1,024th hit suspends.

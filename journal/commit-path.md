@@ -36,6 +36,8 @@ So the threads stay, and poll instead of sleeping while one client makes a serie
 | Sleeping | 0.64; 0.64 | 1.22; 1.34 | 620 |
 | Polling for 2 ms after each proposal | 0.44; 0.46 | 0.97; 0.95 | 1,560 |
 
+The polling later [grew to 10 ms](mount-mutations.md#wake-ups).
+
 That CPU is acceptable only if nobody else needs it. A rule based on the gaps between proposals alone would fire by chance: at 410
 random entries a second, more than half of the gaps are under 2 ms. The rule therefore also counts the server's clients and the
 machine's runnable threads. With polling forced on an overloaded machine, a create took the same 4 ms as without it.

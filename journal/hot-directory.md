@@ -6,7 +6,7 @@
 counted mutations. It sends 6.25 requests to the directory's leader: a create, three lookups, a quarter of a listing, a prepare and a
 decision. One event loop runs them, so the target leaves 40 µs per round, or 6.4 µs per request. Sending one TCP segment costs about 9.
 
-All figures below are from a 32-core machine with a load of 40 to 80 from builds and tests.
+All figures below are from a 32-core machine with a load average of 40 to 80.
 
 ## First bottleneck: waiting
 

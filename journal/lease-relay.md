@@ -50,7 +50,7 @@ On 60 virtual machines with 4,000 clients, one run each. "With relays" is e61410
 | Renewal requests per second | 26,000 | 1,100 to 6,400 |
 | The root's leader is killed at 300,000/s | All clients stall for 2.8 s | 260,000/s for half a second |
 
-Other work on the servers landed between those columns, as the row by handle shows.
+Other changes to the servers also lie between those columns, as the row by handle shows.
 
 `bench recall --clients 4000 --rate 40000 --threads 12`, 3 servers of 4 event loops, one run each on a loaded machine:
 
@@ -102,10 +102,9 @@ less what its lease had left. Switching relays sooner would turn a slow client h
 | Defect | Caught by |
 | --- | --- |
 | Five weakened rules of certificates, and one of the handover | `specs/lease.pml` |
-| `certificate-passes-recall` | At first 2 of 400 simulator seeds: a simulated partition delays a notification and does not lose it. With a fault that also resets the connection, 8 of 145 |
+| `certificate-passes-recall` | At first 2 of 400 simulator seeds: a simulated partition delays a notification and does not lose it. With a fault that also resets the connection, 8 of 145. The black-box checker [`hot-path`](checking-caches.md#hot-partitions-on-real-servers) detects it on real servers |
 
 ## Not built
 
 - Relays cache no items. The first read of each file of a shared directory, and each read of an item that keeps changing, still
   reach the leader.
-- The black-box test has too few clients to make a partition hot.

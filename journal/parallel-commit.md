@@ -45,7 +45,7 @@ instead. These changes apply to both protocols.
 
 ## Measurements
 
-3 servers of 4 event loops on a 32-core machine with a load of 40 to 80 from builds and tests. Each cell has two alternating runs of
+3 servers of 4 event loops on a 32-core machine with a load average of 40 to 80. Each cell has two alternating runs of
 1 to 3 s. **The load changed between runs by more than most differences**, so the local `create` is given as a reference.
 
 With a TCP proxy that delays each direction by 1 ms:

@@ -40,7 +40,7 @@ Limiting a client's input does not limit the work of one loop iteration, because
 waited for it. So reads are scheduled after their barrier, in slices of 2 ms. Discarding the oldest stored reply bounds a
 client whose watermark never advances, but would fail an honest client's slowest call, so the library waits at the same limit.
 
-`overload_test.cpp` on three servers with one shard each, one run per row, on a shared machine with 32 cores and a load average
+`overload_test.cpp` on three servers with one shard each, one run per row, on a machine with 32 cores and a load average
 of about 70. No run had an election. The same loads were not measured without the limits.
 
 | Greedy client | Connections | Peak resident MiB of the leader |

@@ -91,4 +91,4 @@ The commits were over 80% of the time of the first three. Not built:
 | --- | --- |
 | `FOPEN_NOFLUSH` for readers | Closing any descriptor of a file must release the process's `fcntl` locks, and only `FLUSH` reports that |
 | Skip a `chown` or `chmod` that changes nothing | It must still advance the change time |
-| One commit for the buffered write and the times | It would save one commit of 4 or 5, and needs a new command |
+| One commit for the buffered write and the times | It would save one commit of 4 or 5, and needs a new command. It was built [later](mount-mutations.md#fewer-commits) |
