@@ -100,9 +100,16 @@ Attributes with buffered writes have an estimated change time, so they are not r
 
 The scenario still read zeros four times in those calls. Twice they replaced the bytes that an overlapping truncation removed. ext4 and
 tmpfs do that too, in 2 and 1 reads during 20,000 truncations, because `truncate_pagecache` zeroes a page that a reader is copying.
-Twice they replaced bytes that were appended just after a truncation, which is an open defect. One guess was a thread that had installed
-a smaller size and reached `truncate_pagecache` late. Making a growth wait for such threads, as for readers, did not end the zeros and
-was dropped. Another guess is untested: a reader that has used any CPU time counts as having left `filemap_read`.
+Twice they replaced bytes that were appended shortly after a truncation. That defect is open, and its cause is unknown. In three
+histories, an `fstat` on the reader's mount returned the smaller size at about the end of the read. These changes were tried one on top of
+the other, and dropped because such zeros recurred with each:
+
+| Guess | Change to a growth |
+| --- | --- |
+| A thread installs a smaller size and reaches `truncate_pagecache` late | Wait for every recipient of a new size, as for readers |
+| A reader is charged CPU time before it has read the size | Require 1 ms of it |
+| Either thread sleeps on the lock of a page, which counts as progress | Wait while `/proc/TID/wchan` shows that |
+| A page is zeroed after the eviction | Evict and wait twice |
 
 ## `msync` erased another host's bytes
 
