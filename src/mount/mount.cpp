@@ -13,9 +13,9 @@
 
 #include "client/data/threaded_chunk_client.h"
 #include "client/factory.h"
-#include "mount/connection_reaper.h"
-#include "mount/device_reader.h"
-#include "mount/operations.h"
+#include "mount/device/connection_reaper.h"
+#include "mount/device/device_reader.h"
+#include "mount/operations/operations.h"
 #include "mount/upcall.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/tcp_network.h"

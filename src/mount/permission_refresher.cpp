@@ -10,7 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include "mount/kernel_types.h"
-#include "mount/thread_progress.h"
+#include "mount/threads/thread_progress.h"
 
 namespace tetherfs::mount {
 namespace {

@@ -9,9 +9,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/notifier.h"
-#include "mount/inode_opener.h"
 #include "mount/node_table.h"
-#include "mount/syscall_thread.h"
+#include "mount/threads/inode_opener.h"
+#include "mount/threads/syscall_thread.h"
 #include "runtime/log_throttle.h"
 #include "runtime/task_scope.h"
 #include "tetherfs/client.h"

@@ -9,8 +9,8 @@
 
 #include "client/cache/cache_view.h"
 #include "mount/cache/system_call.h"
-#include "mount/thread_progress.h"
-#include "mount/thread_tracker.h"
+#include "mount/threads/thread_progress.h"
+#include "mount/threads/thread_tracker.h"
 
 namespace tetherfs::mount {
 namespace {

@@ -11,8 +11,8 @@
 
 #include "client/extended_client.h"
 #include "mount/node_table.h"
-#include "mount/syscall_thread.h"
-#include "mount/thread_map.h"
+#include "mount/threads/syscall_thread.h"
+#include "mount/threads/thread_map.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"

@@ -4,7 +4,7 @@
 #include <ctime>
 
 #include "client/cache/cache_view.h"
-#include "mount/thread_tracker.h"
+#include "mount/threads/thread_tracker.h"
 
 namespace tetherfs::mount {
 namespace {

@@ -16,7 +16,7 @@
 #include "client/extended_client.h"
 #include "client/notifier.h"
 #include "mount/node_table.h"
-#include "mount/thread_progress.h"
+#include "mount/threads/thread_progress.h"
 #include "runtime/task_scope.h"
 #include "runtime/timer.h"
 

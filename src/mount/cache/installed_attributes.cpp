@@ -1,6 +1,6 @@
 #include "mount/cache/installed_attributes.h"
 
-#include "mount/thread_tracker.h"
+#include "mount/threads/thread_tracker.h"
 
 namespace tetherfs::mount {
 

@@ -7,7 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "mount/fuse.h"
-#include "mount/thread_map.h"
+#include "mount/threads/thread_map.h"
 
 namespace tetherfs::mount {
 

@@ -6,7 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/notifier.h"
-#include "mount/syscall_thread.h"
+#include "mount/threads/syscall_thread.h"
 #include "mount/tree/dentry_table.h"
 
 namespace tetherfs::mount {

@@ -6,7 +6,7 @@
 #include "client/notifier.h"
 #include "mount/cache/entry_timeouts.h"
 #include "mount/node_table.h"
-#include "mount/syscall_thread.h"
+#include "mount/threads/syscall_thread.h"
 #include "tetherfs/client.h"
 
 namespace tetherfs::mount {

@@ -11,7 +11,7 @@
 
 #include <gtest/gtest.h>
 
-#include "mount/connection_reaper.h"
+#include "mount/device/connection_reaper.h"
 
 namespace tetherfs::mount {
 namespace {

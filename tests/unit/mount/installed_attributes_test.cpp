@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "mount/thread_tracker.h"
+#include "mount/threads/thread_tracker.h"
 
 namespace tetherfs::mount {
 namespace {

@@ -1,4 +1,4 @@
-#include "mount/kernel_locks.h"
+#include "mount/locks/kernel_locks.h"
 
 #include <gmock/gmock.h>
 

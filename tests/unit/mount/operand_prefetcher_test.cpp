@@ -1,4 +1,4 @@
-#include "mount/operand_prefetcher.h"
+#include "mount/prefetch/operand_prefetcher.h"
 
 #include <gmock/gmock.h>
 

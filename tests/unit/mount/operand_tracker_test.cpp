@@ -1,4 +1,4 @@
-#include "mount/operand_tracker.h"
+#include "mount/threads/operand_tracker.h"
 
 #include <gtest/gtest.h>
 

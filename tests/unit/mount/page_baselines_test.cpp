@@ -1,4 +1,4 @@
-#include "mount/page_baselines.h"
+#include "mount/data/page_baselines.h"
 
 #include <gtest/gtest.h>
 

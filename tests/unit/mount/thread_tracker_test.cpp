@@ -1,4 +1,4 @@
-#include "mount/thread_tracker.h"
+#include "mount/threads/thread_tracker.h"
 
 #include <gtest/gtest.h>
 

@@ -10,7 +10,7 @@
 
 #include <gtest/gtest.h>
 
-#include "mount/operations.h"
+#include "mount/operations/operations.h"
 #include "unit/client/client_fixture.h"
 
 namespace tetherfs::mount {

@@ -1,0 +1,29 @@
+#include "mount/data/descriptor_table.h"
+
+#include <utility>
+
+namespace tetherfs::mount {
+
+std::uint64_t DescriptorTable::add(ObjectId object, std::unique_ptr<OpenFile> file) {
+  if (open_counts_[object]++ == 0) client_.retain(object);
+  descriptors_[++last_descriptor_].object = object;
+  descriptors_[last_descriptor_].file = std::move(file);
+  return last_descriptor_;
+}
+
+void DescriptorTable::remove(std::uint64_t descriptor) {
+  const ObjectId object = descriptors_.at(descriptor).object;
+  descriptors_.erase(descriptor);
+  if (--open_counts_[object] > 0) return;
+  open_counts_.erase(object);
+  creations_.erase(object);
+  client_.release(object);
+}
+
+std::optional<Attributes> DescriptorTable::take_creation(pid_t thread, ObjectId file) {
+  const auto creation = creations_.find(file);
+  if (creation == creations_.end() || creation->second.thread != thread) return std::nullopt;
+  return creations_.extract(creation).mapped().attributes;
+}
+
+}  // namespace tetherfs::mount

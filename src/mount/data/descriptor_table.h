@@ -1,0 +1,65 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "mount/data/directory_stream.h"
+#include "mount/data/open_file.h"
+#include "tetherfs/client.h"
+
+namespace tetherfs::mount {
+
+// The open file descriptions of one mount. Each keeps its object usable after an unlink.
+class DescriptorTable {
+ public:
+  explicit DescriptorTable(Client& client) : client_(client) {}
+
+  // Returns the value for fuse_file_info::fh. `file` is null for a directory.
+  [[nodiscard]] std::uint64_t add(ObjectId object, std::unique_ptr<OpenFile> file);
+  void remove(std::uint64_t descriptor);
+  // Each later descriptor is higher.
+  [[nodiscard]] std::uint64_t get_last_descriptor() const { return last_descriptor_; }
+
+  // The kernel follows a CREATE with a GETATTR from the same thread. If that failed with ESTALE,
+  // because the file has been unlinked and collected meanwhile, it would create the file again.
+  // take_creation returns the attributes of `file` once, to that thread, while the file is open.
+  void record_creation(pid_t thread, const Attributes& file) {
+    creations_[file.id] = {thread, file};
+  }
+  [[nodiscard]] std::optional<Attributes> take_creation(pid_t thread, ObjectId file);
+
+  [[nodiscard]] bool is_open(ObjectId object) const { return open_counts_.contains(object); }
+  // These references are valid until `descriptor` is removed.
+  [[nodiscard]] OpenFile& get_open_file(std::uint64_t descriptor) {
+    return *descriptors_.at(descriptor).file;
+  }
+  [[nodiscard]] DirectoryStream& get_stream(std::uint64_t descriptor) {
+    return descriptors_.at(descriptor).stream;
+  }
+
+ private:
+  struct Descriptor {
+    ObjectId object{};
+    std::unique_ptr<OpenFile> file;
+    DirectoryStream stream;
+  };
+
+  struct Creation {
+    pid_t thread = 0;
+    Attributes attributes;
+  };
+
+  Client& client_;
+  std::uint64_t last_descriptor_ = 0;
+  absl::node_hash_map<std::uint64_t, Descriptor> descriptors_;
+  absl::flat_hash_map<ObjectId, std::uint64_t> open_counts_;
+  absl::flat_hash_map<ObjectId, Creation> creations_;
+};
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,58 @@
+#include "mount/device/init_flags.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// The upper half of the flags is the field flags2.
+constexpr std::uint64_t kDirectMmapFlag = std::uint64_t{1} << 36;
+
+struct InitUpcall {
+  fuse_in_header header;
+  fuse_init_in arguments;
+};
+
+// Not 0 from negotiate_init_flags until libfuse sends its reply to INIT, on the same thread.
+thread_local std::uint64_t added_init_flags = 0;
+
+ssize_t read_upcall(int device, void* buffer, std::size_t size, void* /*user_data*/) {
+  return read(device, buffer, size);
+}
+
+// `parts` are a header and, unless that has an error, the results.
+ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
+  if (const std::uint64_t flags = std::exchange(added_init_flags, 0);
+      flags != 0 && part_count == 2) {
+    auto& results = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    results.flags |= static_cast<std::uint32_t>(flags);
+    results.flags2 |= flags >> 32;
+  }
+  return writev(device, parts, part_count);
+}
+
+}  // namespace
+
+bool negotiate_init_flags(fuse_session& session, const fuse_buf& upcall) {
+  InitUpcall init{};
+  std::memcpy(&init, upcall.mem, std::min(sizeof init, upcall.size));
+  if (init.header.opcode != FUSE_INIT) return false;
+  const fuse_custom_io io{.writev = write_reply, .read = read_upcall};
+  check(fuse_session_custom_io(&session, &io, fuse_session_fd(&session)) == 0,
+        "libfuse accepts custom I/O functions");
+  added_init_flags =
+      (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
+      (FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT | kDirectMmapFlag);
+  return (added_init_flags & kDirectMmapFlag) != 0;
+}
+
+}  // namespace tetherfs::mount

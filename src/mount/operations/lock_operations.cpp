@@ -1,0 +1,91 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "mount/kernel_types.h"
+#include "mount/operations/operations.h"
+#include "mount/upcall.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// libfuse gives an absolute start, and a length of 0 for a range without an end.
+LockRange to_lock_range(const struct flock& lock) {
+  LockRange range{.first_byte = static_cast<std::uint64_t>(lock.l_start),
+                  .pid = static_cast<std::uint32_t>(lock.l_pid)};
+  if (lock.l_type == F_RDLCK) range.mode = LockMode::kShared;
+  if (lock.l_type == F_WRLCK) range.mode = LockMode::kExclusive;
+  if (lock.l_len != 0) range.last_byte = range.first_byte + lock.l_len - 1;
+  return range;
+}
+
+struct flock to_flock(const LockRange& range) {
+  struct flock lock{};
+  lock.l_type = F_UNLCK;
+  if (range.mode == LockMode::kShared) lock.l_type = F_RDLCK;
+  if (range.mode == LockMode::kExclusive) lock.l_type = F_WRLCK;
+  lock.l_start = static_cast<off_t>(range.first_byte);
+  if (range.last_byte != kLastLockByte)
+    lock.l_len = static_cast<off_t>(range.last_byte - range.first_byte + 1);
+  lock.l_pid = static_cast<pid_t>(range.pid);
+  return lock;
+}
+
+Task<Reply> test_lock(Upcall upcall, ObjectId file, std::uint64_t owner, LockRange range) {
+  const auto conflict = co_await upcall.get_state().locks.test_fcntl_lock(file, owner, range);
+  if (!conflict) co_return conflict.error();
+  co_return to_flock(conflict->value_or(LockRange()));
+}
+
+Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info file, LockRange range,
+                                  OnLockConflict on_conflict) {
+  MountState& state = upcall.get_state();
+  if (WalIndexGuard::is_user_lock(range)) {
+    const auto admitted =
+        co_await state.wal_indexes.admit_lock(upcall.get_context(), id, file.fh, on_conflict);
+    if (!admitted) co_return admitted;
+  }
+  co_return co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
+}
+
+Task<Reply> await_change(Task<Result<void>> change) { co_return make_empty_reply(co_await change); }
+
+// Any signal ends a wait for a lock. The client reverts a grant that crosses with the signal.
+void serve_change(const Upcall& upcall, Task<Result<void>> change, LockMode mode,
+                  OnLockConflict on_conflict) {
+  const bool may_wait = on_conflict == OnLockConflict::kWait && mode != LockMode::kUnlocked;
+  upcall.spawn(await_change(std::move(change)),
+               may_wait ? CancelOn::kAnySignal : CancelOn::kFatalSignal);
+}
+
+}  // namespace
+
+void add_lock_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
+                        struct flock* lock) {
+    Upcall::serve(request, test_lock, get_object(request, node), file->lock_owner,
+                  to_lock_range(*lock));
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file,
+                        struct flock* lock, int waits) {
+    const Upcall upcall(request);
+    const LockRange range = to_lock_range(*lock);
+    const OnLockConflict on_conflict = waits != 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
+    serve_change(upcall,
+                 set_fcntl_lock(upcall, get_object(request, node), *file, range, on_conflict),
+                 range.mode, on_conflict);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, int operation) {
+    const Upcall upcall(request);
+    LockMode mode = LockMode::kUnlocked;
+    if ((operation & LOCK_SH) != 0) mode = LockMode::kShared;
+    if ((operation & LOCK_EX) != 0) mode = LockMode::kExclusive;
+    const OnLockConflict on_conflict =
+        (operation & LOCK_NB) == 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
+    serve_change(upcall,
+                 upcall.get_state().locks.set_flock_lock(get_object(request, node), file->fh, mode,
+                                                         on_conflict),
+                 mode, on_conflict);
+  };
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,263 @@
+#include <algorithm>
+#include <string>
+
+#include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
+
+#include "client/cache/cache_view.h"
+#include "mount/operations/operations.h"
+#include "mount/tree/path_check.h"
+#include "mount/upcall.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// Each preparation fails only if the directory has moved again.
+constexpr int kMaxPreparationCount = 3;
+
+// The kernel looks up "." to resolve a file handle whose node it does not hold.
+Task<Reply> lookup_handle(Upcall upcall, fuse_ino_t node) {
+  if (!NodeTable::is_portable(node)) co_return Error::kStale;
+  const auto attributes = co_await upcall.get_client().get_attributes(
+      upcall.get_context_without_groups(), upcall.get_state().nodes.get_object(node), Via::kHandle);
+  if (!attributes) co_return attributes.error();
+  if (NodeTable::is_alias(node) && attributes->type != ObjectType::kDirectory) {
+    co_return Error::kStale;
+  }
+  co_return upcall.make_entry(*attributes, node);
+}
+
+// To connect a directory's handle to the root, the kernel looks up "..", searches that directory
+// for the name, and looks the name up. A rename in between would fail it with ESTALE, unless the
+// dentry is connected by then. The search is then pointless, and the root cannot be removed during
+// it.
+Task<Reply> lookup_parent(Upcall upcall, fuse_ino_t node) {
+  MountState& state = upcall.get_state();
+  if (co_await state.reconnector.connect_handle(node)) {
+    co_return co_await lookup_handle(upcall, FUSE_ROOT_ID);
+  }
+  const auto parent = co_await state.client.get_parent(upcall.get_context_without_groups(),
+                                                       state.nodes.get_object(node));
+  if (!parent) co_return parent.error();
+  co_return co_await lookup_handle(upcall, to_underlying(*parent));
+}
+
+// Returns the node of a rename's source, if this may be the lookup of its target. See NodeTable.
+std::optional<fuse_ino_t> find_rename_source(const Upcall& upcall, const NodeEntry& entry) {
+  if (upcall.get_thread() == kUnknownThread) return std::nullopt;
+  return upcall.get_state().threads.start_lookup(upcall.get_thread(), get_directory(upcall, entry),
+                                                 entry.name);
+}
+
+// With attribute timeouts, no GETATTR separates the lookups of two system calls.
+Task<void> confirm_rename_source(const Upcall& upcall) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  if (!call.may_be_rename()) upcall.get_state().threads.record_get_attributes(upcall.get_thread());
+}
+
+fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object) {
+  NodeTable& nodes = upcall.get_state().nodes;
+  const std::optional<fuse_ino_t> existing_node = nodes.find_node(entry, object);
+  const fuse_ino_t node = existing_node ? *existing_node : nodes.add_alias(object);
+  // A pin makes other entries aliases for all callers. It is needless for a thread with an id,
+  // because only its next lookup can be the target.
+  if (upcall.get_thread() == kUnknownThread || !existing_node) nodes.pin_node(node, entry);
+  return node == find_rename_source(upcall, entry) ? nodes.add_alias(object) : node;
+}
+
+// Returns a node that the kernel can put at `entry` without a lock, so never with ESTALE or ELOOP.
+// That is a new one if the directory's nodes have other parents, or if a rename(2) in progress
+// would decide by itself that source and target are equal or form a cycle.
+Task<fuse_ino_t> choose_directory_node(Upcall upcall, NodeEntry entry, ObjectId object) {
+  MountState& state = upcall.get_state();
+  const auto find_node = [&] {
+    return state.nodes.get_directories().find_attachable_node(
+        entry, object, /*may_change_name=*/upcall.get_thread() != kUnknownThread);
+  };
+  std::optional<fuse_ino_t> node = find_node();
+  const fuse_ino_t other_parent = upcall.get_call().get_other_parent();
+  if (node && other_parent != 0) {
+    const bool is_false_cycle = co_await is_outdated_ancestor(state, *node, other_parent);
+    node = is_false_cycle ? std::nullopt : find_node();
+  }
+  const bool is_usable = node && node != find_rename_source(upcall, entry);
+  co_return is_usable ? *node : state.nodes.add_directory_node(object);
+}
+
+// Returns the node that must first be moved, so that `object` needs no second one at `entry`.
+std::optional<fuse_ino_t> find_node_to_move(const Upcall& upcall, const NodeEntry& entry,
+                                            ObjectId object) {
+  const DentryTable& dentries = upcall.get_state().nodes.get_directories();
+  const auto source = find_rename_source(upcall, entry);
+  if (dentries.find_attachable_node(entry, object, upcall.get_thread() != kUnknownThread)) {
+    return std::nullopt;
+  }
+  const DentryTable::NodeList nodes = dentries.list_nodes(object);
+  if (nodes.empty() || absl::c_linear_search(nodes, source)) return std::nullopt;
+  return nodes.front();
+}
+
+Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& entry) {
+  MountState& state = upcall.get_state();
+  const ObjectId directory = get_directory(upcall, entry);
+  const Context context = upcall.get_permitted_context(directory, kAccessExecute);
+  if (const auto target = client::CacheView(state.client.get_cache(), context.credentials)
+                              .find_entry(directory, entry.name)) {
+    if (const auto busy_directory = state.directory_attributes.find_permissions(target->value.id)) {
+      co_return *busy_directory;
+    }
+  }
+  const auto object = co_await state.client.lookup(context, directory, entry.name);
+  if (!object.has_error(Error::kAccessDenied)) co_return object;
+  // The directory may just have got another group of the caller.
+  co_return co_await state.client.lookup(upcall.get_context(), directory, entry.name);
+}
+
+Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry) {
+  MountState& state = upcall.get_state();
+  DentryTable& dentries = state.nodes.get_directories();
+  DentryTable::NodeList moved_nodes;
+  const absl::Cleanup finish_moves = [&] {
+    for (const fuse_ino_t node : moved_nodes) state.reconnector.finish_lookup(node);
+  };
+  for (int remaining_count = kMaxPreparationCount;;) {
+    const ObservationId observation = dentries.start_observation();
+    const auto object = co_await lookup_object(upcall, entry);
+    const bool needs_alias = state.operands.record_lookup(upcall.get_thread(), entry, object);
+    if (!object) co_return object.error();
+    if (const auto source = find_rename_source(upcall, entry);
+        source && state.nodes.get_object(*source) == object->id) {
+      co_await confirm_rename_source(upcall);
+    }
+    if (needs_alias) {
+      const fuse_ino_t alias = state.nodes.add_alias(object->id);
+      dentries.attach(alias, object->id, entry).is_private = true;
+      co_return upcall.make_entry(*object, alias);
+    }
+    if (object->type != ObjectType::kDirectory) {
+      co_return upcall.make_entry(*object, choose_file_node(upcall, entry, object->id));
+    }
+    const auto moved_node = find_node_to_move(upcall, entry, object->id);
+    if (moved_node && remaining_count > 0) {
+      const DentryMove move{*moved_node, object->id, entry, observation};
+      moved_nodes.push_back(*moved_node);
+      const bool is_prepared = co_await state.reconnector.prepare_lookup(move);
+      remaining_count = is_prepared ? remaining_count - 1 : 0;
+      continue;
+    }
+    const fuse_ino_t node = co_await choose_directory_node(upcall, entry, object->id);
+    Dentry& dentry = dentries.attach_lookup_result(node, object->id, entry);
+    dentry.confirm_entry(observation);
+    if (upcall.get_thread() == kUnknownThread) dentry.is_pinned = true;
+    co_return upcall.make_entry(*object, node);
+  }
+}
+
+// Returns false if the LOOKUP must get ESTALE.
+//
+// The kernel repeats a lookup after it has unhashed a dentry, in which getcwd(2) then fails. The
+// repetition is held until that dentry has its new entry.
+Task<bool> start_lookup(const Upcall& upcall, const NodeEntry& entry) {
+  MountState& state = upcall.get_state();
+  DentryTable& dentries = state.nodes.get_directories();
+  CallState& call = upcall.get_call();
+  const std::optional<fuse_ino_t> previous_result = call.find_repeated_result(entry);
+  const bool is_valid = call.start_lookup(entry);
+  if (!previous_result) co_return is_valid;
+  fuse_ino_t node = dentries.suspect_entry(entry, *previous_result);
+  if (node == dentries.find_node(entry)) node = 0;
+  if (const fuse_ino_t invalidated_node = call.take_invalidated_node()) {
+    node = invalidated_node;
+    dentries.unhash_node(node);
+  }
+  if (node != 0) co_await state.reconnector.reconnect_node(node, Reconnector::kShortLockTimeout);
+  co_return is_valid;
+}
+
+Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
+  MountState& state = upcall.get_state();
+  DentryTable& dentries = state.nodes.get_directories();
+  state.entry_timeouts.record_progress(upcall.get_thread());
+  const bool is_valid = co_await start_lookup(upcall, entry);
+  const std::optional<fuse_ino_t> cached_node = dentries.find_hashed_node(entry);
+  if (!is_valid) {
+    dentries.unhash_entry(entry);
+    upcall.get_call().finish_lookup(/*directory=*/0, cached_node.value_or(0));
+    co_return Error::kStale;
+  }
+  auto reply = co_await resolve_entry(upcall, entry);
+  // Such callers share a CallState, which cannot recognize their repetitions.
+  if (upcall.get_thread() == kUnknownThread) dentries.suspect_entry(entry, reply ? reply->ino : 0);
+  const ObjectId object{reply ? reply->attr.st_ino : 0};
+  const bool is_directory = reply && S_ISDIR(reply->attr.st_mode);
+  if (!is_directory) dentries.unhash_entry(entry);
+  const bool is_invalidated = cached_node && state.nodes.get_object(*cached_node) != object;
+  upcall.get_call().finish_lookup(is_directory ? reply->ino : 0, is_invalidated ? *cached_node : 0);
+  if (!reply) co_return to_entry_error(reply.error());
+  if (upcall.get_thread() != kUnknownThread) {
+    state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
+  }
+  // A reply that waits for the PermissionRefresher gets no timeout: the refresher's GETATTR of the
+  // parent could wait for that timeout, which starts only after the reply.
+  if (cached_node == reply->ino &&
+      state.permissions.record_reply(upcall.get_thread(), reply->ino, reply->attr)) {
+    const std::chrono::duration<double> timeout =
+        state.entry_timeouts.start_timeout(upcall.get_thread(), reply->ino);
+    reply->entry_timeout = std::max(reply->entry_timeout, timeout.count());
+  }
+  co_return *reply;
+}
+
+Task<Reply> lookup_for_walker(Upcall upcall, DentryWalker* walker, NodeEntry entry) {
+  const auto answer = co_await walker->answer_lookup(std::move(entry));
+  if (answer.has_error(Error::kInterrupted)) co_return InterruptedReply{};
+  if (!answer) co_return answer.error();
+  co_return upcall.make_entry(answer->attributes, answer->node);
+}
+
+// No caller waits for the TimeoutInstaller, so its lookups must change no dentry.
+Task<Reply> lookup_for_installer(Upcall upcall, NodeEntry entry) {
+  MountState& state = upcall.get_state();
+  const DentryTable& dentries = state.nodes.get_directories();
+  const auto node = dentries.find_hashed_node(entry);
+  if (!node ||
+      absl::c_any_of(dentries.list_past_nodes(entry),
+                     [&](fuse_ino_t past) { return past != node; }) ||
+      !find_path_expiry(state, *node)) {
+    co_return InterruptedReply{};
+  }
+  const auto attributes = state.directory_attributes.find_cached(state.nodes.get_object(*node));
+  co_return attributes ? Reply(upcall.make_entry(*attributes, node)) : InterruptedReply{};
+}
+
+Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
+  if (entry.name == ".") return lookup_handle(upcall, entry.parent);
+  if (entry.name == "..") return lookup_parent(upcall, entry.parent);
+  if (DentryWalker* walker = upcall.find_walker()) {
+    return lookup_for_walker(upcall, walker, std::move(entry));
+  }
+  if (upcall.get_state().attribute_timeouts.is_installer(upcall.get_thread())) {
+    return lookup_for_installer(upcall, std::move(entry));
+  }
+  return lookup_name(upcall, std::move(entry));
+}
+
+}  // namespace
+
+void add_lookup_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    Upcall::serve(request, lookup, NodeEntry{parent, name});
+  };
+  operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {
+    MountState& state = Upcall(request).get_state();
+    state.nodes.remove_references(node, count);
+    if (!state.nodes.contains(node)) {
+      state.permissions.remove_node(node);
+      state.entry_timeouts.record_expiry(node);
+      state.installed_attributes.remove_node(node);
+    }
+    fuse_reply_none(request);
+  };
+}
+
+}  // namespace tetherfs::mount

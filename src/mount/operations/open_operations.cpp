@@ -1,0 +1,129 @@
+#include <fcntl.h>
+
+#include <string>
+
+#include "client/cache/cache_view.h"
+#include "mount/kernel_types.h"
+#include "mount/operations/operations.h"
+#include "mount/upcall.h"
+
+namespace tetherfs::mount {
+namespace {
+
+fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attributes& object,
+                              int flags) {
+  MountState& state = upcall.get_state();
+  fuse_file_info reply{};
+  std::unique_ptr<OpenFile> file;
+  if (object.type == ObjectType::kFile) {
+    file = std::make_unique<OpenFile>(state.client, state.page_cache, node, object, flags,
+                                      upcall.get_thread());
+    file->set_cache_flags(reply);
+  }
+  reply.fh = state.descriptors.add(object.id, std::move(file));
+  return reply;
+}
+
+// Returns the attributes of `object` after any truncation.
+Task<Result<Attributes>> apply_truncate_flag(const Upcall& upcall, Attributes object, int flags) {
+  if ((flags & O_TRUNC) == 0) co_return object;
+  const auto file = co_await upcall.get_client().set_attributes(upcall.get_context(), object.id,
+                                                                {.size = 0}, Via::kDescriptor);
+  if (file) co_await upcall.get_state().page_cache.prepare_attributes(*file);
+  co_return file;
+}
+
+Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
+  MountState& state = upcall.get_state();
+  const ObjectId id = state.nodes.get_object(node);
+  const std::uint32_t access_mask = to_access_mask(flags);
+  auto object = co_await state.client.check_access(upcall.get_permitted_context(id, access_mask),
+                                                   id, access_mask);
+  if (object.has_error(Error::kAccessDenied)) {
+    object = co_await state.client.check_access(upcall.get_context(), id, access_mask);
+  }
+  if (!object) co_return object.error();
+  // An object that is open on this mount can be opened again through /proc/PID/fd.
+  const bool is_orphan = object->link_count == 0 && !state.descriptors.is_open(id);
+  if (state.threads.record_open(upcall.get_thread(), id, is_orphan)) co_return Error::kStale;
+  object = co_await apply_truncate_flag(upcall, *object, flags);
+  if (!object) co_return object.error();
+  if (object->type == ObjectType::kFile) co_await state.page_cache.revalidate(*object);
+  co_return add_descriptor(upcall, node, *object, flags);
+}
+
+// The attributes of a directory whose entries keep changing would need a request.
+Task<Reply> open_directory(Upcall upcall, fuse_ino_t node, int flags) {
+  MountState& state = upcall.get_state();
+  const ObjectId id = state.nodes.get_object(node);
+  const Context context = upcall.get_permitted_context(id, kAccessRead);
+  if (!client::CacheView(state.client.get_cache(), context.credentials)
+           .find_permissions(id, kAccessRead)) {
+    co_return co_await open_object(upcall, node, flags);
+  }
+  std::ignore = state.threads.record_open(upcall.get_thread(), id, /*is_orphan=*/false);
+  co_return add_descriptor(upcall, node, {.id = id, .type = ObjectType::kDirectory}, flags);
+}
+
+// Another client created the name after the kernel's lookup. The kernel takes the object for a new
+// file, so it neither checks its permissions nor truncates it.
+Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing, int flags) {
+  if (existing.type == ObjectType::kDirectory) co_return Error::kIsDirectory;
+  // The kernel accepts only a regular file in this reply. ESTALE makes it look the name up again.
+  if (existing.type != ObjectType::kFile) co_return Error::kStale;
+  const auto file = co_await upcall.get_client().check_access(upcall.get_context(), existing.id,
+                                                              to_access_mask(flags));
+  if (!file) co_return file;
+  co_await upcall.get_state().page_cache.prepare_attributes(*file);
+  co_return co_await apply_truncate_flag(upcall, *file, flags);
+}
+
+Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
+                            int flags) {
+  const Context context = upcall.get_context();
+  upcall.get_state().prefetcher.record_creation(context.credentials, upcall.get_thread(), directory,
+                                                name);
+  const auto result = co_await upcall.get_client().create_file(
+      context, directory, std::move(name),
+      {.mode = mode & ALLPERMS, .exclusive = (flags & O_EXCL) != 0});
+  if (!result) co_return to_entry_error(result.error());
+  Result<Attributes> file = result->attributes;
+  if (!result->created) file = co_await open_existing(upcall, *file, flags);
+  if (!file) co_return file.error();
+  if (result->created) upcall.get_state().descriptors.record_creation(upcall.get_thread(), *file);
+  upcall.get_state().page_cache.get_size_bounds().record_reply(file->id, file->size);
+  const fuse_entry_param entry = upcall.make_entry(*file);
+  upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
+  co_return CreateReply{entry, add_descriptor(upcall, entry.ino, *file, flags)};
+}
+
+Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t descriptor) {
+  upcall.get_state().descriptors.remove(descriptor);
+  if (!upcall.get_state().descriptors.is_open(object)) {
+    upcall.get_state().page_cache.get_size_bounds().confirm_writes(object);
+  }
+  upcall.get_state().locks.release_descriptor_locks(object, descriptor);
+  co_await upcall.get_state().wal_indexes.release_descriptor(object, descriptor);
+  co_return EmptyReply{};
+}
+
+}  // namespace
+
+void add_open_operations(fuse_lowlevel_ops& operations) {
+  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    Upcall::serve(request, open_object, node, file->flags);
+  };
+  operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                         fuse_file_info* file) {
+    Upcall::serve(request, create_and_open, get_object(request, parent), name, mode, file->flags);
+  };
+  operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    Upcall::serve(request, release_descriptor, get_object(request, node), file->fh);
+  };
+  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    Upcall::serve(request, open_directory, node, file->flags);
+  };
+  operations.releasedir = operations.release;
+}
+
+}  // namespace tetherfs::mount

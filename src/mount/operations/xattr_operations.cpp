@@ -1,0 +1,75 @@
+#include <sys/xattr.h>
+
+#include <cerrno>
+#include <string>
+#include <string_view>
+
+#include "base/limits.h"
+#include "mount/kernel_types.h"
+#include "mount/operations/operations.h"
+#include "mount/upcall.h"
+
+// The kernel does not say whether a call came through a descriptor, so all of them reach orphans.
+namespace tetherfs::mount {
+namespace {
+
+Task<Reply> get_xattr(Upcall upcall, ObjectId object, std::string name, std::size_t max_bytes) {
+  auto value = co_await upcall.get_client().get_xattr(upcall.get_context(), object, std::move(name),
+                                                      Via::kDescriptor);
+  if (!value) co_return value.error();
+  co_return XattrReply{std::move(*value), max_bytes};
+}
+
+Task<Reply> list_xattrs(Upcall upcall, ObjectId object, std::size_t max_bytes) {
+  const auto names = co_await upcall.get_client().list_xattrs(upcall.get_context_without_groups(),
+                                                              object, Via::kDescriptor);
+  if (!names) co_return names.error();
+  XattrReply reply{.max_bytes = max_bytes};
+  for (const std::string& name : *names) reply.data.append(name).push_back('\0');
+  co_return reply;
+}
+
+Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::string value,
+                      int flags) {
+  if (flags != 0 && flags != XATTR_CREATE && flags != XATTR_REPLACE)
+    co_return Error::kInvalidArgument;
+  XattrCondition condition = XattrCondition::kNone;
+  if (flags == XATTR_CREATE) condition = XattrCondition::kMustBeAbsent;
+  if (flags == XATTR_REPLACE) condition = XattrCondition::kMustExist;
+  co_return make_empty_reply(
+      co_await upcall.get_client().set_xattr(upcall.get_context(), object, std::move(name),
+                                             std::move(value), condition, Via::kDescriptor));
+}
+
+Task<Reply> remove_xattr(Upcall upcall, ObjectId object, std::string name) {
+  co_return make_empty_reply(co_await upcall.get_client().remove_xattr(
+      upcall.get_context(), object, std::move(name), Via::kDescriptor));
+}
+
+}  // namespace
+
+void add_xattr_operations(fuse_lowlevel_ops& operations) {
+  operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name,
+                           std::size_t size) {
+    // The kernel asks for security.capability before each write through the page cache. This saves
+    // reading the caller's groups.
+    if (!std::string_view(name).starts_with(kXattrNamespace)) {
+      fuse_reply_err(request, EOPNOTSUPP);
+      return;
+    }
+    Upcall::serve(request, get_xattr, get_object(request, node), name, size);
+  };
+  operations.listxattr = [](fuse_req_t request, fuse_ino_t node, std::size_t size) {
+    Upcall::serve(request, list_xattrs, get_object(request, node), size);
+  };
+  operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
+                           std::size_t size, int flags) {
+    Upcall::serve(request, set_xattr, get_object(request, node), name, std::string(value, size),
+                  flags);
+  };
+  operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
+    Upcall::serve(request, remove_xattr, get_object(request, node), name);
+  };
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,64 @@
+#include "mount/threads/inode_opener.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <filesystem>
+#include <vector>
+
+#include <fmt/core.h>
+
+#include "runtime/file_descriptor.h"
+
+namespace tetherfs::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<fs::path> list_proc_links(pid_t thread) {
+  const fs::path directory = fmt::format("/proc/{}", thread);
+  std::vector links{directory / "cwd", directory / "root"};
+  std::error_code error;
+  for (fs::directory_iterator link(directory / "fd", error); link != fs::directory_iterator();
+       link.increment(error)) {
+    links.push_back(link->path());
+  }
+  return links;
+}
+
+}  // namespace
+
+int open_by_node_id(int directory, const InodeIdentity& inode) {
+  constexpr int kFuseHandleType = 0x81;
+  const std::array words{static_cast<std::uint32_t>(inode.node >> 32),
+                         static_cast<std::uint32_t>(inode.node), inode.generation};
+  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + sizeof words> storage{};
+  auto* handle = reinterpret_cast<file_handle*>(storage.data());
+  handle->handle_bytes = sizeof words;
+  handle->handle_type = kFuseHandleType;
+  std::memcpy(&storage[sizeof(file_handle)], words.data(), sizeof words);
+  const int file = open_by_handle_at(openat(directory, ".", O_RDONLY), handle, O_PATH);
+  return file >= 0 ? file : -errno;
+}
+
+int open_through_thread(pid_t thread, const InodeIdentity& inode) {
+  runtime::FileDescriptor directory;
+  for (const fs::path& link : list_proc_links(thread)) {
+    runtime::FileDescriptor file(open(link.c_str(), O_PATH));
+    struct statx status{};
+    if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
+              &status) != 0 ||
+        makedev(status.stx_dev_major, status.stx_dev_minor) != inode.device) {
+      continue;
+    }
+    if (status.stx_ino == inode.number) return file.release();
+    if (S_ISDIR(status.stx_mode)) directory = std::move(file);
+  }
+  return directory.is_open() ? open_by_node_id(directory.get(), inode) : -ENOENT;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,171 @@
+#include "mount/threads/syscall_thread.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <string>
+#include <utility>
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <asio/post.hpp>
+#include <asio/use_future.hpp>
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "runtime/file_descriptor.h"
+
+namespace tetherfs::mount {
+namespace {
+
+constexpr int kFirstPrivateDescriptor = STDERR_FILENO + 1;
+
+// Sends no upcall.
+std::optional<dev_t> get_device(int directory, const char* path) {
+  struct statx status{};
+  if (statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0) {
+    return std::nullopt;
+  }
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+// Returns an O_PATH descriptor of the directory `path`, or -1 unless it is on `device`.
+int open_on_device(const char* path, dev_t device) {
+  runtime::FileDescriptor directory(open(path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+  return directory.is_open() && get_device(directory.get(), "") == device ? directory.release()
+                                                                          : -1;
+}
+
+// Returns the paths at which the root of `device` is mounted.
+std::vector<std::string> list_mountpoints(dev_t device) {
+  constexpr std::size_t kDeviceField = 2;
+  constexpr std::size_t kRootField = 3;
+  constexpr std::size_t kMountpointField = 4;
+  const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
+  std::vector<std::string> mountpoints;
+  std::ifstream mount_table("/proc/self/mountinfo");
+  for (std::string line, path; std::getline(mount_table, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.size() > kMountpointField && fields[kDeviceField] == device_number &&
+        fields[kRootField] == "/" && absl::CUnescape(fields[kMountpointField], &path)) {
+      mountpoints.push_back(path);
+    }
+  }
+  return mountpoints;
+}
+
+int close_private_descriptors() {
+  if (close_range(kFirstPrivateDescriptor, ~0U, /*flags=*/0) == 0) return 0;
+  // closefrom(3) would list the shared table.
+  std::error_code error;
+  std::vector<int> descriptors;
+  for (const auto& link : std::filesystem::directory_iterator("/proc/thread-self/fd", error)) {
+    descriptors.push_back(std::stoi(link.path().filename()));
+  }
+  for (const int descriptor : descriptors) {
+    if (descriptor >= kFirstPrivateDescriptor) close(descriptor);
+  }
+  return 0;
+}
+
+void isolate_thread() {
+  // The handlers write to a descriptor of the shared table.
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // The first needs Linux 5.9, and container runtimes may refuse the second.
+  if (close_range(kFirstPrivateDescriptor, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
+    check(unshare(CLONE_FILES) == 0, "a thread can have a descriptor table of its own");
+    close_private_descriptors();
+  }
+}
+
+Task<void> make_idle(SyscallThread* thread, std::vector<SyscallThread*>* idle_threads) {
+  co_await thread->close_descriptors();
+  idle_threads->push_back(thread);
+}
+
+}  // namespace
+
+SyscallThread::SyscallThread(SyscallThreadPool& pool) : pool_(pool) {
+  const auto initialize = [this] {
+    isolate_thread();
+    id_ = gettid();
+    // The ids in /proc differ if it was mounted in another PID namespace.
+    std::error_code error;
+    status_path_ = std::filesystem::canonical("/proc/thread-self/stat", error);
+  };
+  asio::post(thread_, asio::use_future(initialize)).get();
+}
+
+bool SyscallThread::is_waiting_for_lock() const {
+  // The wait for a reply is interruptible, so its state is S.
+  std::string status;
+  std::getline(std::ifstream(status_path_), status);
+  return status.find(") D ") != std::string::npos;
+}
+
+Task<int> SyscallThread::run(Function function) { co_return co_await post(std::move(function)); }
+
+Task<void> SyscallThread::close_descriptors() { co_await post(close_private_descriptors); }
+
+runtime::Future<int> SyscallThread::post(Function function) {
+  const runtime::Promise<int> promise(pool_.loop_);
+  ++pool_.running_count_;
+  asio::post(thread_, [&pool = pool_, promise, function = std::move(function)]() mutable {
+    asio::post(pool.relay_, [&pool, promise, result = function()] {
+      pool.loop_.post([&pool, promise, result] {
+        --pool.running_count_;
+        pool.function_returned_.notify_all();
+        promise.set_value(result);
+      });
+    });
+  });
+  return promise.get_future();
+}
+
+void SyscallThreadPool::Releaser::operator()(SyscallThread* thread) const {
+  thread->pool_.releases_.spawn(make_idle(thread, &thread->pool_.idle_threads_));
+}
+
+SyscallThreadPool::SyscallThreadPool(runtime::EventLoop& loop, std::filesystem::path mountpoint)
+    : loop_(loop),
+      mountpoint_(std::move(mountpoint)),
+      device_(get_device(AT_FDCWD, mountpoint_.c_str())) {}
+
+SyscallThreadPool::Handle SyscallThreadPool::try_acquire() {
+  if (is_stopping_) return nullptr;
+  if (idle_threads_.empty()) {
+    if (threads_.size() == kMaxThreadCount) return nullptr;
+    return Handle(threads_.emplace_back(std::make_unique<SyscallThread>(*this)).get());
+  }
+  Handle thread(idle_threads_.back());
+  idle_threads_.pop_back();
+  return thread;
+}
+
+bool SyscallThreadPool::contains(pid_t thread) const {
+  return std::ranges::count(threads_, thread, &SyscallThread::get_id) > 0;
+}
+
+int SyscallThreadPool::open_root() const {
+  if (!device_) return -1;
+  if (const int root = open_on_device(mountpoint_.c_str(), *device_); root >= 0) return root;
+  for (const std::string& path : list_mountpoints(*device_)) {
+    if (const int root = open_on_device(path.c_str(), *device_); root >= 0) return root;
+  }
+  return -1;
+}
+
+Task<void> SyscallThreadPool::stop() {
+  is_stopping_ = true;
+  while (running_count_ > 0) co_await function_returned_.wait();
+}
+
+}  // namespace tetherfs::mount
