@@ -33,8 +33,9 @@ struct ServiceOptions {
   runtime::Duration session_timeout = std::chrono::hours(1);
   // A participant asks the home partition about an intent that is older than this.
   runtime::Duration intent_timeout = std::chrono::milliseconds(100);
-  // A mutation that spans partitions commits in one round instead of two. See
-  // journal/parallel-commit.md.
+  // A mutation that spans partitions commits in one round instead of two. Turn this off if the
+  // servers are short of CPU time and round trips are short: two rounds then gave 9% more renames.
+  // See journal/parallel-commit.md.
   bool commits_in_parallel = true;
   // The resolution of a commit waits this long for a command to carry it into the log.
   runtime::Duration max_resolution_delay = std::chrono::milliseconds(10);

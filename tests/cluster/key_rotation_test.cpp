@@ -131,6 +131,8 @@ TEST(KeyRevocationTest, RevokedKeyLosesItsConnectionsAndOthersKeepWorking) {
 
   require_key_command(cluster, {"revoke", get_key_id(key)});
   connection.wait_for_close();
+  EXPECT_TRUE(client.lookup(kRootId, "uncached").has_error(Error::kIncompatible));
+  std::this_thread::sleep_for(std::chrono::milliseconds(400));  // The lease on the cached root.
   EXPECT_TRUE(client.get_attributes(kRootId).has_error(Error::kIncompatible));
   for (int server = 1; server <= cluster.get_server_count(); ++server) {
     EXPECT_THAT(get_root_handle(config, server), has_failure(1, "guest.key has been revoked"));
