@@ -91,5 +91,14 @@ does not send that flag, so the daemon adds it to the reply to `INIT`.
 
 A black-box run (seed 9300067) got `ESTALE` from a rename onto a directory that other clients removed once and replaced twice during
 the call. The run had no trace. By reading, this order fits: the repetition's revalidation finds the name absent, which the daemon took
-for the end of the call. Its lookup then finds a new directory, gets no alias, and is refused again. Only a second absence now ends the
-repetition (`OperandTrackerTest`).
+for the end of the call. Its lookup then finds a new directory, gets no alias, and is refused again. The first fix ended the
+repetition only at a second absence. Reading found three more orders, which `OperandTrackerTest` covers. None was reproduced on a mount.
+
+| Order | Effect | Fix |
+| --- | --- | --- |
+| The source or a path component is absent at its revalidation, and present at the next lookup | The target gets no alias, and can be refused again | A failed lookup, or one of the refused name, ends the repetition unless the next upcall repeats that lookup |
+| The refused name has no dentry, and its only lookup finds it absent | A later `chdir` or `open` gets a private alias, which the path check skips | The same |
+| Another thread attaches a node with an entry timeout after the alias | The removal has a condition again | No condition if the thread's last lookup returned the alias |
+
+With `--kernel-cache attributes`, two system calls may have no `GETATTR` between them. The second order then remains possible if the
+thread's next upcall is a lookup of the same name.

@@ -113,17 +113,19 @@ Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& en
   co_return co_await state.client.lookup(upcall.get_context(), directory, entry.name);
 }
 
-Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry) {
+// `is_repeated` is true if the thread's previous upcall was a LOOKUP of `entry`.
+Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, bool is_repeated) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   DentryTable::NodeList moved_nodes;
   const absl::Cleanup finish_moves = [&] {
     for (const fuse_ino_t node : moved_nodes) state.reconnector.finish_lookup(node);
   };
-  for (int remaining_count = kMaxPreparationCount;;) {
+  for (int remaining_count = kMaxPreparationCount;; is_repeated = true) {
     const ObservationId observation = dentries.start_observation();
     const auto object = co_await lookup_object(upcall, entry);
-    const bool needs_alias = state.operands.record_lookup(upcall.get_thread(), entry, object);
+    const bool needs_alias =
+        state.operands.record_lookup(upcall.get_thread(), entry, object, is_repeated);
     if (!object) co_return object.error();
     if (const auto source = find_rename_source(upcall, entry);
         source && state.nodes.get_object(*source) == object->id) {
@@ -178,6 +180,7 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   state.entry_timeouts.record_progress(upcall.get_thread());
+  const bool is_repeated = upcall.get_call().find_repeated_result(entry).has_value();
   const bool is_valid = co_await start_lookup(upcall, entry);
   const std::optional<fuse_ino_t> cached_node = dentries.find_hashed_node(entry);
   if (!is_valid) {
@@ -185,7 +188,7 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
     upcall.get_call().finish_lookup(/*directory=*/0, cached_node.value_or(0));
     co_return Error::kStale;
   }
-  auto reply = co_await resolve_entry(upcall, entry);
+  auto reply = co_await resolve_entry(upcall, entry, is_repeated);
   // Such callers share a CallState, which cannot recognize their repetitions.
   if (upcall.get_thread() == kUnknownThread) dentries.suspect_entry(entry, reply ? reply->ino : 0);
   const ObjectId object{reply ? reply->attr.st_ino : 0};

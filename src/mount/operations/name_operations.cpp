@@ -118,10 +118,9 @@ client::EntryOperand start_removal(const Upcall& upcall, const NodeEntry& entry)
   std::optional<ObjectId> cached_directory;
   const auto node = state.nodes.get_directories().find_node(entry);
   if (node) cached_directory = state.nodes.get_object(*node);
-  const auto directory = state.operands.start_removal(upcall.get_thread(), entry, cached_directory);
-  // The thread's last lookup of a name with a timeout may belong to an earlier system call.
   const bool has_timeout = node && state.entry_timeouts.has_timeout(*node);
-  return {get_directory(upcall, entry), entry.name, has_timeout ? cached_directory : directory};
+  return {get_directory(upcall, entry), entry.name,
+          state.operands.start_removal(upcall.get_thread(), entry, cached_directory, has_timeout)};
 }
 
 Error to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error error) {

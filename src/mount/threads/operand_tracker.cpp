@@ -2,31 +2,37 @@
 
 #include <utility>
 
+#include "mount/threads/thread_tracker.h"
+
 namespace tetherfs::mount {
 
 bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
-                                   const Result<Attributes>& object) {
+                                   const Result<Attributes>& object, bool is_repeated) {
   Thread& state = threads_[thread];
-  // The repetition looks up `refused_entry` last, and twice: to revalidate its dentry, and to
-  // replace that. The name may be absent only the first time. It may then end without another
-  // upcall.
+  // Such callers share one state, so another caller's GETATTR may separate two lookups.
+  if (thread == kUnknownThread) is_repeated = state.last_entry == entry;
+  // The repeated system call may end without another upcall after a failed lookup, or after that of
+  // `refused_entry`, which is its last. If that lookup only invalidated a dentry, the next upcall
+  // repeats it. The parent of `refused_entry` is locked, so that entry gets no third lookup.
+  const bool is_final_failure = !object && state.refused_entry == entry;
+  if (state.may_have_ended && (!is_repeated || is_final_failure)) state.refused_entry.reset();
   const bool is_refused_entry = state.refused_entry == entry;
-  const bool has_ended =
-      is_refused_entry ? state.is_revalidated && !object : state.is_revalidated || !object;
-  if (has_ended) state.refused_entry.reset();
-  state.is_revalidated = is_refused_entry && !has_ended;
   const bool is_directory = object && object->type == ObjectType::kDirectory;
-  const bool needs_alias = is_directory && state.is_revalidated;
+  state.may_have_ended = is_refused_entry || !object;
+  state.has_alias = is_refused_entry && is_directory;
   state.last_entry = entry;
-  state.last_directory = is_directory && !needs_alias ? std::optional(object->id) : std::nullopt;
+  state.last_directory = is_directory ? std::optional(object->id) : std::nullopt;
   if (object && !is_directory) state.last_non_directory = {entry, *object};
-  return needs_alias;
+  return state.has_alias;
 }
 
 std::optional<ObjectId> OperandTracker::start_removal(pid_t thread, const NodeEntry& entry,
-                                                      std::optional<ObjectId> cached_directory) {
+                                                      std::optional<ObjectId> cached_directory,
+                                                      bool has_timeout) {
   const Thread state = std::exchange(threads_[thread], {});
-  return state.last_entry == entry ? state.last_directory : cached_directory;
+  if (state.last_entry != entry) return cached_directory;
+  if (state.has_alias) return std::nullopt;
+  return has_timeout ? cached_directory : state.last_directory;
 }
 
 void OperandTracker::record_refusal(pid_t thread, NodeEntry entry) {

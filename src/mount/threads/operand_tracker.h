@@ -29,15 +29,19 @@ class OperandTracker {
     std::string target_name;
   };
 
-  // Call with the result of each LOOKUP. Returns true if the reply must have a new alias.
+  // Call with the result of each LOOKUP. `is_repeated` is true if the previous upcall of `thread`
+  // was a LOOKUP of `entry`, or if this one has already recorded a result. Returns true if the
+  // reply must have a new alias.
   [[nodiscard]] bool record_lookup(pid_t thread, const NodeEntry& entry,
-                                   const Result<Attributes>& object);
+                                   const Result<Attributes>& object, bool is_repeated);
 
   // Call for each RMDIR of `entry`, and each RENAME that may replace it. Returns the directory that
-  // the server must remove, if any. That is `cached_directory` if the last lookup of `thread` was
-  // of another entry.
+  // the server must remove, or nothing if the last lookup of `thread` returned an alias at `entry`.
+  // Otherwise that is `cached_directory` if the lookup was of another entry, or if the dentry
+  // `has_timeout`, because the lookup may then belong to an earlier system call.
   [[nodiscard]] std::optional<ObjectId> start_removal(pid_t thread, const NodeEntry& entry,
-                                                      std::optional<ObjectId> cached_directory);
+                                                      std::optional<ObjectId> cached_directory,
+                                                      bool has_timeout);
   // Call before that upcall is answered with ESTALE.
   void record_refusal(pid_t thread, NodeEntry entry);
 
@@ -50,10 +54,11 @@ class OperandTracker {
  private:
   struct Thread {
     NodeEntry last_entry;
-    std::optional<ObjectId> last_directory;  // Found at `last_entry`, and not through an alias.
+    std::optional<ObjectId> last_directory;  // Found at `last_entry`.
+    bool has_alias = false;                  // The reply with `last_directory` had a new alias.
     Lookup last_non_directory;
     std::optional<NodeEntry> refused_entry;
-    bool is_revalidated = false;  // The last lookup was of `refused_entry`.
+    bool may_have_ended = false;  // The last lookup failed or was of `refused_entry`.
     std::optional<Link> stale_link;
   };
 

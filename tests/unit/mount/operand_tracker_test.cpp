@@ -6,37 +6,85 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr pid_t kThread = 7;
+constexpr ObjectId kDirectory{5};
+constexpr ObjectId kCachedDirectory{6};
 
 // A removal of `entry_` has been refused, and the kernel repeats its system call.
 class OperandTrackerTest : public testing::Test {
  protected:
   void SetUp() override { tracker_.record_refusal(kThread, entry_); }
 
-  bool look_up_directory(const NodeEntry& entry) {
-    return tracker_.record_lookup(kThread, entry,
-                                  Attributes{.id = ObjectId{5}, .type = ObjectType::kDirectory});
+  bool look_up_directory(const NodeEntry& entry, bool is_repeated = false) {
+    return tracker_.record_lookup(
+        kThread, entry, Attributes{.id = kDirectory, .type = ObjectType::kDirectory}, is_repeated);
   }
-  bool look_up_absent_entry() { return tracker_.record_lookup(kThread, entry_, Error::kNotFound); }
+  bool look_up_absent_entry(const NodeEntry& entry, bool is_repeated = false) {
+    return tracker_.record_lookup(kThread, entry, Error::kNotFound, is_repeated);
+  }
+  std::optional<ObjectId> start_removal(bool has_timeout = false) {
+    return tracker_.start_removal(kThread, entry_, kCachedDirectory, has_timeout);
+  }
 
   const NodeEntry entry_{2, "target"};
+  const NodeEntry source_entry_{2, "source"};
   const NodeEntry parent_entry_{1, "parent"};
   OperandTracker tracker_;
 };
 
 TEST_F(OperandTrackerTest, RepetitionHasNoConditionIfTheNameReturnsBetweenItsLookups) {
   EXPECT_FALSE(look_up_directory(parent_entry_));
-  EXPECT_FALSE(look_up_absent_entry());
+  EXPECT_FALSE(look_up_absent_entry(entry_));
+
+  EXPECT_TRUE(look_up_directory(entry_, /*is_repeated=*/true));
+  EXPECT_EQ(start_removal(), std::nullopt);
+}
+
+TEST_F(OperandTrackerTest, RepetitionContinuesAfterAFailedRevalidationOfAnotherEntry) {
+  for (const NodeEntry& entry : {parent_entry_, source_entry_}) {
+    EXPECT_FALSE(look_up_absent_entry(entry));
+    EXPECT_FALSE(look_up_directory(entry, /*is_repeated=*/true));
+  }
 
   EXPECT_TRUE(look_up_directory(entry_));
-  EXPECT_EQ(tracker_.start_removal(kThread, entry_, ObjectId{5}), std::nullopt);
+  EXPECT_TRUE(look_up_directory(entry_, /*is_repeated=*/true));
+  EXPECT_EQ(start_removal(), std::nullopt);
+}
+
+TEST_F(OperandTrackerTest, EntryTimeoutAddsNoConditionAfterAnAlias) {
+  EXPECT_TRUE(look_up_directory(entry_));
+
+  EXPECT_EQ(start_removal(/*has_timeout=*/true), std::nullopt);
+}
+
+TEST_F(OperandTrackerTest, EntryTimeoutSelectsTheCachedDirectoryInALaterCall) {
+  EXPECT_TRUE(look_up_directory(entry_));
+  EXPECT_EQ(start_removal(), std::nullopt);
+
+  EXPECT_FALSE(look_up_directory(entry_));
+  EXPECT_EQ(start_removal(/*has_timeout=*/true), kCachedDirectory);
 }
 
 TEST_F(OperandTrackerTest, LaterCallGetsNoAliasIfTheRepetitionFoundNoName) {
-  EXPECT_FALSE(look_up_absent_entry());
-  EXPECT_FALSE(look_up_absent_entry());
+  EXPECT_FALSE(look_up_absent_entry(entry_));
+  EXPECT_FALSE(look_up_absent_entry(entry_, /*is_repeated=*/true));
+
+  // With attribute timeouts, no GETATTR separates two system calls.
+  EXPECT_FALSE(look_up_directory(entry_, /*is_repeated=*/true));
+  EXPECT_EQ(start_removal(), kDirectory);
+}
+
+TEST_F(OperandTrackerTest, LaterCallGetsNoAliasIfTheOnlyLookupOfTheRepetitionFailed) {
+  EXPECT_FALSE(look_up_absent_entry(entry_));
 
   EXPECT_FALSE(look_up_directory(entry_));
-  EXPECT_EQ(tracker_.start_removal(kThread, entry_, std::nullopt), ObjectId{5});
+  EXPECT_EQ(start_removal(), kDirectory);
+}
+
+TEST_F(OperandTrackerTest, FailedLookupOfTheSourceEndsTheRepetition) {
+  EXPECT_FALSE(look_up_absent_entry(source_entry_));
+
+  EXPECT_FALSE(look_up_directory(source_entry_));
+  EXPECT_FALSE(look_up_directory(entry_));
 }
 
 TEST_F(OperandTrackerTest, LookupOfAnotherEntryEndsTheRepetition) {
