@@ -1,3 +1,6 @@
+#include <linux/aio_abi.h>
+#include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -21,13 +24,31 @@ using namespace std::chrono_literals;
 
 constexpr int kRoundCount = 30;
 
+// Returns whether this process can currently get the resources of a daemon's ExpiryGuard.
+bool can_start_expiry_guard() {
+  constexpr long kEventCount = 1024;  // At least the size of the guard's AIO context.
+  aio_context_t context = 0;
+  if (syscall(SYS_io_setup, kEventCount, &context) != 0) return false;
+  syscall(SYS_io_destroy, context);
+  const auto set_fifo_policy = [] {
+    const sched_param priority{.sched_priority = sched_get_priority_min(SCHED_FIFO)};
+    return sched_setscheduler(gettid(), SCHED_FIFO, &priority) == 0;
+  };
+  return std::async(std::launch::async, set_fifo_policy).get();
+}
+
 // Mount a has the value GetParam() of --kernel-cache.
 class MountKernelCacheTest : public MountTest, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
     MountTest::SetUp();
     if (IsSkipped()) return;
-    mount_a.emplace(*cluster, "a", Arguments{"--kernel-cache", GetParam()});
+    // Remounts if other processes had exhausted fs.aio-max-nr only while the daemon started.
+    ASSERT_TRUE(wait_until([&] {
+      mount_a.emplace(*cluster, "a", Arguments{"--kernel-cache", GetParam()});
+      EXPECT_EQ(try_stat(a), 0);  // The daemon starts its guard before it answers an upcall.
+      return GetParam() == "names" || has_expiry_guard() || !can_start_expiry_guard();
+    })) << "the daemon has no expiry guard, although SCHED_FIFO and an AIO context are available";
     // Shows that the level is in effect: 8 directories and a file cost 19 upcalls without a cache.
     const fs::path path = a / "1/2/3/4/5/6/7/8/file";
     fs::create_directories(path.parent_path());

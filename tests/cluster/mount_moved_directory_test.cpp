@@ -239,6 +239,23 @@ TEST_P(MountMovedDirectoryTest, DelayedDentryJobKeepsTheWorkingDirectoryValid) {
   });
 }
 
+// The second inode of "job" also delays the jobs that move or unhash the dentry of "step".
+TEST_P(MountMovedDirectoryTest, DelayedDentryJobKeepsANestedWorkingDirectoryValid) {
+  for (const char* name : {"old/job/step", "new"}) fs::create_directories(b / name);
+  run_in_directory(a / "old/job/step", [&] {
+    {
+      const RenameLockHolder lock(*cluster, a);
+      fs::rename(b / "old/job", b / "new/job");
+      ASSERT_EQ(try_stat(a / "old/job"), ENOENT);
+      ASSERT_EQ(try_stat(a / "new/job/step"), 0);
+    }
+    ASSERT_EQ(try_stat("../.."), 0);
+    EXPECT_EQ(get_working_directory(), a / "new/job/step");
+    while (has_dentry_job(*mount_a)) std::this_thread::yield();
+    EXPECT_EQ(get_working_directory(), a / "new/job/step");
+  });
+}
+
 TEST_P(MountMovedDirectoryTest, EachOfTwoInodesHasThePathAfterACallInIt) {
   for (const char* name : {"old/job", "new"}) fs::create_directories(b / name);
   std::array<FileDescriptor, 2> inodes{open_file(a / "old/job", O_PATH)};

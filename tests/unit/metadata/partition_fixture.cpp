@@ -181,11 +181,14 @@ Result<std::string> PartitionTest::resolve_path(ObjectId object) {
 }
 
 int PartitionTest::count_transaction_records() {
-  run_for(std::chrono::seconds(3));
+  run_for(std::chrono::seconds(1));
   int record_count = 0;
   for (FakeReplica& replica : replicas_) {
     record_count += replica.get_store().count_cells(kIntentRow);
     record_count += replica.get_store().count_cells(kCommitRow);
+  }
+  run_for(std::chrono::seconds(2));
+  for (FakeReplica& replica : replicas_) {
     record_count += replica.get_store().count_cells(kReceiptRow);
   }
   return record_count;
