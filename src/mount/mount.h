@@ -13,9 +13,10 @@ namespace tetherfs::mount {
 struct MountState;
 
 struct MountOptions {
-  // Lets the kernel ask for attributes with a listing when it expects them to be used. That saves a
-  // lookup per entry only once the kernel may cache entries. With zero timeouts it only adds a
-  // request per upcall, so it is off. See journal/listings.md.
+  // Lets the kernel ask for attributes with a listing when it expects them to be used. It is off
+  // because listed entries get no timeout at any `cache_level`, so it saves no lookup and adds a
+  // request per upcall. Turn it on only to measure a workload that calls stat(2) on every listed
+  // entry, and keep it on if that is faster. None in journal/listings.md was.
   bool uses_readdirplus = false;
   KernelCacheLevel cache_level = KernelCacheLevel::kNames;
 };

@@ -12,9 +12,8 @@ enum class KernelCacheLevel : std::uint8_t {
   // One upcall per component, and no outdated answer. See EntryTimeouts.
   kNames,
   // No upcall for an unchanging directory, which halves their number. It is off by default because
-  // an answer
-  // can be outdated for about 1 ms after a virtual machine resumes. Choose it on hosts that are
-  // never paused. It acts as kNames without an ExpiryGuard. See AttributeTimeouts.
+  // an answer can be outdated for about 1 ms after a virtual machine resumes. Choose it on hosts
+  // that are never paused. It acts as kNames without an ExpiryGuard. See AttributeTimeouts.
   kAttributes,
 };
 
