@@ -13,7 +13,7 @@ the size and drops nothing, so there the zeros stayed, without any race (`LocalG
 
 | Option | Result |
 | --- | --- |
-| Direct I/O for `O_RDONLY` | Not built. Exact, but nothing is cached, and every `mmap` of such a descriptor drops the file's pages |
+| Direct I/O for `O_RDONLY` | [Added later](#direct-io-for-files-that-may-be-growing) for some files. Exact, but nothing is cached, and every `mmap` of such a descriptor drops the file's pages |
 | Fill the page with `FUSE_NOTIFY_STORE` | Not built. It also raises the size before it copies |
 | Evict before the reply | Not enough, by the source. The eviction advances `attr_version`, so the kernel ignores the reply and the reader gets an early end of file |
 | Evict, then raise the size with a `FUSE_NOTIFY_STORE` (chosen) | No wrong byte in the tests, or in 16,000 operations of the black-box scenario |
@@ -100,7 +100,7 @@ Attributes with buffered writes have an estimated change time, so they are not r
 
 The scenario still read zeros four times in those calls. Twice they replaced the bytes that an overlapping truncation removed. ext4 and
 tmpfs do that too, in 2 and 1 reads during 20,000 truncations, because `truncate_pagecache` zeroes a page that a reader is copying.
-Twice they replaced bytes that were appended shortly after a truncation. That defect is open, and its cause is unknown. In three
+Twice they replaced bytes that were appended shortly after a truncation. That defect remains for cached reads, and its cause is unknown. In three
 histories, an `fstat` on the reader's mount returned the smaller size at about the end of the read. These changes were tried one on top of
 the other, and dropped because such zeros recurred with each:
 
@@ -110,6 +110,38 @@ the other, and dropped because such zeros recurred with each:
 | A reader is charged CPU time before it has read the size | Require 1 ms of it |
 | Either thread sleeps on the lock of a page, which counts as progress | Wait while `/proc/TID/wchan` shows that |
 | A page is zeroed after the eviction | Evict and wait twice |
+
+## Direct I/O for files that may be growing
+
+The scenario `follow` then read zeros without any truncation, once in 48 minutes under faults. A `pread` overlapped two appends and a
+`stat` on its own mount. The cause was not determined. Two windows fit that history, and no upcall marks the end of either:
+
+- `filemap_read` holds a padded page and reads the size later.
+- `fuse_change_attributes` installs a size and calls `truncate_pagecache` later, which zeroes the tail of a page that was refilled meanwhile.
+
+The daemon can only infer from `/proc` that a thread has left them. A direct `read` copies the reply and uses neither a page nor the
+kernel's size, so it has no such window. The flag is fixed at `OPEN`, so the daemon must predict whether the file will grow.
+
+| `O_RDONLY` descriptors that keep the page cache | Messages that the daemon sends in a warm `import numpy, pandas` |
+| --- | --- |
+| All | 39, and 82 under more load |
+| None | Not measured. Every reread and every `mmap` of a library would fetch its chunks again |
+| Unmodified for a minute, from 1 MiB | 250 |
+| Unmodified for a minute, above the 32 KiB that the client caches inline (chosen) | 89 and 90 under that load |
+
+| New file, one run each on a loaded machine | Page cache | Direct I/O |
+| --- | --- | --- |
+| First read of 64 MiB in calls of 1 MiB | 855 MB/s | 1,600 MB/s |
+| Reread in calls of 1 MiB | 2,500 MB/s | 1,600 MB/s |
+| Reread in calls of 4 KiB | 1,700 MB/s | 141 MB/s |
+
+`scripts/bench_tools.sh` showed no slowdown above its noise. A descriptor that keeps the page cache keeps the defect if its file grows later.
+
+`truncate` passed 3.5 million calls with direct I/O, and now runs by default. The earlier binary passed 1.4 million beside it, so that run
+alone does not prove the fix. `follow` and `truncate` use new files, and so exercise cached reads only before Linux 6.6.
+
+Direct reads exposed another bug. `FileReader` answered a read that passed the end from its prefetched extents, and so missed another
+mount's append. For cached reads, the kernel's `GETATTR` had invalidated them (`SequentialReadSeesARemoteAppendAfterAPrefetch`).
 
 ## `msync` erased another host's bytes
 

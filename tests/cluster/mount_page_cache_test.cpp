@@ -20,9 +20,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Reads `path` in calls of `read_bytes`, as tail -f does, until it has `total_bytes`.
-std::string follow_file(const fs::path& path, std::size_t read_bytes, std::size_t total_bytes) {
-  const FileDescriptor file = open_file(path, O_RDONLY);
+void set_old_modification_time(const fs::path& path) {
+  fs::last_write_time(path, fs::last_write_time(path) - std::chrono::hours(1));
+}
+
+// Returns a descriptor that reads through the page cache: `path` is large and old during the open.
+FileDescriptor open_cached_reader(const fs::path& path) {
+  const std::uintmax_t size = fs::file_size(path);
+  fs::resize_file(path, size + kMebibyte);
+  set_old_modification_time(path);
+  FileDescriptor file = open_file(path, O_RDONLY);
+  fs::resize_file(path, size);
+  return file;
+}
+
+// Reads `file` in calls of `read_bytes`, as tail -f does, until it has `total_bytes`.
+std::string follow_file(const FileDescriptor& file, std::size_t read_bytes,
+                        std::size_t total_bytes) {
   std::string content;
   std::string buffer(read_bytes, '\0');
   while (content.size() < total_bytes) {
@@ -60,6 +74,9 @@ class MountPageCacheTest : public MountTest {
       expected += lines.emplace_back(fmt::format("{:x>{}}\n", index, index * 37 % 300));
     }
     const FileDescriptor writer = open_file(a / "log", O_CREAT | write_flags);
+    const std::array readers{open_file(reader_mount / "log", O_RDONLY),
+                             open_file(reader_mount / "log", O_RDONLY),
+                             open_cached_reader(reader_mount / "log")};
     const std::jthread poller([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) EXPECT_EQ(try_stat(reader_mount / "log"), 0);
     });
@@ -69,8 +86,25 @@ class MountPageCacheTest : public MountTest {
     run_concurrently(3, [&](int index) {
       const std::size_t read_bytes = index == 0 ? 16 : 65536;
       EXPECT_TRUE(
-          compare_bytes(follow_file(reader_mount / "log", read_bytes, expected.size()), expected));
+          compare_bytes(follow_file(readers[index], read_bytes, expected.size()), expected));
     });
+  }
+
+  // Requires that the file "f" starts with 'a'. A mapping on the mount `b` caches that byte.
+  void check_read_bypasses_page_cache() const {
+    void* probe =
+        mmap(nullptr, 1, PROT_READ, MAP_SHARED, open_file(a / "f", O_RDWR | O_APPEND).get(), 0);
+    if (probe == MAP_FAILED) GTEST_SKIP() << "the kernel cannot map a descriptor with direct I/O";
+    munmap(probe, 1);
+    const FileDescriptor reader = open_file(b / "f", O_RDONLY);
+    void* mapping = mmap(nullptr, 1, PROT_READ, MAP_SHARED, reader.get(), 0);
+    ASSERT_NE(mapping, MAP_FAILED);
+    EXPECT_EQ(*static_cast<const char*>(mapping), 'a');
+    ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY), "b"), 0);
+    char byte = 0;
+    EXPECT_EQ(pread(reader.get(), &byte, 1, 0), 1);
+    EXPECT_EQ(byte, 'b');
+    munmap(mapping, 1);
   }
 
   // Appends on the mount `a` while threads repeat `concurrent_call` on `b`, which has no cached
@@ -82,7 +116,8 @@ class MountPageCacheTest : public MountTest {
       write_text_file(a / name, "a");
       const FileDescriptor writer = open_file(b / name, O_WRONLY);
       const bool uses_seek = round % 2 == 1;
-      const FileDescriptor file = open_file(b / name, uses_seek ? O_WRONLY : O_RDONLY);
+      const FileDescriptor file =
+          uses_seek ? open_file(b / name, O_WRONLY) : open_cached_reader(b / name);
       const auto repeat_call = [&](const std::stop_token& stop) {
         while (!stop.stop_requested()) concurrent_call(writer.get());
       };
@@ -136,7 +171,7 @@ TEST_F(MountPageCacheTest, ExtendingTruncationDoesNotHideARemoteAppend) {
     const std::string name = std::to_string(round);
     write_text_file(b / name, prefix);
     const FileDescriptor writer = open_file(a / name, round % 2 == 0 ? O_WRONLY : O_RDWR);
-    const FileDescriptor reader = open_file(a / name, O_RDONLY);
+    const FileDescriptor reader = open_cached_reader(a / name);
     ASSERT_TRUE(compare_bytes(read_content(reader), prefix));
     ASSERT_EQ(try_write(open_file(b / name, O_WRONLY | O_APPEND), "y"), 0);
     const FileDescriptor copy(memfd_create("copy", 0));
@@ -171,21 +206,33 @@ TEST_F(MountOtherPidNamespaceTest, FollowersReadExactlyTheAppendedBytes) {
   check_followers(b, O_WRONLY | O_APPEND);
 }
 
-TEST_F(MountOtherPidNamespaceTest, ReadsBypassThePaddedPageOfAMapping) {
+TEST_F(MountOtherPidNamespaceTest, ReadsOfALargeOldFileBypassThePageCache) {
+  write_text_file(a / "f", std::string(kMebibyte + 1, 'a'));
+  set_old_modification_time(a / "f");
+  check_read_bypasses_page_cache();
+}
+
+TEST_F(MountPageCacheTest, ReadsOfASmallFileBypassThePageCache) {
   write_text_file(a / "f", "a");
-  void* probe =
-      mmap(nullptr, 1, PROT_READ, MAP_SHARED, open_file(a / "f", O_RDWR | O_APPEND).get(), 0);
-  if (probe == MAP_FAILED) GTEST_SKIP() << "the kernel cannot map a descriptor with direct I/O";
-  munmap(probe, 1);
+  set_old_modification_time(a / "f");
+  check_read_bypasses_page_cache();
+}
+
+TEST_F(MountPageCacheTest, ReadsOfARecentlyModifiedFileBypassThePageCache) {
+  write_text_file(a / "f", std::string(kMebibyte + 1, 'a'));
+  check_read_bypasses_page_cache();
+}
+
+TEST_F(MountPageCacheTest, SequentialReadSeesARemoteAppendAfterAPrefetch) {
+  constexpr off_t kReadBytes = 128 * kKibibyte;
+  write_text_file(a / "f", std::string(2 * kReadBytes + 1, 'a'));
   const FileDescriptor reader = open_file(b / "f", O_RDONLY);
-  void* mapping = mmap(nullptr, 1, PROT_READ, MAP_SHARED, reader.get(), 0);
-  ASSERT_NE(mapping, MAP_FAILED);
-  EXPECT_EQ(*static_cast<const char*>(mapping), 'a');
-  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY), "b"), 0);
-  char byte = 0;
-  EXPECT_EQ(pread(reader.get(), &byte, 1, 0), 1);
-  EXPECT_EQ(byte, 'b');
-  munmap(mapping, 1);
+  std::string buffer(kReadBytes, '\0');
+  for (const off_t offset : {off_t{0}, kReadBytes}) {
+    ASSERT_EQ(pread(reader.get(), buffer.data(), kReadBytes, offset), kReadBytes);
+  }
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  EXPECT_EQ(pread(reader.get(), buffer.data(), kReadBytes, 2 * kReadBytes), 2);
 }
 
 TEST_F(MountPageCacheTest, FollowersOnAnotherMountReadExactlyTheAppendedBytes) {
@@ -203,7 +250,7 @@ TEST_F(MountPageCacheTest, FollowersOnTheSameMountReadExactlyTheBufferedBytes) {
 TEST_F(MountPageCacheTest, LocalGrowthDoesNotHideARemoteAppend) {
   for (const bool uses_fallocate : {false, true}) {
     write_text_file(a / "f", "first");
-    const FileDescriptor reader = open_file(a / "f", O_RDONLY);
+    const FileDescriptor reader = open_cached_reader(a / "f");
     const FileDescriptor writer = open_file(a / "f", O_WRONLY);
     ASSERT_EQ(read_content(reader), "first");
     ASSERT_EQ(try_write(open_file(b / "f", O_WRONLY | O_APPEND), "second"), 0);
@@ -266,6 +313,7 @@ TEST_F(MountPageCacheTest, LockGivesSendfileAndAppendFlagTheCurrentSize) {
 TEST_F(MountPageCacheTest, PagesSurviveChangesOfMetadataButNotOfData) {
   std::string content = make_random_bytes(5 * kMebibyte, 1);
   write_text_file(a / "f", content);
+  set_old_modification_time(a / "f");
   ASSERT_TRUE(compare_bytes(read_content(b / "f"), content));
   ASSERT_EQ(try_open(b / "f", O_RDWR), 0);
   EXPECT_TRUE(has_cached_page(b / "f"));

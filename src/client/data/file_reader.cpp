@@ -22,8 +22,10 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
                                            std::uint32_t length, std::uint64_t cache_epoch) {
   const std::uint64_t window_bytes = advance_window(offset, length);
   std::shared_ptr<CachedPage> page = page_;
+  // A read that passes the end of the file asks for the size again.
   if (!page || page->cache_epoch != cache_epoch || offset < page->begin_offset ||
-      offset >= page->reply.content().end_offset()) {
+      offset >= page->reply.content().end_offset() ||
+      offset + length > page->reply.attributes().size()) {
     auto reply =
         co_await content_.read_page(call, file_, offset, length + kWindowsPerPage * window_bytes);
     if (!reply) co_return reply.error();
@@ -31,7 +33,7 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
         CachedPage{.reply = std::move(*reply), .begin_offset = offset, .cache_epoch = cache_epoch});
   }
   const proto::ExtentPage& extents = page->reply.content();
-  // An idle File holds no extents, and a read at the end of the file asks for the size again.
+  // An idle File holds no extents.
   if (offset + length >= extents.end_offset()) page_.reset();
   if (window_bytes > 0) {
     page->prefetched_offset = content_.prefetch(extents, std::max(offset, page->prefetched_offset),

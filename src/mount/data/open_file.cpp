@@ -14,9 +14,8 @@ constexpr std::chrono::seconds kInheritedCloseTimeout{2};
 // which tears appends, and would clear setuid bits with a chmod that only the owner may make. But
 // without direct mmap, a shared mapping needs a descriptor that uses the cache.
 bool should_use_direct_io(const Attributes& file, int flags, bool has_direct_mmap,
-                          bool can_track_reader) {
-  // An untracked reader could copy the padding of an evicted page.
-  if ((flags & O_ACCMODE) == O_RDONLY) return has_direct_mmap && !can_track_reader;
+                          bool can_cache_reads) {
+  if ((flags & O_ACCMODE) == O_RDONLY) return has_direct_mmap && !can_cache_reads;
   return has_direct_mmap || (flags & O_ACCMODE) != O_RDWR || (flags & O_APPEND) != 0 ||
          (file.mode & (S_ISUID | S_ISGID)) != 0;
 }
@@ -37,7 +36,7 @@ OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const
       was_opened_with_setgid_((file.mode & S_ISGID) != 0),
       is_writable_((flags & O_ACCMODE) != O_RDONLY),
       uses_direct_io_(should_use_direct_io(file, flags, page_cache.has_direct_mmap(),
-                                           page_cache.can_track_reader(thread))),
+                                           page_cache.can_cache_reads(file, flags, thread))),
       uses_page_cache_(!uses_direct_io_ || (flags & O_ACCMODE) != O_WRONLY) {
   // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
   keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.get_versions().has_version(file) &&

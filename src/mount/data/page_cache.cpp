@@ -1,9 +1,13 @@
 #include "mount/data/page_cache.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <array>
 #include <tuple>
 #include <utility>
+
+#include "base/limits.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -11,6 +15,10 @@ namespace {
 constexpr std::chrono::seconds kExtensionTimeout{2};
 // Per file. The thread that read least recently is forgotten.
 constexpr std::size_t kMaxReaderThreadCount = 256;
+// The client caches the inline data of a smaller file, so its direct reads need no request.
+constexpr std::uint64_t kMinCachedFileBytes = kMaxInlineBytes + 1;
+// A file that was modified more recently may be growing.
+constexpr std::chrono::minutes kMinCachedFileAge{1};
 
 // An eighth of the physical memory.
 std::size_t get_max_baseline_bytes() {
@@ -36,6 +44,15 @@ void PageCache::remove_descriptor(ObjectId file, bool is_writable) {
     cached.baselines.finish_eviction(cached.baselines.start_eviction());
   }
   erase_if_unused(file);
+}
+
+bool PageCache::can_cache_reads(const Attributes& file, int flags, pid_t thread) const {
+  // An eviction could not wait for a read(2) of `thread`. See Eviction::reader_threads.
+  if (!has_own_proc_ || thread == 0) return false;
+  // O_DIRECT copies no page, and with direct I/O its asynchronous reads would not refresh the size.
+  if ((flags & O_DIRECT) != 0) return true;
+  return file.size >= kMinCachedFileBytes &&
+         file.modification_time <= loop_.get_wall_time() - kMinCachedFileAge;
 }
 
 Task<void> PageCache::revalidate(Attributes file) {

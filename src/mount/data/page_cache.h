@@ -43,8 +43,9 @@ class PageCache {
   void add_descriptor(const Attributes& file, bool is_writable, bool keeps_pages);
   void remove_descriptor(ObjectId file, bool is_writable);
 
-  // Returns whether an eviction can wait for a read(2) of `thread`. See Eviction::reader_threads.
-  [[nodiscard]] bool can_track_reader(pid_t thread) const { return has_own_proc_ && thread != 0; }
+  // Returns whether a descriptor that `thread` opens with `flags` can do without direct I/O. A
+  // cached read(2) that overlaps a growth of `file` can copy the padding of its last page.
+  [[nodiscard]] bool can_cache_reads(const Attributes& file, int flags, pid_t thread) const;
 
   // Versions
 

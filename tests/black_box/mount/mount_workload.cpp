@@ -32,7 +32,6 @@ struct Scenario {
   bool needs_root = false;
   // Above 1 for a scenario that mostly waits. It then has four times as many if it runs alone.
   int runner_count = 1;
-  bool runs_by_default = true;  // Otherwise only its name selects it.
 };
 
 constexpr auto kScenarios = std::to_array<Scenario>({
@@ -57,18 +56,13 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"removal", promises::kLinearizability, make_removal_round, 4, 1s},
     {"rename-race", promises::kAtomicRename, make_race_round},
     {"snapshot", promises::kSnapshotListing, make_snapshot_round, 0},
-    // Detects a known defect about once in a million calls: see journal/kernel-page-cache.md.
-    {.name = "truncate",
-     .promise = promises::kFileData,
-     .make_round = make_truncate_round,
-     .runs_by_default = false},
+    {"truncate", promises::kFileData, make_truncate_round, 4, 3s},
     {"working-directory", promises::kLinearizability, make_working_directory_round, 4, 2s},
 });
 
 // Every scenario checks durability.
 bool is_selected(const Scenario& scenario, const std::vector<std::string>& selection) {
   if (scenario.needs_root && geteuid() != 0) return false;
-  if (!scenario.runs_by_default) return std::ranges::count(selection, scenario.name) > 0;
   return selection.empty() || std::ranges::any_of(selection, [&](std::string_view name) {
            return name == scenario.promise || name == scenario.name ||
                   name == promises::kDurability;
