@@ -108,3 +108,10 @@ less what its lease had left. Switching relays sooner would turn a slow client h
 
 - Relays cache no items. The first read of each file of a shared directory, and each read of an item that keeps changing, still
   reach the leader.
+
+## Open: a limit that was raised
+
+`ClientsLeaveAFailedRelay` first allowed a stall of 50 ms, and 9e68e45 raised that to 120 ms. A reviewer restored the limit and measured
+100 ms: a silent relay is detected after 200 ms, and the lease covers 100 of them. The reviewer did not accept the change, because
+nothing shows that the first limit was wrong. The test also stopped timing the writer's own failover. Asking a second server after
+50 ms without an answer should meet the first limit, and is untried.

@@ -63,3 +63,9 @@ Two runs with `--duration-seconds 900` followed, on a loaded machine. Seed 30941
 - `mapping` stores from a child process, because a page fault on a mount can hold the address space's lock while it waits for the test's own proxy.
   The thread that started the child first called `close_range` with `CLOSE_RANGE_UNSHARE`. `lock-release` then saw a lock outlive its `close`, once. The likely
   cause is that the kernel copies the first 64 descriptors before it closes them. Children now start from a thread that never had those descriptors.
+
+## A proxy that changed the shard
+
+Once chunks had their own connections, most runs ended with replicas that kept fetching chunks. We suspected the snapshot limiter, then the
+transfer loops. The test's proxy had reduced the connection's shard number modulo 8, which sent chunks to the wrong shard of a server with
+3 shards. The proxy now keeps the number, so the test also exercises the transfer loops.
