@@ -98,6 +98,14 @@ while the truncation waited for its page.
 
 Attributes with buffered writes have an estimated change time, so they are not recorded as the newest.
 
+Longer runs found two more wrong sizes, both on a reader's mount. Their causes are inferred too.
+
+- A handler whose size had become outdated raised nothing, so the kernel kept a still older, smaller size. It now applies the newer one.
+- The daemon took its thread's state `D` for the wait that follows the kernel's update. After `SIGSTOP`, the wait for the reply has that
+  state too. Only a wait that outlasts the reply now counts.
+
+In runs of 70 s, two thirds of them with a paused daemon, 1 of 18 failed before these changes and none of 24 after. That is weak evidence.
+
 The scenario still read zeros four times in those calls. Twice they replaced the bytes that an overlapping truncation removed. ext4 and
 tmpfs do that too, in 2 and 1 reads during 20,000 truncations, because `truncate_pagecache` zeroes a page that a reader is copying.
 Twice they replaced bytes that were appended shortly after a truncation. That defect remains for cached reads, and its cause is unknown. In three

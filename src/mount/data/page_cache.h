@@ -92,6 +92,10 @@ class PageCache {
   // Await this before the reply to a GETATTR with a descriptor. read(2) and lseek(2) use the
   // kernel's size, which must reach `file.size` even if the kernel discards the reply.
   Task<void> ensure_min_size(Attributes file);
+  // Returns whether newer attributes than `file` had a smaller size.
+  [[nodiscard]] bool was_truncated_after(const Attributes& file) {
+    return limit_outdated_size(file) < file.size && !client_.has_buffered_writes(file.id);
+  }
 
   // Eviction
 

@@ -28,15 +28,6 @@ int refresh_size(int file, std::uint64_t max_size) {
   return EAGAIN;
 }
 
-// Once it has set the size, the thread waits for the page of the held READ.
-Task<void> detect_page_wait(runtime::EventLoop& loop, const SyscallThread& thread,
-                            runtime::Promise<int> result) {
-  do {
-    co_await runtime::sleep_for(loop, kPollInterval);
-  } while (!thread.is_waiting_for_lock());
-  result.set_value(0);
-}
-
 }  // namespace
 
 void TruncationTracker::finish_truncation(ObjectId file, pid_t thread) {
@@ -68,10 +59,24 @@ Task<void> TruncationTracker::run_refresh(SyscallThreadPool::Handle thread, fuse
   const int file = co_await refresher_.open_node(*thread, node);
   if (file < 0) co_return result.set_value(ESTALE);
   size_limits_[thread->get_id()] = size;
+  answered_threads_.erase(thread->get_id());
   runtime::TaskScope detection;
-  detection.spawn(detect_page_wait(loop_, *thread, result));
+  detection.spawn(detect_page_wait(*thread, result));
   result.set_value(co_await thread->run([=] { return refresh_size(file, size); }));
   size_limits_.erase(thread->get_id());
+}
+
+// Once it has set the size, the thread waits for the page of the held READ. Its wait for the reply
+// has the same state after the daemon was stopped, so only a wait that outlasts the reply counts.
+Task<void> TruncationTracker::detect_page_wait(const SyscallThread& thread,
+                                               runtime::Promise<int> result) {
+  for (int sample_count = 0; sample_count < 2;) {
+    co_await runtime::sleep_for(loop_, kPollInterval);
+    const bool is_waiting =
+        answered_threads_.contains(thread.get_id()) && thread.is_waiting_for_lock();
+    sample_count = is_waiting ? sample_count + 1 : 0;
+  }
+  result.set_value(0);
 }
 
 Task<void> TruncationTracker::wait_for_thread(ObjectId file, pid_t thread) {

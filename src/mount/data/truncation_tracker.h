@@ -5,6 +5,7 @@
 #include <cstddef>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/notifier.h"
 #include "mount/data/size_bounds.h"
@@ -39,9 +40,12 @@ class TruncationTracker {
   // Returns that `size` for the thread that it uses. Its GETATTR must not wait for an eviction, and
   // must fail with EAGAIN for a larger file.
   [[nodiscard]] std::optional<std::uint64_t> find_size_limit(pid_t thread) const;
+  // Call when that GETATTR succeeds.
+  void record_size_reply(pid_t thread) { answered_threads_.insert(thread); }
 
  private:
   Task<void> wait_for_thread(ObjectId file, pid_t thread);
+  Task<void> detect_page_wait(const SyscallThread& thread, runtime::Promise<int> result);
   Task<void> run_refresh(SyscallThreadPool::Handle thread, fuse_ino_t node, std::uint64_t size,
                          runtime::Promise<int> result);
 
@@ -51,6 +55,7 @@ class TruncationTracker {
   const NodeTable& nodes_;
   SizeBounds& size_bounds_;
   absl::flat_hash_map<pid_t, std::uint64_t> size_limits_;
+  absl::flat_hash_set<pid_t> answered_threads_;
   absl::flat_hash_map<ObjectId, std::size_t> truncation_counts_;
   client::Notifier truncation_finished_{loop_};
   runtime::TaskScope scope_;

@@ -44,6 +44,7 @@ Reply lower_size(const Upcall& upcall, Attributes file, std::uint64_t max_size) 
   if (file.size > max_size) return Error::kWouldBlock;
   file.link_count = std::max(file.link_count, 1U);  // See keep_inode_linked.
   upcall.get_state().page_cache.record_truncation(file);
+  upcall.get_state().truncations.record_size_reply(upcall.get_thread());
   return TruncateReply{file};
 }
 
@@ -119,6 +120,20 @@ Task<Result<Attributes>> read_and_apply_truncation(MountState& state, Context co
   co_return Error::kUnavailable;
 }
 
+// If `file` is truncated meanwhile, its size is not given to the kernel, which may still have a
+// size from before this call. The newer size is then applied.
+Task<Result<void>> raise_kernel_size(MountState& state, Context context, fuse_ino_t node,
+                                     Attributes file) {
+  for (int attempt = 0; attempt < kMaxSizeAttempts; ++attempt) {
+    co_await state.page_cache.ensure_min_size(file);
+    if (!state.page_cache.was_truncated_after(file)) co_return Result<void>{};
+    const auto newer_file = co_await read_and_apply_truncation(state, context, node);
+    if (!newer_file) co_return newer_file.error();
+    file = *newer_file;
+  }
+  co_return Error::kUnavailable;
+}
+
 // The kernel passes a descriptor when it needs only the size, for a read or a seek. Any other
 // GETATTR may be a stat, whose times must not change again when buffered writes commit.
 Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descriptor) {
@@ -157,7 +172,8 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   }
   if (size_limit) co_return lower_size(upcall, *attributes, *size_limit);
   if (has_descriptor && attributes->type == ObjectType::kFile) {
-    co_await upcall.get_state().page_cache.ensure_min_size(*attributes);
+    const auto raised = co_await raise_kernel_size(upcall.get_state(), context, node, *attributes);
+    if (!raised) co_return raised.error();
   }
   if (attributes->link_count == 0 && attributes->type != ObjectType::kDirectory) {
     co_return keep_inode_linked(upcall, node, *attributes, has_descriptor);
