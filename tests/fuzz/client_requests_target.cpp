@@ -52,7 +52,8 @@ class RequestDriver {
   explicit RequestDriver(Input& input) : input_(input) {
     add_object(to_underlying(kRootId));
     const std::uint64_t parent = create_object(to_underlying(kRootId), "a", ObjectType::kDirectory);
-    create_object(parent, "a", ObjectType::kDirectory);
+    directories_ = {to_underlying(kRootId), parent,
+                    create_object(parent, "a", ObjectType::kDirectory)};
     create_object(parent, "b", ObjectType::kFile);
     append_chunk(create_object(to_underlying(kRootId), "b", ObjectType::kFile));
   }
@@ -132,7 +133,7 @@ class RequestDriver {
 
   proto::Request consume_request() {
     proto::Request request;
-    const int choice = input_.ConsumeIntegralInRange(0, 15);
+    const int choice = input_.ConsumeIntegralInRange(0, 16);
     if (choice < 7) {
       fill_message(input_, values_, *request.mutable_mutation());
     } else if (choice == 7) {
@@ -143,10 +144,20 @@ class RequestDriver {
       fill_message(input_, values_, *request.mutable_query());
     } else if (choice == 12) {
       fill_message(input_, values_, *request.mutable_write_chunk());
+    } else if (choice == 13) {
+      fill_directory_move(*request.mutable_mutation()->mutable_rename());
     } else {
       fill_message(input_, values_, request);
     }
     return request;
+  }
+
+  // Arbitrary fields almost never move a directory below itself.
+  void fill_directory_move(proto::RenameRequest& rename) {
+    rename.set_source_directory(consume_element(input_, directories_));
+    rename.set_source_name(input_.ConsumeBool() ? "a" : "c");
+    rename.set_target_directory(consume_element(input_, directories_));
+    rename.set_target_name("c");
   }
 
   // Makes the fields agree that validation compares, so that the request gets past it.
@@ -237,6 +248,7 @@ class RequestDriver {
       {"uid", {0, 0, 0, 1}},
       {"client", {1, 2}},
       {"lease", {0, 0}}};
+  std::vector<std::uint64_t> directories_;  // Those of the initial tree.
   std::vector<proto::ChunkReference> chunks_;
   std::set<ObjectId> written_files_;
   std::uint64_t last_sequence_ = 0;
