@@ -104,7 +104,8 @@ Longer runs found two more wrong sizes, both on a reader's mount. Their causes a
 - The daemon took its thread's state `D` for the wait that follows the kernel's update. After `SIGSTOP`, the wait for the reply has that
   state too. Only a wait that outlasts the reply now counts.
 
-In runs of 70 s, two thirds of them with a paused daemon, 1 of 18 failed before these changes and none of 24 after. That is weak evidence.
+In runs of 70 s, two thirds of them with a paused daemon, 1 of 18 failed before these changes and none of 24 after. That is weak evidence,
+and neither has a test of its own. A review found that the second remains possible if the daemon is stopped in a repeated `statx`.
 
 The scenario still read zeros four times in those calls. Twice they replaced the bytes that an overlapping truncation removed. ext4 and
 tmpfs do that too, in 2 and 1 reads during 20,000 truncations, because `truncate_pagecache` zeroes a page that a reader is copying.
@@ -215,3 +216,8 @@ known, and became likely once every growth of a followed file evicted.
 process shares the device, learns of the main thread's death through `PR_SET_PDEATHSIG`, has the kernel resend the unanswered upcalls,
 and fails them until the daemon is gone. Before Linux 6.9 it relies on the `abort` file, which was not tested. Without it,
 `DaemonThatIsKilledDuringAnEvictionExitsAndReleasesItsCallers` hung until `umount -f`.
+
+## Open: tests that no longer reach the page cache
+
+`ReopenSeesAppendsOverwritesAndTruncation` and `OpenReaderSeesTheWritesOfItsOwnMountAndTheGrowthOfAnother` use new files, which are now read
+with direct I/O. `check_followers` has one cached reader instead of three. They need variants with an old modification time.
