@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string_view>
+
+namespace tetherfs::cluster_test {
+
+// Expected failures, for the known issues in README.md. A test in a suite whose name starts with
+// KnownIssue asserts its set-up as usual, and ends with one of these calls. `is_observed` is true
+// only if the product gave the exact wrong result that `description` names.
+
+// For a deterministic trigger. Fails the test unless `is_observed`, so that a fix also replaces the
+// test and removes the README's entry.
+void expect_known_issue(bool is_observed, std::string_view description);
+
+// For a race. Skips the test unless `is_observed`.
+void expect_known_race(bool is_observed, std::string_view description);
+
+}  // namespace tetherfs::cluster_test
