@@ -27,7 +27,7 @@ enum class Feature : std::uint32_t {
 
 // The range of ClusterMap.feature_version that this release supports.
 inline constexpr std::uint32_t kMinFeatureVersion = 1;
-inline constexpr std::uint32_t kMaxFeatureVersion = 3;
+inline constexpr std::uint32_t kMaxFeatureVersion = 4;
 
 // A leader checks this before it proposes a command that needs `feature`. The result never changes
 // from true to false. Applying a command must not depend on it.

@@ -73,9 +73,12 @@ void expect_saved_state(const TestCluster& cluster, const TestMount& mount) {
   EXPECT_THAT(run_admin_command(cluster, {"scrub"}), has_exit_status(0));
 }
 
-TEST(ReleasedDataTest, KilledClusterOfTheFirstReleaseOpensWhole) {
+// The parameter is the name of an archive in fixtures/.
+class ReleasedDataTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(ReleasedDataTest, KilledClusterOpensWhole) {
   if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
-  const fs::path archive = fs::path(kFixturesDirectory) / "release-0.1.0.tar.xz";
+  const fs::path archive = fs::path(kFixturesDirectory) / GetParam();
   // The servers' loopback addresses are part of their data, so concurrent runs take turns.
   const auto lock = runtime::open_path("/tmp/tetherfs-released-data.lock", O_RDONLY | O_CREAT);
   ASSERT_EQ(flock(lock.get(), LOCK_EX), 0);
@@ -98,6 +101,10 @@ TEST(ReleasedDataTest, KilledClusterOfTheFirstReleaseOpensWhole) {
   fs::remove_all(mount.get_path() / "files");
   EXPECT_THAT(run_admin_command(cluster, {"fsck"}), has_exit_status(0));
 }
+
+// Written by commits 1e70493 and 41a3df7.
+INSTANTIATE_TEST_SUITE_P(, ReleasedDataTest,
+                         testing::Values("release-0.1.0.tar.xz", "feature-version-3.tar.xz"));
 
 }  // namespace
 }  // namespace tetherfs::cluster_test
