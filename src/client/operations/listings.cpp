@@ -21,6 +21,7 @@ proto::ReadDirectoryRequest make_request(ObjectId directory, std::uint64_t after
   request.set_directory(to_underlying(directory));
   request.set_after_cookie(after_cookie);
   request.set_max_entries(max_entries);
+  request.set_ignores_version(true);
   return request;
 }
 
@@ -76,6 +77,7 @@ class SnapshotReader final : public DirectoryReader {
         next_request_(make_request(directory, options.after_cookie, options.max_page_entries)),
         pages_(options, session.get_listing_byte_count()) {
     next_request_.set_needs_snapshot(true);
+    next_request_.clear_ignores_version();
   }
 
   Task<Result<DirectoryPage>> read_page() override {
