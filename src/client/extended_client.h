@@ -35,6 +35,11 @@ class ExtendedClient : public Client {
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
   // While this is true, the times in the attributes of `object` are estimates.
   [[nodiscard]] virtual bool has_buffered_writes(ObjectId object) const = 0;
+  // For accepted bytes that the caller has dropped. Flushing and publishing `file`, which must have
+  // a File, then fail with `error`, which must not be Error::kUnavailable.
+  virtual void record_lost_write(ObjectId file, Error error) = 0;
+  // Returns how often accepted writes to any file were lost.
+  [[nodiscard]] virtual std::uint64_t get_lost_write_count() const = 0;
 
   // Client::remove_directory and Client::rename with a condition.
   virtual Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) = 0;

@@ -48,10 +48,11 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<std::vector<EntryWithAttributes>>> lookup_entries(
       Context context, ObjectId directory, std::uint64_t after_cookie,
       std::uint32_t max_entries) override {
+    const std::uint64_t sequence = files_.get_sequence();
     auto entries = co_await client::lookup_entries(session_, start_call(context), directory,
                                                    after_cookie, max_entries);
     if (!entries) co_return entries;
-    for (EntryWithAttributes& entry : *entries) files_.merge_attributes(entry.attributes);
+    for (EntryWithAttributes& entry : *entries) files_.merge_attributes(entry.attributes, sequence);
     co_return entries;
   }
   [[nodiscard]] std::unique_ptr<DirectoryReader> open_directory(Context context, ObjectId directory,
@@ -60,9 +61,10 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<CreateResult>> create_file(Context context, ObjectId directory, std::string name,
                                          CreateOptions options) override {
+    const std::uint64_t sequence = files_.get_sequence();
     auto result = co_await client::create_file(session_, start_call(context), directory,
                                                std::move(name), std::move(options));
-    if (result) files_.merge_attributes(result->attributes);
+    if (result) files_.merge_attributes(result->attributes, sequence);
     co_return result;
   }
   Task<Result<Attributes>> create_directory(Context context, ObjectId directory, std::string name,
@@ -173,9 +175,10 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<std::vector<Result<Attributes>>> open_handles(Context context,
                                                      std::vector<Handle> handles) override {
+    const std::uint64_t sequence = files_.get_sequence();
     auto results = co_await client::open_handles(session_, start_call(context), std::move(handles));
     for (Result<Attributes>& attributes : results) {
-      if (attributes) files_.merge_attributes(*attributes);
+      if (attributes) files_.merge_attributes(*attributes, sequence);
     }
     co_return results;
   }
@@ -230,6 +233,12 @@ class ClusterClient final : public ExtendedClient {
     const auto state = files_.find(object);
     return state && !state->buffer.is_empty();
   }
+  void record_lost_write(ObjectId file, Error error) override {
+    files_.record_failure(file, error);
+  }
+  [[nodiscard]] std::uint64_t get_lost_write_count() const override {
+    return files_.get_failure_count();
+  }
   Task<void> close_cache() override { return session_.close_cache(); }
   [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }
 
@@ -244,8 +253,9 @@ class ClusterClient final : public ExtendedClient {
   Call start_call(Context& context) const { return session_.start_call(std::move(context)); }
 
   Task<Result<Attributes>> merge_attributes(Task<Result<Attributes>> query) {
+    const std::uint64_t sequence = files_.get_sequence();
     auto attributes = co_await query;
-    if (attributes) files_.merge_attributes(*attributes);
+    if (attributes) files_.merge_attributes(*attributes, sequence);
     co_return attributes;
   }
 

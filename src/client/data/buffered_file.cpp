@@ -120,10 +120,11 @@ class BufferedFile final : public File {
     const Call call = start_call(context);
     auto status = co_await files_.write(call, state_, offset, data, baseline);
     // The commit may clear these bits, and a stat after the write must show that.
-    if (status && (state_->attributes.mode & (S_ISUID | S_ISGID)) != 0) {
+    if (status && (state_->committed.attributes.mode & (S_ISUID | S_ISGID)) != 0) {
       status = co_await files_.drain(call, id_);
     }
-    co_return status ? report_failure() : status;
+    if (const auto reported = report_failure(); !reported) co_return reported;
+    co_return status;
   }
 
   Task<Result<void>> flush(const Call& call) {

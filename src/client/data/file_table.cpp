@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "client/operations/mutations.h"
@@ -17,8 +18,15 @@ namespace {
 constexpr std::size_t kCommitsPerGeneration = 4096;
 constexpr std::chrono::seconds kFailurePollInterval{10};
 
-void keep_newer(Attributes& attributes, const Attributes& candidate) {
-  if (candidate.change_time > attributes.change_time) attributes = candidate;
+// Returns whether `known` arrived after the start of the request that returned `reply`, and is
+// newer.
+bool has_overtaken(const CommittedAttributes& known, const Attributes& reply,
+                   std::uint64_t start_sequence) {
+  return known.sequence > start_sequence && known.attributes.change_time > reply.change_time;
+}
+
+bool has_writable_cache(const FileState& state) {
+  return std::ranges::any_of(state.external_caches, &ExternalCache::is_writable);
 }
 
 // Takes a copy of `cache`, whose File may be destroyed meanwhile.
@@ -42,26 +50,28 @@ Task<void> FileTable::refresh_external_cache(ObjectId file) const {
   if (const auto refresh = state->external_caches.front().refresh) co_await refresh();
 }
 
-void FileTable::merge_attributes(Attributes& attributes) {
+void FileTable::merge_attributes(Attributes& attributes, std::uint64_t start_sequence) {
   if (attributes.type != ObjectType::kFile) return;
   for (const auto* commits : {&new_commits_, &old_commits_}) {
     const auto commit = commits->find(attributes.id);
-    if (commit != commits->end()) keep_newer(attributes, commit->second);
+    if (commit != commits->end() && has_overtaken(commit->second, attributes, start_sequence)) {
+      attributes = commit->second.attributes;
+    }
   }
   const auto state = find(attributes.id);
   if (!state) return;
-  if (attributes.change_time > state->attributes.change_time) ++state->cache_epoch;
-  keep_newer(state->attributes, attributes);
+  update_attributes(*state, attributes, start_sequence);
   state->buffer.apply_to(attributes);
 }
 
 std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
   if (auto state = find(file.id)) return state;
   const auto remove_state = [this](FileState* state) {
-    states_.erase(state->attributes.id);
+    states_.erase(state->id);
     std::default_delete<FileState>()(state);
   };
-  std::shared_ptr<FileState> state(new FileState{.attributes = file,
+  std::shared_ptr<FileState> state(new FileState{.id = file.id,
+                                                 .committed = {file, ++sequence_},
                                                  .buffer = {session_, content_, budget_, file.id},
                                                  .retention = {open_reporter_, file.id}},
                                    remove_state);
@@ -88,11 +98,28 @@ void FileTable::remove_external_cache(FileState& state, CacheRegistration regist
 Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState> state,
                                     std::uint64_t offset, std::string_view data,
                                     std::string_view baseline) {
-  const std::uint64_t lease = lock_leases_.get_lease(state->attributes.id);
+  const bool is_write_back =
+      has_writable_cache(*state) && (!baseline.empty() || state->eviction_count > 0);
+  const auto status = co_await buffer_write(call, state, offset, data, baseline);
+  if (!status && is_write_back && !data.empty()) {
+    // From a flush, Error::kUnavailable would mean that the bytes are still buffered.
+    record_failure(state->id,
+                   status.has_error(Error::kUnavailable) ? Error::kOutcomeUnknown : status.error());
+  }
+  co_return status;
+}
+
+Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<FileState> state,
+                                           std::uint64_t offset, std::string_view data,
+                                           std::string_view baseline) {
+  const std::uint64_t lease = lock_leases_.get_lease(state->id);
   if (lease == kExpiredLease) co_return Error::kLockLost;
-  const LockLeases::Pin lease_pin = lock_leases_.pin_lease(state->attributes.id);
+  const LockLeases::Pin lease_pin = lock_leases_.pin_lease(state->id);
+  const std::uint64_t failure_count = state->failure_count;
   while (!data.empty()) {
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
+    // `data` must not be stored behind the gap that discarded writes have left.
+    if (state->failure && state->failure_count != failure_count) co_return state->failure->error;
     const std::size_t byte_count =
         state->buffer.write(call.credentials, lease, offset, data, baseline);
     if (lease_pin) state->lease_pin = LockLeases::copy_pin(lease_pin);
@@ -133,11 +160,12 @@ Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
                                            Task<Result<Attributes>> mutation) {
   const LockLeases::Pin lease_pin = lock_leases_.pin_lease(file);
   if (const auto drained = co_await drain(call, file); !drained) co_return drained.error();
+  const std::uint64_t start_sequence = sequence_;
   auto attributes = co_await mutation;
   if (const auto state = find(file)) {
     ++state->cache_epoch;
     if (attributes) {
-      keep_newer(state->attributes, *attributes);
+      update_attributes(*state, *attributes, start_sequence);
       state->buffer.apply_to(*attributes);
     }
   }
@@ -158,23 +186,24 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
       co_return *attributes;
     }
   }
+  if (const auto drained = co_await drain(call, object); !drained) co_return drained.error();
+  // A write that is lost from here on may have followed the truncation.
+  const std::uint64_t failure_count = state ? state->failure_count : 0;
   auto attributes = co_await mutate(
       call, object, client::set_attributes(session_, call, object, changes, via, lease));
-  if (attributes && changes.size == 0) clear_failure(object);
-  co_return attributes;
-}
-
-void FileTable::clear_failure(ObjectId file) {
-  if (const auto state = find(file)) {
+  if (attributes && changes.size == 0 && state && state->failure_count == failure_count) {
     state->failure.reset();
     update_unflushed(*state);
   }
+  co_return attributes;
 }
 
 Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file,
                                               EvictedCaches caches) {
   const auto state = find(file);
   if (!state) co_return {};
+  ++state->eviction_count;
+  absl::Cleanup finish_eviction = [&state] { --state->eviction_count; };
   Notifier evicted(session_.get_loop());
   runtime::TaskScope evictions;
   for (const ExternalCache& cache : state->external_caches) {
@@ -183,30 +212,43 @@ Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file,
   while (evictions.get_task_count() > 0) {
     if (!co_await evicted.wait(call.deadline)) co_return Error::kUnavailable;
   }
+  std::move(finish_eviction).Invoke();
   co_return co_await state->buffer.drain(call.deadline);
 }
 
-void FileTable::record_commit(FileState& state, const Attributes& attributes) {
-  ++state.cache_epoch;
-  keep_newer(state.attributes, attributes);
-  if (new_commits_.size() == kCommitsPerGeneration) old_commits_ = std::exchange(new_commits_, {});
-  new_commits_[attributes.id] = attributes;
+void FileTable::update_attributes(FileState& state, const Attributes& attributes,
+                                  std::uint64_t start_sequence) {
+  if (has_overtaken(state.committed, attributes, start_sequence)) return;
+  if (attributes.change_time != state.committed.attributes.change_time) ++state.cache_epoch;
+  state.committed = {attributes, ++sequence_};
 }
 
-void FileTable::record_failure(const std::shared_ptr<FileState>& state, Error error) {
-  spdlog::warn("buffered writes to object {} were lost: {}", to_underlying(state->attributes.id),
+void FileTable::record_commit(FileState& state, const Attributes& attributes,
+                              std::uint64_t start_sequence) {
+  ++state.cache_epoch;
+  update_attributes(state, attributes, start_sequence);
+  if (new_commits_.size() == kCommitsPerGeneration) old_commits_ = std::exchange(new_commits_, {});
+  new_commits_[state.id] = {attributes, ++sequence_};
+}
+
+void FileTable::record_failure(ObjectId file, Error error) {
+  const auto state = find(file);
+  if (!state) return;
+  spdlog::warn("buffered writes to object {} were lost: {}", to_underlying(file),
                get_message(error));
+  ++failure_count_;
   ++state->cache_epoch;
-  state->failure = {.error = error, .sequence = ++failure_count_};
+  state->failure = {.error = error, .sequence = ++state->failure_count};
   if (!state->is_watching_failure) scope_.spawn(watch_failure(state));
+  update_unflushed(*state);
 }
 
 void FileTable::update_unflushed(const FileState& state) {
   if (state.is_writing_back || (state.failure && state.is_watching_failure) ||
-      std::ranges::any_of(state.external_caches, &ExternalCache::is_writable)) {
-    unflushed_.insert(state.attributes.id);
+      has_writable_cache(state)) {
+    unflushed_.insert(state.id);
   } else {
-    unflushed_.erase(state.attributes.id);
+    unflushed_.erase(state.id);
   }
 }
 
@@ -214,11 +256,12 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
   state->is_writing_back = true;
   update_unflushed(*state);
   while (!state->buffer.is_empty()) {
+    const std::uint64_t start_sequence = sequence_;
     const auto attributes = co_await state->buffer.commit_next_batch();
     if (attributes) {
-      record_commit(*state, *attributes);
+      record_commit(*state, *attributes, start_sequence);
     } else {
-      record_failure(state, attributes.error());
+      record_failure(state->id, attributes.error());
     }
   }
   state->is_writing_back = false;
@@ -231,7 +274,7 @@ Task<void> FileTable::watch_failure(std::shared_ptr<FileState> state) {
   state->is_watching_failure = true;
   while (state->failure) {
     co_await runtime::sleep_for(session_.get_loop(), kFailurePollInterval);
-    const auto file = co_await get_attributes(session_, {}, state->attributes.id, Via::kHandle);
+    const auto file = co_await get_attributes(session_, {}, state->id, Via::kHandle);
     if (file.has_error(Error::kStale)) break;
   }
   state->is_watching_failure = false;

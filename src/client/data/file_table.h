@@ -16,24 +16,32 @@
 
 namespace tetherfs::client {
 
+struct CommittedAttributes {
+  Attributes attributes;
+  std::uint64_t sequence = 0;  // FileTable::get_sequence after their arrival.
+};
+
 // What the Files of one client share for one object. It exists while the object is open, has
 // buffered writes, or has lost some and still has a name.
 struct FileState {
   struct WriteFailure {
     Error error{};
-    std::uint64_t sequence = 0;  // Increases with each failure.
+    std::uint64_t sequence = 0;  // `failure_count` after this failure.
     bool is_reported = false;    // A File has returned it.
   };
 
-  Attributes attributes;  // The newest committed ones that the client has seen.
+  const ObjectId id;
+  CommittedAttributes committed;  // The newest that the client has seen.
   WriteBuffer buffer;
   OpenReporter::Guard retention;
   bool is_writing_back = false;
   LockLeases::Pin lease_pin;            // For the buffered writes.
   std::optional<WriteFailure> failure;  // Cleared when this client truncates the file to zero.
+  std::uint64_t failure_count = 0;      // Includes cleared failures.
   bool is_watching_failure = false;
   std::uint64_t cache_epoch = 0;  // Increases whenever cached extents may be out of date.
   std::list<ExternalCache> external_caches;
+  std::size_t eviction_count = 0;  // Of the evictions in progress.
 };
 
 // The files that one client has open or is writing, and their write-back.
@@ -56,9 +64,13 @@ class FileTable {
 
   // Attributes
 
-  // Call for all attributes that a query returns. Adds the effect of this client's writes that are
-  // buffered or that overtook the query, and drops cached extents if the object has changed.
-  void merge_attributes(Attributes& attributes);
+  // Increases whenever attributes of a file arrive. Change times alone cannot order replies,
+  // because a forced recovery lowers them.
+  [[nodiscard]] std::uint64_t get_sequence() const { return sequence_; }
+  // Call for all attributes that a query returns, with the result of get_sequence at its start.
+  // Adds the effect of this client's writes that are buffered or that overtook the query, and drops
+  // cached extents if the object has changed.
+  void merge_attributes(Attributes& attributes, std::uint64_t start_sequence);
 
   // Content
 
@@ -70,8 +82,14 @@ class FileTable {
   // Returns the files with buffered or lost writes, or with a writable external cache.
   [[nodiscard]] const absl::btree_set<ObjectId>& get_unflushed_files() const { return unflushed_; }
 
-  // Buffers `data` as WriteBuffer::write does. Fails only at the deadline, or with Error::kLockLost
-  // for kExpiredLease.
+  // Returns how often writes to any file were lost.
+  [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
+  // Records that accepted writes to `file` were lost. Does nothing if `file` has no state.
+  void record_failure(ObjectId file, Error error);
+
+  // Buffers `data` as WriteBuffer::write does. Fails at the deadline, with Error::kLockLost for
+  // kExpiredLease, or with the error of an earlier write that is lost meanwhile. If `data` is from
+  // an external cache, which does not keep it, a failure counts as a lost write.
   Task<Result<void>> write(const Call& call, std::shared_ptr<FileState> state, std::uint64_t offset,
                            std::string_view data, std::string_view baseline);
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
@@ -90,9 +108,12 @@ class FileTable {
   enum class EvictedCaches : std::uint8_t { kAll, kWritable };
 
   Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches);
-  void record_commit(FileState& state, const Attributes& attributes);
-  void record_failure(const std::shared_ptr<FileState>& state, Error error);
-  void clear_failure(ObjectId file);
+  Task<Result<void>> buffer_write(const Call& call, std::shared_ptr<FileState> state,
+                                  std::uint64_t offset, std::string_view data,
+                                  std::string_view baseline);
+  void update_attributes(FileState& state, const Attributes& attributes,
+                         std::uint64_t start_sequence);
+  void record_commit(FileState& state, const Attributes& attributes, std::uint64_t start_sequence);
   void update_unflushed(const FileState& state);
   Task<void> write_back(std::shared_ptr<FileState> state);
   Task<void> watch_failure(std::shared_ptr<FileState> state);
@@ -105,8 +126,9 @@ class FileTable {
   absl::flat_hash_map<ObjectId, std::weak_ptr<FileState>> states_;
   absl::btree_set<ObjectId> unflushed_;
   // The replies to the latest commits, in two generations. They outlive their FileStates.
-  absl::flat_hash_map<ObjectId, Attributes> new_commits_;
-  absl::flat_hash_map<ObjectId, Attributes> old_commits_;
+  absl::flat_hash_map<ObjectId, CommittedAttributes> new_commits_;
+  absl::flat_hash_map<ObjectId, CommittedAttributes> old_commits_;
+  std::uint64_t sequence_ = 0;
   std::uint64_t failure_count_ = 0;
   runtime::TaskScope scope_;
 };

@@ -265,11 +265,31 @@ TEST_F(BufferedFileTest, ReadFollowsAReplacedChunkAndReportsAMissingOne) {
 }
 
 TEST_F(BufferedFileTest, AttributesThatACommitOvertookKeepItsSize) {
+  bool is_query_delayed = true;
+  answer = [&, serve = answer](const proto::Request& request) {
+    return is_query_delayed && request.has_query() ? make_error(Error::kInterrupted)
+                                                   : serve(request);
+  };
+  std::optional<Result<Attributes>> attributes;
+  scope.spawn(store_result(client->get_attributes({}, kFile, Via::kHandle), attributes));
   ASSERT_TRUE(write(*file) && flush(*file));
   file.reset();
   mutations.clear();
   file_size = 0;
-  EXPECT_EQ(simulation.run_task(client->get_attributes({}, kFile, Via::kHandle))->size, 4);
+  is_query_delayed = false;
+  simulation.run_for(5s);
+  EXPECT_EQ(attributes.value().value().size, 4);
+}
+
+TEST_F(BufferedFileTest, WritesThatAForcedRecoveryDiscardedAreNotServed) {
+  ASSERT_TRUE(write(*file, 0, 8) && flush(*file));
+  ASSERT_EQ(simulation.run_task(file->read({}, 0, 2)), "xx");
+  mutations.clear();
+  file_size = 6;
+  extents[0].set_length(6);
+  extents[0].set_data("before");
+  EXPECT_EQ(simulation.run_task(client->get_attributes({}, kFile, Via::kHandle))->size, 6);
+  EXPECT_EQ(simulation.run_task(file->read({}, 2, 2)), "fo");
 }
 
 TEST_F(BufferedFileTest, RenameOfCleanFilesSendsOneRequest) {
@@ -340,6 +360,50 @@ TEST_F(BufferedFileTest, LostWriteFailsEveryPublicationUntilTruncation) {
 
   ASSERT_TRUE(simulation.run_task(client->set_attributes({}, kFile, {.size = 0}, Via::kHandle)));
   EXPECT_TRUE(rename(kRootId, "inside"));
+}
+
+TEST_F(BufferedFileTest, WriteThatWaitedForSpaceIsNotStoredBehindLostWrites) {
+  write_errors[kFile] = Error::kOverloaded;
+  ASSERT_TRUE(write(*file, 0, 64 * kMebibyte));
+  scope.spawn(store_result(file->write({}, 64 * kMebibyte, "tail"), background_result));
+  answer = [serve = answer](const proto::Request& request) {
+    const bool has_chunk =
+        std::ranges::any_of(request.mutation().write().extents(), &proto::Extent::has_slice);
+    return has_chunk ? make_error(Error::kNoSpace) : serve(request);
+  };
+  write_errors.clear();
+  simulation.run_for(10s);
+  EXPECT_TRUE(background_result.value().has_error(Error::kNoSpace));
+  EXPECT_EQ(file_size, 0);
+}
+
+TEST_F(BufferedFileTest, WriteBackThatTimesOutBlocksPublication) {
+  const auto evict = []() -> Task<void> { co_return; };
+  file = client->open_file({.id = kFile}, ExternalCache{.evict = evict, .is_writable = true});
+  write_errors[kFile] = Error::kOverloaded;
+  ASSERT_TRUE(write(*file, 0, 64 * kMebibyte));
+  ASSERT_FALSE(write_alternating_changes(4));
+  write_errors.clear();
+  file.reset();
+  EXPECT_TRUE(rename(kNested, "file").has_error(Error::kOutcomeUnknown));
+}
+
+TEST_F(BufferedFileTest, TruncationKeepsTheErrorOfAWriteThatIsLostMeanwhile) {
+  bool is_truncation_delayed = true;
+  answer = [&, serve = answer](const proto::Request& request) {
+    const bool is_delayed = is_truncation_delayed && request.mutation().has_set_attributes();
+    return is_delayed ? make_error(Error::kInterrupted) : serve(request);
+  };
+  std::optional<Result<Attributes>> truncated;
+  scope.spawn(
+      store_result(client->set_attributes({}, kFile, {.size = 0}, Via::kHandle), truncated));
+  write_errors[kFile] = Error::kNoSpace;
+  ASSERT_TRUE(write(*file));
+  simulation.run_for(5s);
+  is_truncation_delayed = false;
+  simulation.run_for(5s);
+  ASSERT_TRUE(truncated.value());
+  EXPECT_TRUE(flush(*file).has_error(Error::kNoSpace));
 }
 
 TEST_F(BufferedFileTest, UnreportedErrorReachesTheNextFileAndIsForgottenAfterRemoval) {

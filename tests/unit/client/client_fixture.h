@@ -69,7 +69,8 @@ class ClientTest : public testing::Test, public rpc::InboundHandler {
     return client->unlink(std::move(context), directory, "name");
   }
 
-  static Task<void> store_result(Task<Result<void>> task, std::optional<Result<void>>& result) {
+  template <typename T>
+  static Task<void> store_result(Task<T> task, std::optional<T>& result) {
     result = co_await task;
   }
 

@@ -143,5 +143,19 @@ TEST_F(LockManagerTest, FencesBufferedWritesOnceARenewalShowsTheExpiry) {
   EXPECT_TRUE(background_result && background_result->has_error(Error::kLockLost));
 }
 
+TEST_F(LockManagerTest, WriteBackThatIsRefusedAfterTheExpiryBlocksPublication) {
+  const auto evict = []() -> Task<void> { co_return; };
+  std::unique_ptr<File> file =
+      client->open_file({.id = kFile}, ExternalCache{.evict = evict, .is_writable = true});
+  ASSERT_TRUE(set_lock({LockMode::kExclusive}));
+  lease = 0;
+  simulation.run_for(protocol::kDefaultLockLeasePeriod);
+  ASSERT_FALSE(simulation.run_task(file->write_changes({}, 0, "old", "new")));
+  ASSERT_TRUE(set_lock({}));
+  file.reset();
+  EXPECT_TRUE(simulation.run_task(client->create_link({}, kFile, kRootId, "published"))
+                  .has_error(Error::kLockLost));
+}
+
 }  // namespace
 }  // namespace tetherfs::client
