@@ -61,8 +61,7 @@ int run_mount(const MountArguments& arguments) {
     spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "tetherfs", LOG_PID, LOG_DAEMON));
   }
   start_background_purging();
-  mount.serve(config);
-  return kExitSuccess;
+  return mount.serve(config) ? kExitSuccess : kExitFailure;
 }
 
 void add_kernel_cache_option(CLI::App& command, mount::KernelCacheLevel& level) {

@@ -1,5 +1,8 @@
 #include "mount/mount.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <array>
@@ -68,16 +71,36 @@ fuse_session* create_session(MountState** state, const MountOptions& mount_optio
   return session;
 }
 
-// Upcalls are answered until the end, because the kernel's modified pages arrive as upcalls.
-Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop) {
-  if (!co_await state.client.drain_writes({.timeout = kShutdownTimeout}, std::nullopt)) {
-    spdlog::error("discarding buffered writes: the cluster did not store them within {} s",
-                  kShutdownTimeout.count());
+// Sends no upcall. Returns nothing on an error.
+std::optional<dev_t> read_device_number(const fs::path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0) {
+    return std::nullopt;
   }
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are_writes_stored) {
+  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kShutdownTimeout;
+  const std::uint64_t lost_write_count = state.client.get_lost_write_count();
+  // The kernel's modified pages arrive as upcalls, so those are answered during the first drain.
+  state.is_draining = true;
+  auto drained = co_await state.client.drain_writes({.timeout = kShutdownTimeout}, std::nullopt);
   state.is_stopping = true;
   state.upcalls.cancel_all();
   state.reconnector.stop();
   state.attribute_timeouts.stop();
+  if (drained) {
+    // Stores the writes that were accepted during the first drain.
+    const auto timeout =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - loop.get_monotonic_time());
+    drained = co_await state.client.drain_writes({.timeout = timeout}, std::nullopt);
+  }
+  if (!drained) {
+    spdlog::error("discarding buffered writes: the cluster did not store them within {} s",
+                  kShutdownTimeout.count());
+  }
+  are_writes_stored = drained && state.client.get_lost_write_count() == lost_write_count;
   // Only now, so that no write of a process that believes it holds a lock follows the unlock.
   if (!co_await state.client.release_all_locks({.timeout = kUnlockTimeout})) {
     spdlog::error(
@@ -113,11 +136,15 @@ Mount::Mount(const fs::path& path, const MountOptions& options)
   if (fuse_session_mount(session_.get(), path.c_str()) != 0) {
     throw SetupError(fmt::format("cannot mount on {}", path.string()));
   }
+  device_number_ = read_device_number(path);
 }
 
-Mount::~Mount() { fuse_session_unmount(session_.get()); }
+// libfuse unmounts by path. After a lazy unmount or a move, that may name another file system.
+Mount::~Mount() {
+  if (read_device_number(path_) == device_number_) fuse_session_unmount(session_.get());
+}
 
-void Mount::serve(const client::ClientConfig& config) {
+bool Mount::serve(const client::ClientConfig& config) {
   InvalidationList invalidations;
   const ConnectionReaper reaper(fuse_session_fd(session_.get()), path_, invalidations);
   runtime::EpollEventLoop loop;
@@ -128,14 +155,16 @@ void Mount::serve(const client::ClientConfig& config) {
       });
   MountState state{loop, *client, *session_, path_, cache_level_, &invalidations};
   state_ = &state;
+  bool are_writes_stored = false;
   runtime::TaskScope shutdown;
   const auto start_shutdown = [&] {
-    if (shutdown.get_task_count() == 0) shutdown.spawn(shut_down(state, loop));
+    if (shutdown.get_task_count() == 0) shutdown.spawn(shut_down(state, loop, are_writes_stored));
   };
   const DeviceReader reader(loop, state, start_shutdown);
   const runtime::TerminationWatcher termination(loop, start_shutdown);
   loop.run();
   state_ = nullptr;
+  return are_writes_stored;
 }
 
 }  // namespace tetherfs::mount

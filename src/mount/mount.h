@@ -1,7 +1,10 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "client/config.h"
 #include "mount/cache/kernel_cache_level.h"
@@ -34,16 +37,17 @@ class Mount {
   Mount(const std::filesystem::path& path, const MountOptions& options);
   Mount(const Mount&) = delete;
   Mount& operator=(const Mount&) = delete;
-  // Unmounts, unless that has happened.
+  // Unmounts, if the file system is still the topmost one at its path.
   ~Mount();
 
   // Answers upcalls on the calling thread until the file system is unmounted, or until SIGINT,
   // SIGTERM or SIGHUP. Then waits up to 30 s for buffered writes to be stored, and releases all
-  // locks. Call once.
-  void serve(const client::ClientConfig& config);
+  // locks. Returns false if writes were lost meanwhile, or not stored in time. Call once.
+  [[nodiscard]] bool serve(const client::ClientConfig& config);
 
  private:
   std::filesystem::path path_;
+  std::optional<dev_t> device_number_;
   KernelCacheLevel cache_level_;
   MountState* state_ = nullptr;  // Set during serve. Its address is the session's user data.
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;

@@ -1,5 +1,7 @@
 #include "mount/upcall.h"
 
+#include <linux/fuse.h>
+
 #include <algorithm>
 #include <array>
 #include <cerrno>
@@ -76,7 +78,8 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
   fuse_req_t request = upcall.get_request();
   MountState& state = upcall.get_state();
   absl::Cleanup answer_at_shutdown = [request] { fuse_reply_err(request, ENOTCONN); };
-  if (state.is_stopping) co_return;
+  if (state.is_stopping || (state.is_draining && upcall.get_header().opcode == FUSE_READ))
+    co_return;
   PendingReply reply{client::Notifier(state.loop)};
   runtime::TaskScope scope;
   scope.spawn(run_handler(upcall, std::move(handler), reply));

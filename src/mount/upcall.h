@@ -78,7 +78,9 @@ struct MountState {
   ReplyWriter replies{};
   BusyPoller poller{loop};
   UpcallHeader current_header{};  // Of the upcall that libfuse is dispatching.
-  bool is_stopping = false;       // Every upcall then fails with ENOTCONN.
+  // READ then fails with ENOTCONN, so that no page is mapped again after its last write-back.
+  bool is_draining = false;
+  bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
 };
 
