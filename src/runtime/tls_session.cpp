@@ -68,6 +68,7 @@ int TlsSession::read_input(BIO* bio, char* data, std::size_t capacity, std::size
   std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
   *byte_count = input.copy(data, capacity);
   input.remove_prefix(*byte_count);
+  BIO_clear_retry_flags(bio);  // SSL_get_error reports a stale flag in place of the real error.
   if (*byte_count != 0) return 1;
   BIO_set_retry_read(bio);
   return 0;
@@ -143,12 +144,11 @@ void TlsSession::advance_handshake() {
     return;
   }
   // A resumption skips verify_peer.
-  if (is_resumed() && check_certificate(*SSL_get0_peer_certificate(ssl_.get())) != X509_V_OK) {
-    state_ = State::kFailed;
-    return;
-  }
-  check(peer_.has_value(), "a handshake verifies the peer's certificate");
-  state_ = State::kEstablished;
+  X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  const bool is_verified =
+      is_resumed() ? certificate != nullptr && check_certificate(*certificate) == X509_V_OK
+                   : peer_.has_value();
+  state_ = is_verified ? State::kEstablished : State::kFailed;
 }
 
 int TlsSession::verify_peer(X509_STORE_CTX* store, void* /*unused*/) {
@@ -187,7 +187,7 @@ int TlsSession::check_certificate(X509& certificate) {
 
 // Each failure empties the thread's error queue, which SSL_get_error requires.
 void TlsSession::handle_error(int result) {
-  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
+  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ && input_.empty()) return;
   state_ = State::kFailed;
   if (refusal_.empty()) {
     const int reason = ERR_GET_REASON(ERR_peek_last_error());

@@ -73,6 +73,20 @@ TEST_F(TlsSessionTest, DataSurvivesChangesOfTheTrafficKey) {
   EXPECT_EQ(sizes[3], sizes[1]);
 }
 
+TEST_F(TlsSessionTest, CloseNotifyBeforeFurtherInputFailsTheHandshake) {
+  TlsSession opener(keys.create_context(), Side::kOpener);
+  opener.advance_handshake();
+  transfer_output(opener, acceptor);
+  acceptor.advance_handshake();
+  const std::string close_notify = {21, 3, 3, 0, 2, 1, 0};
+  for (TlsSession* session : {&opener, &acceptor}) {
+    ASSERT_EQ(session->get_state(), State::kHandshaking);
+    transfer_bytes(close_notify + 'x', *session);
+    session->advance_handshake();
+    EXPECT_EQ(session->get_state(), State::kFailed);
+  }
+}
+
 class TlsResumptionTest : public TlsSessionTest {
  protected:
   // Replaces `client` and `server`, and lets the server answer the first message.
