@@ -59,10 +59,22 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
     return status;
   }
 
-  IOStatus NewLogger(const std::string& path, const IOOptions& options,
-                     std::shared_ptr<rocksdb::Logger>* logger, IODebugContext* context) override {
+  IOStatus RenameFile(const std::string& old_path, const std::string& new_path,
+                      const IOOptions& options, IODebugContext* context) override {
+    return retry_when_full(
+        make_room_, [&] { return target()->RenameFile(old_path, new_path, options, context); });
+  }
+
+  IOStatus CreateDirIfMissing(const std::string& path, const IOOptions& options,
+                              IODebugContext* context) override {
     return retry_when_full(make_room_,
-                           [&] { return target()->NewLogger(path, options, logger, context); });
+                           [&] { return target()->CreateDirIfMissing(path, options, context); });
+  }
+
+  IOStatus LockFile(const std::string& path, const IOOptions& options, rocksdb::FileLock** lock,
+                    IODebugContext* context) override {
+    return retry_when_full(make_room_,
+                           [&] { return target()->LockFile(path, options, lock, context); });
   }
 
  private:

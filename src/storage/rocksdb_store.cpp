@@ -1,6 +1,9 @@
 #include "storage/rocksdb_store.h"
 
 #include <algorithm>
+#include <array>
+#include <cstdarg>
+#include <cstdio>
 #include <utility>
 
 #include <fmt/format.h>
@@ -11,6 +14,7 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
+#include <spdlog/spdlog.h>
 
 #include "base/check.h"
 #include "base/damage.h"
@@ -19,6 +23,20 @@
 
 namespace tetherfs::storage {
 namespace {
+
+// Passes errors to the server's log. RocksDB's own log file asserts that no write has failed.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, kKibibyte> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    spdlog::warn("store: {}", message.data());
+  }
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+};
 
 rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& options) {
   constexpr double kFilterBitsPerKey = 10;
@@ -40,8 +58,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   database.create_if_missing = true;
   database.allow_fallocate = false;  // Otherwise an empty database occupies megabytes.
   database.env = &env;
-  database.max_log_file_size = 4 * kMebibyte;
-  database.keep_log_file_num = 4;
+  database.info_log = std::make_shared<ErrorLogger>();
   database.max_open_files = options.max_open_files;
   database.write_buffer_size = options.memtable_bytes;
   database.max_write_buffer_number = kMaxMemtableCount;

@@ -13,14 +13,42 @@
 namespace tetherfs::storage {
 namespace {
 
-TEST(RocksDbFullDiskTest, SyncContinuesOnceThereIsRoom) {
+class RocksDbFullDiskTest : public testing::Test {
+ protected:
   // The mount is private to this thread and to those that it starts.
-  const std::filesystem::path disk = "/dev/shm";
-  if (::unshare(CLONE_NEWNS) != 0 ||
-      ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0 ||
-      ::mount("tmpfs", disk.c_str(), "tmpfs", 0, "size=16m") != 0) {
-    GTEST_SKIP() << "this process cannot mount a tmpfs";
+  void SetUp() override {
+    if (::unshare(CLONE_NEWNS) != 0 ||
+        ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0 ||
+        ::mount("tmpfs", disk.c_str(), "tmpfs", 0, "size=16m") != 0) {
+      GTEST_SKIP() << "this process cannot mount a tmpfs";
+    }
   }
+
+  void TearDown() override {
+    if (!IsSkipped()) ::umount2(disk.c_str(), MNT_DETACH);
+  }
+
+  const std::filesystem::path disk = "/dev/shm";
+};
+
+TEST_F(RocksDbFullDiskTest, OpensAndSyncsWithOnlyTheRoomThatItRequests) {
+  std::ofstream(disk / "filler") << std::string(16 * kMebibyte, 'x');
+  RocksDbOptions options;
+  options.make_room = [&] {
+    std::filesystem::resize_file(disk / "filler",
+                                 std::filesystem::file_size(disk / "filler") - 4 * kKibibyte);
+    return true;
+  };
+  const std::string key(kKeyPrefixBytes, 'k');
+  for (const std::string value : {"first", "second"}) {
+    const auto store = open_rocksdb_store(disk / "store", options);
+    store->write({{Mutation::Type::kPut, key, value}});
+    store->sync();
+    EXPECT_EQ(store->get(key), value);
+  }
+}
+
+TEST_F(RocksDbFullDiskTest, SyncContinuesOnceThereIsRoom) {
   int call_count = 0;
   RocksDbOptions options;
   options.make_room = [&] {
@@ -43,7 +71,6 @@ TEST(RocksDbFullDiskTest, SyncContinuesOnceThereIsRoom) {
   const auto store = open_rocksdb_store(disk / "store", options);
   EXPECT_TRUE(store->get(key) == value);
   EXPECT_EQ(store->get(key + "2"), "second");
-  ::umount2(disk.c_str(), MNT_DETACH);
 }
 
 }  // namespace
