@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
@@ -136,7 +137,7 @@ void KeyCommands::revoke_key() {
                                  config_.key_file.string(), arguments_.key_id));
   }
   if (get_role(*key) == Role::kAuthority) return retire_authority(key->get_id());
-  cluster_.revoke_key(key->get_id());
+  cluster_.revoke_keys({key->get_id()});
 }
 
 void KeyCommands::retire_authority(KeyId id) const {
@@ -150,7 +151,7 @@ void KeyCommands::retire_authority(KeyId id) const {
     throw SetupError(fmt::format("this authority signed key {}; rotate or revoke that first",
                                  describe_key(key)));
   }
-  cluster_.revoke_key(id);
+  cluster_.revoke_keys({id});
   std::erase_if(signing_key.authorities, [id](const auto& each) { return each.get_id() == id; });
   authority.set_signing_key(std::move(signing_key));
 }
@@ -176,10 +177,25 @@ void KeyCommands::rotate_key() {
   }
   if (get_role(old_key) == Role::kServer) require_clients_to_trust_authority();
   const runtime::KeyDescription& subject = old_key.get_subject();
-  const Certificate key =
-      open_authority().issue_key(arguments_.key_path, subject.principal, subject.label);
-  fmt::print("{}\n", format_key_id(key.get_id()));
-  if (arguments_.revokes_old_key) return cluster_.revoke_key(subject.id);
+  const runtime::KeyAuthority authority = open_authority();
+  // An earlier rotation of this file may have failed between the replacement and the revocation.
+  std::vector<KeyId> revocations = authority.list_pending_revocations(subject.id);
+  if (arguments_.revokes_old_key) revocations.push_back(subject.id);
+  const KeyId new_id =
+      authority.issue_key(arguments_.key_path, subject.principal, subject.label, revocations)
+          .get_id();
+  fmt::print("{}\n", format_key_id(new_id));
+  if (!revocations.empty()) {
+    absl::Cleanup report_failure = [&] {
+      print_error(fmt::format("{} has a new key, but key {} may still be valid; repeat the command",
+                              arguments_.key_path.string(), format_key_id(revocations.front())));
+    };
+    cluster_.revoke_keys(revocations);
+    std::move(report_failure).Cancel();
+    for (const KeyId id : revocations) authority.clear_pending_revocations(id);
+    authority.clear_pending_revocations(new_id);
+  }
+  if (arguments_.revokes_old_key) return;
   fmt::print(stderr, "Copy {} to its hosts, then run: tetherfs key revoke --config {} {}\n",
              arguments_.key_path.string(), arguments_.config_path.string(),
              format_key_id(subject.id));

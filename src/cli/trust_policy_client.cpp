@@ -36,9 +36,10 @@ void TrustPolicyClient::add_authority(const runtime::Certificate& authority) con
   wait_for_servers(call_control_group(std::move(request)).version());
 }
 
-void TrustPolicyClient::revoke_key(runtime::KeyId key) const {
+void TrustPolicyClient::revoke_keys(const std::vector<runtime::KeyId>& keys) const {
   proto::Request request;
-  request.mutable_add_trust_policy()->add_revoked_keys(to_underlying(key));
+  proto::TrustPolicy& policy = *request.mutable_add_trust_policy();
+  for (const runtime::KeyId key : keys) policy.add_revoked_keys(to_underlying(key));
   wait_for_servers(call_control_group(std::move(request)).version());
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <sstream>
 #include <utility>
 
 #include <absl/strings/ascii.h>
@@ -40,7 +41,8 @@ KeyAuthority::KeyAuthority(fs::path directory, FileSystemId file_system)
 }
 
 Certificate KeyAuthority::issue_key(const fs::path& key_path, const Principal& principal,
-                                    const std::string& label) const {
+                                    const std::string& label,
+                                    const std::vector<KeyId>& pending_revocations) const {
   if (label.size() > kMaxKeyLabelBytes || !std::ranges::all_of(label, absl::ascii_isprint)) {
     throw SetupError(
         fmt::format("label: expected at most {} printable ASCII characters", kMaxKeyLabelBytes));
@@ -48,8 +50,32 @@ Certificate KeyAuthority::issue_key(const fs::path& key_path, const Principal& p
   const Key key = generate_key(signing_key_, principal, label);
   // The record comes first, so that no crash leaves a key that is not listed.
   record_certificate(key.certificate);
+  std::string lines;
+  for (const KeyId id : pending_revocations) lines += format_key_id(id) + '\n';
+  if (!lines.empty()) write_private_file(get_revocations_path(key.certificate.get_id()), lines);
   write_key_file(key_path, key);
   return key.certificate;
+}
+
+std::vector<KeyId> KeyAuthority::list_pending_revocations(KeyId key) const {
+  const fs::path path = get_revocations_path(key);
+  if (!fs::exists(path)) return {};
+  std::vector<KeyId> ids;
+  std::istringstream lines(read_pem_file(path));
+  for (std::string line; std::getline(lines, line);) {
+    const std::optional<KeyId> id = parse_key_id(line);
+    if (!id) throw SetupError(fmt::format("{}: expected one key id per line", path.string()));
+    ids.push_back(*id);
+  }
+  return ids;
+}
+
+void KeyAuthority::clear_pending_revocations(KeyId key) const {
+  fs::remove(get_revocations_path(key));
+}
+
+fs::path KeyAuthority::get_revocations_path(KeyId key) const {
+  return directory_ / (format_key_id(key) + ".revocations");
 }
 
 std::vector<Certificate> KeyAuthority::list_certificates() const {

@@ -20,9 +20,15 @@ class KeyAuthority {
 
   // Writes a new key for `principal` to `key_path`, and replaces any file there. Contacts no
   // server: the cluster accepts the key at once. A joining server needs
-  // {.role = Role::kServer, .server = id}.
+  // {.role = Role::kServer, .server = id}. `pending_revocations` are the keys that the new one
+  // replaces and that the caller will revoke. They are recorded before `key_path` changes.
   Certificate issue_key(const std::filesystem::path& key_path, const Principal& principal,
-                        const std::string& label = {}) const;
+                        const std::string& label = {},
+                        const std::vector<KeyId>& pending_revocations = {}) const;
+
+  // Returns the `pending_revocations` with which `key` was issued, until they are cleared.
+  [[nodiscard]] std::vector<KeyId> list_pending_revocations(KeyId key) const;
+  void clear_pending_revocations(KeyId key) const;
 
   // Returns the certificates of all issued keys and of all signing keys, ordered by id.
   [[nodiscard]] std::vector<Certificate> list_certificates() const;
@@ -34,6 +40,7 @@ class KeyAuthority {
  private:
   KeyAuthority(std::filesystem::path directory, Key signing_key);
 
+  [[nodiscard]] std::filesystem::path get_revocations_path(KeyId key) const;
   void record_certificate(const Certificate& certificate) const;
 
   std::filesystem::path directory_;

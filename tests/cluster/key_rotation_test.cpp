@@ -52,6 +52,25 @@ void add_publishers(ConcurrentLoad& load) {
   load.add_worker_per_server(publish);
 }
 
+TEST(KeyRotationTest, RepeatedRotationRevokesTheKeysOfFailedAttempts) {
+  const TestCluster cluster(1);
+  const fs::path key = cluster.get_directory() / "client.key";
+  cluster.stop();
+  for (const char* copy_name : {"first.key", "second.key"}) {
+    fs::copy_file(key, cluster.get_scratch_directory() / copy_name);
+    EXPECT_THAT(run_key_command(cluster, {"rotate", "--revoke", key, "--timeout-seconds", "0.1"}),
+                has_failure(4, "repeat the command"));
+  }
+  cluster.start();
+  require_key_command(cluster, {"rotate", "--revoke", key});
+  for (const char* copy_name : {"first.key", "second.key"}) {
+    const fs::path config =
+        write_config_for_key(cluster, cluster.get_scratch_directory() / copy_name);
+    EXPECT_THAT(get_root_handle(config, 1), has_failure(1, "has been revoked"));
+  }
+  EXPECT_THAT(get_root_handle(cluster.get_client_config(), 1), has_exit_status(0));
+}
+
 TEST(KeyRotationTest, RotatingEveryKeyAndTheAuthorityShowsClientsNoError) {
   const TestCluster cluster;
   const fs::path old_key = cluster.get_scratch_directory() / "old.key";
