@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "control/lease_setting.h"
 #include "control/placement.h"
 #include "control/topology.h"
 #include "protocol/cluster_map.h"
@@ -189,7 +190,7 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       map.mutable_policy()->set_lost_server_seconds(request.lost_server_seconds());
       return std::nullopt;
     case proto::MembershipRequest::kAreLeasesDisabled:
-      map.set_are_leases_disabled(request.are_leases_disabled());
+      set_leases_disabled(map, request.are_leases_disabled());
       return std::nullopt;
     default:
       return Refusal{"the control group's leader does not support this change"};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "control/lease_setting.h"
 #include "control/load_table.h"
 #include "control/replica_planner.h"
 #include "control/server_states.h"
@@ -130,6 +131,7 @@ proto::ClusterMap plan_next_map(const proto::ClusterMap& map, const ClusterObser
   follow_memberships(next, observation);
   update_server_states(next, observation, options);
   raise_feature_version(next, observation);
+  restore_lease_setting(next);
   rebuild_diverged_replicas(next, observation);
 
   const Topology topology(next, observation);
