@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <filesystem>
-#include <map>
 #include <memory>
 
 #include <fmt/core.h>
@@ -64,19 +63,6 @@ int run_mount(const MountArguments& arguments) {
   return mount.serve(config) ? kExitSuccess : kExitFailure;
 }
 
-void add_kernel_cache_option(CLI::App& command, mount::KernelCacheLevel& level) {
-  using enum mount::KernelCacheLevel;
-  const std::map<std::string, mount::KernelCacheLevel> levels{
-      {"none", kNone}, {"names", kNames}, {"attributes", kAttributes}};
-  command
-      .add_option_function<std::string>(
-          "--kernel-cache", [levels, &level](const std::string& name) { level = levels.at(name); },
-          "What the kernel caches; attributes is fastest, but can be outdated after a pause of the "
-          "host")
-      ->check(CLI::IsMember(levels))
-      ->default_str("names");
-}
-
 }  // namespace
 
 void add_mount_command(CLI::App& app) {
@@ -88,7 +74,8 @@ void add_mount_command(CLI::App& app) {
                    "Run until unmounted, and log to standard error instead of syslog");
   command.add_flag("--readdirplus", arguments->options.uses_readdirplus,
                    "Give the kernel the attributes of listed entries");
-  add_kernel_cache_option(command, arguments->options.cache_level);
+  command.add_option("--kernel-cache", "Has no effect: the kernel caches no names or attributes")
+      ->check(CLI::IsMember({"none", "names", "attributes"}));
   command
       .add_option("--timeout-seconds", arguments->timeout_seconds,
                   "How long to wait for the cluster before mounting")

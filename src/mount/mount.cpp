@@ -89,7 +89,6 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
   state.is_stopping = true;
   state.upcalls.cancel_all();
   state.reconnector.stop();
-  state.attribute_timeouts.stop();
   if (drained) {
     // Stores the writes that were accepted during the first drain.
     const auto timeout =
@@ -129,9 +128,7 @@ fs::path validate_mountpoint(const fs::path& mountpoint) {
 }
 
 Mount::Mount(const fs::path& path, const MountOptions& options)
-    : path_(path),
-      cache_level_(options.cache_level),
-      session_(create_session(&state_, options), fuse_session_destroy) {
+    : path_(path), session_(create_session(&state_, options), fuse_session_destroy) {
   // libfuse prints the cause.
   if (fuse_session_mount(session_.get(), path.c_str()) != 0) {
     throw SetupError(fmt::format("cannot mount on {}", path.string()));
@@ -145,15 +142,14 @@ Mount::~Mount() {
 }
 
 bool Mount::serve(const client::ClientConfig& config) {
-  InvalidationList invalidations;
-  const ConnectionReaper reaper(fuse_session_fd(session_.get()), path_, invalidations);
+  const ConnectionReaper reaper(fuse_session_fd(session_.get()), path_);
   runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
   const auto client =
       client::create_client(loop, network, config, {}, [&](rpc::ChunkClient& local_client) {
         return std::make_unique<client::ThreadedChunkClient>(loop, config, local_client);
       });
-  MountState state{loop, *client, *session_, path_, cache_level_, &invalidations};
+  MountState state{loop, *client, *session_, path_};
   state_ = &state;
   bool are_writes_stored = false;
   runtime::TaskScope shutdown;

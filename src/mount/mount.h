@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "client/config.h"
-#include "mount/cache/kernel_cache_level.h"
 
 struct fuse_session;
 
@@ -17,11 +16,10 @@ struct MountState;
 
 struct MountOptions {
   // Lets the kernel ask for attributes with a listing when it expects them to be used. It is off
-  // because listed entries get no timeout at any `cache_level`, so it saves no lookup and adds a
+  // because listed entries get no timeout, so it saves no lookup and adds a
   // request per upcall. Turn it on only to measure a workload that calls stat(2) on every listed
   // entry, and keep it on if that is faster. None in journal/listings.md was.
   bool uses_readdirplus = false;
-  KernelCacheLevel cache_level = KernelCacheLevel::kNames;
 };
 
 // Returns the absolute path of `mountpoint`. Throws SetupError if it is no directory or if FUSE is
@@ -48,7 +46,6 @@ class Mount {
  private:
   std::filesystem::path path_;
   std::optional<dev_t> device_number_;
-  KernelCacheLevel cache_level_;
   MountState* state_ = nullptr;  // Set during serve. Its address is the session's user data.
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;
 };

@@ -19,10 +19,6 @@ struct ReplySender {
     const struct stat values = to_stat(attributes);
     fuse_reply_attr(request, &values, /*attr_timeout=*/0);
   }
-  void operator()(const CacheableReply& reply) const {
-    const struct stat values = to_stat(reply.attributes);
-    fuse_reply_attr(request, &values, reply.timeout.count());
-  }
   void operator()(const fuse_file_info& file) const { fuse_reply_open(request, &file); }
   void operator()(const CreateReply& reply) const {
     fuse_reply_create(request, &reply.entry, &reply.file);

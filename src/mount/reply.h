@@ -16,11 +16,6 @@ namespace tetherfs::mount {
 
 struct EmptyReply {};
 struct InterruptedReply {};
-// Attributes that the kernel may use until `timeout` ends.
-struct CacheableReply {
-  Attributes attributes;
-  std::chrono::duration<double> timeout{};
-};
 struct CreateReply {
   fuse_entry_param entry;
   fuse_file_info file;
@@ -48,10 +43,9 @@ struct XattrReply {
 };
 
 // The answer to an upcall.
-using Reply =
-    std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info, CreateReply,
-                 DataReply, SeekReply, SymlinkReply, TruncateReply, WriteReply, XattrReply,
-                 struct flock, struct statvfs, InterruptedReply, CacheableReply>;
+using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
+                           CreateReply, DataReply, SeekReply, SymlinkReply, TruncateReply,
+                           WriteReply, XattrReply, struct flock, struct statvfs, InterruptedReply>;
 
 [[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
   if (!status) return status.error();

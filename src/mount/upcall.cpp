@@ -11,7 +11,6 @@
 
 #include "base/limits.h"
 #include "client/cache/cache_view.h"
-#include "mount/cache/reply_timeouts.h"
 #include "mount/kernel_types.h"
 
 namespace tetherfs::mount {
@@ -137,10 +136,8 @@ fuse_entry_param Upcall::make_entry(const Attributes& attributes,
 
 void Upcall::send_reply(Reply reply) const {
   MountState& state = get_state();
-  add_attribute_timeout(*this, reply);
-  // Entry timeouts and truncations can be tracked only if their replies do not wait in a queue.
-  if (state.entry_timeouts.record_reply(get_thread()) ||
-      std::holds_alternative<TruncateReply>(reply)) {
+  // Truncations can be tracked only if their replies do not wait in a queue.
+  if (std::holds_alternative<TruncateReply>(reply)) {
     write_reply(get_request(), reply);
   } else {
     state.replies.send(get_request(), std::move(reply));

@@ -8,11 +8,7 @@
 #include <utility>
 
 #include "client/extended_client.h"
-#include "mount/cache/attribute_timeouts.h"
 #include "mount/cache/directory_attributes.h"
-#include "mount/cache/entry_timeouts.h"
-#include "mount/cache/installed_attributes.h"
-#include "mount/cache/kernel_cache_level.h"
 #include "mount/data/descriptor_table.h"
 #include "mount/data/large_write_queue.h"
 #include "mount/data/truncation_tracker.h"
@@ -48,21 +44,10 @@ struct MountState {
   client::ExtendedClient& client;
   fuse_session& session;
   std::filesystem::path mountpoint{};
-  KernelCacheLevel cache_level = KernelCacheLevel::kNone;
-  InvalidationList* invalidations = nullptr;  // Required for KernelCacheLevel::kAttributes.
   SyscallThreadPool syscall_threads{loop, mountpoint};
   NodeTable nodes{loop.generate_random()};
-  EntryTimeouts entry_timeouts{loop, client, nodes, cache_level != KernelCacheLevel::kNone};
-  AttributeTimeouts attribute_timeouts{loop,
-                                       client.get_cache(),
-                                       session,
-                                       nodes,
-                                       syscall_threads,
-                                       invalidations,
-                                       cache_level == KernelCacheLevel::kAttributes};
-  InstalledAttributes installed_attributes{};
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
-  Reconnector reconnector{loop, client, nodes, entry_timeouts, attribute_timeouts, syscall_threads};
+  Reconnector reconnector{loop, client, nodes, syscall_threads};
   ThreadMap<CallState> calls{};
   PageCache page_cache{loop, client, session, nodes};
   DescriptorTable descriptors{client};

@@ -1,9 +1,5 @@
-#include <linux/aio_abi.h>
-#include <sched.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <csignal>
@@ -24,56 +20,9 @@ using namespace std::chrono_literals;
 
 constexpr int kRoundCount = 30;
 
-// Returns whether this process can currently get the resources of a daemon's ExpiryGuard.
-bool can_start_expiry_guard() {
-  constexpr long kEventCount = 1024;  // At least the size of the guard's AIO context.
-  aio_context_t context = 0;
-  if (syscall(SYS_io_setup, kEventCount, &context) != 0) return false;
-  syscall(SYS_io_destroy, context);
-  const auto set_fifo_policy = [] {
-    const sched_param priority{.sched_priority = sched_get_priority_min(SCHED_FIFO)};
-    return sched_setscheduler(gettid(), SCHED_FIFO, &priority) == 0;
-  };
-  return std::async(std::launch::async, set_fifo_policy).get();
-}
-
-// Mount a has the value GetParam() of --kernel-cache.
-class MountKernelCacheTest : public MountTest, public testing::WithParamInterface<std::string> {
+// The kernel keeps the dentries and inodes of used paths, and must revalidate each of them.
+class MountKernelCacheTest : public MountTest {
  protected:
-  void SetUp() override {
-    MountTest::SetUp();
-    if (IsSkipped()) return;
-    // Remounts if other processes had exhausted fs.aio-max-nr only while the daemon started.
-    ASSERT_TRUE(wait_until([&] {
-      mount_a.emplace(*cluster, "a", Arguments{"--kernel-cache", GetParam()});
-      EXPECT_EQ(try_stat(a), 0);  // The daemon starts its guard before it answers an upcall.
-      return GetParam() == "names" || has_expiry_guard() || !can_start_expiry_guard();
-    })) << "the daemon has no expiry guard, although SCHED_FIFO and an AIO context are available";
-    // Shows that the level is in effect: 8 directories and a file cost 19 upcalls without a cache.
-    const fs::path path = a / "1/2/3/4/5/6/7/8/file";
-    fs::create_directories(path.parent_path());
-    write_text_file(path, "");
-    const int max_write_count = has_expiry_guard() ? 2 : 11;
-    ASSERT_TRUE(wait_until([&] {
-      fill_kernel_cache(path);
-      const long write_count = count_daemon_writes();
-      return try_stat(path) == 0 && count_daemon_writes() - write_count <= max_write_count;
-    }));
-  }
-
-  // Without one, "attributes" acts as "names".
-  [[nodiscard]] bool has_expiry_guard() const {
-    const fs::directory_iterator threads(fmt::format("/proc/{}/task", mount_a->get_pid()));
-    return std::ranges::any_of(threads, [](const fs::directory_entry& thread) {
-      return read_content(thread.path() / "comm") == "expiry-guard\n";
-    });
-  }
-
-  [[nodiscard]] long count_daemon_writes() const {
-    const std::string counters = read_text_file(fmt::format("/proc/{}/io", mount_a->get_pid()));
-    return std::stol(counters.substr(counters.find(' ', counters.find("syscw"))));
-  }
-
   static void fill_kernel_cache(const fs::path& path) {
     const auto end = std::chrono::steady_clock::now() + 30ms;
     while (std::chrono::steady_clock::now() < end) ASSERT_EQ(try_stat(path), 0);
@@ -89,10 +38,7 @@ class MountKernelCacheTest : public MountTest, public testing::WithParamInterfac
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Levels, MountKernelCacheTest, testing::Values("names", "attributes"),
-                         [](const auto& test) { return test.param; });
-
-TEST_P(MountKernelCacheTest, CachedNamesAndAttributesFollowAnotherMountAtOnce) {
+TEST_F(MountKernelCacheTest, CachedNamesAndAttributesFollowAnotherMountAtOnce) {
   for (int round = 0; round < kRoundCount; ++round) {
     const fs::path top = create_cached_path(round, "job/step");
     if (round % 3 == 0) {
@@ -109,7 +55,7 @@ TEST_P(MountKernelCacheTest, CachedNamesAndAttributesFollowAnotherMountAtOnce) {
   }
 }
 
-TEST_P(MountKernelCacheTest, CachedAttributesOfAFileFollowEachWriteAtOnce) {
+TEST_F(MountKernelCacheTest, CachedAttributesOfAFileFollowEachWriteAtOnce) {
   for (int round = 0; round < kRoundCount; ++round) {
     const std::string name = fmt::format("file-{}", round);
     write_text_file(a / name, "old");
@@ -123,7 +69,7 @@ TEST_P(MountKernelCacheTest, CachedAttributesOfAFileFollowEachWriteAtOnce) {
   }
 }
 
-TEST_P(MountKernelCacheTest, CallInACachedDirectoryRevealsTheMoveOfItsAncestor) {
+TEST_F(MountKernelCacheTest, CallInACachedDirectoryRevealsTheMoveOfItsAncestor) {
   for (int round = 0; round < kRoundCount; ++round) {
     const fs::path top = create_cached_path(round, "old/job/step");
     const FileDescriptor step = open_file(a / top / "old/job/step", O_PATH);
@@ -134,7 +80,7 @@ TEST_P(MountKernelCacheTest, CallInACachedDirectoryRevealsTheMoveOfItsAncestor) 
   }
 }
 
-TEST_P(MountKernelCacheTest, ChmodAndRenameOfACachedDirectoryCauseNoDeadlock) {
+TEST_F(MountKernelCacheTest, ChmodAndRenameOfACachedDirectoryCauseNoDeadlock) {
   for (int round = 0; round < kRoundCount; ++round) {
     const std::string name = fmt::format("job-{}", round);
     fs::create_directory(b / name);
@@ -150,7 +96,7 @@ TEST_P(MountKernelCacheTest, ChmodAndRenameOfACachedDirectoryCauseNoDeadlock) {
   }
 }
 
-TEST_P(MountKernelCacheTest, KernelGivesNoOldNameWhileTheDaemonIsStopped) {
+TEST_F(MountKernelCacheTest, KernelGivesNoOldNameWhileTheDaemonIsStopped) {
   for (int round = 0; round < 3; ++round) {
     const fs::path top = create_cached_path(round, "job/step");
     std::atomic<bool> is_moved = false;
@@ -169,14 +115,14 @@ TEST_P(MountKernelCacheTest, KernelGivesNoOldNameWhileTheDaemonIsStopped) {
   }
 }
 
-TEST_P(MountKernelCacheTest, KernelGivesNoOldNameAfterTheDaemonIsKilled) {
+TEST_F(MountKernelCacheTest, KernelGivesNoOldNameAfterTheDaemonIsKilled) {
   const fs::path top = create_cached_path(0, "job/step");
   mount_a->kill_daemon();
   fs::rename(b / top / "job", b / top / "moved");
   EXPECT_EQ(try_open(a / top / "job/step", O_PATH), ENOTCONN);
 }
 
-TEST_P(MountKernelCacheTest, ExactlyOneMountClaimsADirectoryWithACachedName) {
+TEST_F(MountKernelCacheTest, ExactlyOneMountClaimsADirectoryWithACachedName) {
   for (int round = 0; round < kRoundCount; ++round) {
     const fs::path top = create_cached_path(round, "job");
     std::array<int, 2> results{};
@@ -191,7 +137,7 @@ TEST_P(MountKernelCacheTest, ExactlyOneMountClaimsADirectoryWithACachedName) {
   }
 }
 
-TEST_P(MountKernelCacheTest, TimeoutThatALocalRenameMovedHidesNoChange) {
+TEST_F(MountKernelCacheTest, DentryThatALocalRenameMovedHidesNoChange) {
   for (int round = 0; round < kRoundCount; ++round) {
     const fs::path top = create_cached_path(round, "old/job");
     fs::rename(a / top / "old/job", a / top / "job");
@@ -200,7 +146,7 @@ TEST_P(MountKernelCacheTest, TimeoutThatALocalRenameMovedHidesNoChange) {
   }
 }
 
-TEST_P(MountKernelCacheTest, ParentOfACachedDirectoryFollowsItsMove) {
+TEST_F(MountKernelCacheTest, ParentOfACachedDirectoryFollowsItsMove) {
   for (int round = 0; round < kRoundCount; ++round) {
     const fs::path top = create_cached_path(round, "old/job");
     const FileDescriptor job = open_file(a / top / "old/job", O_PATH);
@@ -210,7 +156,45 @@ TEST_P(MountKernelCacheTest, ParentOfACachedDirectoryFollowsItsMove) {
   }
 }
 
-TEST_P(MountKernelCacheTest, EveryStatOfAChangingDirectoryIsCurrent) {
+TEST_F(MountKernelCacheTest, DirectoryTakesTheNameOfARemovedOneThatIsStillOpen) {
+  for (int round = 0; round < 10; ++round) {
+    const fs::path parent = a / create_cached_path(round, "out");
+    fs::create_directory(parent / "out.tmp");
+    const FileDescriptor removed = open_file(parent / "out", O_RDONLY);
+    fill_kernel_cache(parent / "out");
+    ASSERT_EQ(get_errno(rmdir((parent / "out").c_str())), 0);
+    ASSERT_EQ(try_rename(parent / "out.tmp", parent / "out"), 0) << "round " << round;
+  }
+}
+
+// The thread that calls rmdir(2) has last looked the name up when it was absent. The creation of
+// "log" holds the parent's lock, so that the exchange can overtake rmdir(2) after its path walk.
+TEST_F(MountKernelCacheTest, RmdirOfAFrequentlyUsedNameMarksNoOtherDirectoryAsDeleted) {
+  for (int round = 0; round < 2 * kRoundCount; ++round) {
+    const std::string top = std::to_string(round);
+    fs::create_directories(b / top / "second");
+    const FileDescriptor parent = open_file(a / top, O_PATH);
+    ASSERT_EQ(get_errno(mkdirat(parent.get(), "first", S_IRWXU)), 0);
+    write_text_file(b / top / "first/data", "");
+    FileDescriptor directory;
+    run_concurrently(1, [&](int /*index*/) {
+      directory = open_file(a / top / "first", O_RDONLY);
+      fill_kernel_cache(a / top / "first/data");
+    });
+    {
+      const std::jthread creator([&] { EXPECT_EQ(mknodat(parent.get(), "log", S_IFREG, 0), 0); });
+      const std::jthread exchanger([&] {
+        EXPECT_EQ(try_rename(b / top / "first", b / top / "second", RENAME_EXCHANGE), 0);
+      });
+      std::this_thread::sleep_for(round * 25us);
+      ASSERT_THAT(get_errno(unlinkat(parent.get(), "first", AT_REMOVEDIR)),
+                  testing::AnyOf(0, ENOTEMPTY));
+    }
+    ASSERT_EQ(try_stat(a / top / "second/data"), 0) << "round " << round;
+  }
+}
+
+TEST_F(MountKernelCacheTest, EveryStatOfAChangingDirectoryIsCurrent) {
   fs::create_directories(b / "busy/inner");
   fs::create_directory_symlink("..", b / "busy/inner/up");
   const fs::path outside_link = cluster->get_scratch_directory() / "link";

@@ -68,11 +68,6 @@ std::optional<Attributes> DirectoryAttributes::find_permissions(ObjectId directo
   return attributes;
 }
 
-std::optional<Attributes> DirectoryAttributes::find_cached(ObjectId directory) {
-  const auto hit = client::CacheView(client_.get_cache(), {}).find_attributes(directory);
-  return hit ? hit->value : find_permissions(directory);
-}
-
 runtime::Future<Result<Attributes>> DirectoryAttributes::fetch_attributes(ObjectId directory) {
   const auto [waiters, is_first] = waiters_.try_emplace(directory);
   const auto promise = waiters->second.emplace_back(loop_);

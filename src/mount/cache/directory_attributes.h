@@ -34,9 +34,6 @@ class DirectoryAttributes {
   // suffices for the reply to a LOOKUP, which a stat(2) follows with a GETATTR.
   [[nodiscard]] std::optional<Attributes> find_permissions(ObjectId directory);
 
-  // The same, or all attributes if they are granted.
-  [[nodiscard]] std::optional<Attributes> find_cached(ObjectId directory);
-
   // Call for each READLINK.
   void record_symlink(pid_t thread) { symlink_uses_[thread] = {.is_new = true}; }
 

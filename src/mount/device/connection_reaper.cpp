@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -55,12 +54,6 @@ void wait_for_parent_thread(pid_t parent) {
   }
 }
 
-// If this fails there is no ExpiryGuard either.
-void set_scheduling_policy(int policy) {
-  const sched_param priority{.sched_priority = sched_get_priority_min(policy)};
-  sched_setscheduler(/*pid=*/0, policy, &priority);
-}
-
 void write_header(fuse_out_header header) {
   header.len = sizeof header;
   std::ignore = write(kDevice, &header, sizeof header);
@@ -79,8 +72,7 @@ void fail_upcalls_until_exit() {
 }
 
 [[noreturn]] void run_child(pid_t parent, int device, int exit_pipe,
-                            const std::filesystem::path& mountpoint,
-                            const InvalidationList& invalidations) {
+                            const std::filesystem::path& mountpoint) {
   // A signal for the daemon's name or process group must not end this process too.
   sigset_t signals;
   sigfillset(&signals);
@@ -92,10 +84,7 @@ void fail_upcalls_until_exit() {
   closefrom(kAbortFile);
   const bool has_abort_file = open_abort_file(mountpoint) == kAbortFile;
 
-  set_scheduling_policy(SCHED_FIFO);
   wait_for_parent_thread(parent);
-  invalidations.write_messages(kDevice);
-  set_scheduling_policy(SCHED_OTHER);
   if (!wait_for_exit(kExitTimeoutMilliseconds)) {
     if (has_abort_file) std::ignore = write(kAbortFile, "1", 1);
     fail_upcalls_until_exit();
@@ -105,8 +94,7 @@ void fail_upcalls_until_exit() {
 
 }  // namespace
 
-ConnectionReaper::ConnectionReaper(int device, const std::filesystem::path& mountpoint,
-                                   const InvalidationList& invalidations) {
+ConnectionReaper::ConnectionReaper(int device, const std::filesystem::path& mountpoint) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) {
     throw std::system_error(errno, std::generic_category(), "creating the pipe of fuse-reaper");
@@ -116,7 +104,7 @@ ConnectionReaper::ConnectionReaper(int device, const std::filesystem::path& moun
   const pid_t parent = getpid();
   child_ = fork();
   if (child_ < 0) throw std::system_error(errno, std::generic_category(), "starting fuse-reaper");
-  if (child_ == 0) run_child(parent, device, read_end.get(), mountpoint, invalidations);
+  if (child_ == 0) run_child(parent, device, read_end.get(), mountpoint);
 }
 
 ConnectionReaper::~ConnectionReaper() {

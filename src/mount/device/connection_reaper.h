@@ -4,13 +4,11 @@
 
 #include <filesystem>
 
-#include "mount/cache/invalidation_list.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::mount {
 
-// A child process that ends the FUSE connection if the daemon dies and cannot exit. First it
-// cancels the attribute timeouts.
+// A child process that ends the FUSE connection if the daemon dies and cannot exit.
 //
 // A thread that evicts pages waits uninterruptibly for the upcalls on them, inside a write to the
 // device. After SIGKILL or a crash nobody answers those, and the device stays open, so the daemon
@@ -18,8 +16,7 @@ namespace tetherfs::mount {
 class ConnectionReaper {
  public:
   // Call on the thread that answers upcalls, while it is the only one. Throws std::system_error.
-  ConnectionReaper(int device, const std::filesystem::path& mountpoint,
-                   const InvalidationList& invalidations);
+  ConnectionReaper(int device, const std::filesystem::path& mountpoint);
   ConnectionReaper(const ConnectionReaper&) = delete;
   ConnectionReaper& operator=(const ConnectionReaper&) = delete;
   ~ConnectionReaper();

@@ -1,12 +1,11 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/limits.h"
-#include "client/cache/cache_view.h"
 #include "mount/cache/system_call.h"
 #include "mount/kernel_types.h"
+#include "mount/operations/directory_getattr.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/thread_progress.h"
-#include "mount/tree/path_check.h"
 #include "mount/upcall.h"
 
 // The kernel does not say whether fstat, fchmod, fchown or futimens came through a descriptor, so
@@ -46,59 +45,6 @@ Reply lower_size(const Upcall& upcall, Attributes file, std::uint64_t max_size) 
   upcall.get_state().page_cache.record_truncation(file);
   upcall.get_state().truncations.record_size_reply(upcall.get_thread());
   return TruncateReply{file};
-}
-
-// Four of five upcalls are this case of get_directory_attributes, which needs no coroutine. Returns
-// false if it has not answered.
-bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
-  MountState& state = upcall.get_state();
-  const pid_t thread = upcall.get_thread();
-  if (state.is_stopping || upcall.find_walker() != nullptr) return false;
-  const auto hit =
-      client::CacheView(state.client.get_cache(), {}).find_attributes(state.nodes.get_object(node));
-  CallState& call = upcall.get_call();
-  if (!hit || call.may_restart() || !find_path_expiry(state, node) ||
-      !state.entry_timeouts.try_validate_children(node) ||
-      !state.permissions.record_reply(thread, node, to_stat(hit->value))) {
-    return false;
-  }
-  state.entry_timeouts.record_progress(thread);
-  state.threads.record_get_attributes(thread);
-  std::ignore = call.record_get_attributes(node);
-  upcall.send_reply(hit->value);
-  return true;
-}
-
-// The kernel sends this before each step of a path walk, so its dentries must be current by the
-// reply.
-Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
-  MountState& state = upcall.get_state();
-  const pid_t thread = upcall.get_thread();
-  state.entry_timeouts.record_progress(thread);
-  if (DentryWalker* walker = upcall.find_walker()) {
-    if (walker->take_restart()) co_return Error::kStale;
-    const auto attributes = co_await walker->answer_get_attributes(state.nodes.get_object(node));
-    co_return attributes ? Reply(*attributes) : attributes.error();
-  }
-  // The TimeoutInstaller causes no requests.
-  if (state.attribute_timeouts.is_installer(thread) &&
-      !state.directory_attributes.find_cached(state.nodes.get_object(node))) {
-    co_return InterruptedReply{};
-  }
-  state.threads.record_get_attributes(thread);
-  const auto path_status = co_await check_path(upcall, node);
-  if (!path_status) co_return path_status.error();
-  if (!state.entry_timeouts.try_validate_children(node)) {
-    co_await state.entry_timeouts.validate_children(node);
-  }
-  const auto attributes = co_await state.directory_attributes.get_attributes(thread, node);
-  if (!attributes) co_return attributes.error();
-  const struct stat values = to_stat(*attributes);
-  if (!state.permissions.record_reply(thread, node, values)) {
-    const bool is_refreshed = co_await state.permissions.wait_for_refresh(thread, node, values);
-    if (!is_refreshed) co_return Error::kStale;
-  }
-  co_return *attributes;
 }
 
 // lseek(2) and read(2) use the kernel's size even if it discards the reply. Returns the attributes
@@ -235,8 +181,7 @@ Task<Reply> get_file_system_statistics(Upcall upcall) {
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     if (Upcall(request).get_state().nodes.is_connected_directory(node)) {
-      if (try_answer_from_cache(Upcall(request), node)) return;
-      return Upcall::serve(request, get_directory_attributes, node);
+      return serve_directory_getattr(request, node);
     }
     Upcall::serve(request, get_file_attributes, node, file != nullptr);
   };

@@ -1,4 +1,3 @@
-#include <algorithm>
 #include <string>
 
 #include <absl/algorithm/container.h>
@@ -47,12 +46,6 @@ std::optional<fuse_ino_t> find_rename_source(const Upcall& upcall, const NodeEnt
   if (upcall.get_thread() == kUnknownThread) return std::nullopt;
   return upcall.get_state().threads.start_lookup(upcall.get_thread(), get_directory(upcall, entry),
                                                  entry.name);
-}
-
-// With attribute timeouts, no GETATTR separates the lookups of two system calls.
-Task<void> confirm_rename_source(const Upcall& upcall) {
-  const SystemCall call = co_await wait_for_system_call(upcall);
-  if (!call.may_be_rename()) upcall.get_state().threads.record_get_attributes(upcall.get_thread());
 }
 
 fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object) {
@@ -127,10 +120,6 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
     const bool needs_alias =
         state.operands.record_lookup(upcall.get_thread(), entry, object, is_repeated);
     if (!object) co_return object.error();
-    if (const auto source = find_rename_source(upcall, entry);
-        source && state.nodes.get_object(*source) == object->id) {
-      co_await confirm_rename_source(upcall);
-    }
     if (needs_alias) {
       const fuse_ino_t alias = state.nodes.add_alias(object->id);
       dentries.attach(alias, object->id, entry).is_private = true;
@@ -179,7 +168,6 @@ Task<bool> start_lookup(const Upcall& upcall, const NodeEntry& entry) {
 Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
-  state.entry_timeouts.record_progress(upcall.get_thread());
   const bool is_repeated = upcall.get_call().find_repeated_result(entry).has_value();
   const bool is_valid = co_await start_lookup(upcall, entry);
   const std::optional<fuse_ino_t> cached_node = dentries.find_hashed_node(entry);
@@ -200,14 +188,6 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   if (upcall.get_thread() != kUnknownThread) {
     state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
   }
-  // A reply that waits for the PermissionRefresher gets no timeout: the refresher's GETATTR of the
-  // parent could wait for that timeout, which starts only after the reply.
-  if (cached_node == reply->ino &&
-      state.permissions.record_reply(upcall.get_thread(), reply->ino, reply->attr)) {
-    const std::chrono::duration<double> timeout =
-        state.entry_timeouts.start_timeout(upcall.get_thread(), reply->ino);
-    reply->entry_timeout = std::max(reply->entry_timeout, timeout.count());
-  }
   co_return *reply;
 }
 
@@ -218,29 +198,11 @@ Task<Reply> lookup_for_walker(Upcall upcall, DentryWalker* walker, NodeEntry ent
   co_return upcall.make_entry(answer->attributes, answer->node);
 }
 
-// No caller waits for the TimeoutInstaller, so its lookups must change no dentry.
-Task<Reply> lookup_for_installer(Upcall upcall, NodeEntry entry) {
-  MountState& state = upcall.get_state();
-  const DentryTable& dentries = state.nodes.get_directories();
-  const auto node = dentries.find_hashed_node(entry);
-  if (!node ||
-      absl::c_any_of(dentries.list_past_nodes(entry),
-                     [&](fuse_ino_t past) { return past != node; }) ||
-      !find_path_expiry(state, *node)) {
-    co_return InterruptedReply{};
-  }
-  const auto attributes = state.directory_attributes.find_cached(state.nodes.get_object(*node));
-  co_return attributes ? Reply(upcall.make_entry(*attributes, node)) : InterruptedReply{};
-}
-
 Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
   if (entry.name == ".") return lookup_handle(upcall, entry.parent);
   if (entry.name == "..") return lookup_parent(upcall, entry.parent);
   if (DentryWalker* walker = upcall.find_walker()) {
     return lookup_for_walker(upcall, walker, std::move(entry));
-  }
-  if (upcall.get_state().attribute_timeouts.is_installer(upcall.get_thread())) {
-    return lookup_for_installer(upcall, std::move(entry));
   }
   return lookup_name(upcall, std::move(entry));
 }
@@ -254,11 +216,7 @@ void add_lookup_operations(fuse_lowlevel_ops& operations) {
   operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {
     MountState& state = Upcall(request).get_state();
     state.nodes.remove_references(node, count);
-    if (!state.nodes.contains(node)) {
-      state.permissions.remove_node(node);
-      state.entry_timeouts.record_expiry(node);
-      state.installed_attributes.remove_node(node);
-    }
+    if (!state.nodes.contains(node)) state.permissions.remove_node(node);
     fuse_reply_none(request);
   };
 }

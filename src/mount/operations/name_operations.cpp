@@ -118,9 +118,8 @@ client::EntryOperand start_removal(const Upcall& upcall, const NodeEntry& entry)
   std::optional<ObjectId> cached_directory;
   const auto node = state.nodes.get_directories().find_node(entry);
   if (node) cached_directory = state.nodes.get_object(*node);
-  const bool has_timeout = node && state.entry_timeouts.has_timeout(*node);
   return {get_directory(upcall, entry), entry.name,
-          state.operands.start_removal(upcall.get_thread(), entry, cached_directory, has_timeout)};
+          state.operands.start_removal(upcall.get_thread(), entry, cached_directory)};
 }
 
 Error to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error error) {
@@ -143,7 +142,6 @@ Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
   if (!status) co_return to_removal_error(upcall, entry, status.error());
   upcall.get_state().prefetcher.record_removal({get_directory(upcall, entry), entry.name});
   upcall.get_state().nodes.record_removal(entry);
-  upcall.get_state().entry_timeouts.record_removal(upcall.get_thread(), entry);
   co_return EmptyReply{};
 }
 

@@ -27,12 +27,11 @@ bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
 }
 
 std::optional<ObjectId> OperandTracker::start_removal(pid_t thread, const NodeEntry& entry,
-                                                      std::optional<ObjectId> cached_directory,
-                                                      bool has_timeout) {
+                                                      std::optional<ObjectId> cached_directory) {
   const Thread state = std::exchange(threads_[thread], {});
   if (state.last_entry != entry) return cached_directory;
   if (state.has_alias) return std::nullopt;
-  return has_timeout ? cached_directory : state.last_directory;
+  return state.last_directory;
 }
 
 void OperandTracker::record_refusal(pid_t thread, NodeEntry entry) {

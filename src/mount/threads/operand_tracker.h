@@ -37,11 +37,9 @@ class OperandTracker {
 
   // Call for each RMDIR of `entry`, and each RENAME that may replace it. Returns the directory that
   // the server must remove, or nothing if the last lookup of `thread` returned an alias at `entry`.
-  // Otherwise that is `cached_directory` if the lookup was of another entry, or if the dentry
-  // `has_timeout`, because the lookup may then belong to an earlier system call.
+  // Otherwise that is `cached_directory` if the lookup was of another entry.
   [[nodiscard]] std::optional<ObjectId> start_removal(pid_t thread, const NodeEntry& entry,
-                                                      std::optional<ObjectId> cached_directory,
-                                                      bool has_timeout);
+                                                      std::optional<ObjectId> cached_directory);
   // Call before that upcall is answered with ESTALE.
   void record_refusal(pid_t thread, NodeEntry entry);
 

@@ -9,10 +9,9 @@ CallState::Phase CallState::record_get_attributes(fuse_ino_t node) {
   if (is_restarting_) finish_call();
   if (std::exchange(outdated_parent_, 0) == node) has_visited_outdated_parent_ = true;
   const bool was_after_lookup = std::exchange(is_after_lookup_, false);
-  is_lookup_result_ = was_after_lookup && lookup_.directory == node;
-  final_lookup_distance_ += is_lookup_result_ ? kMaxLockedCheckCount + 1 : 1;
+  const bool is_lookup_result = was_after_lookup && lookup_.directory == node;
   const bool is_same_node = std::exchange(last_get_attributes_node_, node) == node;
-  // The kernel omits those of nodes with an attribute timeout.
+  // A mutation need not check all of them.
   if (auto* const next = std::ranges::find(locked_nodes_, node); next != locked_nodes_.end()) {
     locked_nodes_.erase(locked_nodes_.begin(), next + 1);
     return source_lookup_ ? Phase::kUnderRenameLock : Phase::kUnderDirectoryLock;
@@ -23,7 +22,7 @@ CallState::Phase CallState::record_get_attributes(fuse_ino_t node) {
     return Phase::kRestart;
   }
   if (is_same_node && !was_after_lookup) return Phase::kRepeated;
-  return is_lookup_result_ ? Phase::kAfterLookup : Phase::kUnlocked;
+  return is_lookup_result ? Phase::kAfterLookup : Phase::kUnlocked;
 }
 
 bool CallState::start_lookup(const NodeEntry& entry) {
@@ -43,7 +42,6 @@ bool CallState::start_lookup(const NodeEntry& entry) {
 
 void CallState::finish_lookup(fuse_ino_t directory, fuse_ino_t invalidated_node) {
   lookup_.directory = directory;
-  final_lookup_distance_ = 0;
   invalidated_node_ = invalidated_node;
   locked_nodes_ = {lookup_.entry.parent};
   if (!source_lookup_) return;

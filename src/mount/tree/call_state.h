@@ -37,19 +37,12 @@ class CallState {
   };
 
   [[nodiscard]] Phase record_get_attributes(fuse_ino_t node);
-  // Returns whether that was Phase::kAfterLookup.
-  [[nodiscard]] bool is_lookup_result() const { return is_lookup_result_; }
   // False if the next result cannot be kRestart.
   [[nodiscard]] bool may_restart() const {
     return outdated_parent_ != 0 || outdated_check_ || has_visited_outdated_parent_;
   }
   // True from kRestart until the repeated call first looks up a name, so it cannot have a lock yet.
   [[nodiscard]] bool is_repeating_walk() const { return is_repeating_walk_; }
-  // True if the last lookup was recent and ended a path. A rename(2) whose source has a timeout
-  // looks up only its target.
-  [[nodiscard]] bool is_after_final_lookup() const {
-    return final_lookup_distance_ <= kMaxLockedCheckCount;
-  }
   // Call if that GETATTR is answered although the directory has left the dentry `parent`.
   void record_outdated_parent(fuse_ino_t parent) { outdated_parent_ = parent; }
   // Stores the directory of that GETATTR and the start of its check, and returns the previous
@@ -88,11 +81,9 @@ class CallState {
  private:
   static constexpr std::size_t kMaxLockedCheckCount = 4;  // Two parents and two directories.
 
-  std::size_t final_lookup_distance_ = kMaxLockedCheckCount + 1;  // In GETATTRs.
   Lookup lookup_;
   std::optional<Lookup> source_lookup_;  // Directly preceded `lookup_`.
   bool is_after_lookup_ = false;
-  bool is_lookup_result_ = false;
   fuse_ino_t last_get_attributes_node_ = 0;
   fuse_ino_t invalidated_node_ = 0;
   // The GETATTRs that a mutation would send next, in order.

@@ -71,11 +71,6 @@ std::string DentryTable::get_path(fuse_ino_t node) const {
   return path;
 }
 
-bool DentryTable::is_path_hashed(fuse_ino_t node) const {
-  return std::ranges::all_of(
-      list_path(node), [this](fuse_ino_t ancestor) { return dentries_.at(ancestor).is_hashed; });
-}
-
 bool DentryTable::is_path_verified(fuse_ino_t node, ObservationId observation) const {
   return std::ranges::all_of(list_path(node), [&](fuse_ino_t ancestor) {
     const Dentry& dentry = dentries_.at(ancestor);
@@ -89,7 +84,6 @@ Dentry& DentryTable::attach(fuse_ino_t node, ObjectId object, const NodeEntry& e
   unhash_entry(entry);
   if (dentry.entry != entry) {
     dentry.is_pinned = false;
-    dentry.last_timeout = {};
     if (dentry.entry.parent != 0) record_past_entry(node, dentry.entry);
   }
   release_entry(node, dentry.entry);
@@ -99,7 +93,6 @@ Dentry& DentryTable::attach(fuse_ino_t node, ObjectId object, const NodeEntry& e
   dentry.entry = entry;
   dentry.is_hashed = true;
   dentry.version = ++last_sequence_;
-  if (change_handler_) change_handler_(node);
   return dentry;
 }
 
@@ -107,7 +100,6 @@ void DentryTable::unhash_node(fuse_ino_t node) {
   if (Dentry* dentry = find(node); dentry != nullptr && dentry->is_hashed) {
     dentry->is_hashed = false;
     dentry->version = ++last_sequence_;
-    if (change_handler_) change_handler_(node);
   }
 }
 
@@ -118,7 +110,6 @@ void DentryTable::unhash_entry(const NodeEntry& entry) {
 void DentryTable::remove_node(fuse_ino_t node) {
   const auto record = dentries_.extract(node);
   if (!record) return;
-  outdated_paths_.erase(node);
   release_entry(node, record.mapped().entry);
   nodes_by_object_.erase({record.mapped().object, node});
 }
@@ -165,28 +156,6 @@ fuse_ino_t DentryTable::suspect_entry(const NodeEntry& entry, fuse_ino_t unaffec
   return latest_node;
 }
 
-void DentryTable::record_outdated_path(fuse_ino_t node, ObservationId observation) {
-  ObservationId& latest = outdated_paths_[node];
-  latest = std::max(latest, observation);
-  for (const fuse_ino_t ancestor : list_path(node)) {
-    Dentry& dentry = dentries_.at(ancestor);
-    dentry.passed_by = std::max(dentry.passed_by, observation);
-  }
-}
-
-std::vector<fuse_ino_t> DentryTable::list_outdated_ancestors() {
-  std::vector<fuse_ino_t> ancestors;
-  absl::erase_if(outdated_paths_, [&](const auto& record) {
-    bool is_outdated = false;
-    for (const fuse_ino_t node : list_path(record.first)) {
-      if (is_outdated) ancestors.push_back(node);
-      is_outdated |= dentries_.at(node).confirmed_by < record.second;
-    }
-    return !is_outdated;
-  });
-  return ancestors;
-}
-
 Dentry& DentryTable::attach_lookup_result(fuse_ino_t node, ObjectId object,
                                           const NodeEntry& entry) {
   const Dentry* dentry = find(node);
@@ -198,17 +167,8 @@ Dentry& DentryTable::attach_lookup_result(fuse_ino_t node, ObjectId object,
   return attach(node, object, entry);
 }
 
-void DentryTable::record_attribute_timeout(fuse_ino_t node) {
-  for (const fuse_ino_t ancestor : list_path(node)) {
-    Dentry& dentry = dentries_.at(ancestor);
-    (ancestor == node ? dentry.has_had_attribute_timeout : dentry.is_above_attribute_timeout) =
-        true;
-  }
-}
-
 void DentryTable::suspect_node(fuse_ino_t node) {
   dentries_.at(node).suspected_by = start_observation();
-  if (change_handler_) change_handler_(node);
 }
 
 void DentryTable::release_entry(fuse_ino_t node, const NodeEntry& entry) {

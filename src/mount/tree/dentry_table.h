@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
-#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -14,7 +13,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "mount/fuse.h"
-#include "runtime/event_loop.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::mount {
@@ -54,9 +52,6 @@ struct Dentry {
   bool is_pinned = false;
   // Was given to one system call, and must be given to no other.
   bool is_private = false;
-  // Callers may have passed it without a GETATTR.
-  bool has_had_attribute_timeout = false;
-  bool is_above_attribute_timeout = false;
   // The thread whose system call may be changing `entry` or `is_hashed`.
   const SyscallThread* mover = nullptr;
   // Changes with `entry` and `is_hashed`.
@@ -65,26 +60,16 @@ struct Dentry {
   ObservationId confirmed_by{};
   // The same for the parent and the name. An older one must neither rename nor replace the dentry.
   ObservationId name_confirmed_by{};
-  // A caller has passed it with an outdated path. No older observation may change the parent.
-  ObservationId passed_by{};
   // The last upcall whose effect on the dentry is unknown, and the start of the last lookup by
   // which a DentryWalker reached it.
   ObservationId suspected_by{};
   ObservationId verified_by{};
-  runtime::MonotonicTime last_lookup_time{};
-  runtime::Duration last_timeout{};
 };
 
 // The daemon's model of the kernel's directory dentries. The root has no record.
 class DentryTable {
  public:
   using NodeList = absl::InlinedVector<fuse_ino_t, 2>;
-
-  // `handler` is called for a dentry that moves or stops being verified.
-  void set_change_handler(std::function<void(fuse_ino_t)> handler) {
-    change_handler_ = std::move(handler);
-  }
-  void record_attribute_timeout(fuse_ino_t node);
 
   // Returns the name that `node` has while its real name is being looked up.
   [[nodiscard]] static std::string make_temporary_name(fuse_ino_t node);
@@ -106,7 +91,6 @@ class DentryTable {
 
   // Returns a slash and a name for each of those nodes, downwards.
   [[nodiscard]] std::string get_path(fuse_ino_t node) const;
-  [[nodiscard]] bool is_path_hashed(fuse_ino_t node) const;
   // Returns whether `node` and its ancestors are verified, and unchanged since `observation`.
   [[nodiscard]] bool is_path_verified(fuse_ino_t node, ObservationId observation) const;
 
@@ -134,10 +118,6 @@ class DentryTable {
   // Makes the past nodes of `entry` unverified, except for `unaffected_node`. Returns the latest of
   // them, or 0.
   fuse_ino_t suspect_entry(const NodeEntry& entry, fuse_ino_t unaffected_node = 0);
-  // Call if a caller continues although `observation` found the path of `node` outdated.
-  void record_outdated_path(fuse_ino_t node, ObservationId observation);
-  // Returns the nodes that such paths reach through a parent that is not yet confirmed again.
-  [[nodiscard]] std::vector<fuse_ino_t> list_outdated_ancestors();
   // Like attach, for the reply to a caller's LOOKUP.
   Dentry& attach_lookup_result(fuse_ino_t node, ObjectId object, const NodeEntry& entry);
 
@@ -159,12 +139,10 @@ class DentryTable {
   void suspect_node(fuse_ino_t node);
   void release_entry(fuse_ino_t node, const NodeEntry& entry);
 
-  std::function<void(fuse_ino_t)> change_handler_;
   std::uint64_t last_sequence_ = 0;
   absl::flat_hash_map<fuse_ino_t, Dentry> dentries_;
   absl::flat_hash_map<NodeEntry, fuse_ino_t, EntryHash> nodes_by_entry_;
   absl::btree_set<std::pair<ObjectId, fuse_ino_t>> nodes_by_object_;
-  absl::flat_hash_map<fuse_ino_t, ObservationId> outdated_paths_;
   std::deque<PastEntry> past_entries_;  // The latest first.
 };
 

@@ -31,13 +31,12 @@ SyscallThread::Function make_open_function(int directory, std::string name) {
 
 }  // namespace
 
-DentryWalker::DentryWalker(Client& client, NodeTable& nodes, EntryTimeouts& timeouts,
-                           SyscallThreadPool& threads, SyscallThreadPool::Handle thread,
-                           client::Notifier& move_finished, const WalkerControl& control)
+DentryWalker::DentryWalker(Client& client, NodeTable& nodes, SyscallThreadPool& threads,
+                           SyscallThreadPool::Handle thread, client::Notifier& move_finished,
+                           const WalkerControl& control)
     : client_(client),
       nodes_(nodes),
       dentries_(nodes.get_directories()),
-      timeouts_(timeouts),
       threads_(threads),
       thread_(std::move(thread)),
       move_finished_(move_finished),
@@ -51,17 +50,9 @@ Task<int> DentryWalker::move_by_lookup(DentryMove move) {
   // Also lets the caller that started the job allow a takeover.
   if (open_node_ == 0) co_await open_node(FUSE_ROOT_ID);
   if (is_takeover_refused(move)) co_return EEXIST;
-  // A timeout must not move with the dentry, and one at the target would prevent the lookup.
-  const Dentry* dentry = dentries_.find(move.node);
-  const fuse_ino_t moved_node = dentry != nullptr && dentry->entry != move.target ? move.node : 0;
-  const auto suspension = timeouts_.suspend_timeouts(moved_node);
-  co_await timeouts_.wait_for_expiry(moved_node);
-  if (const auto replaced = dentries_.find_node(move.target); replaced && replaced != move.node) {
-    co_await timeouts_.wait_for_expiry(*replaced);
-  }
   // A caller applies a reply only when it next runs, and would then move the dentry back. A lookup
   // of the old entry waits for that caller.
-  dentry = dentries_.find(move.node);
+  const Dentry* dentry = dentries_.find(move.node);
   if (dentry != nullptr && dentry->entry.parent != move.target.parent) {
     co_await open_node(move.node);
   }
@@ -104,22 +95,6 @@ Task<int> DentryWalker::unhash_node(fuse_ino_t node) {
   auto open = make_open_function(std::exchange(descriptor_, -1), entry.name);
   co_await run_script(std::move(script), std::move(open));
   co_return 0;
-}
-
-Task<int> DentryWalker::expire_node(fuse_ino_t node) {
-  const Dentry* dentry = dentries_.find(node);
-  if (dentry == nullptr || !dentries_.is_path_hashed(node)) co_return ENOENT;
-  const DentryMove move{node, dentry->object, dentry->entry};
-  Script script{.lookup = move, .version = dentry->version, .needs_restart = true};
-  const int error = co_await open_node(move.target.parent);
-  if (error != 0) co_return error;
-  if (get_version(node) != script.version) co_return EINTR;
-  open_node_ = 0;
-  auto open = make_open_function(std::exchange(descriptor_, -1), move.target.name);
-  const std::uint64_t version = script.version;
-  const int result = co_await run_script(std::move(script), std::move(open));
-  if (result < 0 && result != -EXDEV) co_return -result;
-  co_return has_last_script_answered_&& get_version(node) == version ? 0 : EINTR;
 }
 
 bool DentryWalker::is_takeover_refused(const DentryMove& move) const {
@@ -240,8 +215,7 @@ bool DentryWalker::is_permitted(const DentryMove& move) {
   const Dentry* dentry = dentries_.find(move.node);
   if (dentry == nullptr) return true;
   if (dentry->mover != nullptr && dentry->mover != thread_.get()) return false;
-  if (dentry->entry.parent != move.target.parent)
-    return std::max(dentry->confirmed_by, dentry->passed_by) < move.observation;
+  if (dentry->entry.parent != move.target.parent) return dentry->confirmed_by < move.observation;
   return !dentry->is_hashed || dentry->entry == move.target ||
          dentry->name_confirmed_by < move.observation;
 }
@@ -290,7 +264,6 @@ Task<int> DentryWalker::run_script(Script script, SyscallThread::Function functi
   script_.last_answer = dentries_.start_observation();
   const int result = co_await thread_->run(std::move(function));
   script = std::exchange(script_, {});
-  has_last_script_answered_ = script.has_answered;
   const std::optional<DentryMove>& move = script.started_move;
   Dentry* dentry = move ? dentries_.find(move->node) : nullptr;
   if (move && dentry != nullptr && dentry->mover == thread_.get()) {

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "client/notifier.h"
-#include "mount/cache/entry_timeouts.h"
 #include "mount/node_table.h"
 #include "mount/threads/syscall_thread.h"
 #include "tetherfs/client.h"
@@ -44,9 +43,9 @@ class DentryWalker {
   };
 
   // Notifies `move_finished` whenever it resets a Dentry::mover.
-  DentryWalker(Client& client, NodeTable& nodes, EntryTimeouts& timeouts,
-               SyscallThreadPool& threads, SyscallThreadPool::Handle thread,
-               client::Notifier& move_finished, const WalkerControl& control);
+  DentryWalker(Client& client, NodeTable& nodes, SyscallThreadPool& threads,
+               SyscallThreadPool::Handle thread, client::Notifier& move_finished,
+               const WalkerControl& control);
 
   [[nodiscard]] pid_t get_thread() const { return thread_->get_id(); }
   [[nodiscard]] bool is_waiting_for_lock() const;
@@ -58,8 +57,6 @@ class DentryWalker {
   Task<int> move_by_rename(DentryMove move);
   // Unhashes `node` without a lock. The kernel then forgets it, unless it is in use.
   Task<int> unhash_node(fuse_ino_t node);
-  // Resets the entry timeout of `node` without a lock. Its parent must have no attribute timeout.
-  Task<int> expire_node(fuse_ino_t node);
   // Returns whether `move` needs a takeover that WalkerControl does not allow.
   [[nodiscard]] bool is_takeover_refused(const DentryMove& move) const;
   Task<void> close_descriptors();
@@ -68,8 +65,6 @@ class DentryWalker {
   // kernel keeps a cached dentry.
   Task<Result<LookupAnswer>> answer_lookup(NodeEntry entry);
   Task<Result<Attributes>> answer_get_attributes(ObjectId directory);
-  // True once if a GETATTR must get ESTALE, after which the kernel ignores entry timeouts.
-  [[nodiscard]] bool take_restart() { return std::exchange(script_.needs_restart, false); }
   Result<void> answer_rename();
 
  private:
@@ -80,7 +75,6 @@ class DentryWalker {
     std::optional<NodeEntry> absent_entry;
     std::optional<DentryMove> rename;
     std::optional<DentryMove> started_move;
-    bool needs_restart = false;
     bool has_answered = false;
     ObservationId last_answer{};  // Or the start of the call.
     DentryTable::NodeList replaced_nodes{};
@@ -105,14 +99,12 @@ class DentryWalker {
   Client& client_;
   NodeTable& nodes_;
   DentryTable& dentries_;
-  EntryTimeouts& timeouts_;
   SyscallThreadPool& threads_;
   SyscallThreadPool::Handle thread_;
   client::Notifier& move_finished_;
   const WalkerControl& control_;
   int descriptor_ = -1;  // In the table of `thread_`.
   fuse_ino_t open_node_ = 0;
-  bool has_last_script_answered_ = false;
   const SyscallThread* awaited_mover_ = nullptr;
   Script script_;
 };

@@ -73,65 +73,43 @@ runtime::Duration get_lock_timeout(const Upcall& upcall, const SystemCall& call,
   if (call.is_lock_free) return runtime::Duration::max();
   if (!phase) return kUnknownPhaseLockTimeout;
   const CallState& progress = upcall.get_call();
-  if (call.is_rename && progress.is_after_final_lookup() && !progress.is_repeating_walk()) {
-    return Reconnector::kShortLockTimeout;
-  }
   if (phase == Phase::kRepeated) {
     return call.is_creating_open ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
   }
   if (progress.is_repeating_walk()) return kRepeatedWalkLockTimeout;
-  // The first GETATTR of a creating open may be the one under the lock, if a timeout has just
-  // ended.
   const bool may_hold_lock =
-      (call.is_creating_open && upcall.get_state().attribute_timeouts.is_enabled()) ||
       phase == Phase::kUnderDirectoryLock || phase == Phase::kUnderRenameLock;
   return may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
 }
 
-// rename(2) fails with EINVAL if the kernel has its source above `node`. The lookup of the source
-// prevents that, so no outdated ancestor may have an entry timeout.
-Task<void> expire_outdated_ancestors(MountState& state, fuse_ino_t node,
-                                     ObservationId observation) {
-  DentryTable& dentries = state.nodes.get_directories();
-  dentries.record_outdated_path(node, observation);
-  const std::vector<fuse_ino_t> ancestors = dentries.list_outdated_ancestors();
-  for (const fuse_ino_t ancestor : ancestors)
-    co_await state.entry_timeouts.wait_for_expiry(ancestor);
-}
-
 // Returns the system call of the caller, once the path is current or the caller can wait no longer.
-Task<SystemCall> reconnect_path(const Upcall& upcall, fuse_ino_t node, std::optional<Phase> phase,
-                                ObservationId observation) {
+Task<SystemCall> reconnect_path(const Upcall& upcall, fuse_ino_t node, std::optional<Phase> phase) {
   MountState& state = upcall.get_state();
   const SystemCall call = co_await wait_for_system_call(upcall);
-  const bool is_current = co_await state.reconnector.reconnect_node(
-      node, get_lock_timeout(upcall, call, phase), Reconnector::Takeover::kAllowed);
-  if (!is_current && call.may_be_rename())
-    co_await expire_outdated_ancestors(state, node, observation);
+  co_await state.reconnector.reconnect_node(node, get_lock_timeout(upcall, call, phase),
+                                            Reconnector::Takeover::kAllowed);
   co_return call;
 }
 
 }  // namespace
 
-std::optional<runtime::MonotonicTime> find_path_expiry(MountState& state, fuse_ino_t node) {
-  runtime::MonotonicTime expiry = runtime::kNoDeadline;
+bool is_path_confirmed_by_cache(MountState& state, fuse_ino_t node) {
   DentryTable& dentries = state.nodes.get_directories();
   const ObservationId observation = dentries.start_observation();
   const Credentials root;
   client::CacheView view(state.client.get_cache(), root);
   for (std::size_t depth = 0; depth < kMaxCheckedDepth && node != FUSE_ROOT_ID; ++depth) {
     Dentry* dentry = dentries.find(node);
-    if (dentry == nullptr || !dentry->is_verified()) return std::nullopt;
+    if (dentry == nullptr || !dentry->is_verified()) return false;
     const auto link = view.find_permissions(dentry->object);
     node = dentry->entry.parent;
     if (!link || link->value->parent != state.nodes.get_object(node) ||
         link->value->name != dentry->entry.name) {
-      return std::nullopt;
+      return false;
     }
     dentry->confirm_entry(observation);
-    expiry = std::min(expiry, link->expiry);
   }
-  return expiry;
+  return true;
 }
 
 // A caller that was preempted after queueing its upcall is not yet asleep, and /proc shows nothing.
@@ -160,7 +138,7 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   if (dentry == nullptr || dentry->is_private) co_return Result<void>();
 
   const ObservationId observation = dentries.start_observation();
-  if (find_path_expiry(state, node)) co_return Result<void>();
+  if (is_path_confirmed_by_cache(state, node)) co_return Result<void>();
   const auto parent =
       co_await state.client.get_parent(upcall.get_context_without_groups(), dentry->object);
   dentry = dentries.find(node);
@@ -171,20 +149,18 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   if (dentry->mover == nullptr && state.nodes.get_object(dentry->entry.parent) == *parent) {
     dentry->confirmed_by = std::max(dentry->confirmed_by, observation);
     // A walk that only passes through the node must not take the entry from another one.
-    const bool is_passing = phase == Phase::kAfterLookup && !dentry->has_had_attribute_timeout &&
-                            (dentry->is_verified() || !dentry->is_hashed);
+    const bool is_passing =
+        phase == Phase::kAfterLookup && (dentry->is_verified() || !dentry->is_hashed);
     if (is_passing) co_return Result<void>();
     const bool is_outdated = co_await is_path_outdated(state, node);
     if (!is_outdated) co_return Result<void>();
     const SystemCall call = co_await wait_for_system_call(upcall);
-    if (phase == Phase::kUnderRenameLock && call.may_be_rename()) {
-      co_await expire_outdated_ancestors(state, node, observation);
-    } else {
-      co_await reconnect_path(upcall, node, phase, observation);
+    if (phase != Phase::kUnderRenameLock || !call.may_be_rename()) {
+      co_await reconnect_path(upcall, node, phase);
     }
     co_return Result<void>();
   }
-  const SystemCall call = co_await reconnect_path(upcall, node, phase, observation);
+  const SystemCall call = co_await reconnect_path(upcall, node, phase);
   dentry = dentries.find(node);
   if (dentry->confirmed_by >= observation) co_return Result<void>();
   // The caller may hold the lock that the move needs. Its next upcall shows whether it follows
@@ -193,7 +169,6 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
     upcall.get_call().record_restart();
     co_return Error::kStale;
   }
-  state.attribute_timeouts.suspend_timeouts(upcall.get_thread());
   upcall.get_call().exchange_outdated_check({{node, observation}});
   upcall.get_call().record_outdated_parent(dentry->entry.parent);
   co_return Result<void>();

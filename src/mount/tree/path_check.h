@@ -16,10 +16,8 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node);
 // Returns the system call that has sent `upcall`, if /proc shows it.
 Task<SystemCall> wait_for_system_call(const Upcall& upcall);
 
-// If the client's cache confirms the dentries of `node` and its ancestors, returns the end of the
-// first of those leases.
-[[nodiscard]] std::optional<runtime::MonotonicTime> find_path_expiry(MountState& state,
-                                                                     fuse_ino_t node);
+// Returns whether the client's cache confirms the dentries of `node` and its ancestors.
+[[nodiscard]] bool is_path_confirmed_by_cache(MountState& state, fuse_ino_t node);
 
 // Returns whether the kernel has `ancestor` above `node`, and the servers do not.
 Task<bool> is_outdated_ancestor(MountState& state, fuse_ino_t ancestor, fuse_ino_t node);

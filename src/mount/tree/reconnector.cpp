@@ -69,17 +69,12 @@ bool is_transient(int error) {
 }  // namespace
 
 Reconnector::Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
-                         EntryTimeouts& timeouts, AttributeTimeouts& attribute_timeouts,
                          SyscallThreadPool& threads)
     : loop_(loop),
       client_(client),
       nodes_(nodes),
       dentries_(nodes.get_directories()),
-      timeouts_(timeouts),
-      attribute_timeouts_(attribute_timeouts),
-      threads_(threads) {
-  timeouts_.set_expiry_handler([this](fuse_ino_t node) { return expire_node(node); });
-}
+      threads_(threads) {}
 
 DentryWalker* Reconnector::find_walker(pid_t thread) const {
   const auto walker = walkers_.find(thread);
@@ -153,20 +148,6 @@ void Reconnector::finish_lookup(fuse_ino_t node) {
   }
 }
 
-Task<bool> Reconnector::expire_node(fuse_ino_t node) {
-  const JobPointer job = start_job([this, node](DentryWalker& walker) {
-    if (const Dentry* dentry = dentries_.find(node)) {
-      attribute_timeouts_.cancel_timeout(dentry->entry.parent);
-    }
-    return walker.expire_node(node);
-  });
-  const absl::Cleanup cancel_job = [&job] { job->control.is_cancelled = true; };
-  const auto has_expired = [&] { return !timeouts_.has_timeout(node); };
-  runtime::Duration lock_timeout = kShortLockTimeout;
-  co_await wait_for_job(job, lock_timeout, has_expired);
-  co_return job->error == 0;
-}
-
 Reconnector::JobPointer Reconnector::start_reconnection(fuse_ino_t node) {
   const auto running = reconnections_.find(node);
   if (running != reconnections_.end()) return running->second;
@@ -187,8 +168,8 @@ Task<void> Reconnector::run_job(JobPointer job, Attempt attempt) {
   int error = EAGAIN;
   for (int count = 0; count < kMaxAttemptCount && !job->control.is_cancelled; ++count) {
     if (auto thread = threads_.try_acquire()) {
-      DentryWalker& walker = job->walker.emplace(client_, nodes_, timeouts_, threads_,
-                                                 std::move(thread), progress_, job->control);
+      DentryWalker& walker = job->walker.emplace(client_, nodes_, threads_, std::move(thread),
+                                                 progress_, job->control);
       walkers_[walker.get_thread()] = &walker;
       error = co_await attempt(walker);
       co_await walker.close_descriptors();

@@ -8,7 +8,6 @@
 #include <absl/functional/any_invocable.h>
 #include <absl/functional/function_ref.h>
 
-#include "mount/cache/attribute_timeouts.h"
 #include "mount/tree/dentry_walker.h"
 #include "runtime/task_scope.h"
 
@@ -27,8 +26,8 @@ class Reconnector {
   static constexpr std::chrono::milliseconds kShortLockTimeout{10};
   static constexpr std::chrono::milliseconds kLongLockTimeout{1000};
 
-  Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes, EntryTimeouts& timeouts,
-              AttributeTimeouts& attribute_timeouts, SyscallThreadPool& threads);
+  Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
+              SyscallThreadPool& threads);
 
   // Returns the walker that must answer the upcalls of `thread`, or null for any other caller.
   [[nodiscard]] DentryWalker* find_walker(pid_t thread) const;
@@ -64,7 +63,6 @@ class Reconnector {
   using JobPointer = std::shared_ptr<Job>;
   using Attempt = absl::AnyInvocable<Task<int>(DentryWalker&)>;
 
-  Task<bool> expire_node(fuse_ino_t node);
   // Returns the job in progress for `node`, or a new one.
   JobPointer start_reconnection(fuse_ino_t node);
   JobPointer start_job(Attempt attempt);
@@ -79,8 +77,6 @@ class Reconnector {
   Client& client_;
   NodeTable& nodes_;
   DentryTable& dentries_;
-  EntryTimeouts& timeouts_;
-  AttributeTimeouts& attribute_timeouts_;
   SyscallThreadPool& threads_;
   client::Notifier progress_{loop_};
   absl::flat_hash_map<pid_t, DentryWalker*> walkers_;

@@ -21,8 +21,8 @@ class OperandTrackerTest : public testing::Test {
   bool look_up_absent_entry(const NodeEntry& entry, bool is_repeated = false) {
     return tracker_.record_lookup(kThread, entry, Error::kNotFound, is_repeated);
   }
-  std::optional<ObjectId> start_removal(bool has_timeout = false) {
-    return tracker_.start_removal(kThread, entry_, kCachedDirectory, has_timeout);
+  std::optional<ObjectId> start_removal() {
+    return tracker_.start_removal(kThread, entry_, kCachedDirectory);
   }
 
   const NodeEntry entry_{2, "target"};
@@ -50,25 +50,10 @@ TEST_F(OperandTrackerTest, RepetitionContinuesAfterAFailedRevalidationOfAnotherE
   EXPECT_EQ(start_removal(), std::nullopt);
 }
 
-TEST_F(OperandTrackerTest, EntryTimeoutAddsNoConditionAfterAnAlias) {
-  EXPECT_TRUE(look_up_directory(entry_));
-
-  EXPECT_EQ(start_removal(/*has_timeout=*/true), std::nullopt);
-}
-
-TEST_F(OperandTrackerTest, EntryTimeoutSelectsTheCachedDirectoryInALaterCall) {
-  EXPECT_TRUE(look_up_directory(entry_));
-  EXPECT_EQ(start_removal(), std::nullopt);
-
-  EXPECT_FALSE(look_up_directory(entry_));
-  EXPECT_EQ(start_removal(/*has_timeout=*/true), kCachedDirectory);
-}
-
 TEST_F(OperandTrackerTest, LaterCallGetsNoAliasIfTheRepetitionFoundNoName) {
   EXPECT_FALSE(look_up_absent_entry(entry_));
   EXPECT_FALSE(look_up_absent_entry(entry_, /*is_repeated=*/true));
 
-  // With attribute timeouts, no GETATTR separates two system calls.
   EXPECT_FALSE(look_up_directory(entry_, /*is_repeated=*/true));
   EXPECT_EQ(start_removal(), kDirectory);
 }

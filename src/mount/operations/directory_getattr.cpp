@@ -1,0 +1,57 @@
+#include "mount/operations/directory_getattr.h"
+
+#include "client/cache/cache_view.h"
+#include "mount/kernel_types.h"
+#include "mount/tree/path_check.h"
+#include "mount/upcall.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// About half of all upcalls are this case of get_directory_attributes, which needs no coroutine.
+// Returns false if it has not answered.
+bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  if (state.is_stopping || upcall.find_walker() != nullptr) return false;
+  const auto hit =
+      client::CacheView(state.client.get_cache(), {}).find_attributes(state.nodes.get_object(node));
+  CallState& call = upcall.get_call();
+  if (!hit || call.may_restart() || !is_path_confirmed_by_cache(state, node) ||
+      !state.permissions.record_reply(thread, node, to_stat(hit->value))) {
+    return false;
+  }
+  state.threads.record_get_attributes(thread);
+  std::ignore = call.record_get_attributes(node);
+  upcall.send_reply(hit->value);
+  return true;
+}
+
+Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  if (DentryWalker* walker = upcall.find_walker()) {
+    const auto attributes = co_await walker->answer_get_attributes(state.nodes.get_object(node));
+    co_return attributes ? Reply(*attributes) : attributes.error();
+  }
+  state.threads.record_get_attributes(thread);
+  const auto path_status = co_await check_path(upcall, node);
+  if (!path_status) co_return path_status.error();
+  const auto attributes = co_await state.directory_attributes.get_attributes(thread, node);
+  if (!attributes) co_return attributes.error();
+  const struct stat values = to_stat(*attributes);
+  if (!state.permissions.record_reply(thread, node, values)) {
+    const bool is_refreshed = co_await state.permissions.wait_for_refresh(thread, node, values);
+    if (!is_refreshed) co_return Error::kStale;
+  }
+  co_return *attributes;
+}
+
+}  // namespace
+
+void serve_directory_getattr(fuse_req_t request, fuse_ino_t node) {
+  if (try_answer_from_cache(Upcall(request), node)) return;
+  Upcall::serve(request, get_directory_attributes, node);
+}
+
+}  // namespace tetherfs::mount
