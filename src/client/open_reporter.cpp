@@ -32,10 +32,15 @@ Task<void> OpenReporter::report_while_retained() {
   if (!co_await session_.load_cluster_map(runtime::kNoDeadline)) co_return;
   runtime::EventLoop& loop = session_.get_loop();
   const runtime::Duration interval = std::max(session_.get_orphan_grace_period() / 3, kMinInterval);
-  while (!retentions_.empty()) {
+  const runtime::Duration max_delay = interval / 4;
+  for (runtime::MonotonicTime end_time = loop.get_monotonic_time(); !retentions_.empty();) {
     const runtime::MonotonicTime start_time = loop.get_monotonic_time();
-    const runtime::MonotonicTime end_time = start_time + interval;
-    update_sets(start_time - interval / 2);
+    // After a pause or an outage, contact may be brief.
+    const bool is_overdue =
+        start_time > end_time + max_delay ||
+        std::ranges::any_of(sets_, [](const auto& entry) { return entry.second.is_report_due(); });
+    end_time = start_time + interval;
+    update_sets(start_time - max_delay);
     std::map<ServerId, std::vector<GroupId>> partitions_by_server;
     for (const auto& [partition, set] : sets_) {
       partitions_by_server[session_.guess_leader(partition)].push_back(partition);
@@ -43,7 +48,8 @@ Task<void> OpenReporter::report_while_retained() {
     std::vector<Task<void>> tasks;
     for (auto& [server, partitions] : partitions_by_server) {
       const runtime::Duration delay =
-          interval / 2 / std::ssize(partitions_by_server) * std::ssize(tasks);
+          is_overdue ? runtime::Duration()
+                     : max_delay / std::ssize(partitions_by_server) * std::ssize(tasks);
       tasks.push_back(report_to_server(server, std::move(partitions), delay, end_time));
     }
     co_await runtime::when_all(loop, std::move(tasks));

@@ -13,10 +13,10 @@
 namespace tetherfs::client {
 
 // Keeps retained objects from being collected as orphans. A round of reports starts every third of
-// the orphan grace period and is spread over half of that interval. It skips objects that were
-// retained only just, so a short open costs no request, and every object is still reported within
-// two thirds of the grace period. A round normally sends one request to each server, with only the
-// changes since the last round.
+// the orphan grace period and is spread over a quarter of that interval, unless reports are
+// overdue. It skips objects that were retained only just, so a short open costs no request, and
+// every object is still reported within half of the grace period. A round normally sends one
+// request to each server, with only the changes since the last round.
 class OpenReporter {
  public:
   // Retains an object during its lifetime.

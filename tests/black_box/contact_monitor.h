@@ -17,9 +17,8 @@ class ContactMonitor {
     last_contact_ = start;
   }
 
-  // Background renewals have their own retry delays, so they get half of `period` to catch up.
   [[nodiscard]] bool may_have_missed(std::chrono::milliseconds period) const {
-    return max_gap_ >= period / 2;
+    return max_gap_ >= period;
   }
 
  private:

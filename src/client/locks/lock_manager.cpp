@@ -16,7 +16,9 @@
 namespace tetherfs::client {
 namespace {
 
-constexpr int kRenewalsPerLease = 5;
+// A leader keeps a lease for 1.1 periods after a renewal, which leaves a whole period of silence.
+constexpr int kRenewalsPerLease = 15;
+constexpr int kIntervalsPerRenewalTimeout = 3;
 constexpr int kUnlockBatchSize = 256;
 constexpr std::chrono::milliseconds kResendDelay{100};
 
@@ -284,7 +286,8 @@ Task<void> LockManager::renew_while_locked(GroupId partition) {
     if (partitions_[partition].empty() && !files_.get_lock_leases().is_lease_pinned(partition))
       break;
     next_time = loop.get_monotonic_time() + interval;
-    co_await renew_lease(partition, next_time);
+    co_await renew_lease(partition,
+                         loop.get_monotonic_time() + kIntervalsPerRenewalTimeout * interval);
   }
   partitions_.erase(partition);
 }

@@ -15,7 +15,9 @@
 namespace tetherfs::metadata {
 namespace {
 
-constexpr int kChecksPerLease = 10;
+constexpr int kChecksPerLease = 20;
+// The excess covers the time from a client's last renewal to its loss of contact.
+constexpr int kMaxMissedCheckCount = kChecksPerLease + 2;
 constexpr runtime::Duration kMaxWait = std::chrono::seconds(1);
 constexpr runtime::Duration kHandoffTimeout = std::chrono::milliseconds(20);
 
@@ -115,7 +117,7 @@ Task<void> FileLockMonitor::expire_leases_periodically() {
   while (true) {
     co_await runtime::sleep_for(term_.shard.loop, lease_period / kChecksPerLease);
     for (const auto& [client, lease] : term_.state.file_locks.get_leases()) {
-      if ((lease == 0 || ++missed_check_counts_[client] > kChecksPerLease) &&
+      if ((lease == 0 || ++missed_check_counts_[client] > kMaxMissedCheckCount) &&
           expiring_clients_.insert(client).second) {
         term_.spawn(expire_lease(client, lease));
       }

@@ -26,7 +26,7 @@ bool OpenObjects::may_add_object(const auto& table, std::uint64_t object) const 
 
 void OpenObjects::protect_temporarily(const auto& objects) {
   for (const std::uint64_t object : objects) {
-    if (may_add_object(reported_in_this_period_, object)) reported_in_this_period_.insert(object);
+    if (may_add_object(report_periods_, object)) report_periods_[object] = period_;
   }
 }
 
@@ -49,7 +49,7 @@ bool OpenObjects::apply_report(const proto::ReportOpenRequest& report) {
   }
   ClientSet& set = sets_[report.client()];
   set.version = report.version();
-  set.is_reported_in_this_period = true;
+  set.report_period = period_;
   update_objects(set, report);
   return true;
 }
@@ -81,15 +81,18 @@ void OpenObjects::update_objects(ClientSet& set, const proto::ReportOpenRequest&
 }
 
 bool OpenObjects::is_open(std::uint64_t object) const {
-  return set_counts_.contains(object) || reported_in_this_period_.contains(object) ||
-         reported_in_previous_period_.contains(object);
+  return set_counts_.contains(object) || report_periods_.contains(object);
 }
 
 void OpenObjects::start_period() {
-  reported_in_previous_period_ = std::exchange(reported_in_this_period_, {});
-  absl::erase_if(sets_, [this](auto& entry) {
-    ClientSet& set = entry.second;
-    if (std::exchange(set.is_reported_in_this_period, false)) return false;
+  ++period_;
+  const auto is_expired = [this](std::uint32_t report_period) {
+    return period_ - report_period > kProtectedPeriodCount;
+  };
+  absl::erase_if(report_periods_, [&](const auto& entry) { return is_expired(entry.second); });
+  absl::erase_if(sets_, [&](const auto& entry) {
+    const ClientSet& set = entry.second;
+    if (!is_expired(set.report_period)) return false;
     for (const std::uint64_t object : set.objects) release_object(object);
     return true;
   });

@@ -5,16 +5,17 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "metadata/state/partition_state.h"
 
 namespace tetherfs::metadata {
 
-// The objects that clients have reported as open to one leader. A report protects its objects until
-// the end of the next period, or until a later report of that client removes them.
+// The objects that clients have reported as open to one leader. A report protects its objects for
+// kProtectedPeriodCount whole periods, or until a later report of that client removes them.
 class OpenObjects {
  public:
+  static constexpr std::uint32_t kProtectedPeriodCount = 7;
+
   explicit OpenObjects(const PartitionState& state) : state_(state) {}
 
   // Returns ReportOpenReply.is_stored.
@@ -26,7 +27,7 @@ class OpenObjects {
   struct ClientSet {
     std::uint64_t version = 0;
     std::vector<std::uint64_t> objects;  // Ascending.
-    bool is_reported_in_this_period = true;
+    std::uint32_t report_period = 0;
   };
 
   // A client may report any id. Only ids that exist may grow a table beyond the object count.
@@ -39,9 +40,10 @@ class OpenObjects {
   absl::flat_hash_map<std::uint64_t, ClientSet> sets_;            // By client.
   absl::flat_hash_map<std::uint64_t, std::uint32_t> set_counts_;  // By object.
   std::size_t member_count_ = 0;                                  // Over all sets.
-  // Objects that belong to no set, such as those of clients of release 0.1.0.
-  absl::flat_hash_set<std::uint64_t> reported_in_this_period_;
-  absl::flat_hash_set<std::uint64_t> reported_in_previous_period_;
+  // Objects that belong to no set, such as those of clients of release 0.1.0, with the period of
+  // their last report.
+  absl::flat_hash_map<std::uint64_t, std::uint32_t> report_periods_;
+  std::uint32_t period_ = 0;
 };
 
 }  // namespace tetherfs::metadata

@@ -9,6 +9,7 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr std::size_t kMaxOrphansPerCommand = 256;
+constexpr int kPeriodsPerGracePeriod = 4;  // The periods of OpenObjects.
 
 }  // namespace
 
@@ -25,6 +26,7 @@ proto::ReportOpenReply OrphanCollector::handle_report(const proto::ReportOpenReq
 Task<void> OrphanCollector::collect_periodically() {
   runtime::EventLoop& loop = term_.shard.loop;
   const runtime::Duration interval = term_.shard.get_collection_interval();
+  const runtime::Duration period = grace_period_ / kPeriodsPerGracePeriod;
   // The sum of the intervals slept. Unlike the clock, it does not advance while this process is
   // paused and therefore deaf to reports.
   runtime::Duration elapsed{};
@@ -33,11 +35,8 @@ Task<void> OrphanCollector::collect_periodically() {
     checkpoints_.push_back({elapsed, term_.get_applied_index()});
     co_await runtime::sleep_for(loop, interval);
     elapsed += interval;
-    if (elapsed - period_start >= grace_period_) {
-      period_start = elapsed;
-      open_objects_.start_period();
-    }
-    if (elapsed - checkpoints_.front().time >= grace_period_) {
+    for (; elapsed - period_start >= period; period_start += period) open_objects_.start_period();
+    if (elapsed - checkpoints_.front().time >= OpenObjects::kProtectedPeriodCount * period) {
       co_await collect_up_to(checkpoints_.front().applied_index);
       checkpoints_.pop_front();
     }

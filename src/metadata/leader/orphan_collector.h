@@ -8,8 +8,10 @@
 
 namespace tetherfs::metadata {
 
-// Frees each orphan after a grace period in which no client reported it open. Time is measured on
-// this leader's monotonic clock alone, so a new leader waits one whole period.
+// Frees each orphan that no client has reported as open for 1.75 grace periods. The excess covers
+// the time from a client's last report to its loss of contact, and from its return to its next
+// report. Time is measured on this leader's monotonic clock alone, so a new leader waits that long
+// again.
 class OrphanCollector {
  public:
   explicit OrphanCollector(LeaderTerm& term);

@@ -116,8 +116,7 @@ bool MountCaller::try_connect(bool creates_top) {
 
 bool MountCaller::may_have_been_silent(const OpenObject& file, std::chrono::seconds period) const {
   const WallTime now = WallTime::clock::now();
-  // The period may have begun with the daemon's last report before the file was opened.
-  return 2 * (now - file.opened_at) >= period &&
+  return now - file.opened_at >= period &&
          log_.get_state().get_context().faults.overlaps_fault(file.opened_at, now);
 }
 

@@ -137,7 +137,7 @@ class CacheRound final : public Round {
     }
     // A replaced object is kept only for a client that reaches its partition in time.
     if (value == "ESTALE" && minimum < bounds_.get_maximum() &&
-        2 * (get_wall_time() - start) >= get_context().orphan_grace) {
+        get_wall_time() - start >= get_context().orphan_grace) {
       return;
     }
     get_log().report_violation(
