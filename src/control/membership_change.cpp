@@ -48,7 +48,7 @@ Outcome add_server(proto::ClusterMap& map, const ServerInfo& request) {
   return std::nullopt;
 }
 
-// Returns why `group` cannot serve without `server`. A DRAINED server may stop at any time, so it
+// Returns why `group` cannot serve without `server`. A drained server may stop at any time, so it
 // does not count.
 Outcome check_majority(const Topology& topology, std::uint32_t group,
                        const GroupObservation& observed, std::uint32_t server) {
@@ -60,7 +60,7 @@ Outcome check_majority(const Topology& topology, std::uint32_t group,
 
   std::set<std::uint32_t> missing(observed.voters.begin(), observed.voters.end());
   for (const std::uint32_t voter : observed.caught_up_servers) {
-    if (voter != server && topology.get_state(voter) != ServerInfo::DRAINED) missing.erase(voter);
+    if (voter != server && !topology.is_drained(voter)) missing.erase(voter);
   }
   if (2 * missing.size() < observed.voters.size()) return std::nullopt;
   missing.erase(server);
@@ -83,10 +83,8 @@ Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observati
       return refusal;
   }
   // A server in any other state has no leaders to lose.
-  if (is_permanent(server)) {
-    server.set_state(ServerInfo::DRAINED);
-    server.set_drained_start_id(observation.get_server(server.id()).start_id);
-  }
+  if (is_permanent(server)) server.set_state(ServerInfo::DRAINED);
+  server.set_drained_start_id(observation.get_server(server.id()).start_id);
   return std::nullopt;
 }
 
@@ -94,8 +92,8 @@ Outcome undrain_server(ServerInfo& server) {
   // This also withdraws a removal that has not finished.
   if (server.state() == ServerInfo::DRAINED || server.state() == ServerInfo::REMOVING) {
     server.set_state(ServerInfo::ACTIVE);
-    server.clear_drained_start_id();
   }
+  server.clear_drained_start_id();
   return std::nullopt;
 }
 

@@ -34,12 +34,14 @@ bool is_ready(const proto::ClusterMap& map, const ServerInfo& server,
 void activate_servers(proto::ClusterMap& map, const ClusterObservation& observation,
                       const ControlOptions& options) {
   for (ServerInfo& server : *map.mutable_servers()) {
-    if (!is_ready(map, server, observation.get_server(server.id()), options)) continue;
+    const ServerObservation& observed = observation.get_server(server.id());
+    if (observed.is_reachable && observed.start_id != server.drained_start_id())
+      server.clear_drained_start_id();
+    if (!is_ready(map, server, observed, options)) continue;
     if (server.state() == ServerInfo::JOINING) insert_into_ring(map, server);
     if (server.state() == ServerInfo::LOST) hit_probe<"control.lost_server_rejoined">();
     if (server.state() == ServerInfo::DRAINED) hit_probe<"control.drain_ended_by_restart">();
-    server.set_state(ServerInfo::ACTIVE);
-    server.clear_drained_start_id();
+    server.set_state(server.drained_start_id() == 0 ? ServerInfo::ACTIVE : ServerInfo::DRAINED);
   }
 }
 

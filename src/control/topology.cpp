@@ -96,6 +96,7 @@ Topology::Topology(const proto::ClusterMap& map, const ClusterObservation& obser
     Server& server = servers_[info.id()];
     server.state = info.state();
     server.is_permanent = is_permanent(info);
+    server.is_drained = info.state() == proto::ServerInfo::DRAINED || info.drained_start_id() != 0;
     server.is_usable =
         info.state() == proto::ServerInfo::ACTIVE && observation.get_server(info.id()).is_reachable;
     server.domain = domains[info.id()];

@@ -46,6 +46,8 @@ class Topology {
   [[nodiscard]] proto::ServerInfo::State get_state(std::uint32_t server) const {
     return servers_[server].state;
   }
+  // True if `server` may stop at any time. It need not be DRAINED: a removal takes precedence.
+  [[nodiscard]] bool is_drained(std::uint32_t server) const { return servers_[server].is_drained; }
   // True if `server` is ACTIVE and reachable.
   [[nodiscard]] bool is_usable(std::uint32_t server) const { return servers_[server].is_usable; }
 
@@ -70,6 +72,7 @@ class Topology {
   struct Server {
     proto::ServerInfo::State state = proto::ServerInfo::JOINING;
     bool is_permanent = false;
+    bool is_drained = false;
     bool is_usable = false;
     std::uint32_t domain = 0;  // The id of the first server of the failure domain.
     int ring_index = 0;

@@ -49,6 +49,30 @@ TEST(DrainTest, LastsUntilTheServerRestartsAndMovesNothing) {
   EXPECT_EQ(cluster.move_count + cluster.leader_change_count, 0);
 }
 
+TEST(DrainTest, CountsForAServerThatIsBeingRemovedUntilItRestarts) {
+  ModelCluster cluster(4);
+  cluster.are_moves_stalled = true;
+  ASSERT_EQ(cluster.remove_server(1), "");
+  ASSERT_EQ(cluster.drain_server(1), "");
+  cluster.run_round();
+  EXPECT_EQ(cluster.get_state(1), ServerInfo::REMOVING);
+  EXPECT_THAT(cluster.drain_server(2), HasSubstr("because server 1 is down, drained"));
+  cluster.start_server(1);
+  cluster.run_round();
+  EXPECT_EQ(cluster.drain_server(2), "");
+}
+
+TEST(DrainTest, LostServerRejoinsAsDrained) {
+  ModelCluster cluster(4);
+  cluster.stop_server(1);
+  cluster.run_until_steady();
+  cluster.start_server(1);
+  ASSERT_EQ(cluster.drain_server(1), "");
+  ASSERT_EQ(cluster.get_state(1), ServerInfo::LOST);
+  cluster.run_until_steady();
+  EXPECT_EQ(cluster.get_state(1), ServerInfo::DRAINED);
+}
+
 TEST(RemovalTest, RefusesToLeaveTooFewFailureDomains) {
   EXPECT_THAT(ModelCluster(3).remove_server(1), HasSubstr("but 2 would remain"));
   ModelCluster cluster({"a", "b", "c", "c"});
