@@ -73,6 +73,13 @@ class ChunkDirectory {
     return run_removal(key, remove_temporary_file);
   }
 
+  runtime::Future<std::monostate> mark_damaged(ChunkKey key) {
+    return run_in_order(key, [disk = disk_, key] {
+      write_damage_marker(*disk, key);
+      return std::monostate();
+    });
+  }
+
   // Makes the completed removals durable.
   runtime::Future<std::monostate> sync_directory() {
     return run_removal({}, [](runtime::Disk& disk, ChunkKey /*key*/) { disk.sync_directory(); });

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string_view>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
 #include <absl/functional/function_ref.h>
@@ -37,6 +38,7 @@ static_assert((kFirstBlockWord + kMaxChunkBytes / kChunkBlockBytes) * kWordBytes
               kChunkHeaderBytes);
 
 std::string get_temporary_name(ChunkKey key) { return get_chunk_file_name(key) + ".tmp"; }
+std::string get_marker_name(ChunkKey key) { return get_chunk_file_name(key) + ".damaged"; }
 
 std::uint64_t get_word(std::string_view header, std::size_t index) {
   return read_big_endian(header.substr(index * kWordBytes));
@@ -70,6 +72,21 @@ std::string encode_header(const proto::ChunkId& id, std::string_view data) {
   return header;
 }
 
+bool is_space_shortage(const std::system_error& error) {
+  return error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+}
+
+// Returns false if the file system allocates space only now, and has none.
+bool try_sync_file(runtime::File& file) {
+  try {
+    file.sync();
+    return true;
+  } catch (const std::system_error& error) {
+    if (is_space_shortage(error)) return false;
+    throw;
+  }
+}
+
 // Removes the temporary file if `step` fails.
 Result<void> try_write_step(runtime::Disk& disk, ChunkKey key, absl::FunctionRef<void()> step) {
   try {
@@ -77,7 +94,7 @@ Result<void> try_write_step(runtime::Disk& disk, ChunkKey key, absl::FunctionRef
     return {};
   } catch (const std::system_error& error) {
     remove_temporary_file(disk, key);
-    if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) return Error::kNoSpace;
+    if (is_space_shortage(error)) return Error::kNoSpace;
     spdlog::error("{}", error.what());
     return Error::kUnavailable;
   }
@@ -165,11 +182,21 @@ Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkReques
     file->write_uncached(header, chunk.data());
   });
   if (!status) return status;
-  if (!is_planted(PlantedBug::kChunkAcknowledgedBeforeSync)) file->sync();
+  if (!is_planted(PlantedBug::kChunkAcknowledgedBeforeSync) && !try_sync_file(*file)) {
+    remove_temporary_file(disk, key);
+    return Error::kNoSpace;
+  }
   status = try_write_step(disk, key,
                           [&] { disk.rename_file(temporary_name, get_chunk_file_name(key)); });
-  if (status) disk.sync_directory();
-  return status;
+  if (!status) return status;
+  remove_if_present(disk, get_marker_name(key));
+  disk.sync_directory();
+  return {};
+}
+
+void write_damage_marker(runtime::Disk& disk, ChunkKey key) {
+  if (try_write_step(disk, key, [&] { std::ignore = disk.open_file(get_marker_name(key)); }))
+    disk.sync_directory();
 }
 
 Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChunkRequest& range,
@@ -216,12 +243,14 @@ ChunkFileList list_chunk_files(runtime::Disk& disk) {
     }
     if (name == get_chunk_file_name(key)) list.chunks.push_back(key);
     if (name == get_temporary_name(key)) list.temporary_files.push_back(key);
+    if (name == get_marker_name(key)) list.damage_markers.push_back(key);
   }
   std::ranges::sort(list.chunks);
   return list;
 }
 
 void remove_chunk_file(runtime::Disk& disk, ChunkKey key) {
+  remove_if_present(disk, get_marker_name(key));
   remove_if_present(disk, get_chunk_file_name(key));
 }
 

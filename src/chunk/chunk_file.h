@@ -33,6 +33,7 @@ struct ChunkFileRead {
 struct ChunkFileList {
   std::vector<ChunkKey> chunks;  // In ascending order.
   std::vector<ChunkKey> temporary_files;
+  std::vector<ChunkKey> damage_markers;
 };
 
 [[nodiscard]] std::string get_group_directory_name(GroupId group);
@@ -40,7 +41,7 @@ struct ChunkFileList {
 
 // Durably creates or replaces the chunk's file, which has its name only once it is complete. Gives
 // Error::kCorrupt if the data fails its checksum, Error::kNoSpace if the disk is full, and
-// Error::kUnavailable for another failure to write. A failed sync throws.
+// Error::kUnavailable for another failure to write. Any other failure of a sync throws.
 //
 // PlantedBug::kChunkAcknowledgedBeforeSync is implemented here.
 Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkRequest& chunk);
@@ -53,6 +54,10 @@ Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChun
 // Returns nothing if the file cannot be read or has any defect.
 [[nodiscard]] std::optional<std::string> read_whole_chunk_file(runtime::Disk& disk,
                                                                const proto::ChunkId& id);
+
+// Records for later starts that the chunk's file is damaged, until it is replaced or removed.
+// Has no effect if the disk cannot create a file.
+void write_damage_marker(runtime::Disk& disk, ChunkKey key);
 
 [[nodiscard]] bool has_chunk_file(runtime::Disk& disk, ChunkKey key);
 [[nodiscard]] ChunkFileList list_chunk_files(runtime::Disk& disk);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -118,6 +119,7 @@ void LocalFiles::repair_defect(ChunkKey key, Defect defect) {
   if (!fetcher_.add_chunk(key, defect) || defect != Defect::kDamaged) return;
   hit_probe<"chunk.damage_detected">();
   ++shard_.counters.chunks_damaged;
+  std::ignore = directory_.mark_damaged(key);
   spdlog::warn("{} is damaged; repairing it from the other replicas", directory_.get_path(key));
 }
 
@@ -141,6 +143,10 @@ Task<void> LocalFiles::reconcile_files() {
     if (++file_count % kReconciliationBatch == 0) {
       co_await runtime::sleep_for(shard_.loop, kReconciliationPause);
     }
+  }
+  for (const ChunkKey key : files.damage_markers) {
+    reconcile_file(key);
+    record_defect(key, Defect::kDamaged);
   }
   for (ChunkKey first;;) {
     const std::vector<ChunkKey> keys = catalog_.list_chunks(first, kReconciliationBatch);
