@@ -133,12 +133,38 @@ class PosixFile final : public File {
   FileDescriptor descriptor_;
 };
 
+FileDescriptor open_directory(const fs::path& directory) {
+  return open_path(directory, O_RDONLY | O_DIRECTORY);
+}
+
+void sync_directory_at(const fs::path& directory) {
+  const FileDescriptor descriptor = open_directory(directory);
+  call_or_throw("sync", directory, [&] { return ::fsync(descriptor.get()); });
+}
+
+// `directory` must be absolute. If it is a dangling symbolic link, its target is created.
+void create_directory_durably(const fs::path& directory) {
+  if (fs::exists(directory)) return;
+  const fs::path parent = directory.parent_path();
+  if (fs::is_symlink(directory))
+    return create_directory_durably(parent / fs::read_symlink(directory));
+  create_directory_durably(parent);
+  fs::create_directory(directory);
+  sync_directory_at(parent);
+}
+
 // Holds no descriptor, because a server has a directory for each of its chunk groups.
 class PosixDisk final : public Disk {
  public:
-  explicit PosixDisk(fs::path directory) : directory_(std::move(directory)) { open_directory(); }
+  // `root_directory` is the argument of open_posix_disk.
+  PosixDisk(fs::path directory, fs::path root_directory)
+      : directory_(std::move(directory)), root_directory_(std::move(root_directory)) {
+    create_directory_durably(fs::absolute(directory_));
+    open_directory(directory_);
+  }
 
   std::unique_ptr<File> open_file(const std::string& name) override {
+    recreate_subdirectory();
     return std::make_unique<PosixFile>(directory_ / name, O_RDWR | O_CREAT);
   }
 
@@ -147,7 +173,7 @@ class PosixDisk final : public Disk {
   }
 
   std::unique_ptr<Disk> open_subdirectory(const std::string& name) override {
-    return open_posix_disk(directory_ / name);
+    return std::make_unique<PosixDisk>(directory_ / name, root_directory_);
   }
 
   bool has_file(const std::string& name) override { return fs::exists(directory_ / name); }
@@ -157,6 +183,7 @@ class PosixDisk final : public Disk {
   }
 
   std::vector<std::string> list_files() override {
+    recreate_subdirectory();
     std::vector<std::string> names;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
       if (entry.is_regular_file()) names.push_back(entry.path().filename());
@@ -175,25 +202,22 @@ class PosixDisk final : public Disk {
   }
 
   void sync_directory() override {
-    const FileDescriptor descriptor = open_directory();
-    call_or_throw("sync", directory_, [&] { return ::fsync(descriptor.get()); });
+    recreate_subdirectory();
+    sync_directory_at(directory_);
   }
 
   std::string get_path(const std::string& name) const override { return directory_ / name; }
 
  private:
-  FileDescriptor open_directory() const { return open_path(directory_, O_RDONLY | O_DIRECTORY); }
+  // A subdirectory that another process has removed counts as empty.
+  void recreate_subdirectory() const {
+    if (!fs::exists(directory_) && fs::exists(root_directory_))
+      create_directory_durably(fs::absolute(directory_));
+  }
 
   fs::path directory_;
+  fs::path root_directory_;
 };
-
-// `directory` must be absolute.
-void create_directory_durably(const fs::path& directory) {
-  if (fs::exists(directory)) return;
-  create_directory_durably(directory.parent_path());
-  fs::create_directory(directory);
-  PosixDisk(directory.parent_path()).sync_directory();
-}
 
 }  // namespace
 
@@ -203,8 +227,7 @@ FileDescriptor open_path(const fs::path& path, int flags) {
 }
 
 std::unique_ptr<Disk> open_posix_disk(const fs::path& directory) {
-  create_directory_durably(fs::absolute(directory));
-  return std::make_unique<PosixDisk>(directory);
+  return std::make_unique<PosixDisk>(directory, directory);
 }
 
 }  // namespace tetherfs::runtime
