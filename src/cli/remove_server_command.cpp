@@ -32,6 +32,18 @@ std::string describe_removal_progress(const ClusterHealth& health, ServerId serv
                      info->id(), replica_count, byte_count / kMebibyte, count_moves(health));
 }
 
+// A server that does not answer may be the one that knows of a lost chunk.
+const char* get_directory_advice(const ClusterHealth& health) {
+  const bool may_lack_chunks = std::ranges::any_of(health.servers, [](const ServerHealth& server) {
+    return server.error || server.missing_chunk_count > 0 ||
+           std::ranges::any_of(server.status.replicas(),
+                               &proto::ReplicaStatus::is_reconciling_chunks);
+  });
+  return may_lack_chunks ? "Keep its directory and key until `tetherfs status` succeeds: it may "
+                           "have the only copies of some chunks."
+                         : "Stop it and delete its directory.";
+}
+
 int remove_server(const MembershipArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
   proto::MembershipRequest request;
@@ -46,7 +58,7 @@ int remove_server(const MembershipArguments& arguments) {
       });
   print_outcome(
       arguments, *health.map,
-      fmt::format("Server {} is removed. Stop it and delete its directory.", arguments.server));
+      fmt::format("Server {} is removed. {}", arguments.server, get_directory_advice(health)));
   return kExitSuccess;
 }
 

@@ -108,6 +108,48 @@ TEST_F(ScrubCommandTest, BackgroundScrubRepairsAChunkThatNobodyReads) {
   EXPECT_GE(get_status(cluster_)["servers"][2]["counters"]["chunk_scrub_defects"], 1);
 }
 
+TEST_F(ScrubCommandTest, RepairsARemovedChunkDirectory) {
+  damage_chunk(3);  // Waits for the file.
+  fs::remove_all(cluster_.get_server_directory(3) / "data/chunks");
+  const CommandResult result = run_scrub();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.output, HasSubstr("1 files were damaged or absent, 0 are not"));
+}
+
+class LostChunkCommandTest : public ScrubCommandTest {
+ protected:
+  void SetUp() override {
+    for (int server = 1; server <= 3; ++server) damage_chunk(server);
+    ASSERT_TRUE(create_client(cluster_)->read(file_, 0, data_.size()).has_error(Error::kCorrupt));
+    ASSERT_TRUE(wait_for_lost_chunk());
+  }
+
+  [[nodiscard]] bool wait_for_lost_chunk() const {
+    return wait_until([&] {
+      return std::ranges::all_of(get_status(cluster_)["servers"], [](const auto& server) {
+        return server["lost_chunk_count"] == 1;
+      });
+    });
+  }
+};
+
+TEST_F(LostChunkCommandTest, StatusReportsItAfterARestartUntilItsFileIsTruncated) {
+  cluster_.stop();
+  cluster_.start();
+  ASSERT_NE(get_status(cluster_)["state"], "healthy");
+  ASSERT_TRUE(wait_for_lost_chunk());
+  get_value(client_->set_attributes(file_, {.size = 0}));
+  cluster_.wait_until_replicated();
+}
+
+TEST_F(LostChunkCommandTest, RemoveServerSaysToKeepTheDirectory) {
+  cluster_.start({"--servers", "4"});
+  const CommandResult result =
+      run_tetherfs({"remove-server", "--config", cluster_.get_admin_config(), "3"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.output, HasSubstr("Keep its directory"));
+}
+
 TEST_F(ScrubCommandTest, NeedsTheAdminKey) {
   EXPECT_THAT(run_tetherfs({"scrub", "--config", cluster_.get_client_config()}),
               has_failure(1, "admin key"));
