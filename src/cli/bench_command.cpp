@@ -139,7 +139,7 @@ template <typename Value>
 CLI::Option* add_number_option(CLI::App& command, const char* name, Value& value, double minimum,
                                double maximum, const char* description) {
   return command.add_option(name, value, description)
-      ->check(CLI::Range(minimum, maximum).description(""))
+      ->check(make_range_validator(minimum, maximum))
       ->type_name("N");
 }
 

@@ -50,6 +50,12 @@ ParentAndName resolve_parent(BlockingClient& client, const std::string& path) {
           .name = trimmed.filename()};
 }
 
+// A path that ends with a slash names only a directory.
+void validate_trailing_slash(const std::string& path, ObjectType type) {
+  if (path.ends_with('/') && type != ObjectType::kDirectory)
+    get_value<void>(path, Error::kNotDirectory);
+}
+
 void create_directory(BlockingClient& client, const FsArguments& arguments) {
   const auto [parent, name] = resolve_parent(client, arguments.path);
   get_value(arguments.path, client.create_directory(parent, name));
@@ -67,6 +73,7 @@ std::string read_input(std::size_t length) {
 
 void create_file(BlockingClient& client, const FsArguments& arguments) {
   const std::string& path = arguments.path;
+  validate_trailing_slash(path, ObjectType::kFile);
   const auto [parent, name] = resolve_parent(client, path);
   const Attributes attributes =
       get_value(path, client.create_file(parent, name, {.content = read_input(kMaxInlineBytes)}))
@@ -83,6 +90,7 @@ void print_file(BlockingClient& client, const FsArguments& arguments) {
   const auto [parent, name] = resolve_parent(client, path);
   const ObjectId id = get_value(path, client.lookup_entry(parent, name)).id;
   const Attributes attributes = get_value(path, client.check_access(id, kAccessRead));
+  validate_trailing_slash(path, attributes.type);
   if (attributes.type != ObjectType::kFile) {
     throw std::runtime_error(fmt::format("{}: not a regular file", escape_name(path)));
   }
@@ -113,6 +121,11 @@ void list_directory(BlockingClient& client, const FsArguments& arguments) {
 void rename_entry(BlockingClient& client, const FsArguments& arguments) {
   const ParentAndName source = resolve_parent(client, arguments.path);
   const ParentAndName target = resolve_parent(client, arguments.target_path);
+  for (const std::string& path : {arguments.path, arguments.target_path}) {
+    if (!path.ends_with('/')) continue;
+    validate_trailing_slash(
+        path, get_value(arguments.path, client.lookup_entry(source.parent, source.name)).type);
+  }
   get_value(fmt::format("{} to {}", arguments.path, arguments.target_path),
             client.rename(source.parent, source.name, target.parent, target.name));
 }
@@ -120,6 +133,7 @@ void rename_entry(BlockingClient& client, const FsArguments& arguments) {
 void remove_entry(BlockingClient& client, const FsArguments& arguments) {
   const auto [parent, name] = resolve_parent(client, arguments.path);
   const DirectoryEntry entry = get_value(arguments.path, client.lookup_entry(parent, name));
+  validate_trailing_slash(arguments.path, entry.type);
   get_value(arguments.path, entry.type == ObjectType::kDirectory
                                 ? client.remove_directory(parent, name)
                                 : client.unlink(parent, name));

@@ -14,6 +14,7 @@
 #include "cli/server_process.h"
 #include "client/config.h"
 #include "protocol/cluster_map.h"
+#include "runtime/tcp_socket.h"
 #include "server/config.h"
 
 namespace tetherfs::cli {
@@ -28,6 +29,14 @@ constexpr auto kReplicationTimeout = 5s;
 // How long a server may take to exit after a signal.
 constexpr auto kExitTimeout = 20s;
 
+bool can_bind_address(const std::string& address) {
+  try {
+    return runtime::bind_tcp_socket(address).is_open();
+  } catch (const SetupError&) {
+    return false;
+  }
+}
+
 ServerProcess spawn_server(const ServerFiles& files, std::optional<std::uint32_t> shard_count) {
   const server::ServerConfig config = server::load_server_config(files.get_config_path());
   if (std::filesystem::weakly_canonical(config.data_directory / "") !=
@@ -37,8 +46,11 @@ ServerProcess spawn_server(const ServerFiles& files, std::optional<std::uint32_t
         files.get_config_path().string(), files.get_data_path().string()));
   }
   if (shard_count) server::set_configured_shard_count(files.get_config_path(), *shard_count);
+  const bool is_address_free = can_bind_address(config.listen_address);
   ServerProcess process = ServerProcess::spawn(files);
   process.write_pid_file();
+  // The listener may be a server from a copy of this directory, whose answers look like this one's.
+  if (!is_address_free) (void)process.wait_for_exit(kExitTimeout);
   return process;
 }
 

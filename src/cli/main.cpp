@@ -1,5 +1,11 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
 #include <exception>
 #include <string>
+#include <system_error>
 
 #include <CLI/CLI.hpp>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -33,6 +39,21 @@ void add_commands(CLI::App& app) {
   add_fsck_command(app);
 }
 
+// Keeps sockets and files from getting the numbers 0 to 2. Input and output still fail with EBADF.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0)
+      ::open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY);
+  }
+}
+
+// Returns `exit_status`, or kExitFailure in place of a success whose output was not written.
+int flush_output(int exit_status) {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return exit_status;
+  print_error("cannot write standard output: " + std::generic_category().message(errno));
+  return exit_status == kExitSuccess ? kExitFailure : exit_status;
+}
+
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("TetherFS, a replicated network file system with persistent handles", "tetherfs");
   app.set_version_flag("--version", "tetherfs " TETHERFS_VERSION);
@@ -63,9 +84,10 @@ int run_command_line(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   try {
+    tetherfs::cli::reserve_standard_descriptors();
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tetherfs"));
     tetherfs::runtime::raise_descriptor_limit();
-    return tetherfs::cli::run_command_line(argument_count, arguments);
+    return tetherfs::cli::flush_output(tetherfs::cli::run_command_line(argument_count, arguments));
   } catch (const std::exception& error) {
     tetherfs::cli::print_error(error.what());
     return tetherfs::cli::kExitFailure;

@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/escape.h"
 #include "cli/admin_connection.h"
 #include "cli/options.h"
 #include "protocol/cluster_map.h"
@@ -88,6 +89,10 @@ proto::ServerInfo parse_server(const std::string& text) {
   const std::optional<runtime::TcpAddress> parsed = runtime::parse_tcp_address(server.address());
   if (!parsed || parsed->port == 0) {
     throw SetupError(fmt::format("--address: expected a distinct HOST:PORT, got \"{}\"", text));
+  }
+  if (escape_name(text) != text) {
+    throw SetupError(
+        fmt::format("--address: expected printable UTF-8, got \"{}\"", escape_name(text)));
   }
   return server;
 }

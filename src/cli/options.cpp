@@ -1,5 +1,8 @@
 #include "cli/options.h"
 
+#include <cmath>
+#include <cstdio>
+#include <cstdlib>
 #include <string>
 #include <utility>
 
@@ -38,12 +41,22 @@ void add_cores_option(CLI::App& command, std::optional<std::uint32_t>& shard_cou
       ->type_name("N");
 }
 
+CLI::Validator make_range_validator(double min_value, double max_value) {
+  const auto refuse_nan = [](const std::string& text) {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? "expected a number, got " + text : "";
+  };
+  return (CLI::Validator(refuse_nan, "") & CLI::Range(min_value, max_value)).description("");
+}
+
 void add_timeout_option(CLI::App& command, double& timeout_seconds, std::string_view description) {
   command.add_option("--timeout-seconds", timeout_seconds, std::string(description))
-      ->check(CLI::Range(0.001, kMaxTimeoutSeconds).description(""))
+      ->check(make_range_validator(0.001, kMaxTimeoutSeconds))
       ->capture_default_str();
 }
 
-void print_error(std::string_view message) { fmt::print(stderr, "tetherfs: {}\n", message); }
+// fmt::print would throw if standard error cannot be written.
+void print_error(std::string_view message) {
+  std::fputs(fmt::format("tetherfs: {}\n", message).c_str(), stderr);
+}
 
 }  // namespace tetherfs::cli

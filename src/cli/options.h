@@ -40,6 +40,9 @@ void add_config_option(CLI::App& command, std::filesystem::path& config_path,
 
 void add_json_flag(CLI::App& command, bool& is_json);
 
+// As CLI::Range, but also refuses NaN.
+[[nodiscard]] CLI::Validator make_range_validator(double min_value, double max_value);
+
 // Adds --timeout-seconds, whose default is the current value of `timeout_seconds`.
 void add_timeout_option(CLI::App& command, double& timeout_seconds,
                         std::string_view description = "How long to retry while unavailable");

@@ -163,6 +163,36 @@ TEST(ClusterCommandTest, StartReportsTheErrorOfAServerWhosePortIsInUse) {
                       get_address(cluster, 2))));
 }
 
+TEST(ClusterCommandTest, StartOfACopyFailsWhileTheOriginalRuns) {
+  const TestCluster cluster;
+  cluster.stop();
+  const fs::path copy = cluster.get_scratch_directory() / "copy";
+  ASSERT_THAT(run_command({"cp", "-a", "--sparse=always", cluster.get_directory(), copy}),
+              has_exit_status(0));
+  cluster.start();
+  EXPECT_THAT(run_start(copy), has_failure(1, "Address already in use"));
+}
+
+TEST(ClusterCommandTest, DanglingDataLinkCountsAsAnEmptyDisk) {
+  const TestCluster cluster;
+  cluster.kill_server(2);
+  const fs::path link = cluster.get_server_directory(2) / "data";
+  fs::remove_all(link);
+  fs::create_symlink("../disk", link);
+  cluster.start();
+  cluster.wait_until_replicated();
+  EXPECT_TRUE(fs::exists(cluster.get_directory() / "disk/identity"));
+}
+
+TEST(ClusterCommandTest, RefusesANanTimeoutAndAFailureDomainThatIsNotUtf8) {
+  const TemporaryDirectory scratch;
+  EXPECT_THAT(run_tetherfs({"status", "--config", "absent", "--timeout-seconds", "nan"}),
+              has_failure(2, "expected a number"));
+  EXPECT_THAT(run_tetherfs({"cluster", "format", scratch.get_path() / "new", "--address",
+                            "127.0.0.1:1@\xff"}),
+              has_failure(1, "UTF-8"));
+}
+
 TEST(ClusterCommandTest, InterruptedFormatIsRedone) {
   const TestCluster cluster(1);
   cluster.stop();

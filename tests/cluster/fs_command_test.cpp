@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "cluster/build_paths.h"
+#include "cluster/command_matchers.h"
 #include "cluster/random_bytes.h"
 #include "cluster/test_cluster.h"
 
@@ -26,6 +27,31 @@ class FsCommandTest : public testing::Test {
 
   TestCluster cluster;
 };
+
+TEST_F(FsCommandTest, TrailingSlashRequiresADirectory) {
+  for (const char* path : {"/a", "/b"}) ASSERT_EQ(run_fs({"put", path}, path).exit_status, 0);
+  for (const Arguments& command : std::vector<Arguments>{{"mv", "/a", "/b/"},
+                                                         {"mv", "/a/", "/c"},
+                                                         {"rm", "/a/"},
+                                                         {"cat", "/a/"},
+                                                         {"put", "/c/"}}) {
+    EXPECT_THAT(run_fs(command), has_failure(1, "/: not a directory"));
+  }
+  ASSERT_EQ(run_fs({"mkdir", "/d/"}).exit_status, 0);
+  EXPECT_EQ(run_fs({"mv", "/d/", "/e/"}).exit_status, 0);
+  EXPECT_EQ(run_fs({"ls", "/"}).output, "a\nb\ne/\n");
+}
+
+TEST_F(FsCommandTest, FailsIfAStandardStreamIsUnusable) {
+  ASSERT_EQ(run_fs({"put", "/a"}, "content").exit_status, 0);
+  for (const std::string command :
+       {"ls / >/dev/full", "ls /absent 2>/dev/full", "cat /a <&- >&- 2>&-", "put /b <&-"}) {
+    EXPECT_THAT(run_command({"sh", "-c", R"(exec "$0" fs )" + command + R"( --config "$1")",
+                             kTetherfsBinary, cluster.get_client_config()}),
+                has_exit_status(1))
+        << command;
+  }
+}
 
 TEST_F(FsCommandTest, PublishesListsAndRemovesFiles) {
   const std::string content("a\0b\xff\n", 5);
