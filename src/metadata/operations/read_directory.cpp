@@ -76,20 +76,13 @@ Result<void> list_current_entries(View& view, const Object& directory, std::uint
 
 // Returns the directory for a page of its current entries.
 Result<Object> read_current_directory(const proto::ReadDirectoryRequest& request, View& view,
-                                      Object applied) {
-  const EntryTable& entries = view.get_state().entries;
-  // Nobody uses the version of this page, so only the intents in its range matter.
-  if (!request.needs_snapshot() && entries.keeps_versions(applied) &&
+                                      const Object& applied) {
+  // Only the intents in the range of such a page matter.
+  if (request.ignores_version() && view.get_state().entries.keeps_versions(applied) &&
       applied.size / 2 > request.max_entries()) {
     return view.read_object({applied.id, Lock::Scope::kEntry, {}}, Via::kHandle);
   }
-  auto directory = view.read_object(applied.id, Via::kHandle);
-  if (!directory || directory->entry_version == applied.entry_version) return directory;
-  // A command that is in the log already may take the version that includes the pending commits. It
-  // must then be impossible to ask the history for that version.
-  applied.size += directory->entry_version - applied.entry_version;
-  if (entries.keeps_versions(applied)) return view.require_resolution({.object = applied.id});
-  return directory;
+  return view.read_object(applied.id, Via::kHandle);
 }
 
 }  // namespace

@@ -8,6 +8,16 @@
 #include "metadata/operations/steps.h"
 
 namespace tetherfs::metadata {
+namespace {
+
+// These steps lock only a part of a directory. A change of another part may precede their
+// resolution in the log, and the directory's times depend on that order.
+bool has_uncertain_change_time(const Step& step, const Object& object) {
+  return object.is_directory() &&
+         (step.get_if<Step::SetEntry>() != nullptr || step.get_if<Step::MoveLink>() != nullptr);
+}
+
+}  // namespace
 
 Result<Object> View::find_with_pending_commits(const Lock& lock) {
   absl::InlinedVector<const PendingCommits::Commit*, 4> commits;
@@ -27,7 +37,9 @@ Result<Object> View::find_with_pending_commits(const Lock& lock) {
   commits.erase(std::unique(commits.begin(), commits.end()), commits.end());
   for (const PendingCommits::Commit* commit : commits) {
     for (const Step& step : commit->steps) {
-      if (step.object == lock.object && !preview_step(state_, step, commit->time, *object)) {
+      if (step.object != lock.object) continue;
+      if ((lock.scope == Lock::Scope::kObject && has_uncertain_change_time(step, *object)) ||
+          !preview_step(state_, step, commit->time, *object)) {
         return require_resolution(lock);
       }
     }

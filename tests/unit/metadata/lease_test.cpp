@@ -68,6 +68,9 @@ TEST_F(LeaseTest, WriterThatReleasesItsGrantsIsNotRecalledInAnyPartition) {
               {make_entry_item(kRootId, "f"), make_entry_item(directory, "g"), {file}, {kRootId}}));
   EXPECT_EQ(writer_.notification_count, 0);
   EXPECT_EQ(writer_.get_grant(make_entry_item(kRootId, "f")).entry().id(), 0);
+  // The directory's times are certain only after the resolution.
+  EXPECT_FALSE(writer_.has_grant({kRootId}));
+  ASSERT_TRUE(send_as(writer_, make_stat(kRootId)));
   EXPECT_EQ(writer_.get_grant({kRootId}).attributes().size(), 1);
 }
 

@@ -1,4 +1,5 @@
 // Reads between the commit of a transaction and the application of its resolutions.
+#include <algorithm>
 #include <functional>
 #include <string>
 #include <vector>
@@ -33,20 +34,27 @@ class PendingCommitTest : public ThreeDirectoryTest {
   // `object` is the one that the last mutation has changed.
   void expect_same_answers_after_resolution(ObjectId object) {
     std::vector<proto::Request> queries;
+    std::vector<proto::Request> waiting_queries;  // Those of a whole directory whose entry changes.
     for (const ObjectId id : {a_, b_, object}) {
-      queries.push_back(make_listing(id));
-      queries.push_back(make_listing(id, 0, 1));
+      std::vector<proto::Request>& object_queries = id == object ? queries : waiting_queries;
+      object_queries.push_back(make_listing(id));
+      object_queries.push_back(make_listing(id, 0, 1));
       queries.push_back(make_lookup(id, "source"));
       queries.push_back(make_lookup(id, "target"));
-      auto& stat = *queries.emplace_back(make_query(id)).mutable_query()->mutable_get_attributes();
+      auto& stat =
+          *object_queries.emplace_back(make_query(id)).mutable_query()->mutable_get_attributes();
       stat.add_objects(to_underlying(id));
       stat.set_via_descriptor(true);
       queries.emplace_back(make_query(id)).mutable_read_links()->add_objects(to_underlying(id));
     }
+    const std::uint64_t wait_count = get_counter("lock_waits");
     const std::vector<std::string> early_replies = send_all(queries);
+    EXPECT_EQ(get_counter("lock_waits"), wait_count);
     ASSERT_GT(replicas_[1].get_store().count_cells(kIntentRow), 0);
     ASSERT_GT(replicas_[2].get_store().count_cells(kIntentRow), 0);
+    const std::vector<std::string> delayed_replies = send_all(waiting_queries);
     ASSERT_EQ(count_transaction_records(), 0);
+    EXPECT_EQ(delayed_replies, send_all(waiting_queries));
     EXPECT_EQ(early_replies, send_all(queries));
   }
 };
@@ -62,7 +70,50 @@ TEST_F(PendingCommitTest, ReadsShowWhatTheResolutionWillApply) {
   expect_same_answers_after_resolution(directory);
   ASSERT_TRUE(send(make_remove(a_, "source", /*is_directory=*/true)));
   expect_same_answers_after_resolution(directory);
-  EXPECT_EQ(get_counter("lock_waits"), 0);
+}
+
+TEST_F(PendingCommitTest, ChangeTimeOfADirectoryRisesWithEachNewEntry) {
+  is_held_ = [](const proto::Request& request) {
+    return request.has_prepare() && request.group() == 3;
+  };
+  create(make_create(c_, "remote"));
+  ASSERT_TRUE(send(make_rename(c_, "remote", a_, "remote")));
+  const Call& rename = start(make_rename(a_, "remote", b_, "renamed"));
+  run_for(20ms);
+  // The creation is older than the rename's commit, but is applied after it is known.
+  replicas_[2].set_commit_delay(50ms);
+  const Call& creation = start(make_create(b_, "created"));
+  run_for(5ms);
+  release_requests();
+  ASSERT_TRUE(wait_for(rename));
+  ASSERT_FALSE(creation);
+
+  const Attributes earlier = get_attributes(b_).value();
+  ASSERT_EQ(count_transaction_records(), 0);
+  const Attributes later = get_attributes(b_).value();
+  ASSERT_EQ(later.size, 2);
+  EXPECT_EQ(earlier.size < later.size, earlier.change_time < later.change_time);
+}
+
+// Release 0.1.0 asks for later pages at the first page's version without setting needs_snapshot.
+TEST_F(PendingCommitTest, ListingWithoutFlagsShowsOneNameOfARenamedFile) {
+  for (int index = 0; index < 20; ++index) create(make_create(b_, std::to_string(index)));
+  ASSERT_TRUE(send(make_rename(a_, "source", b_, "name-0")));
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(send(
+        make_rename(b_, "name-" + std::to_string(index), b_, "name-" + std::to_string(index + 1))));
+    proto::Request request = make_listing(b_, 0, 8);
+    proto::ReadDirectoryRequest& listing = *request.mutable_query()->mutable_read_directory();
+    listing.clear_ignores_version();
+    std::ptrdiff_t name_count = 0;
+    for (proto::ReadDirectoryReply page; !page.is_last();) {
+      page = send(request).value().query().read_directory();
+      name_count += std::ranges::count(page.entries(), to_underlying(file_), &proto::Entry::id);
+      listing.set_version(page.version());
+      listing.set_after_cookie(page.last_cookie());
+    }
+    ASSERT_EQ(name_count, 1);
+  }
 }
 
 TEST_F(PendingCommitTest, ReadThatNeedsTheResolutionDoesNotWaitForItsDelay) {
@@ -79,6 +130,7 @@ TEST_F(PendingCommitTest, PageOfALargeDirectoryWaitsOnlyForIntentsInItsRange) {
   const std::uint64_t cookie = protocol::compute_cookie("target", 0);
   proto::Request snapshot = make_listing(b_, cookie, 2);
   snapshot.mutable_query()->mutable_read_directory()->set_needs_snapshot(true);
+  snapshot.mutable_query()->mutable_read_directory()->clear_ignores_version();
 
   const Call& page_with_target = start(make_listing(b_, cookie - 1, 2));
   const Call& page_after_target = start(make_listing(b_, cookie, 2));
