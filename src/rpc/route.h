@@ -22,6 +22,7 @@ struct Router::Route {
     std::size_t refusal_count = 0;
     bool is_local_handler_tried = false;
     bool has_response = false;
+    bool has_failed_link = false;
     bool has_left_group = false;
     bool is_relay_tried = false;
     bool is_overloaded = false;
@@ -34,7 +35,8 @@ struct Router::Route {
   bool is_hot = false;  // Until the call has failed for too long.
   bool needs_relay = false;
   bool may_start_at_relay = false;
-  bool is_at_relay = false;  // In the current attempt.
+  bool may_bypass_link = false;  // A server's call, which is forwarded only past a failed link.
+  bool is_at_relay = false;      // In the current attempt.
   // Set by the first failed round.
   std::optional<runtime::MonotonicTime> escalation_time;
   bool may_be_applied = false;

@@ -60,13 +60,17 @@ Router::Router(runtime::EventLoop& loop, ConnectionPool& pool, SharedClusterMap 
 }
 
 Task<Result<proto::Response>> Router::call(proto::Request request, MonotonicTime deadline) {
+  // The leader answers a lease request with notifications, which need the direct link.
+  const bool may_bypass_link = options_.no_forward && !request.no_forward() &&
+                               !request.has_relay_leases() && !request.has_hand_over_leases();
   if (options_.no_forward) request.set_no_forward(true);
   const GroupId group{request.group()};
   Route route{.target = Route::Target::kLeader,
               .group = group,
               .is_hot = is_group_hot(group) && !request.no_forward(),
               .needs_relay = request.update_lease().is_relayed(),
-              .may_start_at_relay = options_.forwards_first_calls && is_small_request(request)};
+              .may_start_at_relay = options_.forwards_first_calls && is_small_request(request),
+              .may_bypass_link = may_bypass_link};
   return call_with_retries(std::move(route), std::move(request), deadline);
 }
 
@@ -103,11 +107,15 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
           std::max(loop_.get_wall_time(), estimate_server_time().value_or(Timestamp()));
       request->set_sender_time(std::max(request->sender_time(), time.time_since_epoch().count()));
     }
+    if (route.may_bypass_link) request->set_no_forward(!route.round.has_failed_link);
     std::optional<Attempt> attempt = start_attempt(route, request, deadline);
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;
       if (result) learn_from_response(route, attempt->server, *result);
       if (attempt->server) update_relay(route, *attempt->server, result);
+      if (attempt->server && route.may_bypass_link) {
+        route.round.has_failed_link |= record_link_state(*attempt->server, result.has_value());
+      }
       if (result && !route.may_be_applied && !route.is_restamped &&
           restamp_refused_mutation(*request, *result)) {
         hit_probe<"rpc.mutation_restamped">();
@@ -131,6 +139,17 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
                                  deadline);
   }
   co_return route.may_be_applied && request->has_mutation() ? Error::kOutcomeUnknown : failure;
+}
+
+// Returns whether `server` has been unreachable for so long that, if it still leads a group, other
+// servers must be able to reach it. An earlier forward would only wait for a failed leader again.
+bool Router::record_link_state(ServerId server, bool has_responded) {
+  if (has_responded) {
+    link_failure_times_.erase(server);
+    return false;
+  }
+  const MonotonicTime now = loop_.get_monotonic_time();
+  return now - link_failure_times_.try_emplace(server, now).first->second >= kMaxElectionDuration;
 }
 
 Task<void> Router::wait_for_next_round(Route& route, Backoff& backoff, MonotonicTime deadline) {
@@ -203,7 +222,7 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
     }
   }
   // Another server may reach replicas that this host cannot.
-  if (options_.no_forward || route.round.has_response ||
+  if ((options_.no_forward && !route.round.has_failed_link) || route.round.has_response ||
       std::exchange(route.round.has_left_group, true)) {
     return std::nullopt;
   }

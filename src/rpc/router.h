@@ -36,7 +36,8 @@ struct SeedServer {
 struct RouterOptions {
   // Every request goes to this server only.
   std::optional<ServerId> pinned_server;
-  // For a server's Router: call sets Request.no_forward and tries only the group's replicas.
+  // For a server's Router: call sets Request.no_forward and tries only the group's replicas, unless
+  // one of them has been unreachable for longer than an election.
   bool no_forward = false;
   // For a client: a small request for a leader without a connection goes through a connected
   // server, and only some of them open that connection. So a call waits for no handshake, and
@@ -153,6 +154,7 @@ class Router final : public Caller {
   std::optional<Endpoint> choose_any_server(const Route& route);
   [[nodiscard]] std::optional<Endpoint> find_untried_endpoint(const Route& route,
                                                               ServerId server) const;
+  bool record_link_state(ServerId server, bool has_responded);
   Task<void> wait_for_next_round(Route& route, Backoff& backoff, runtime::MonotonicTime deadline);
   void learn_from_response(const Route& route, std::optional<ServerId> server,
                            const proto::Response& response);
@@ -175,6 +177,8 @@ class Router final : public Caller {
   std::uint64_t map_checksum_ = 0;
   RouterOptions options_;
   absl::flat_hash_map<GroupId, ServerId> leaders_;
+  // The first attempt without a response since each server's last response.
+  absl::flat_hash_map<ServerId, runtime::MonotonicTime> link_failure_times_;
   // Modulo the server count, the index in the map of the server that call_any_server tries first.
   std::size_t any_server_index_ = 0;
   absl::flat_hash_set<GroupId> hot_groups_;

@@ -191,8 +191,11 @@ TEST_F(RouterTest, FindsANewLeaderSoonAfterALongElection) {
 TEST_F(RouterTest, UsesAServerOutsideTheGroupIfNoReplicaIsReachable) {
   for (const std::uint32_t id : {1, 2, 3}) servers.erase(id);
   EXPECT_THAT(call_leader(), succeeds());
+  // A server does so only once an election would have ended.
   reset_router({.no_forward = true});
-  EXPECT_THAT(call_leader(), fails_with(Error::kUnavailable));
+  EXPECT_THAT(simulation.run_task(router->call(make_query(), make_deadline(490ms))),
+              fails_with(Error::kUnavailable));
+  EXPECT_THAT(call_leader(), succeeds());
 }
 
 TEST_F(RouterTest, RetriesTheRightShardOnceTheShardCountIsKnown) {

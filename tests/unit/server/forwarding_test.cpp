@@ -36,5 +36,38 @@ TEST(ForwardingTest, ExpiredDeadlineDoesNotReplaceTheCachedLeader) {
   EXPECT_TRUE(is_query_answered(1s));
 }
 
+// The parameter is the number of replicas.
+class CutLinkTest : public testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(CutLinkTest, RenamesBetweenTwoLeadersProceedWhileTheirLinkIsCut) {
+  SimulatedCluster cluster(1, {}, /*server_count=*/3, {.replica_count = GetParam()});
+  simulation::Simulation& simulation = cluster.get_simulation();
+  const auto client = cluster.create_client();
+  const Context context{.timeout = 5s};
+  const auto create_directory = [&](ObjectId parent, const char* name, std::uint32_t partition) {
+    return simulation
+        .run_task(client->create_directory(context, parent, name, {.partition = partition}))
+        .value()
+        .id;
+  };
+  ObjectId source = create_directory(kRootId, "a", 1);
+  ObjectId target = create_directory(kRootId, "b", 2);
+  create_directory(source, "moved", 1);
+
+  simulation.get_network().block_direction(SimulatedCluster::get_address(2),
+                                           SimulatedCluster::get_address(3));
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(simulation.run_task(
+        client->rename(context, source, "moved", target, "moved", RenameMode::kReplace)));
+    ASSERT_EQ(
+        simulation.run_task(client->read_directory(context, target, 0, 10)).value().entries.size(),
+        1);
+    std::swap(source, target);
+    simulation.run_for(500ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, CutLinkTest, testing::Values(1, 3));
+
 }  // namespace
 }  // namespace tetherfs::server
