@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/limits.h"
 #include "metadata/shard_context.h"
 #include "runtime/timer.h"
@@ -20,22 +22,37 @@ void complete_all(const std::vector<runtime::Promise<Result<void>>>& completions
 }  // namespace
 
 Task<Result<std::optional<AncestorSearch::Route>>> AncestorSearch::find_route(
-    ObjectId start, ObjectId end, runtime::MonotonicTime deadline) {
+    ObjectId start, ObjectId end, runtime::Duration read_timeout) {
   const Sequence search_sequence = ++last_sequence_;
+  running_searches_.insert(search_sequence);
+  const absl::Cleanup end_search = [&] { running_searches_.erase(search_sequence); };
+  const auto is_unavailable = [this](const auto& reads) {
+    return partitions_.is_unavailable(reads.first);
+  };
+  std::vector<ObjectId> last_read_objects;
   while (true) {
-    const Traversal traversal = traverse_cache(start, end, search_sequence);
+    // Starting each round at `start` would take time quadratic in the depth.
+    Traversal traversal =
+        traverse_cache(std::exchange(last_read_objects, {}), end, search_sequence);
+    std::erase_if(traversal.outdated_objects, is_unavailable);
+    if (traversal.outdated_objects.empty())
+      traversal = traverse_cache({start}, end, search_sequence);
     if (traversal.outdated_objects.empty()) {
       if (!traversal.children.contains(end)) co_return std::optional<Route>();
       co_return std::optional(make_route(traversal, start, end));
     }
-    if (loop_.get_monotonic_time() >= deadline) co_return Error::kUnavailable;
+    // The other reads may show that the prediction was wrong, and that no such partition is needed.
+    std::erase_if(traversal.outdated_objects, is_unavailable);
+    if (traversal.outdated_objects.empty()) co_return Error::kUnavailable;
 
     std::vector<Completion> completions;
     for (const auto& [partition, objects] : traversal.outdated_objects) {
       enqueue_reads(partition, objects, completions);
+      last_read_objects.insert(last_read_objects.end(), objects.begin(), objects.end());
     }
     runtime::Timer timeout(loop_);
-    timeout.start_at(deadline, [&completions] { complete_all(completions, Error::kUnavailable); });
+    timeout.start_after(read_timeout,
+                        [&completions] { complete_all(completions, Error::kUnavailable); });
     for (const Completion& completion : completions) {
       const auto status = co_await completion.get_future();
       if (!status) co_return status.error();
@@ -46,16 +63,17 @@ Task<Result<std::optional<AncestorSearch::Route>>> AncestorSearch::find_route(
 std::optional<std::vector<ObjectId>> AncestorSearch::predict_route(ObjectId start,
                                                                    ObjectId end) const {
   if (start != end && !nodes_.contains(start)) return std::nullopt;
-  const Traversal traversal = traverse_cache(start, end, /*search_sequence=*/0);
+  const Traversal traversal = traverse_cache({start}, end, /*search_sequence=*/0);
   if (!traversal.children.contains(end)) return std::nullopt;
   return make_route(traversal, start, end).objects;
 }
 
-AncestorSearch::Traversal AncestorSearch::traverse_cache(ObjectId start, ObjectId end,
+AncestorSearch::Traversal AncestorSearch::traverse_cache(std::vector<ObjectId> unvisited,
+                                                         ObjectId end,
                                                          Sequence search_sequence) const {
   Traversal traversal;
-  traversal.children.emplace(start, start);
-  for (std::vector unvisited{start}; !unvisited.empty();) {
+  for (const ObjectId start : unvisited) traversal.children.emplace(start, start);
+  while (!unvisited.empty()) {
     const ObjectId object = unvisited.back();
     unvisited.pop_back();
     // A pending move may name any id as the new parent.
@@ -125,12 +143,12 @@ Task<Result<void>> AncestorSearch::read_objects(GroupId partition,
   for (const ObjectId object : objects) read.add_objects(to_underlying(object));
 
   const Sequence read_sequence = ++last_sequence_;
-  const auto response =
-      co_await caller_.call(std::move(request), loop_.get_monotonic_time() + kRequestTimeout);
+  const auto response = co_await partitions_.call_partition(
+      std::move(request), loop_.get_monotonic_time() + kRequestTimeout);
   // The objects of a partition that does not exist have no parent.
   if (!response && !response.has_error(Error::kStale)) co_return response.error();
 
-  if (nodes_.size() > kMaxNodeCount) nodes_.clear();
+  if (nodes_.size() > retained_node_count_ + kMaxNodeCount) evict_unused_nodes();
   for (const ObjectId object : objects) nodes_[object] = {.read_sequence = read_sequence};
   if (!response) co_return {};
   for (const auto& item : response->read_links().items()) {
@@ -142,6 +160,14 @@ Task<Result<void>> AncestorSearch::read_objects(GroupId partition,
     }
   }
   co_return {};
+}
+
+// Keeps what a running search has read, so that a search of any depth ends.
+void AncestorSearch::evict_unused_nodes() {
+  absl::erase_if(nodes_, [this](const auto& node) {
+    return running_searches_.empty() || node.second.read_sequence < *running_searches_.begin();
+  });
+  retained_node_count_ = nodes_.size();
 }
 
 }  // namespace tetherfs::metadata

@@ -12,8 +12,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/ids.h"
+#include "metadata/partition_monitor.h"
 #include "metadata/state/lock.h"
-#include "rpc/caller.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
 
@@ -33,12 +33,14 @@ class AncestorSearch {
     std::optional<std::pair<Priority, ObjectId>> youngest_move;
   };
 
-  AncestorSearch(runtime::EventLoop& loop, rpc::Caller& caller) : loop_(loop), caller_(caller) {}
+  AncestorSearch(runtime::EventLoop& loop, PartitionMonitor& partitions)
+      : loop_(loop), partitions_(partitions) {}
 
   // Returns a route from `start` to `end`, without `end`, if there is one. Each object is read
-  // linearizably, at its own instant after the Task started.
+  // linearizably, at its own instant after the Task started. Fails with Error::kUnavailable if a
+  // read takes `read_timeout`, or needs a partition that is known to be unavailable.
   Task<Result<std::optional<Route>>> find_route(ObjectId start, ObjectId end,
-                                                runtime::MonotonicTime deadline);
+                                                runtime::Duration read_timeout);
   // Returns the objects of the route that earlier reads suggest, if there is one.
   [[nodiscard]] std::optional<std::vector<ObjectId>> predict_route(ObjectId start,
                                                                    ObjectId end) const;
@@ -66,18 +68,21 @@ class AncestorSearch {
     std::vector<Completion> completions;
   };
 
-  [[nodiscard]] Traversal traverse_cache(ObjectId start, ObjectId end,
+  [[nodiscard]] Traversal traverse_cache(std::vector<ObjectId> unvisited, ObjectId end,
                                          Sequence search_sequence) const;
   [[nodiscard]] Route make_route(const Traversal& traversal, ObjectId start, ObjectId end) const;
   void enqueue_reads(GroupId partition, const std::vector<ObjectId>& objects,
                      std::vector<Completion>& completions);
   Task<void> read_queued_batches(GroupId partition);
   Task<Result<void>> read_objects(GroupId partition, const absl::btree_set<ObjectId>& objects);
+  void evict_unused_nodes();
 
   runtime::EventLoop& loop_;
-  rpc::Caller& caller_;
+  PartitionMonitor& partitions_;
   Sequence last_sequence_ = 0;
   absl::flat_hash_map<ObjectId, Node> nodes_;
+  absl::btree_set<Sequence> running_searches_;
+  std::size_t retained_node_count_ = 0;  // After the last eviction.
   // Has an element while read_queued_batches runs for the partition.
   std::map<GroupId, std::deque<Batch>> queued_batches_;
   runtime::TaskScope readers_;

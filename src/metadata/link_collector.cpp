@@ -29,7 +29,8 @@ Chain follow_links(const LinkMap& links, ObjectId start, ObjectId end) {
 
 Task<Result<LinkMap>> LinkCollector::read_links(std::vector<ObjectId> objects) {
   LinkMap links;
-  const auto status = co_await read_in_parallel(std::move(objects), links);
+  std::vector<ObjectId> parents;
+  const auto status = co_await read_in_parallel(std::move(objects), links, parents);
   if (!status) co_return status.error();
   co_return links;
 }
@@ -39,13 +40,10 @@ Task<Result<LinkMap>> LinkCollector::collect(std::vector<ObjectId> objects, Obje
   LinkMap links;
   std::erase_if(objects, is_end);
   while (!objects.empty()) {
-    const auto status = co_await read_in_parallel(std::exchange(objects, {}), links);
+    const auto status = co_await read_in_parallel(std::exchange(objects, {}), links, objects);
     if (!status) co_return status.error();
-    for (const auto& [object, link] : links) {
-      if (link && !is_end(link->link.directory) && !links.contains(link->link.directory)) {
-        objects.push_back(link->link.directory);
-      }
-    }
+    std::erase_if(objects,
+                  [&](ObjectId parent) { return is_end(parent) || links.contains(parent); });
   }
   co_return links;
 }
@@ -67,6 +65,7 @@ std::vector<proto::Request> LinkCollector::make_requests(std::vector<ObjectId> o
         requests.back().read_links().objects_size() == kMaxAttributeBatch) {
       auto& read = *requests.emplace_back(make_request(get_partition(object))).mutable_read_links();
       encode(priority_, *read.mutable_priority());
+      read.set_skips_blocked_objects(skips_blocked_objects_);
       if (attempt_) encode(*attempt_, *read.mutable_attempt());
     }
     requests.back().mutable_read_links()->add_objects(to_underlying(object));
@@ -74,10 +73,11 @@ std::vector<proto::Request> LinkCollector::make_requests(std::vector<ObjectId> o
   return requests;
 }
 
-Task<Result<void>> LinkCollector::read_in_parallel(std::vector<ObjectId> objects, LinkMap& links) {
+Task<Result<void>> LinkCollector::read_in_parallel(std::vector<ObjectId> objects, LinkMap& links,
+                                                   std::vector<ObjectId>& parents) {
   std::vector<Task<Result<void>>> reads;
   for (proto::Request& request : make_requests(std::move(objects))) {
-    reads.push_back(send_request(std::move(request), links));
+    reads.push_back(send_request(std::move(request), links, parents));
   }
   for (const auto& status : co_await runtime::when_all(shard_.loop, std::move(reads))) {
     if (!status) co_return status;
@@ -85,18 +85,32 @@ Task<Result<void>> LinkCollector::read_in_parallel(std::vector<ObjectId> objects
   co_return {};
 }
 
-Task<Result<void>> LinkCollector::send_request(proto::Request request, LinkMap& links) {
-  // An object stays stale if its partition does not exist.
-  for (const std::uint64_t object : request.read_links().objects()) links[ObjectId{object}];
-  if (!is_partition(GroupId{request.group()})) co_return {};
-  const auto response = co_await shard_.caller.call(std::move(request), deadline_);
-  if (response.has_error(Error::kStale)) co_return {};
-  if (!response) co_return response.error();
+Task<Result<void>> LinkCollector::send_request(proto::Request request, LinkMap& links,
+                                               std::vector<ObjectId>& parents) {
+  const GroupId partition{request.group()};
+  if (skipped_partitions_.contains(partition)) co_return {};
+  Result<proto::Response> response = Error::kStale;
+  if (is_partition(partition)) {
+    response =
+        co_await shard_.caller.call(request, shard_.loop.get_monotonic_time() + read_timeout_);
+  }
+  // The objects of a partition that does not exist are stale.
+  if (response.has_error(Error::kStale)) {
+    for (const std::uint64_t object : request.read_links().objects()) links[ObjectId{object}];
+    co_return {};
+  }
+  if (!response) {
+    if (!skips_blocked_objects_) co_return response.error();
+    skipped_partitions_.insert(partition);
+    co_return {};
+  }
 
   for (const auto& item : response->read_links().items()) {
     auto& link = links[ObjectId{item.object()}];
     link.reset();
-    if (item.has_link()) link = {decode(item.link()), item.version()};
+    if (!item.has_link()) continue;
+    link = {decode(item.link()), item.version()};
+    parents.push_back(link->link.directory);
   }
   co_return {};
 }

@@ -4,6 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "metadata/shard_context.h"
 #include "metadata/state/intent_table.h"
 #include "metadata/state/object.h"
@@ -37,10 +39,17 @@ struct Chain {
 // Reads parent links across partitions, each with a linearizable read.
 class LinkCollector {
  public:
-  // A collector for `attempt` fails with Error::kConflict on the intent of an older request.
-  LinkCollector(ShardContext& shard, Priority priority, std::optional<AttemptId> attempt,
-                runtime::MonotonicTime deadline)
-      : shard_(shard), priority_(priority), attempt_(attempt), deadline_(deadline) {}
+  // A collector for `attempt` fails with Error::kConflict on the intent of an older request. Each
+  // read has its own timeout, so that the collection of a long chain is not started over.
+  LinkCollector(ShardContext& shard, Priority priority, std::optional<AttemptId> attempt)
+      : shard_(shard), priority_(priority), attempt_(attempt) {}
+
+  // Later results omit each object that has an undecided intent, or whose partition has failed to
+  // answer this collector within `read_timeout`.
+  void skip_blocked_objects(runtime::Duration read_timeout) {
+    skips_blocked_objects_ = true;
+    read_timeout_ = read_timeout;
+  }
 
   // Reads the links of `objects` in one round, each at an instant when it has no intent.
   Task<Result<LinkMap>> read_links(std::vector<ObjectId> objects);
@@ -51,13 +60,18 @@ class LinkCollector {
 
  private:
   [[nodiscard]] std::vector<proto::Request> make_requests(std::vector<ObjectId> objects) const;
-  Task<Result<void>> read_in_parallel(std::vector<ObjectId> objects, LinkMap& links);
-  Task<Result<void>> send_request(proto::Request request, LinkMap& links);
+  // Both add the parent in each link that they read to `parents`.
+  Task<Result<void>> read_in_parallel(std::vector<ObjectId> objects, LinkMap& links,
+                                      std::vector<ObjectId>& parents);
+  Task<Result<void>> send_request(proto::Request request, LinkMap& links,
+                                  std::vector<ObjectId>& parents);
 
   ShardContext& shard_;
   Priority priority_;
   std::optional<AttemptId> attempt_;
-  runtime::MonotonicTime deadline_;
+  runtime::Duration read_timeout_ = kRequestTimeout;
+  bool skips_blocked_objects_ = false;
+  absl::flat_hash_set<GroupId> skipped_partitions_;
 };
 
 }  // namespace tetherfs::metadata

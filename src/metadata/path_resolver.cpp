@@ -1,5 +1,6 @@
 #include "metadata/path_resolver.h"
 
+#include <chrono>
 #include <numeric>
 #include <ranges>
 #include <string>
@@ -14,6 +15,9 @@
 namespace tetherfs::metadata {
 namespace {
 
+// How long one partition may delay the objects of a batch that do not need it.
+constexpr runtime::Duration kBatchReadTimeout = std::chrono::milliseconds(250);
+
 Result<std::string> format_path(const Chain& chain) {
   std::string path;
   for (const auto link : std::views::reverse(chain.links)) {
@@ -24,13 +28,19 @@ Result<std::string> format_path(const Chain& chain) {
   return path.empty() ? "/" : path;
 }
 
-// Returns Error::kConflict if the chain changed. A stale ancestor is such a change: the object left
-// it before it was removed.
+// Returns Error::kConflict if the chain changed, or if one of its objects was not read.
 Result<std::string> confirm_path(ObjectId object, const LinkMap& earlier, const LinkMap& later) {
-  if (object != kRootId && !later.at(object)) return Error::kStale;
+  if (const auto link = later.find(object); link != later.end() && !link->second) {
+    return Error::kStale;
+  }
   const Chain chain = follow_links(earlier, object);
-  if (!chain.reaches_end || !chain.is_confirmed_by(later)) return Error::kConflict;
-  return format_path(chain);
+  if (!chain.is_confirmed_by(later)) return Error::kConflict;
+  if (chain.reaches_end) return format_path(chain);
+  if (chain.links.empty() || !earlier.contains(chain.links.back()->second->link.directory)) {
+    return Error::kConflict;
+  }
+  // The chain loops, or a link has outlasted its directory. Only a forced recovery causes that.
+  return Error::kNotFound;
 }
 
 }  // namespace
@@ -47,27 +57,32 @@ Task<Result<proto::ResolvePathsReply>> resolve_paths(ShardContext& shard,
   std::vector<int> unresolved(objects.size());
   std::iota(unresolved.begin(), unresolved.end(), 0);
 
-  const runtime::MonotonicTime deadline = shard.make_deadline();
-  LinkCollector collector(shard, shard.make_priority(), std::nullopt, deadline);
+  LinkCollector collector(shard, shard.make_priority(), std::nullopt);
+  if (request.skips_blocked_objects()) collector.skip_blocked_objects(kBatchReadTimeout);
   auto earlier = co_await collector.collect(objects);
   if (!earlier) co_return earlier.error();
-  while (!unresolved.empty()) {
-    if (shard.loop.get_monotonic_time() >= deadline) co_return Error::kUnavailable;
+  const runtime::MonotonicTime deadline = shard.make_deadline();
+  while (shard.loop.get_monotonic_time() < deadline) {
     auto later = co_await collector.collect_again(*earlier);
     if (!later) co_return later.error();
-    std::erase_if(unresolved, [&](int index) {
+    const std::vector<int> indexes = std::exchange(unresolved, {});
+    for (const int index : indexes) {
+      if (earlier->size() > kMaxAttributeBatch) {
+        co_await shard.read_scheduler.wait_for_turn(ReadClass::kBulk);
+      }
       auto path = confirm_path(objects[index], *earlier, *later);
+      reply.mutable_items(index)->set_error(encode_status(path));
       if (path.has_error(Error::kConflict)) {
         hit_probe<"metadata.path_changed_during_resolution">();
-        return false;
+        unresolved.push_back(index);
+      } else if (path) {
+        reply.mutable_items(index)->set_path(std::move(*path));
       }
-      reply.mutable_items(index)->set_error(encode_status(path));
-      if (path) reply.mutable_items(index)->set_path(std::move(*path));
-      return true;
-    });
+    }
+    if (unresolved.empty() || request.skips_blocked_objects()) co_return reply;
     earlier = std::move(later);
   }
-  co_return reply;
+  co_return Error::kUnavailable;
 }
 
 }  // namespace tetherfs::metadata

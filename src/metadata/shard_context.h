@@ -8,6 +8,7 @@
 #include "metadata/ancestor_search.h"
 #include "metadata/hybrid_clock.h"
 #include "metadata/move_admission.h"
+#include "metadata/partition_monitor.h"
 #include "metadata/read_scheduler.h"
 #include "metadata/service.h"
 #include "metadata/state/lock.h"
@@ -97,7 +98,8 @@ struct ShardContext {
   runtime::TaskScope lease_handovers{};  // So do these.
   LeaseUsage lease_usage{};
   ReadScheduler read_scheduler{loop};
-  AncestorSearch ancestor_search{loop, caller};
+  PartitionMonitor partition_monitor{loop, caller};
+  AncestorSearch ancestor_search{loop, partition_monitor};
   MoveAdmission move_admission{loop, options.max_directory_moves};
 };
 

@@ -14,9 +14,13 @@
 namespace tetherfs::client {
 namespace {
 
+// Requests in progress to one partition, each for one blocked handle.
+constexpr std::size_t kMaxWaitingRequestCount = 256;
+
 struct AttributesBatch {
   using Value = Attributes;
   static constexpr std::size_t kMaxSize = kMaxAttributeBatch;
+  static constexpr std::size_t kMaxRequestCount = 1;
 
   static auto& prepare_request(proto::Request& request, const Credentials& credentials) {
     protocol::encode(credentials, *request.mutable_query()->mutable_credentials());
@@ -33,6 +37,8 @@ struct AttributesBatch {
 struct PathBatch {
   using Value = std::string;
   static constexpr std::size_t kMaxSize = kMaxPathBatch;
+  // A batch waits briefly for an unavailable partition of an ancestor.
+  static constexpr std::size_t kMaxRequestCount = 16;
 
   static auto& prepare_request(proto::Request& request, const Credentials& /*credentials*/) {
     return *request.mutable_resolve_paths();
@@ -55,23 +61,57 @@ Result<typename Batch::Value> decode_item(const Result<proto::Response>& respons
   return Batch::get_value(items[item_index]);
 }
 
-// Sets results[i] for each i in `indexes`, whose handles all belong to `partition`.
+// Sets results[i] for indexes i whose handles all belong to `partition`.
 template <typename Batch>
-Task<void> query_partition(Session& session, const Call& call, GroupId partition,
-                           std::span<const Handle> handles, std::span<const std::size_t> indexes,
-                           Results<Batch>& results) {
-  while (!indexes.empty()) {
-    const auto batch = indexes.first(std::min(indexes.size(), Batch::kMaxSize));
-    indexes = indexes.subspan(batch.size());
-    proto::Request request;
-    auto& body = Batch::prepare_request(request, call.credentials);
-    for (const std::size_t index : batch) body.add_objects(to_underlying(handles[index].id));
-    const auto response =
-        co_await session.send_request(partition, std::move(request), call.deadline);
-    int item_index = 0;
-    for (const std::size_t index : batch)
-      results[index] = decode_item<Batch>(response, item_index++);
+struct PartitionQuery {
+  // A batch skips the objects that would make it wait. They are asked for again while that makes
+  // progress, and then each waits in a request of its own.
+  Task<void> query_all(std::vector<std::size_t> indexes) {
+    const auto is_answered = [this](std::size_t index) {
+      return !results[index].has_error(Error::kConflict);
+    };
+    do {
+      co_await query_in_parallel(indexes, Batch::kMaxSize, Batch::kMaxRequestCount);
+    } while (std::erase_if(indexes, is_answered) > 0 && !indexes.empty());
+    if (!indexes.empty()) co_await query_in_parallel(indexes, 1, kMaxWaitingRequestCount);
   }
+
+  Task<void> query_in_parallel(std::span<const std::size_t> indexes, std::size_t batch_size,
+                               std::size_t max_request_count) {
+    std::vector<Task<void>> tasks;
+    while (tasks.size() < max_request_count && tasks.size() * batch_size < indexes.size()) {
+      tasks.push_back(query_batches(indexes, batch_size));
+    }
+    co_await runtime::when_all(session.get_loop(), std::move(tasks));
+  }
+
+  // Takes batches from the front of `indexes`, which concurrent Tasks share.
+  Task<void> query_batches(std::span<const std::size_t>& indexes, std::size_t batch_size) {
+    while (!indexes.empty()) {
+      const auto batch = indexes.first(std::min(indexes.size(), batch_size));
+      indexes = indexes.subspan(batch.size());
+      proto::Request request;
+      auto& body = Batch::prepare_request(request, call.credentials);
+      for (const std::size_t index : batch) body.add_objects(to_underlying(handles[index].id));
+      body.set_skips_blocked_objects(batch.size() > 1);
+      const auto response =
+          co_await session.send_request(partition, std::move(request), call.deadline);
+      int item_index = 0;
+      for (const std::size_t index : batch)
+        results[index] = decode_item<Batch>(response, item_index++);
+    }
+  }
+
+  Session& session;
+  const Call& call;
+  GroupId partition;
+  std::span<const Handle> handles;
+  Results<Batch>& results;
+};
+
+template <typename Batch>
+Task<void> query_partition(PartitionQuery<Batch> query, std::vector<std::size_t> indexes) {
+  co_await query.query_all(std::move(indexes));
 }
 
 template <typename Batch>
@@ -85,7 +125,7 @@ Task<Results<Batch>> query_handles(Session& session, Call call, std::vector<Hand
   }
   std::vector<Task<void>> tasks;
   for (const auto& [partition, indexes] : indexes_by_partition) {
-    tasks.push_back(query_partition<Batch>(session, call, partition, handles, indexes, results));
+    tasks.push_back(query_partition<Batch>({session, call, partition, handles, results}, indexes));
   }
   co_await runtime::when_all(session.get_loop(), std::move(tasks));
   co_return results;

@@ -201,6 +201,11 @@ Task<Result<void>> Coordinator::acquire_move_slot() {
 }
 
 Task<Result<void>> Coordinator::prepare_steps(std::vector<Step> steps) {
+  for (const Step& step : steps) {
+    if (term_.shard.partition_monitor.is_unavailable(get_partition(step.object))) {
+      co_return Error::kUnavailable;
+    }
+  }
   if (++prepare_round_count_ > kMaxUndisturbedPrepareRounds && !plan_.locks_home_entries()) {
     hit_probe<"transaction.home_entries_locked">();
     plan_.set_locks_home_entries(true);
@@ -262,7 +267,8 @@ Task<Result<void>> Coordinator::prepare_step(const Step& step, bool is_only_lock
     if (lease.partition() == request.group()) *request.add_leases() = lease;
   }
 
-  const auto response = co_await term_.shard.caller.call(std::move(request), deadline_);
+  const auto response =
+      co_await term_.shard.partition_monitor.call_partition(std::move(request), deadline_);
   if (response.has_error(Error::kConflict)) contended_lock_ = step.get_lock();
   const bool partition_exists = !response.has_error(Error::kStale);
   if (!response && partition_exists) co_return response.error();

@@ -59,7 +59,7 @@ Task<bool> CycleDetector::is_name_absent(const proto::Credentials& caller, const
 Task<Result<bool>> CycleDetector::detect_cycle(DirectoryMove move, AttemptId attempt) {
   for (int wait_count = 0;; ++wait_count) {
     auto found = co_await shard_.ancestor_search.find_route(move.new_parent, move.directory,
-                                                            shard_.make_deadline());
+                                                            kRequestTimeout);
     if (!found) co_return found.error();
     if (!found->has_value()) co_return false;
     AncestorSearch::Route& route = **found;
@@ -106,7 +106,7 @@ Task<Result<bool>> CycleDetector::check_final_links(DirectoryMove move, AttemptI
 }
 
 LinkCollector CycleDetector::make_collector(std::optional<AttemptId> attempt) const {
-  return {shard_, priority_, attempt, shard_.make_deadline()};
+  return {shard_, priority_, attempt};
 }
 
 }  // namespace tetherfs::metadata

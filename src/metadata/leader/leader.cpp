@@ -187,11 +187,16 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   ++term_.shard.counters.mutations;
   if (mutation.has_set_file_lock()) file_lock_monitor_.renew_lease(mutation.id().client());
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
-  Coordinator coordinator(term_, attempts_, request, priority,
-                          placement_.choose_partition(mutation.create()));
-  auto record = co_await coordinator.run();
+  const runtime::MonotonicTime deadline = term_.shard.make_deadline();
+  std::optional<Coordinator> coordinator(std::in_place, term_, attempts_, request, priority,
+                                         placement_.choose_partition(mutation.create()));
+  auto record = co_await coordinator->run();
   if (!record) {
     priorities_.expect_retry(mutation.id(), priority);
+    if (record.has_error(Error::kUnavailable)) {
+      coordinator.reset();  // Releases its claims.
+      co_await term_.shard.partition_monitor.wait_for_recovery(deadline);
+    }
     co_return record.error();
   }
   priorities_.forget_mutation(mutation.id());

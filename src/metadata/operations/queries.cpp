@@ -11,7 +11,10 @@ Result<void> get_attributes(const proto::GetAttributesRequest& request, View& vi
                             proto::GetAttributesReply& reply) {
   for (const std::uint64_t id : request.objects()) {
     auto object = view.read_object(ObjectId{id}, get_via(request));
-    if (object.has_error(Error::kConflict)) return Error::kConflict;
+    if (object.has_error(Error::kConflict)) {
+      if (!request.skips_blocked_objects()) return Error::kConflict;
+      view.forget_conflict();
+    }
     if (object && !has_access(view.get_caller(), *object, request.access_mask())) {
       object = Error::kAccessDenied;
     }

@@ -35,6 +35,11 @@ Result<void> read_links(const proto::ReadLinksRequest& request, View& view,
     item.set_object(queue[index]);
     auto object = view.read_object({id, Lock::Scope::kLinks, {}}, Via::kHandle);
     if (object.has_error(Error::kConflict)) {
+      if (request.skips_blocked_objects()) {
+        view.forget_conflict();
+        reply.mutable_items()->RemoveLast();
+        continue;
+      }
       if (!request.reports_pending_parents()) return Error::kConflict;
       object = read_past_intents(view, id, item);
     }

@@ -47,6 +47,18 @@ TEST_F(ForcedRecoveryTest, NewPartitionSkipsTheIdsOfALostMap) {
   EXPECT_GT(to_underlying(create(make_mkdir(kRootId, "new", 2))) & kMaxSerial, kEpoch);
 }
 
+TEST_F(ForcedRecoveryTest, DirectoryWhoseLinkNamesARemovedParentHasNoPath) {
+  const ObjectId parent = create(make_mkdir(kRootId, "parent", 2));
+  const ObjectId child = create(make_mkdir(parent, "child", 1));
+  ASSERT_EQ(count_transaction_records(), 0);
+  image_ = replicas_[1].capture_image();
+  ASSERT_TRUE(send(make_rename(parent, "child", kRootId, "child")));
+  ASSERT_TRUE(send(make_remove(kRootId, "parent", /*is_directory=*/true)));
+  ASSERT_EQ(count_transaction_records(), 0);
+  lose_entries();
+  EXPECT_TRUE(resolve_path(child).has_error(Error::kNotFound));
+}
+
 TEST_F(ForcedRecoveryTest, DanglingEntryCanBeRemoved) {
   create(make_mkdir(kRootId, "lost", 1));
   lose_entries();

@@ -1,0 +1,112 @@
+// A partition without a majority blocks only the calls that need it.
+#include <gmock/gmock.h>
+
+#include "runtime/task_scope.h"
+#include "unit/server/simulated_cluster.h"
+
+namespace tetherfs::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Server 3 has the only replica of partition 2.
+class UnavailablePartitionTest : public testing::Test {
+ protected:
+  static constexpr int kRenameCount = 30;
+
+  template <typename T>
+  T run(Task<T> task) {
+    return cluster_.get_simulation().run_task(std::move(task));
+  }
+  void run_for(runtime::Duration duration) { cluster_.get_simulation().run_for(duration); }
+
+  ObjectId create_directory(ObjectId parent, const std::string& name, std::uint32_t partition) {
+    return run(client_->create_directory({}, parent, name, {.partition = partition})).value().id;
+  }
+  ObjectId create_file(ObjectId parent, const std::string& name) {
+    return run(client_->create_file({}, parent, name, {})).value().attributes.id;
+  }
+  Task<void> move_entry(ObjectId source, std::string name, ObjectId target) {
+    const Context context{.timeout = std::nullopt};
+    EXPECT_TRUE(
+        co_await client_->rename(context, source, name, target, name, RenameMode::kReplace));
+  }
+
+  // Starts overlapping renames that need partition 2, from `incoming_` to `target`.
+  void expect_readable_while_renames_wait(ObjectId target) {
+    run_for(3s);
+    cluster_.stop_server(3);
+    for (int index = 0; index < kRenameCount; ++index) {
+      renames_.spawn(move_entry(incoming_, std::to_string(index), target));
+      run_for(170ms);
+    }
+    for (int count = 0; count < 10; ++count) {
+      EXPECT_TRUE(run(client_->read_directory({.timeout = 1s}, target, 0, 100)));
+      run_for(700ms);
+    }
+    ASSERT_EQ(renames_.get_task_count(), kRenameCount);
+    cluster_.restart_server(3);
+    run_for(5s);
+    EXPECT_EQ(renames_.get_task_count(), 0);
+  }
+
+  SimulatedCluster cluster_{1, {}, /*server_count=*/3, {.replica_count = 1}};
+  std::unique_ptr<Client> client_ = cluster_.create_client();
+  ObjectId incoming_ = create_directory(kRootId, "incoming", 0);
+  ObjectId remote_ = create_directory(kRootId, "remote", 2);
+  runtime::TaskScope renames_;
+};
+
+TEST_F(UnavailablePartitionTest, RenamesOfItsFilesDoNotBlockTheirTargetDirectory) {
+  for (int index = 0; index < kRenameCount; ++index) {
+    create_file(remote_, std::to_string(index));
+    run(move_entry(remote_, std::to_string(index), incoming_));
+  }
+  expect_readable_while_renames_wait(create_directory(kRootId, "results", 1));
+}
+
+TEST_F(UnavailablePartitionTest, MovesBelowItsDirectoryDoNotBlockTheirTargetDirectory) {
+  for (int index = 0; index < kRenameCount; ++index) {
+    create_directory(incoming_, std::to_string(index), 0);
+  }
+  expect_readable_while_renames_wait(create_directory(remote_, "results", 1));
+}
+
+TEST_F(UnavailablePartitionTest, BatchResolvesThePathsThatDoNotPassIt) {
+  const Handle blocked = client_->get_handle(create_directory(remote_, "child", 0));
+  const Handle available = client_->get_handle(create_file(incoming_, "file"));
+  std::vector<Handle> handles;
+  for (int count = 0; count < 1000; ++count) handles.insert(handles.end(), {blocked, available});
+  run_for(3s);
+  cluster_.stop_server(3);
+
+  const auto paths = run(client_->resolve_paths({.timeout = 5s}, handles));
+  for (std::size_t index = 0; index < handles.size(); index += 2) {
+    ASSERT_TRUE(paths[index].has_error(Error::kUnavailable));
+    ASSERT_TRUE(paths[index + 1]);
+    ASSERT_EQ(*paths[index + 1], "/incoming/file");
+  }
+}
+
+TEST_F(UnavailablePartitionTest, BatchOpensTheHandlesThatItsIntentsDoNotLock) {
+  const ObjectId results = create_directory(kRootId, "results", 1);
+  const std::vector handles{client_->get_handle(create_file(incoming_, "moved")),
+                            client_->get_handle(create_file(incoming_, "idle"))};
+  run(move_entry(incoming_, "moved", remote_));
+  run_for(3s);
+  // The rename places its intent on the file, and its home partition then fails.
+  cluster_.stop_server(2);
+  renames_.spawn(move_entry(remote_, "moved", results));
+  run_for(500ms);
+  cluster_.stop_server(3);
+
+  const auto attributes = run(client_->open_handles({.timeout = 5s}, handles));
+  EXPECT_TRUE(attributes[0].has_error(Error::kUnavailable));
+  EXPECT_TRUE(attributes[1]);
+  cluster_.restart_server(2);
+  cluster_.restart_server(3);
+  for (const auto& result : run(client_->open_handles({}, handles))) EXPECT_TRUE(result);
+}
+
+}  // namespace
+}  // namespace tetherfs::server
