@@ -79,7 +79,7 @@ TEST_F(PendingCommitTest, ChangeTimeOfADirectoryRisesWithEachNewEntry) {
   create(make_create(c_, "remote"));
   ASSERT_TRUE(send(make_rename(c_, "remote", a_, "remote")));
   const Call& rename = start(make_rename(a_, "remote", b_, "renamed"));
-  run_for(20ms);
+  run_for(200ms);  // The attempt is no longer staged, so its commit gets a later time.
   // The creation is older than the rename's commit, but is applied after it is known.
   replicas_[2].set_commit_delay(50ms);
   const Call& creation = start(make_create(b_, "created"));
