@@ -48,8 +48,12 @@ void ChunkScrubber::fill_status(proto::ScrubStatus& status) const {
 Task<void> ChunkScrubber::run_cycle() {
   runtime::EventLoop& loop = shard_.loop;
   const runtime::Duration period = shard_.options.scrub_period;
+  // The number of chunks when the cursor last wrapped. New chunks have the highest keys, so the
+  // cursor wraps after that many, or it could follow them for ever.
+  std::uint64_t cycle_length = 0;
   const auto count_chunks = [&](runtime::Duration duration) {
-    return static_cast<double>(catalog_.get_chunk_count()) * divide_durations(duration, period);
+    return static_cast<double>(std::max(cycle_length, catalog_.get_chunk_count())) *
+           divide_durations(duration, period);
   };
   runtime::MonotonicTime step_time = loop.get_monotonic_time();
   // The replicas of a group are at different positions, so a chunk is not due on all at once.
@@ -59,7 +63,9 @@ Task<void> ChunkScrubber::run_cycle() {
   // The catalog is incomplete until the log has been replayed.
   co_await runtime::sleep_for(loop, step_interval);
   const double position = count_chunks(phase);
-  ChunkKey cursor = co_await skip_chunks(static_cast<std::uint64_t>(position));
+  cycle_length = catalog_.get_chunk_count();
+  auto cursor_index = static_cast<std::uint64_t>(position);
+  ChunkKey cursor = co_await skip_chunks(cursor_index);
 
   double due_count = position - std::floor(position);
   while (true) {
@@ -68,8 +74,14 @@ Task<void> ChunkScrubber::run_cycle() {
     while (due_count >= 1) {
       due_count -= 1;
       std::vector<ChunkKey> keys = catalog_.list_chunks(cursor, 1);
-      if (keys.empty()) keys = catalog_.list_chunks({}, 1);
+      if (keys.empty() || cursor_index >= cycle_length) {
+        keys = catalog_.list_chunks({}, 1);
+        cursor_index = 0;
+        cycle_length = catalog_.get_chunk_count();
+        due_count = std::min(due_count, static_cast<double>(cycle_length));
+      }
       if (keys.empty()) break;
+      ++cursor_index;
       cursor = keys.front().get_successor();
       co_await scrub_chunk(keys.front());
     }

@@ -40,6 +40,19 @@ TEST_F(ChunkScrubTest, RepairsFilesThatNobodyReadsWithinOnePeriod) {
   cluster_.expect_replicated(kChunkCount);
 }
 
+TEST_F(ChunkScrubTest, NewChunksDoNotStarveOldOnes) {
+  const auto write_chunks_for = [&](std::chrono::seconds duration) {
+    for (auto elapsed = 0s; elapsed < duration; elapsed += 2s) {
+      ASSERT_TRUE(cluster_.write_chunk(make_data(100)));  // Unreferenced, and therefore collected.
+      cluster_.run_for(2s);
+    }
+  };
+  write_chunks_for(kPeriod);
+  cluster_.flip_byte(1, chunks_[0], kChunkHeaderBytes);
+  write_chunks_for(kPeriod + 10s);
+  EXPECT_EQ(cluster_.get_counter(1, "chunk_scrub_defects"), 1);
+}
+
 TEST_F(ChunkScrubTest, FrequentRestartsDoNotStarveIt) {
   constexpr std::chrono::seconds kUptime = 17s;  // Less than the interval between two chunks.
   for (const proto::ChunkReference& chunk : chunks_)
