@@ -90,7 +90,17 @@ Task<void> FileLockMonitor::wait_for_release(const proto::TestFileLockRequest& r
   co_await wakeup.get_future();
 }
 
+// All commands of one apply batch share one pass over the waiting requests.
 void FileLockMonitor::notify_changed(ObjectId file) {
+  if (waiting_requests_.contains(file)) schedule_wakeups(file, {});
+}
+
+void FileLockMonitor::schedule_wakeups(ObjectId file, runtime::Duration delay) {
+  runtime::Timer& timer = handoff_timers_.try_emplace(file, term_.shard.loop).first->second;
+  timer.start_after(delay, [this, file] { wake_requests(file); });
+}
+
+void FileLockMonitor::wake_requests(ObjectId file) {
   handoff_timers_.erase(file);
   KnownLocks known_locks;
   bool has_woken_request = false;
@@ -107,9 +117,7 @@ void FileLockMonitor::notify_changed(ObjectId file) {
     wakeup.set_value(true);
     has_woken_request = true;
   }
-  if (!has_woken_request) return;
-  runtime::Timer& timer = handoff_timers_.try_emplace(file, term_.shard.loop).first->second;
-  timer.start_after(kHandoffTimeout, [this, file] { notify_changed(file); });
+  if (has_woken_request) schedule_wakeups(file, kHandoffTimeout);
 }
 
 Task<void> FileLockMonitor::expire_leases_periodically() {

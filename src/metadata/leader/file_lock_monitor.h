@@ -38,6 +38,8 @@ class FileLockMonitor {
 
   [[nodiscard]] proto::TestFileLockReply find_conflict(
       const proto::TestFileLockRequest& request) const;
+  void schedule_wakeups(ObjectId file, runtime::Duration delay);
+  void wake_requests(ObjectId file);
   Task<void> expire_leases_periodically();
   Task<void> expire_lease(std::uint64_t client, LogIndex lease);
 

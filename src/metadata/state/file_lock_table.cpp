@@ -8,6 +8,8 @@
 namespace tetherfs::metadata {
 namespace {
 
+constexpr std::size_t kMaxIndexedFileCount = 4096;
+
 storage::RowKey get_lease_row(std::uint64_t client) { return {kLeaseTable, client}; }
 
 std::string make_owner_column(const proto::FileLockOwner& owner) {
@@ -15,10 +17,17 @@ std::string make_owner_column(const proto::FileLockOwner& owner) {
          make_column({owner.client(), owner.token(), owner.is_flock() ? 1U : 0U});
 }
 
+proto::FileLockRecord read_lock_record(storage::RowStore& store, storage::RowKey file_row,
+                                       std::string_view column) {
+  return find_record<proto::FileLockRecord>(store, file_row, column)
+      .value_or(proto::FileLockRecord());
+}
+
 }  // namespace
 
 void FileLockTable::load() {
   leases_.clear();
+  indexed_files_.clear();
   store_.scan_table(get_lease_row(0), kRecordColumn,
                     [&](std::uint64_t client, std::string_view column, std::string_view value) {
                       if (column == kRecordColumn) leases_[client] = read_big_endian(value);
@@ -34,24 +43,38 @@ LogIndex FileLockTable::get_lease(std::uint64_t client) const {
 proto::TestFileLockReply FileLockTable::find_conflict(ObjectId file,
                                                       const proto::FileLockOwner& owner,
                                                       const proto::FileLockRange& range) const {
-  const std::string own_column = make_owner_column(owner);
-  proto::TestFileLockReply reply;
-  store_.scan_row(objects_.get_row(file), kFileLockPrefix,
-                  [&](std::string_view column, std::string_view value) {
-                    if (!column.starts_with(kFileLockPrefix)) return false;
-                    if (column == own_column) return true;
-                    const auto record = parse_record<proto::FileLockRecord>(value);
-                    if (record.owner().is_flock() != owner.is_flock()) return true;
-                    if (get_lease(record.owner().client()) == 0) return true;
-                    for (const auto& held : record.ranges()) {
-                      if (!protocol::is_lock_conflict(held, range)) continue;
-                      *reply.mutable_conflict() = held;
-                      reply.set_conflict_client(record.owner().client());
-                      return false;
-                    }
-                    return true;
-                  });
-  return reply;
+  if (!objects_.find(file)) return {};
+  const storage::RowKey row = objects_.get_row(file);
+  auto indexed = indexed_files_.find(row.id);
+  // Reclamation erases the cells of a deleted file before its number is reused.
+  if (indexed == indexed_files_.end() || indexed->second.id != file) {
+    LockRangeIndex ranges;
+    store_.scan_row(row, kFileLockPrefix, [&](std::string_view column, std::string_view value) {
+      if (!column.starts_with(kFileLockPrefix)) return false;
+      ranges.add_ranges(parse_record<proto::FileLockRecord>(value));
+      return true;
+    });
+    if (ranges.is_empty()) return {};
+    if (indexed_files_.size() == kMaxIndexedFileCount) indexed_files_.clear();
+    indexed = indexed_files_.insert_or_assign(row.id, IndexedFile{file, std::move(ranges)}).first;
+  }
+  return indexed->second.ranges.find_conflict(
+      owner, range, [this](std::uint64_t client) { return get_lease(client) != 0; });
+}
+
+void FileLockTable::replace_record(storage::RowKey file_row, std::string_view column,
+                                   const proto::FileLockRecord& record,
+                                   const proto::FileLockRecord& new_record) {
+  if (new_record.ranges().empty()) {
+    store_.erase(file_row, column);
+  } else {
+    store_.put(file_row, column, new_record.SerializeAsString());
+  }
+  const auto indexed = indexed_files_.find(file_row.id);
+  if (indexed == indexed_files_.end()) return;
+  indexed->second.ranges.remove_ranges(record);
+  indexed->second.ranges.add_ranges(new_record);
+  if (indexed->second.ranges.is_empty()) indexed_files_.erase(indexed);
 }
 
 Result<void> FileLockTable::set(ObjectId file, const proto::FileLockOwner& owner,
@@ -64,13 +87,13 @@ Result<void> FileLockTable::set(ObjectId file, const proto::FileLockOwner& owner
   const std::string owner_column = make_owner_column(owner);
   const std::string lease_column = make_column({to_underlying(file)}) + owner_column;
 
-  auto record = find_record<proto::FileLockRecord>(store_, file_row, owner_column)
-                    .value_or(proto::FileLockRecord());
-  *record.mutable_owner() = owner;
-  *record.mutable_ranges() = protocol::set_lock_range(record.ranges(), range);
-  if (record.ranges_size() > kMaxLockRangesPerOwner) return Error::kTooManyLocks;
-  if (record.ranges().empty()) {
-    store_.erase(file_row, owner_column);
+  const auto record = read_lock_record(store_, file_row, owner_column);
+  proto::FileLockRecord new_record;
+  *new_record.mutable_owner() = owner;
+  *new_record.mutable_ranges() = protocol::set_lock_range(record.ranges(), range);
+  if (new_record.ranges_size() > kMaxLockRangesPerOwner) return Error::kTooManyLocks;
+  replace_record(file_row, owner_column, record, new_record);
+  if (new_record.ranges().empty()) {
     store_.erase(lease_row, lease_column);
     return {};
   }
@@ -78,7 +101,6 @@ Result<void> FileLockTable::set(ObjectId file, const proto::FileLockOwner& owner
     store_.declare_row_empty(lease_row);
     store_.put(lease_row, kRecordColumn, make_column({new_lease}));
   }
-  store_.put(file_row, owner_column, record.SerializeAsString());
   store_.put(lease_row, lease_column, {});
   return {};
 }
@@ -113,7 +135,8 @@ std::vector<ObjectId> FileLockTable::expire(const proto::ExpireLeaseCommand& com
     // If the file's number was recycled, this client has no other lease there, so the cell is
     // absent or is listed in this row too.
     const NamedColumn lock = *parse_column({}, column);
-    store_.erase(objects_.get_row(files.emplace_back(ObjectId{lock.number})), lock.name);
+    const storage::RowKey file_row = objects_.get_row(files.emplace_back(ObjectId{lock.number}));
+    replace_record(file_row, lock.name, read_lock_record(store_, file_row, lock.name), {});
     store_.erase(lease_row, column);
   }
   return files;

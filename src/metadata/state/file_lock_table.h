@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "metadata/state/lock_range_index.h"
 #include "metadata/state/object_table.h"
 
 namespace tetherfs::metadata {
@@ -48,9 +49,20 @@ class FileLockTable {
   void end_leases_below(LogIndex min_lease);
 
  private:
+  struct IndexedFile {
+    ObjectId id{};
+    LockRangeIndex ranges;
+  };
+
+  // Replaces `record`, the cell `column` of `file_row`. A record without ranges has no cell.
+  void replace_record(storage::RowKey file_row, std::string_view column,
+                      const proto::FileLockRecord& record, const proto::FileLockRecord& new_record);
+
   storage::RowStore& store_;
   ObjectTable& objects_;
   Leases leases_;
+  // A cache of the cells of some locked files, by row id.
+  mutable std::map<std::uint64_t, IndexedFile> indexed_files_;
 };
 
 }  // namespace tetherfs::metadata

@@ -36,6 +36,7 @@ class MapRowStore final : public storage::RowStore {
   void scan_table(storage::RowKey row, std::string_view column, TableVisitor visitor) override {
     for (auto cell = cells_.lower_bound({row, std::string(column)});
          cell != cells_.end() && cell->first.first.table == row.table; ++cell) {
+      ++scanned_cell_count;
       if (!visitor(cell->first.first.id, cell->first.second, cell->second)) return;
     }
   }
@@ -45,6 +46,8 @@ class MapRowStore final : public storage::RowStore {
     scan_row(row, {}, [&](auto /*column*/, auto /*value*/) { return ++cell_count > 0; });
     return cell_count;
   }
+
+  std::size_t scanned_cell_count = 0;
 
  private:
   std::map<std::pair<storage::RowKey, std::string>, std::string> cells_;

@@ -71,6 +71,41 @@ class FileLockTest : public PartitionTest {
   ObjectId file_ = create(make_create(kRootId, "file"));
 };
 
+TEST_F(FileLockTest, LocksAndWaitersDoNotReadEveryHolder) {
+  constexpr std::uint64_t kHolderCount = 300;
+  const std::size_t initial_count = replicas_[0].get_store().scanned_cell_count;
+  for (std::uint64_t client = 1; client <= kHolderCount; ++client) {
+    ASSERT_TRUE(set_lock(client, make_range(Range::EXCLUSIVE, client, client)));
+    start_waiting(make_range(Range::SHARED, client, client));
+  }
+  for (std::uint64_t client = 1; client <= kHolderCount; ++client) {
+    ASSERT_TRUE(set_lock(client, make_range(Range::UNLOCKED)));
+  }
+  EXPECT_LT(replicas_[0].get_store().scanned_cell_count - initial_count, 10 * kHolderCount);
+}
+
+TEST_F(FileLockTest, RandomLocksConflictAsTheirRangesDo) {
+  std::mt19937_64 random(7);
+  const auto draw_offset = [&] { return random() >> (random() % 64); };
+  std::array<std::array<protocol::LockRanges, 4>, 2> held_ranges;  // By kind and client.
+  for (int count = 0; count < 3000; ++count) {
+    const std::uint64_t kind = random() % 2;
+    const std::uint64_t client = random() % 4;
+    const auto [first_byte, last_byte] = std::minmax({draw_offset(), draw_offset()});
+    const Range range = make_range(static_cast<Range::Mode>(random() % 3), first_byte, last_byte);
+    bool has_conflict = false;
+    for (std::uint64_t other = 0; other < 4; ++other) {
+      for (const Range& held : held_ranges[kind][other]) {
+        has_conflict |= other != client && protocol::is_lock_conflict(held, range);
+      }
+    }
+    ASSERT_EQ(set_lock(client + 1, range, kind == 1).has_error(Error::kWouldBlock), has_conflict);
+    auto& own_ranges = held_ranges[kind][client];
+    if (!has_conflict) own_ranges = protocol::set_lock_range(own_ranges, range);
+    if (count % 500 == 0) replicas_[0].fail_over();
+  }
+}
+
 TEST(LockRangesTest, RandomChangesMatchAnArray) {
   std::mt19937 random(3);
   std::array<Range::Mode, 24> expected{};
