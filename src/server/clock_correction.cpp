@@ -18,7 +18,7 @@ namespace {
 
 using runtime::Duration;
 
-constexpr int kSampledServerCount = 4;
+constexpr std::size_t kSampledServerCount = 4;
 constexpr std::size_t kMinClockCount = 3;
 constexpr Duration kRequestTimeout = std::chrono::milliseconds(500);
 constexpr Duration kInterval = std::chrono::seconds(2);
@@ -36,24 +36,28 @@ Task<std::optional<Duration>> measure_offset(runtime::EventLoop& loop, rpc::Rout
 }
 
 // Returns the servers that follow `server` in the map, cyclically.
-std::vector<ServerId> choose_servers(const proto::ClusterMap& map, ServerId server) {
-  std::vector<ServerId> servers;
+std::vector<ServerId> list_peers(const proto::ClusterMap& map, ServerId server) {
+  std::vector<ServerId> peers;
   for (const proto::ServerInfo& other : map.servers()) {
-    if (ServerId{other.id()} != server) servers.push_back(ServerId{other.id()});
+    if (ServerId{other.id()} != server) peers.push_back(ServerId{other.id()});
   }
-  std::ranges::rotate(servers,
-                      std::ranges::find_if(servers, [&](ServerId id) { return id > server; }));
-  servers.resize(std::min<std::size_t>(servers.size(), kSampledServerCount));
-  return servers;
+  std::ranges::rotate(peers, std::ranges::find_if(peers, [&](ServerId id) { return id > server; }));
+  return peers;
+}
+
+// The first three are not all in the sampler's rack, whether racks have consecutive or alternating
+// ids. The last one finds a correct clock within a few rounds for any other layout.
+std::vector<ServerId> sample_peers(const std::vector<ServerId>& peers, std::uint64_t random) {
+  if (peers.size() <= kSampledServerCount) return peers;
+  return {peers.front(), peers.back(), peers[peers.size() / 2], peers[random % peers.size()]};
 }
 
 // Returns the offsets of the clocks that answer, and that of the local one, in ascending order.
 Task<std::vector<Duration>> measure_offsets(runtime::EventLoop& loop, rpc::Router& router,
-                                            ServerId server) {
+                                            std::vector<ServerId> peers) {
   std::vector<Task<std::optional<Duration>>> measurements;
-  for (const ServerId other : choose_servers(*router.get_cluster_map(), server)) {
-    measurements.push_back(measure_offset(loop, router, other));
-  }
+  measurements.reserve(peers.size());
+  for (const ServerId peer : peers) measurements.push_back(measure_offset(loop, router, peer));
   std::vector<Duration> offsets = {Duration::zero()};
   for (const auto& offset : co_await runtime::when_all(loop, std::move(measurements))) {
     if (offset) offsets.push_back(*offset);
@@ -76,7 +80,16 @@ Task<void> correct_clock_periodically(runtime::EventLoop& loop, rpc::Router& rou
   bool was_wrong = false;
   for (Duration delay{};; delay = kInterval) {
     co_await runtime::sleep_for(loop, delay);
-    const std::vector<Duration> offsets = co_await measure_offsets(loop, router, server);
+    const std::vector<ServerId> peers = list_peers(*router.get_cluster_map(), server);
+    const std::vector<ServerId> sample =
+        was_wrong ? peers : sample_peers(peers, loop.generate_random());
+    std::vector<Duration> offsets = co_await measure_offsets(loop, router, sample);
+    // A sample can confirm the local clock, but only all clocks can decide a disagreement.
+    const bool is_confirmed = offsets.size() > sample.size() && offsets.front() >= -tolerance &&
+                              offsets.back() <= tolerance;
+    if (!is_confirmed && sample.size() < peers.size()) {
+      offsets = co_await measure_offsets(loop, router, peers);
+    }
     service.set_latest_peer_time(loop.get_wall_time() + offsets.back());
     if (offsets.size() < kMinClockCount) continue;
     const Duration offset = get_median(offsets);

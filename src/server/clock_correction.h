@@ -5,7 +5,7 @@
 
 namespace tetherfs::server {
 
-// Compares the wall clock of `server` with those of a few others, and passes `service` the latest
+// Compares the wall clock of `server` with those of other servers, and passes `service` the latest
 // of them, and the distance to their median whenever it has been measured. A distance up to
 // `tolerance` counts as zero. Never returns.
 //
