@@ -65,11 +65,16 @@ Task<Result<proto::Response>> Router::call(proto::Request request, MonotonicTime
                                !request.has_relay_leases() && !request.has_hand_over_leases();
   if (options_.no_forward) request.set_no_forward(true);
   const GroupId group{request.group()};
+  // A relay that has failed unnoticed would delay the change until its silence is detected.
+  const bool bypasses_relay =
+      request.has_mutation() &&
+      loop_.get_monotonic_time() > relay_response_time_ + kMaxElectionDuration;
   Route route{.target = Route::Target::kLeader,
               .group = group,
-              .is_hot = is_group_hot(group) && !request.no_forward(),
+              .is_hot = is_group_hot(group) && !request.no_forward() && !bypasses_relay,
               .needs_relay = request.update_lease().is_relayed(),
-              .may_start_at_relay = options_.forwards_first_calls && is_small_request(request),
+              .may_start_at_relay =
+                  options_.forwards_first_calls && is_small_request(request) && !bypasses_relay,
               .may_bypass_link = may_bypass_link};
   return call_with_retries(std::move(route), std::move(request), deadline);
 }
@@ -189,7 +194,8 @@ std::optional<Router::Attempt> Router::start_attempt(Route& route,
   const std::optional<Endpoint> endpoint = choose_endpoint(route);
   if (!endpoint) return std::nullopt;
   route.round.tried.push_back(*endpoint);
-  return Attempt{pool_.call(*endpoint, *request, deadline), endpoint->server};
+  return Attempt{pool_.call(*endpoint, *request, limit_attempt_deadline(route, deadline)),
+                 endpoint->server};
 }
 
 Task<Result<proto::Response>> Router::await_local_handler(
@@ -290,7 +296,7 @@ void Router::set_local_handler(runtime::TaskScope& scope, LocalHandler handler) 
 
 void Router::observe_time(Timestamp time) {
   // Servers ignore a time that is far ahead, so keeping it would hide every later one from them.
-  constexpr std::chrono::minutes kMaxLead(5);
+  constexpr std::chrono::minutes kMaxLead(1);
   if (time > causal_time_ || (time > Timestamp() && time < causal_time_ - kMaxLead))
     causal_time_ = time;
   if (time <= observed_time_) return;

@@ -127,7 +127,7 @@ class Router final : public Caller {
   void set_local_handler(runtime::TaskScope& scope, LocalHandler handler);
 
   // Raises the observed time to `time`. The Router does so with each Response.time, and raises each
-  // Request.observed_time to the highest time that no later one has shown to be minutes ahead.
+  // Request.observed_time to the highest time that no later one has shown to be a minute ahead.
   void observe_time(Timestamp time);
   [[nodiscard]] Timestamp get_observed_time() const { return observed_time_; }
   // Returns the observed time plus the monotonic time since it rose, or nothing before the first
@@ -162,6 +162,9 @@ class Router final : public Caller {
   // router_relay.cpp
   std::optional<Endpoint> choose_hot_endpoint(Route& route);
   std::optional<Endpoint> choose_first_call_relay(Route& route);
+  [[nodiscard]] bool is_usable_relay(ServerId server) const;
+  [[nodiscard]] runtime::MonotonicTime limit_attempt_deadline(
+      const Route& route, runtime::MonotonicTime deadline) const;
   void update_relay(Route& route, ServerId server, const Result<proto::Response>& result);
 
   // router_map_updates.cpp
@@ -183,6 +186,10 @@ class Router final : public Caller {
   std::size_t any_server_index_ = 0;
   absl::flat_hash_set<GroupId> hot_groups_;
   std::optional<ServerId> relay_;
+  runtime::MonotonicTime relay_response_time_ = runtime::MonotonicTime::min();
+  // This server has failed a lease request, and is no relay until the following time.
+  ServerId failed_relay_{};
+  runtime::MonotonicTime failed_relay_end_time_ = runtime::MonotonicTime::min();
   RetryPacer retry_pacer_;
   runtime::TaskScope* local_scope_ = nullptr;
   LocalHandler local_handler_;

@@ -1,6 +1,9 @@
 // The parts of Router that send a client's calls through a server that does not lead their group.
+#include <algorithm>
+#include <chrono>
 #include <utility>
 
+#include "protocol/cluster_map.h"
 #include "rpc/route.h"
 
 namespace tetherfs::rpc {
@@ -8,6 +11,10 @@ namespace {
 
 // On average, for a group that is not hot.
 constexpr std::uint64_t kForwardedCallsPerConnect = 8;
+// Half of the time that remains of a lease when its extension is requested.
+constexpr runtime::Duration kRelayTimeout = std::chrono::milliseconds(50);
+// Bounds how often a slow leader makes a client change its relay.
+constexpr runtime::Duration kRelayFailureDuration = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -26,7 +33,7 @@ std::optional<Endpoint> Router::choose_hot_endpoint(Route& route) {
     if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
   }
   route.round.is_relay_tried = true;
-  if (!relay_) {
+  for (int count = 0; count < 2 && !(relay_ && is_usable_relay(*relay_)); ++count) {
     const std::optional<Endpoint> endpoint = choose_any_server(route);
     if (!endpoint) return std::nullopt;
     relay_ = endpoint->server;
@@ -46,10 +53,28 @@ std::optional<Endpoint> Router::choose_first_call_relay(Route& route) {
   return endpoint;
 }
 
+bool Router::is_usable_relay(ServerId server) const {
+  const proto::ServerInfo* info = protocol::find_server(*cluster_map_, server);
+  return info != nullptr && info->state() == proto::ServerInfo::ACTIVE &&
+         (server != failed_relay_ || loop_.get_monotonic_time() >= failed_relay_end_time_);
+}
+
+runtime::MonotonicTime Router::limit_attempt_deadline(const Route& route,
+                                                      runtime::MonotonicTime deadline) const {
+  if (!route.needs_relay || !route.is_at_relay) return deadline;
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  return now < failed_relay_end_time_ ? deadline : std::min(deadline, now + kRelayTimeout);
+}
+
 void Router::update_relay(Route& route, ServerId server, const Result<proto::Response>& result) {
   const bool is_forwarded = std::exchange(route.is_at_relay, false) && !route.needs_relay;
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
   if (!result) {
     if (relay_ == server) relay_.reset();
+    if (route.needs_relay && now >= failed_relay_end_time_) {
+      failed_relay_ = server;
+      failed_relay_end_time_ = now + kRelayFailureDuration;
+    }
     return;
   }
   if (result->error() != 0 && get_retry_class(Route::get_error(result)) != RetryClass::kFinal) {
@@ -59,9 +84,11 @@ void Router::update_relay(Route& route, ServerId server, const Result<proto::Res
     }
     return;
   }
-  if (!is_group_hot(route.group) && (route.target == Route::Target::kLeader || !relay_)) {
+  if (!is_group_hot(route.group) && (route.target == Route::Target::kLeader || !relay_) &&
+      relay_ != server && is_usable_relay(server)) {
     relay_ = server;
   }
+  if (relay_ == server) relay_response_time_ = now;
   const ServerId leader{result->leader_hint()};
   if (!is_forwarded || leader == ServerId{}) return;
   if (route.is_hot) {

@@ -98,6 +98,8 @@ void Session::end_turn_wait() {
 }
 
 void Session::send_notification(std::string payload) {
+  // A leader may name a connection id from before this server's restart.
+  if (!accepts_notifications_) return;
   if (connection_->get_queued_bytes() > server_.options_.max_queued_bytes_while_paused) return;
   proto::Envelope envelope;
   envelope.set_notification(std::move(payload));

@@ -104,6 +104,7 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
 Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
                                              const proto::Request& request,
                                              proto::Response& response) {
+  const runtime::MonotonicTime arrival_time = term_.shard.loop.get_monotonic_time();
   term_.leases.apply_request(lease);
   Result<void> status;
   if (!request.has_update_lease()) {
@@ -122,7 +123,7 @@ Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
     status = co_await dispatch_request(request, response);
   }
   // Grants cover the values in a query's reply, so nothing may suspend between its read and this.
-  if (status) term_.leases.add_update(lease, request, response);
+  if (status) term_.leases.add_update(lease, request, arrival_time, response);
   co_return status;
 }
 

@@ -15,6 +15,8 @@ namespace {
 constexpr runtime::Duration kCleanupInterval = std::chrono::seconds(2);
 // Keeps a reply within a frame. The relay's other clients try again.
 constexpr int kMaxRecallsPerBatch = 65536;
+// Each of a client's calls in progress gets the recalls that it has not acknowledged.
+constexpr int kMaxRecallsPerResponse = 64;
 
 }  // namespace
 
@@ -44,7 +46,7 @@ bool LeaseIssuer::is_granting() const {
 }
 
 void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Request& request,
-                             proto::Response& response) {
+                             runtime::MonotonicTime arrival_time, proto::Response& response) {
   // A coordinator's prepare has no connection, and its response does not reach the client.
   if (is_stopped_ || request.connection_id() == 0) return;
   if (is_granting() && lease.accepts_grants()) {
@@ -52,7 +54,9 @@ void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Requ
   }
   const rpc::ClientAddress address{ServerId{request.forwarding_server()},
                                    rpc::ConnectionId{request.connection_id()}};
-  complete_update(lease, address, *response.mutable_lease());
+  complete_update(lease, address, arrival_time,
+                  request.has_update_lease() ? kMaxRecallsPerBatch : kMaxRecallsPerResponse,
+                  *response.mutable_lease());
   if (!response.lease().has_session()) response.clear_lease();
 }
 
@@ -99,7 +103,8 @@ void LeaseIssuer::answer_batch(const proto::RelayLeasesRequest& batch,
     const rpc::ClientAddress address{ServerId{batch.server()},
                                      rpc::ConnectionId{batch.lease_connections(index)}};
     proto::LeaseUpdate& update = *reply.add_updates();
-    complete_update(batch.leases(index), address, update);
+    complete_update(batch.leases(index), address, shard_.loop.get_monotonic_time(),
+                    kMaxRecallsPerBatch, update);
     recall_count += update.recalls_size();
   }
   if (batch.requests_certificate() && is_granting()) {
@@ -108,6 +113,7 @@ void LeaseIssuer::answer_batch(const proto::RelayLeasesRequest& batch,
 }
 
 void LeaseIssuer::complete_update(const proto::LeaseRequest& lease, rpc::ClientAddress address,
+                                  runtime::MonotonicTime arrival_time, int max_recall_count,
                                   proto::LeaseUpdate& update) {
   if (!is_granting() || (!lease.renews_lease() && !lease.accepts_grants())) {
     return add_recalls(lease, update);
@@ -117,17 +123,23 @@ void LeaseIssuer::complete_update(const proto::LeaseRequest& lease, rpc::ClientA
   LeaseSession* session = sessions_.open_session(lease.client());
   if (session == nullptr) return;
 
-  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  if (!cleanup_timer_.is_pending()) schedule_cleanup();
   session->address = address;
-  session->last_request_time = now;
-  if (lease.uses_cache()) certificates_.record_cache_use(*session, now);
+  session->last_request_time = std::max(session->last_request_time, arrival_time);
+  if (lease.uses_cache())
+    certificates_.record_cache_use(*session, shard_.loop.get_monotonic_time());
   if (!update.grants().empty()) ++session->sequence;
   for (const proto::Grant& grant : update.grants()) {
     grants_.add_grant(*session, protocol::decode(grant.item()));
   }
+  if (std::cmp_greater(session->recalls.size(), max_recall_count)) {
+    // Grants and a lease must follow all recalls.
+    update.clear_grants();
+    sessions_.encode_update(*session, session->acknowledged_sequence, update, max_recall_count);
+    return;
+  }
   sessions_.encode_update(*session, session->acknowledged_sequence, update);
-  if (lease.renews_lease()) renew_lease(*session, now, update);
-  if (!cleanup_timer_.is_pending()) schedule_cleanup();
+  if (lease.renews_lease()) renew_lease(*session, arrival_time, update);
 }
 
 // Sends the recalls of a lost notification, or closes a session that will not be renewed.
@@ -142,13 +154,14 @@ void LeaseIssuer::add_recalls(const proto::LeaseRequest& lease, proto::LeaseUpda
   update.set_closes_session(true);
 }
 
-void LeaseIssuer::renew_lease(LeaseSession& session, runtime::MonotonicTime now,
+// The client counts from its send time, so a request that has waited renews the lease by less.
+void LeaseIssuer::renew_lease(LeaseSession& session, runtime::MonotonicTime arrival_time,
                               proto::LeaseUpdate& update) {
   const runtime::MonotonicTime deadline =
-      replica_.get_leadership_proof_time() + replication::kMaxLeaseDuration;
+      std::min(replica_.get_leadership_proof_time(), arrival_time) + replication::kMaxLeaseDuration;
   session.deadline = std::max(session.deadline, deadline);
-  update.set_lease_microseconds(encode_lease_duration(deadline, now));
-  update.set_is_hot(certificates_.is_partition_hot(now));
+  update.set_lease_microseconds(encode_lease_duration(deadline, arrival_time));
+  update.set_is_hot(certificates_.is_partition_hot(shard_.loop.get_monotonic_time()));
 }
 
 void LeaseIssuer::schedule_cleanup() {

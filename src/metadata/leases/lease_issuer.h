@@ -25,7 +25,7 @@ class LeaseIssuer {
   }
   // Call when that request has succeeded, with no suspension since a query has read the state.
   void add_update(const proto::LeaseRequest& lease, const proto::Request& request,
-                  proto::Response& response);
+                  runtime::MonotonicTime arrival_time, proto::Response& response);
 
   // Call before add_update. If there is an item, await wait_for_change and run the query again.
   [[nodiscard]] std::optional<LeaseItem> find_widely_recalled_item(const proto::LeaseRequest& lease,
@@ -49,9 +49,11 @@ class LeaseIssuer {
 
   // Records the grants in `update` and sets its other fields, or leaves it without a session.
   void complete_update(const proto::LeaseRequest& lease, rpc::ClientAddress address,
+                       runtime::MonotonicTime arrival_time, int max_recall_count,
                        proto::LeaseUpdate& update);
   void add_recalls(const proto::LeaseRequest& lease, proto::LeaseUpdate& update);
-  void renew_lease(LeaseSession& session, runtime::MonotonicTime now, proto::LeaseUpdate& update);
+  void renew_lease(LeaseSession& session, runtime::MonotonicTime arrival_time,
+                   proto::LeaseUpdate& update);
   void schedule_cleanup();
   [[nodiscard]] bool is_granting() const;
 

@@ -102,7 +102,7 @@ void LeaseSessions::notify_client(LeaseSession& session) {
 }
 
 void LeaseSessions::encode_update(const LeaseSession& session, std::uint64_t base_sequence,
-                                  proto::LeaseUpdate& update) const {
+                                  proto::LeaseUpdate& update, int max_recall_count) const {
   update.set_partition(to_underlying(partition_));
   update.mutable_session()->set_term(term_);
   update.mutable_session()->set_number(session.number);
@@ -111,6 +111,7 @@ void LeaseSessions::encode_update(const LeaseSession& session, std::uint64_t bas
   update.set_closes_session(session.is_closed);
   for (auto recall = find_recall_after(session, base_sequence); recall != session.recalls.end();
        ++recall) {
+    if (update.recalls_size() == max_recall_count) return update.set_sequence(recall->sequence - 1);
     proto::Recall& message = *update.add_recalls();
     message.set_sequence(recall->sequence);
     protocol::encode(recall->item, *message.mutable_item());

@@ -64,9 +64,10 @@ class LeaseSessions {
                                                                std::uint64_t sequence);
   // Asks the client to acknowledge the session's recalls, unless it has been asked already.
   void notify_client(LeaseSession& session);
-  // Sets the session, the sequence numbers and the recalls after `base_sequence`.
+  // Sets the session, the sequence numbers and the first `max_recall_count` recalls after
+  // `base_sequence`.
   void encode_update(const LeaseSession& session, std::uint64_t base_sequence,
-                     proto::LeaseUpdate& update) const;
+                     proto::LeaseUpdate& update, int max_recall_count = INT32_MAX) const;
 
   // Closes and notifies every session.
   void close_all_sessions();

@@ -74,6 +74,41 @@ TEST_F(LeaseTest, WriterThatReleasesItsGrantsIsNotRecalledInAnyPartition) {
   EXPECT_EQ(writer_.get_grant({kRootId}).attributes().size(), 1);
 }
 
+TEST_F(LeaseTest, ResponseCarriesABoundedPartOfARecallBacklogAndNoLease) {
+  std::vector<ObjectId> files;
+  for (int index = 0; index < 300; ++index) {
+    files.push_back(create(make_create(kRootId, std::to_string(index))));
+    ASSERT_TRUE(send_as(reader_, make_stat(files.back())));
+  }
+  run_for(1s);
+  for (const ObjectId file : files) ASSERT_TRUE(send(make_chmod(file, 0600)));
+  reader_.is_frozen = true;
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_LE(send_as(reader_, make_stat(files.front())).value().lease().recalls_size(), 64);
+    EXPECT_EQ(check_usable_grants(), count < 4 ? 0 : 1);
+  }
+}
+
+TEST_F(LeaseTest, LockWaitOfASilentClientDoesNotRenewItsLease) {
+  const ObjectId file = create(make_create(kRootId, "file"));
+  proto::Request lock_request = make_mutation(file);
+  auto& lock = *lock_request.mutable_mutation()->mutable_set_file_lock();
+  lock.set_object(to_underlying(file));
+  lock.mutable_owner()->set_client(lock_request.mutation().id().client());
+  lock.mutable_range()->set_mode(proto::FileLockRange::EXCLUSIVE);
+  ASSERT_TRUE(send(lock_request));
+  ASSERT_TRUE(send_as(reader_, make_stat(file)));
+
+  proto::Request wait_request = make_query(file);
+  auto& wait = *wait_request.mutable_query()->mutable_test_file_lock();
+  wait.set_object(to_underlying(file));
+  *wait.mutable_range() = lock.range();
+  wait.set_waits(true);
+  reader_.is_frozen = true;
+  ASSERT_TRUE(send_as(reader_, wait_request).value().query().test_file_lock().has_conflict());
+  EXPECT_LT(measure_latency(make_chmod(file, 0600)), kMaxUndelayedLatency);
+}
+
 TEST_F(LeaseTest, LateReleaseDoesNotEndANewerGrant) {
   ASSERT_TRUE(send_as(reader_, make_stat(kRootId)));
   ASSERT_TRUE(send_as(reader_, make_renewal(kRootPartition), {{kRootId}}));

@@ -72,6 +72,15 @@ TEST_F(ConnectionPoolTest, SenderThatAcceptsNoNotificationsHasNoConnectionId) {
   EXPECT_EQ(handler.requests.at(0).connection_id(), 0);
 }
 
+TEST_F(ConnectionPoolTest, NotificationForAReusedConnectionIdKeepsTheConnectionOpen) {
+  ASSERT_THAT(call_once(), succeeds());
+  int close_count = 0;
+  pool->set_close_handler([&](Endpoint /*endpoint*/) { ++close_count; });
+  servers.at(1).shards.front().send_notification(make_connection_id(0, 1), "outdated");
+  simulation.run_for(100ms);
+  EXPECT_EQ(close_count, 0);
+}
+
 TEST_F(ConnectionPoolTest, ServerThatIsDownOrUnknownIsUnavailable) {
   servers.clear();
   EXPECT_THAT(call_once(), fails_with(Error::kUnavailable));

@@ -198,6 +198,13 @@ TEST_F(RouterTest, UsesAServerOutsideTheGroupIfNoReplicaIsReachable) {
   EXPECT_THAT(call_leader(), succeeds());
 }
 
+TEST_F(RouterTest, ForgetsAnObservedTimeThatServersIgnore) {
+  router->observe_time(Timestamp(1000s + 70s));
+  router->observe_time(Timestamp(1000s));
+  ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_EQ(runtime::Duration(get_handler(1).requests.back().observed_time()), 1000s);
+}
+
 TEST_F(RouterTest, RetriesTheRightShardOnceTheShardCountIsKnown) {
   start_server(1, {.shard_count = 2}).set_error(Error::kNotLeader);
   reset_router({.no_forward = true});

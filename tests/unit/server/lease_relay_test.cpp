@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t kServerCount = 6;
 constexpr std::uint32_t kRootServer = 1;
+constexpr std::uint32_t kProjectServer = 2;
 constexpr std::size_t kReaderCount = 200;
 
 struct Reader {
@@ -250,12 +251,26 @@ TEST_F(LeaseRelayTest, ClientsLeaveAFailedRelay) {
   ASSERT_NE(relay, kRootServer);
   cluster_.stop_server(relay);
   run_for(2s);
-  // The silence is detected after 200 ms, of which the lease covers 100.
-  EXPECT_LT(longest_stall_, 120ms);
+  EXPECT_LT(longest_stall_, 50ms);
   EXPECT_EQ(measure_root_counter("queries", 1s), 0);
-  // The writer may have used the same relay, and detects its failure in this call.
-  ASSERT_TRUE(run(writer_->get_attributes({}, top_, Via::kHandle)));
   EXPECT_LT(change_mode(), 50ms);
+}
+
+TEST_F(LeaseRelayTest, StopOfADrainedRelayDelaysNoChange) {
+  sends_requests_ = false;
+  run_for(100ms);
+  cluster_.drain_server(kProjectServer);
+  run_for(3s);
+  cluster_.stop_server(kProjectServer);
+  EXPECT_LT(change_mode(), 50ms);
+}
+
+TEST_F(LeaseRelayTest, ClientsLeaveARelayThatCannotReachTheLeader) {
+  cluster_.get_simulation().get_network().partition_hosts(
+      {SimulatedCluster::get_address(kRootServer)},
+      {SimulatedCluster::get_address(kProjectServer)});
+  run_for(3s);
+  for (int count = 0; count < 10; ++count, run_for(300ms)) EXPECT_LT(change_mode(), 100ms);
 }
 
 }  // namespace
