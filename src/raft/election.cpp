@@ -114,12 +114,13 @@ void Node::request_votes(bool is_pre_vote) {
   request.set_last_index(log_.get_last_index());
   request.set_last_term(log_.get_last_term());
   // Unreachable voters are asked too: if they hear this node, they learn that it does not lead.
-  for (const std::uint32_t id : log_.get_membership().voters()) {
-    if (ServerId{id} == id_) continue;
+  // Learners get the pre-vote for the same reason, and their answers do not count.
+  for (const ServerId member : get_members(log_.get_membership())) {
+    if (member == id_) continue;
     if (is_pre_vote) {
-      send(ServerId{id}, message);
-    } else {
-      send_when_durable(ServerId{id}, message);
+      send(member, message);
+    } else if (is_voter(log_.get_membership(), member)) {
+      send_when_durable(member, message);
     }
   }
 }
