@@ -54,14 +54,18 @@ void validate_lost_servers(const ClusterHealth& health, const Arguments& argumen
 }
 
 // The control group resumes with the map of its survivor, so that must be the newest.
-ClusterHealth wait_for_common_map(const client::ClientConfig& config, double timeout_seconds) {
+ClusterHealth wait_until_plannable(const client::ClientConfig& config, double timeout_seconds) {
   return wait_for_cluster(config, timeout_seconds, [](const ClusterHealth& health) {
     if (health.groups.empty()) throw UnavailableError("no server supplied the cluster map");
     std::uint64_t version = 0;
     for (const ServerHealth& server : health.servers) {
       version = std::max(version, server.status.map_version());
     }
-    return describe_map_distribution(health, version);
+    const int undecided_count = control::plan_forced_recovery(health, {}, 0).undecided_group_count;
+    return undecided_count == 0
+               ? describe_map_distribution(health, version)
+               : fmt::format("waiting until the replicas of {} groups have compared their logs",
+                             undecided_count);
   });
 }
 
@@ -165,7 +169,7 @@ std::string describe_progress(const ClusterHealth& health,
 
 int force_recovery(const Arguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
-  const ClusterHealth health = wait_for_common_map(config, arguments.timeout_seconds);
+  const ClusterHealth health = wait_until_plannable(config, arguments.timeout_seconds);
   const std::vector<ForcedRecovery> recoveries = plan_recoveries(health, arguments);
   print_plan(recoveries, arguments.is_json);
   if (recoveries.empty()) return kExitSuccess;

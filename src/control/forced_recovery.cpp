@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/cluster_map.h"
+#include "protocol/features.h"
 #include "protocol/group_placement.h"
 #include "protocol/recovery_epoch.h"
 #include "raft/membership.h"
@@ -28,13 +30,33 @@ Replicas list_replicas(const ClusterHealth& health, const proto::GroupPlacement&
   return replicas;
 }
 
+// Adds the replicas that restored servers retain although `placement` does not list them. Any
+// server may lead the control group, and one of an earlier release could not list such a replica
+// again.
+void add_retained_replicas(const ClusterHealth& health, const proto::GroupPlacement& placement,
+                           Replicas& replicas) {
+  const auto is_supported = [](const ServerHealth& server) {
+    return server.error ||
+           server.status.feature_version() >= to_underlying(protocol::Feature::kRetainedSurvivor);
+  };
+  if (!std::ranges::all_of(health.servers, is_supported)) return;
+  for (const ServerHealth& server : health.servers) {
+    const ServerId id{server.info.id()};
+    if (!server.status.is_recovering() || protocol::has_replica_on(placement, id)) continue;
+    for (const proto::ReplicaStatus& status : server.status.replicas()) {
+      if (status.group() == placement.group()) replicas[id] = &status;
+    }
+  }
+}
+
 // The most recent log contains every committed entry that any of the others has. Among equal logs a
-// leader wins, because its followers refuse the request.
+// leader wins, because its followers refuse the request. The target of a move may lack chunks.
 ServerId choose_survivor(const Replicas& replicas) {
   const auto get_rank = [](const Replicas::value_type& replica) {
     const proto::ReplicaStatus& status = *replica.second;
     return std::tuple(status.last_term(), status.last_index(),
-                      ServerId{status.leader()} == replica.first, !status.is_recovering());
+                      ServerId{status.leader()} == replica.first, !status.is_recovering(),
+                      -static_cast<std::int64_t>(status.missing_chunk_count()));
   };
   return std::ranges::max_element(replicas, {}, get_rank)->first;
 }
@@ -100,9 +122,17 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
         plan.awaited_servers.insert(replica.server());
       }
     }
-    if (has_awaited_host || (!has_lost_host && !group.has_lost_majority)) continue;
+    if (has_awaited_host) continue;
 
-    const Replicas replicas = list_replicas(health, group.placement);
+    Replicas replicas = list_replicas(health, group.placement);
+    if (!has_lost_host && !group.has_lost_majority) {
+      if (!group.awaited_servers.empty() ||
+          std::ssize(replicas) < group.placement.replicas_size()) {
+        ++plan.undecided_group_count;
+      }
+      continue;
+    }
+    add_retained_replicas(health, group.placement, replicas);
     if (replicas.empty()) {
       plan.groups_without_replica.push_back(GroupId{group.placement.group()});
     } else if (!has_intact_majority(replicas, *replicas.at(choose_survivor(replicas)))) {

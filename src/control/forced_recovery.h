@@ -25,6 +25,8 @@ struct ForcedRecoveryPlan {
   std::set<std::uint32_t> awaited_servers;
   // All hosts of these groups are lost.
   std::vector<GroupId> groups_without_replica;
+  // Unavailable groups whose hosts all run, but have not yet opened and compared their logs.
+  int undecided_group_count = 0;
 };
 
 // Plans a recovery for each group that cannot resume by itself, given that `lost_servers` never

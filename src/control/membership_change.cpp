@@ -190,6 +190,15 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
     case proto::MembershipRequest::kAreLeasesDisabled:
       set_leases_disabled(map, request.are_leases_disabled());
       return std::nullopt;
+    case proto::MembershipRequest::kMinLastServerId:
+      // Server ids index tables.
+      if (request.min_last_server_id() > map.last_server_id() + kMaxServerCount) {
+        return Refusal{fmt::format("min_last_server_id is {}; expected at most {}",
+                                   request.min_last_server_id(),
+                                   map.last_server_id() + kMaxServerCount)};
+      }
+      map.set_last_server_id(std::max(map.last_server_id(), request.min_last_server_id()));
+      return std::nullopt;
     default:
       return Refusal{"the control group's leader does not support this change"};
   }

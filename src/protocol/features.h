@@ -23,6 +23,7 @@ enum class Feature : std::uint32_t {
   kWriteWithAttributes = 3,  // WriteRequest.attribute_changes.
   // PartitionCommand.settlement, MutateCommand.staging_priority and FenceAttemptRequest.
   kParallelCommit = 3,
+  kRetainedSurvivor = 4,  // A forced recovery from a replica that the placement does not list.
 };
 
 // The range of ClusterMap.feature_version that this release supports.

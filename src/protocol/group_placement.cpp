@@ -69,6 +69,10 @@ void follow_forced_recovery(proto::GroupPlacement& placement, const proto::Membe
   std::vector<std::uint32_t> servers(membership.voters().begin(), membership.voters().end());
   servers.insert(servers.end(), membership.learners().begin(), membership.learners().end());
   set_servers(placement, servers);
+  for (const proto::ReplicaIdentity& replica : membership.replicas()) {
+    if (!find_replica_id(placement, ServerId{replica.server()}))
+      *placement.add_replicas() = replica;
+  }
   placement.set_recovery_term(membership.recovery_term());
   placement.clear_move();
   placement.mutable_move()->set_version(map_version);

@@ -134,6 +134,11 @@ class Node {
   // A membership of `epoch` is known to be committed. The comparison continues until a log has one,
   // because the members of an older membership may all have been removed.
   void set_committed_epoch(MembershipEpoch epoch) { committed_epoch_ = epoch; }
+  // The last move up to membership.move_version has finished, with the voters and the recovery term
+  // of `membership`. A restart forgets the commit index, so the log alone may not show that.
+  void set_finished_membership(proto::Membership membership) {
+    finished_membership_ = std::move(membership);
+  }
   // Makes this node the only voter, which commits its whole log and loses every entry that it
   // lacks. Appends `command`, which may be empty, and `membership` in membership.recovery_term,
   // which must exceed every term of the group. Fails with Error::kInvalidArgument, or with
@@ -327,6 +332,7 @@ class Node {
   std::optional<LogComparison> comparison_;
   std::optional<LogEnd> required_log_end_;
   MembershipEpoch committed_epoch_;
+  proto::Membership finished_membership_;
   Term reported_recovery_term_ = 0;  // The highest in a message, if the log lacked that recovery.
   bool has_diverged_ = false;
   Term term_floor_ = 0;

@@ -32,6 +32,13 @@ int get_min_quorum_size(const proto::Membership& membership) {
   return (membership.voters_size() + 1) / 2;
 }
 
+// `finished` is as in Node::set_finished_membership.
+bool ends_move(const proto::Membership& membership, const proto::Membership& finished) {
+  return membership.learners().empty() && membership.recovery_term() == finished.recovery_term() &&
+         membership.move_version() <= finished.move_version() &&
+         absl::c_is_permutation(membership.voters(), finished.voters());
+}
+
 }  // namespace
 
 void Node::start_recovery(std::uint64_t nonce) {
@@ -110,6 +117,9 @@ proto::RecoveryResponse Node::find_newest_log() const {
         (get_reported_end(response) > get_reported_end(newest) || has_later_commit)) {
       newest = response;
     }
+  }
+  if (newest.memberships_size() > 1 && ends_move(newest.memberships(0), finished_membership_)) {
+    newest.mutable_memberships()->RemoveLast();
   }
   return newest;
 }

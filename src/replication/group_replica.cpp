@@ -10,6 +10,7 @@
 #include "base/limits.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
 #include "protocol/recovery_epoch.h"
 #include "replication/stored_log.h"
@@ -60,14 +61,18 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
         end_leadership();
         state_machine_->load();
       }) {
-  node_.set_committed_epoch(get_committed_epoch(placement_.group));
+  report_committed_membership();
   if (shard.is_disk_old) node_.start_recovery(shard.loop.generate_random());
   state_machine_ = create_state_machine(*this);
   state_machine_->load();
   track_peers();
   update_election_priority();
+  if (!shard.is_suspended) campaign_if_preferred();
+}
+
+void GroupReplica::campaign_if_preferred() {
   update_term_floor();
-  if (leadership_policy_.find_preferred_leader() == shard.server) node_.campaign();
+  if (leadership_policy_.find_preferred_leader() == shard_.server) node_.campaign();
 }
 
 void GroupReplica::close() {
@@ -88,7 +93,7 @@ void GroupReplica::set_placement(ReplicaPlacement placement) {
     leadership_policy_.reset_in_sync_time();
   }
   update_election_priority();
-  node_.set_committed_epoch(get_committed_epoch(placement_.group));
+  report_committed_membership();
   // The link to a server stays up when only its replica of this group is deleted.
   for (const proto::ReplicaIdentity& replica : previous.group.replicas()) {
     const ServerId server{replica.server()};
@@ -96,6 +101,17 @@ void GroupReplica::set_placement(ReplicaPlacement placement) {
       node_.on_peer_restarted(server);
     }
   }
+}
+
+void GroupReplica::report_committed_membership() {
+  const proto::GroupPlacement& group = placement_.group;
+  node_.set_committed_epoch(get_committed_epoch(group));
+  if (group.has_move()) return;
+  proto::Membership membership;
+  *membership.mutable_voters() = group.servers();
+  membership.set_recovery_term(group.recovery_term());
+  membership.set_move_version(placement_.map_version);
+  node_.set_finished_membership(std::move(membership));
 }
 
 void GroupReplica::update_election_priority() {
@@ -202,9 +218,13 @@ proto::ReplicaStatus GroupReplica::get_status() const {
   status.set_stored_bytes(store_.get_cell_bytes());
   status.set_is_recovering(node_.is_recovering());
   status.set_has_diverged(node_.has_diverged());
-  status.set_is_comparing_logs(node_.is_comparing_logs());
+  // No member answers a retained replica, so its comparison says nothing about the group.
+  status.set_is_comparing_logs(node_.is_comparing_logs() && !placement_.is_retained);
   for (const ServerId member : node_.list_awaited_members()) {
-    status.add_awaited_servers(to_underlying(member));
+    // A replica that the placement no longer lists is deleted, and never answers.
+    if (status.is_comparing_logs() && protocol::has_replica_on(placement_.group, member)) {
+      status.add_awaited_servers(to_underlying(member));
+    }
   }
   *status.mutable_scrub() = scrubber_.get_status();
   if (!is_leading()) return status;
@@ -280,7 +300,7 @@ void GroupReplica::request_compaction(LogIndex index) {
 }
 
 void GroupReplica::tick() {
-  if (snapshot_receiver_.is_installing()) return;
+  if (shard_.is_suspended || snapshot_receiver_.is_installing()) return;
   node_.tick();
   for (auto& [member, transfer] : snapshot_senders_) {
     if (node_.needs_snapshot(member)) transfer.tick();

@@ -85,6 +85,7 @@ class GroupReplica final : public Replica {
   void on_write_durable(raft::WriteId write) { node_.on_write_durable(write); }
   void request_compaction(LogIndex index);
   void update_election_priority();  // DiskMonitor::is_stalled has changed.
+  void campaign_if_preferred();
   void tick();
   [[nodiscard]] bool needs_tick() const;
 
@@ -117,6 +118,7 @@ class GroupReplica final : public Replica {
   [[nodiscard]] bool is_collecting_batch() const;
   void track_peers();
   void update_term_floor();
+  void report_committed_membership();
   void record_election();
   void set_tracked_peers(raft::ServerList peers);
   void add_member_progress(ServerId member, proto::ReplicaStatus& status) const;

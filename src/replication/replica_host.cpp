@@ -62,6 +62,14 @@ std::unique_ptr<GroupReplica> ReplicaHost::close_replica(GroupId group) {
   return std::move(slots_.extract(group).mapped().replica);
 }
 
+void ReplicaHost::resume_replicas() {
+  shard_.is_suspended = false;
+  for (auto& [group, slot] : slots_) {
+    slot.replica->campaign_if_preferred();
+    schedule_output(slot);
+  }
+}
+
 GroupReplica* ReplicaHost::find_replica(GroupId group) {
   Slot* slot = find_slot(group);
   return slot == nullptr ? nullptr : slot->replica.get();
@@ -75,7 +83,7 @@ bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) 
   if (!shard_.links.accept_batch(sender, inbound_batch_, shard_.loop.get_monotonic_time()))
     return true;
   schedule_flush();
-  if (shard_.links.is_starting()) return true;
+  if (shard_.is_suspended || shard_.links.is_starting()) return true;
   if (inbound_batch_.requests_polling()) shard_.commits.start_polling();
   for (proto::RaftMessage& message : *inbound_batch_.mutable_messages()) {
     const GroupId group{message.group()};

@@ -52,6 +52,11 @@ class ReplicaHost {
   // Returns the closed replica, which writes and sends nothing more, or null if it was not open.
   [[nodiscard]] std::unique_ptr<GroupReplica> close_replica(GroupId group);
 
+  // Until resume_replicas, no replica campaigns or receives a message. Call before the first
+  // place_replica.
+  void suspend_replicas() { shard_.is_suspended = true; }
+  void resume_replicas();
+
   // Returns null unless the replica is open.
   [[nodiscard]] GroupReplica* find_replica(GroupId group);
 

@@ -45,8 +45,14 @@ void ReplicaManager::follow_cluster_map() {
   }
 }
 
+bool ReplicaManager::has_unlisted_replica(GroupId group) const {
+  return host_.find_replica(group) != nullptr && !find_placed_id(group);
+}
+
 Task<void> ReplicaManager::finish_recovery() {
   ShardContext& shard = host_.get_context();
+  retains_replicas_ = false;
+  follow_cluster_map();
   // The hard state of a replica whose deletion was unfinished may have been lost with the log.
   for (const proto::GroupPlacement& placement : cluster_map_.chunk_groups()) {
     const GroupId group{placement.group()};
@@ -81,9 +87,10 @@ Task<void> ReplicaManager::write_log_batch(const storage::LogBatch& batch) {
 }
 
 void ReplicaManager::follow_placement(GroupId group) {
-  const std::optional<ReplicaId> placed_id = find_placed_id(group);
+  std::optional<ReplicaId> placed_id = find_placed_id(group);
   GroupState& state = groups_[group];
   if (state.is_changing) return;
+  if (!placed_id && retains_replicas_) placed_id = state.stored_id;
   // An initial member has no predecessor, and its id is that of an empty hard state.
   if (placed_id == 0 && !state.stored_id) state.stored_id = 0;
 
@@ -104,8 +111,15 @@ std::optional<ReplicaId> ReplicaManager::find_placed_id(GroupId group) const {
 ReplicaPlacement ReplicaManager::make_placement(GroupId group) const {
   ReplicaPlacement placement{
       .group = *protocol::find_group(cluster_map_, group),
+      .map_version = cluster_map_.version(),
       .format_time = protocol::decode_time(cluster_map_.parameters().format_time()),
       .are_leases_enabled = protocol::are_leases_enabled(cluster_map_)};
+  if (!find_placed_id(group)) {
+    placement.is_retained = true;
+    proto::ReplicaIdentity& replica = *placement.group.add_replicas();
+    replica.set_server(to_underlying(host_.get_context().server));
+    replica.set_replica_id(groups_.at(group).stored_id.value());
+  }
   for (const proto::ReplicaIdentity& replica : placement.group.replicas()) {
     const ServerId server{replica.server()};
     if (!protocol::is_active(cluster_map_, server)) placement.inactive_servers.push_back(server);

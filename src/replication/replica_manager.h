@@ -37,6 +37,9 @@ class ReplicaOwner {
 // 4. One log record removes its entries and hard state, or replaces them by those of its successor.
 //
 // After a crash, the stored map and the hard state disagree until step 4, so steps 3 and 4 repeat.
+//
+// An old disk *retains* the replicas that the map no longer lists. If all their successors have
+// lost their disks, a forced recovery resumes from one of them.
 class ReplicaManager {
  public:
   // Opens the replicas that `cluster_map`, the server's stored one, places on the shard of `host`.
@@ -47,9 +50,12 @@ class ReplicaManager {
   // Call after each update of the map, which must be durable and newer than the previous one.
   void follow_cluster_map();
 
+  // True if this shard has a replica of `group` that the map does not list.
+  [[nodiscard]] bool has_unlisted_replica(GroupId group) const;
+
   // For a disk that is old. Call once the map is as new as any that the server has ever followed,
-  // so that a replica that is added later is new. Removes the files of groups that have no replica
-  // here, and completes when every replica has durably recovered.
+  // so that a replica that is added later is new. Deletes the retained replicas and the files of
+  // groups that have no replica here, and completes when every replica has durably recovered.
   Task<void> finish_recovery();
 
  private:
@@ -68,6 +74,7 @@ class ReplicaManager {
   ReplicaHost& host_;
   ReplicaOwner& owner_;
   const proto::ClusterMap& cluster_map_;
+  bool retains_replicas_ = host_.get_context().is_disk_old;
   std::map<GroupId, GroupState> groups_;
   runtime::TaskScope changes_;
 };

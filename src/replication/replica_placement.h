@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/ids.h"
 #include "protocol/cluster.pb.h"
@@ -15,9 +16,12 @@ struct ReplicaPlacement {
   }
 
   proto::GroupPlacement group;
+  std::uint64_t map_version = 0;
   raft::ServerList inactive_servers;  // The hosts of the group's replicas that should not lead.
   Timestamp format_time;              // Of the file system, or zero if the map has none.
   bool are_leases_enabled = false;
+  // The map does not list this replica, although `group` does. See ReplicaManager.
+  bool is_retained = false;
 };
 
 }  // namespace tetherfs::replication

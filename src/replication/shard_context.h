@@ -25,7 +25,8 @@ struct ShardContext {
   SnapshotLimiters& limiters;
   const ReplicationOptions options;
   Counters counters;
-  bool is_disk_old;  // While this is set, a replica opens in recovery.
+  bool is_disk_old;           // While this is set, a replica opens in recovery.
+  bool is_suspended = false;  // See ReplicaHost::suspend_replicas.
   // Until then, a replica counts as far behind its leader.
   runtime::MonotonicTime replay_end_time;
   DiskMonitor disk_monitor{options, store};

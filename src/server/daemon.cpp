@@ -34,7 +34,6 @@
 #include "server/descriptor_budget.h"
 #include "server/disk_reserve.h"
 #include "server/quarantine.h"
-#include "server/restore_detection.h"
 #include "server/server.h"
 
 namespace tetherfs::server {
@@ -113,7 +112,8 @@ void restart_on_damage(const ServerConfig& config) {
 // The directory of the config file may be read-only.
 void update_backup(const ServerConfig& config, const proto::ClusterMap& cluster_map) {
   try {
-    write_server_backup(get_backup_path(config.path), cluster_map, /*has_started=*/true);
+    write_server_backup(get_backup_path(config.path), cluster_map, /*has_started=*/true,
+                        config.server);
   } catch (const std::system_error& error) {
     spdlog::warn("cannot update the backup of the cluster map: {}", error.what());
   }
@@ -271,6 +271,10 @@ void run_daemon(const ServerConfig& config) {
   Threads threads(config, descriptors);
   ServerRuntime runtime = threads.make_runtime(*disk, *store, reserve);
   runtime.old_disk_evidence = directory.get_old_disk_evidence();
+  runtime.min_log_position = directory.read_min_log_position();
+  runtime.on_log_position_durable =
+      std::bind_front(&DataDirectory::record_log_position, &directory);
+  runtime.backup = directory.get_backup();
   runtime.restart_server = [&config] { restart_process(config); };
   runtime.on_map_stored = std::bind_front(update_backup, std::cref(config));
   const Server server(std::move(runtime), config.server, directory.get_cluster_map(),
@@ -288,7 +292,7 @@ void run_daemon(const ServerConfig& config) {
   int signal_number = 0;
   while ((signal_number = sigtimedwait(&termination_signals, nullptr, &kSpaceCheckInterval)) < 0) {
     reserve.refresh();
-    touch_restore_witness(config.data_directory);
+    directory.refresh_witness();
   }
   reserve.set_waiting(false);
   spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));

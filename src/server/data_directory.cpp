@@ -3,19 +3,21 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
 #include <fmt/format.h>
 
 #include "base/config_file.h"
+#include "control/trust_policy.h"
 #include "runtime/posix_disk.h"
 #include "server/disk_state_file.h"
 #include "server/message_file.h"
 #include "server/quarantine.h"
-#include "server/restore_detection.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::server {
@@ -42,14 +44,24 @@ proto::DataDirectoryIdentity make_identity(FileSystemId file_system, ServerId se
   return identity;
 }
 
-// Returns a backup without a map if the file is missing, damaged or of another file system.
+proto::TrustPolicy merge_trust_policies(const proto::ServerBackup& backup, proto::ClusterMap map) {
+  std::ignore = control::add_trust_policy(backup.trust_policy(), map);
+  return map.trust_policy();
+}
+
+// Returns a backup without a map if the file is missing, damaged or of another file system. Its
+// trust_policy and last_server_id include those of its map.
 proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_system) {
   proto::ServerBackup backup;
   const bool is_usable =
       try_read_message_file(*runtime::open_posix_disk(path.parent_path()), path.filename(),
                             backup) &&
       FileSystemId{backup.cluster_map().parameters().file_system_id()} == file_system;
-  return is_usable ? backup : proto::ServerBackup();
+  if (!is_usable) return {};
+  *backup.mutable_trust_policy() = merge_trust_policies(backup, backup.cluster_map());
+  backup.set_last_server_id(
+      std::max(backup.last_server_id(), backup.cluster_map().last_server_id()));
+  return backup;
 }
 
 std::optional<pid_t> get_lock_owner(const runtime::FileDescriptor& file) {
@@ -80,7 +92,11 @@ std::optional<pid_t> find_data_directory_owner(const fs::path& path) {
 }
 
 void mark_data_directory_old(const fs::path& path) {
-  if (!fs::is_directory(path)) throw_error(path, "the data directory is missing");
+  // A disk that is mounted here later would hide the mark.
+  if (!fs::exists(path / kIdentityFileName)) {
+    throw_error(path,
+                "the data directory is missing or has no identity file; mount its disk first");
+  }
   if (const std::optional<pid_t> owner = find_data_directory_owner(path)) {
     throw_error(path, fmt::format("the data directory is in use by process {}", *owner));
   }
@@ -94,26 +110,27 @@ fs::path get_backup_path(fs::path config_path) {
 }
 
 void write_server_backup(const fs::path& backup_path, const proto::ClusterMap& cluster_map,
-                         bool has_started) {
-  proto::ServerBackup backup;
+                         bool has_started, ServerId server) {
+  proto::ServerBackup backup =
+      read_server_backup(backup_path, FileSystemId{cluster_map.parameters().file_system_id()});
   *backup.mutable_cluster_map() = cluster_map;
   backup.set_has_started(has_started);
+  backup.set_server(to_underlying(server));
   write_message_file(*runtime::open_posix_disk(backup_path.parent_path()), backup_path.filename(),
                      backup);
 }
 
 DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSystemId file_system,
                              ServerId server)
-    : path_(std::move(path)) {
-  proto::ServerBackup backup = read_server_backup(backup_path, file_system);
-  if (!fs::exists(path_) && !backup.has_cluster_map()) {
+    : path_(std::move(path)), backup_(read_server_backup(backup_path, file_system)) {
+  if (!fs::exists(path_) && !backup_.has_cluster_map()) {
     throw_error(path_, fmt::format("the data directory is missing, and so is its backup {}",
                                    backup_path.string()));
   }
   disk_ = runtime::open_posix_disk(path_);
   if (try_read_message_file(*disk_, kIdentityFileName, identity_)) {
     validate_identity(file_system, server);
-    if (backup.has_started() && !identity_.has_storage()) {
+    if (backup_.has_started() && !identity_.has_storage()) {
       evidence_ = "the data directory is from before the server's first start";
     }
   } else {
@@ -121,11 +138,19 @@ DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSys
     evidence_ = "the data directory is missing or empty, or its identity file is damaged";
   }
   acquire_lock();
-  load_cluster_map(backup_path, backup);
+  load_cluster_map(backup_path);
+  // A restored server refuses revoked keys from its start.
+  if (backup_.trust_policy().ByteSizeLong() > 0) {
+    *cluster_map_.mutable_trust_policy() = merge_trust_policies(backup_, cluster_map_);
+  }
   if (identity_.has_storage() || !evidence_.empty() || is_quarantine_requested(path_)) {
     discard_unusable_storage();
   }
   if (evidence_.empty()) evidence_ = find_restore_evidence();
+}
+
+std::uint64_t DataDirectory::read_min_log_position() const {
+  return read_witnessed_log_position(*disk_, identity_);
 }
 
 bool DataDirectory::has_storage() const {
@@ -137,24 +162,25 @@ void DataDirectory::record_start(runtime::Disk& disk) {
   if (!identity_.has_storage()) fs::permissions(path_, fs::perms::owner_all);
   const std::string previous_name = identity_.stamp_name();
   identity_.set_has_storage(true);
-  create_restore_markers(disk, identity_);
+  create_stamp(disk, identity_);
   fs::remove(path_ / kOldMarkFileName);
   write_message_file(disk, kIdentityFileName, identity_);
   if (!previous_name.empty()) fs::remove(path_ / previous_name);
+  witness_.start_witness(disk, identity_.stamp());
 }
 
-void DataDirectory::load_cluster_map(const fs::path& backup_path, proto::ServerBackup& backup) {
+void DataDirectory::load_cluster_map(const fs::path& backup_path) {
   const fs::path path = path_ / kClusterMapFileName;
   has_stored_map_ = try_read_message_file(*disk_, kClusterMapFileName, cluster_map_);
   if (has_stored_map_) {
     if (cluster_map_.parameters().file_system_id() == identity_.file_system_id()) return;
     throw_error(path, "the cluster map belongs to another file system");
   }
-  if (!backup.has_cluster_map()) {
+  if (!backup_.has_cluster_map()) {
     throw_error(path, fmt::format("the file is missing or damaged, and so is its backup {}",
                                   backup_path.string()));
   }
-  cluster_map_ = std::move(*backup.mutable_cluster_map());
+  cluster_map_ = backup_.cluster_map();
   if (evidence_.empty()) evidence_ = "the cluster map is missing or damaged";
 }
 
@@ -174,7 +200,7 @@ void DataDirectory::discard_unusable_storage() {
     evidence_ =
         list_log_files().empty() ? "the write-ahead log is missing" : "the store is missing";
   }
-  if (cluster_map_.control_group().servers_size() == 1) {
+  if (std::max(cluster_map_.servers_size(), backup_.cluster_map().servers_size()) == 1) {
     cancel_quarantine(path_);
     throw_error(path_, evidence_ + ", and no other server has a copy");
   }
@@ -187,8 +213,14 @@ std::string DataDirectory::find_restore_evidence() const {
   if (disk_->has_file(kOldMarkFileName)) return "an operator marked the data directory as old";
   if (!identity_.has_storage()) return {};
   if (!disk_->has_file(kDiskStateFileName)) return "the disk state is missing";
-  if (is_copied_or_restored(path_, identity_, list_log_files().back())) {
+  if (is_copied_or_restored(*disk_, identity_)) {
     return "the files of the data directory were copied or restored";
+  }
+  // A server stores each map before its backup. An operator may have copied that of another server.
+  const bool is_own_backup = backup_.server() == 0 || backup_.server() == identity_.server();
+  if (is_own_backup && backup_.cluster_map().version() > cluster_map_.version()) {
+    return fmt::format("the cluster map has version {}, but its backup has version {}",
+                       cluster_map_.version(), backup_.cluster_map().version());
   }
   return {};
 }

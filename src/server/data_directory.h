@@ -13,6 +13,7 @@
 #include "protocol/cluster.pb.h"
 #include "runtime/disk.h"
 #include "runtime/file_descriptor.h"
+#include "server/restore_detection.h"
 
 namespace tetherfs::server {
 
@@ -29,13 +30,15 @@ void format_data_directory(const std::filesystem::path& path, ServerId server,
 // Returns the process that has `path` open as a DataDirectory. Must not be called by that process.
 [[nodiscard]] std::optional<pid_t> find_data_directory_owner(const std::filesystem::path& path);
 
-// Makes the next start treat `path` as old. Throws SetupError if it is missing or in use.
+// Makes the next start treat `path` as old. Throws SetupError if it is missing, empty or in use.
 void mark_data_directory_old(const std::filesystem::path& path);
 
 // Returns the path of the proto::ServerBackup of the server that `config_path` configures.
 [[nodiscard]] std::filesystem::path get_backup_path(std::filesystem::path config_path);
+// Keeps the trust policy and the last server id of the map that it replaces.
 void write_server_backup(const std::filesystem::path& backup_path,
-                         const proto::ClusterMap& cluster_map, bool has_started);
+                         const proto::ClusterMap& cluster_map, bool has_started,
+                         ServerId server = {});
 
 // A data directory, locked against other processes until destruction.
 class DataDirectory {
@@ -53,28 +56,37 @@ class DataDirectory {
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
   // For ServerRuntime::old_disk_evidence.
   [[nodiscard]] const std::string& get_old_disk_evidence() const { return evidence_; }
+  // For ServerRuntime::min_log_position.
+  [[nodiscard]] std::uint64_t read_min_log_position() const;
+  [[nodiscard]] const proto::ServerBackup& get_backup() const { return backup_; }
   // False if the log and the store are yet to be created.
   [[nodiscard]] bool has_storage() const;
 
   // Records the directory as it is now, which ends the evidence. Call after constructing the Server
   // and before serving. `disk` is get_disk() or a view of it.
   void record_start(runtime::Disk& disk);
+  // For ServerRuntime::on_log_position_durable.
+  void record_log_position(std::uint64_t position) { witness_.append_position(position); }
+  // Call periodically after record_start.
+  void refresh_witness() { witness_.refresh_witness(*disk_); }
 
  private:
   void validate_identity(FileSystemId file_system, ServerId server) const;
   void acquire_lock();
-  void load_cluster_map(const std::filesystem::path& backup_path, proto::ServerBackup& backup);
+  void load_cluster_map(const std::filesystem::path& backup_path);
   [[nodiscard]] std::vector<std::string> list_log_files() const;
   void discard_unusable_storage();
   [[nodiscard]] std::string find_restore_evidence() const;
 
   std::filesystem::path path_;
+  proto::ServerBackup backup_;
   std::unique_ptr<runtime::Disk> disk_;
   std::optional<runtime::FileDescriptor> lock_file_;
   proto::DataDirectoryIdentity identity_;
   proto::ClusterMap cluster_map_;
   bool has_stored_map_ = false;
   std::string evidence_;
+  WitnessWriter witness_;
 };
 
 }  // namespace tetherfs::server

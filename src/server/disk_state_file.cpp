@@ -24,10 +24,17 @@ DiskStateFile::DiskStateFile(const ServerRuntime& runtime)
       runtime.disk.has_file(kDiskStateFileName)) {
     evidence = fmt::format("{} is damaged", runtime.disk.get_path(kDiskStateFileName));
   }
-  if (!evidence.empty()) mark_old(evidence, runtime.shards.front().loop.get_wall_time(), 0);
+  peer_versions_.insert(state_.peer_versions().begin(), state_.peer_versions().end());
+  if (!evidence.empty()) mark_old(evidence);
 }
 
 void DiskStateFile::begin_boot(const storage::WriteAheadLog& log) {
+  log_ = &log;
+  if (runtime_.old_disk_evidence.empty() &&
+      log.get_durable_position() < runtime_.min_log_position) {
+    mark_old(fmt::format("the log was copied or restored: it ends at position {}, but reached {}",
+                         log.get_durable_position(), runtime_.min_log_position));
+  }
   replication::begin_boot(state_, runtime_.shards.front().loop.generate_random(), log);
   write_state();
   boot_state_ = state_;
@@ -46,49 +53,81 @@ void DiskStateFile::record_shard_recovered() {
   });
 }
 
+proto::ServerState DiskStateFile::describe_versions(ServerId receiver) const {
+  proto::ServerState state;
+  *state.mutable_sender_version() = boot_state_.version();
+  state.mutable_sender_version()->set_log_position(log_->get_durable_position());
+  const std::scoped_lock lock(mutex_);
+  if (const auto seen = peer_versions_.find(to_underlying(receiver));
+      seen != peer_versions_.end()) {
+    *state.mutable_receiver_version() = seen->second;
+  }
+  return state;
+}
+
+void DiskStateFile::compare_versions(const proto::ServerState& peer_state) {
+  const ServerId peer{peer_state.server().id()};
+  record_peer_version(peer, peer_state.sender_version());
+  if (replication::is_rolled_back(boot_state_.version(), peer_state.receiver_version())) {
+    handle_rollback(peer, peer_state.receiver_version());
+  }
+}
+
 void DiskStateFile::record_peer_version(ServerId peer, const proto::DiskVersion& version) {
-  runtime_.log_executor.post([this, peer, version] {
-    proto::DiskVersion& stored = (*state_.mutable_peer_versions())[to_underlying(peer)];
-    if (version.boot_id() == stored.boot_id()) {
-      if (version.log_position() <= stored.log_position()) return;
-      stored = version;
-      is_dirty_ = true;
-    } else if (!replication::is_rolled_back(version, stored)) {
-      stored = version;
-      write_state();
+  {
+    const std::scoped_lock lock(mutex_);
+    proto::DiskVersion& stored = peer_versions_[to_underlying(peer)];
+    const bool is_same_boot = version.boot_id() == stored.boot_id();
+    if (is_same_boot ? version.log_position() <= stored.log_position()
+                     : replication::is_rolled_back(version, stored)) {
+      return;
     }
-  });
+    stored = version;
+    is_dirty_ = true;
+    if (is_same_boot) return;
+  }
+  schedule_write();
 }
 
 void DiskStateFile::handle_rollback(ServerId peer, const proto::DiskVersion& seen) {
+  if (is_restarting_.exchange(true)) return;
   runtime_.log_executor.post([this, peer, seen] {
-    if (std::exchange(is_restarting_, true)) return;
     const proto::DiskVersion& own = state_.version();
     mark_old(fmt::format("server {} has seen boot {} at log position {}, but boot {} began at {}",
                          to_underlying(peer), seen.boot_count(), seen.log_position(),
                          own.boot_count(), own.boot_log_position()),
-             runtime_.shards.front().loop.get_wall_time(), seen.epoch());
+             seen.epoch());
     runtime_.restart_server();
   });
 }
 
-void DiskStateFile::mark_old(const std::string& evidence, Timestamp now, std::uint64_t min_epoch) {
+void DiskStateFile::mark_old(const std::string& evidence, std::uint64_t min_epoch) {
   spdlog::warn("the disk may lack acknowledged data: {}", evidence);
-  replication::mark_disk_old(state_, now, min_epoch);
+  replication::mark_disk_old(state_, runtime_.shards.front().loop.get_wall_time(), min_epoch);
   write_state();
+}
+
+void DiskStateFile::schedule_write() {
+  runtime_.log_executor.post([this] {
+    if (is_dirty_) write_state();
+  });
 }
 
 void DiskStateFile::schedule_periodic_write() {
   write_timer_.start_after(kWriteInterval, [this] {
-    runtime_.log_executor.post([this] {
-      if (is_dirty_) write_state();
-    });
+    schedule_write();
     schedule_periodic_write();
   });
 }
 
 void DiskStateFile::write_state() {
-  is_dirty_ = false;
+  {
+    const std::scoped_lock lock(mutex_);
+    is_dirty_ = false;
+    for (const auto& [peer, version] : peer_versions_) {
+      (*state_.mutable_peer_versions())[peer] = version;
+    }
+  }
   write_message_file(runtime_.disk, kDiskStateFileName, state_);
 }
 

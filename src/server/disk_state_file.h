@@ -2,9 +2,13 @@
 
 #include <atomic>
 #include <cstdint>
+#include <limits>
+#include <map>
+#include <mutex>
 #include <string>
 
 #include "base/ids.h"
+#include "protocol/cluster.pb.h"
 #include "protocol/raft.pb.h"
 #include "replication/disk_versions.h"
 #include "runtime/timer.h"
@@ -24,7 +28,7 @@ class DiskStateFile final : public replication::DiskStateOwner {
   // must outlive this object.
   explicit DiskStateFile(const ServerRuntime& runtime);
 
-  // Call once, before any other method.
+  // Call once, before any other method. `log` must outlive those calls.
   void begin_boot(const storage::WriteAheadLog& log);
 
   // These are thread-safe.
@@ -32,24 +36,40 @@ class DiskStateFile final : public replication::DiskStateOwner {
   // Each shard of a server whose disk is old calls this once its recovery is durable.
   void record_shard_recovered();
 
+  // The next four are for the StateExchange. This one sets only the disk versions.
+  [[nodiscard]] proto::ServerState describe_versions(ServerId receiver) const;
+  // Records the peer's version, and handles a rollback that it reports.
+  void compare_versions(const proto::ServerState& peer_state);
+  // The other servers have had time to report a rollback, and their newest map has `map_version`.
+  void record_start_verified(std::uint64_t map_version) { verified_map_version_ = map_version; }
+  [[nodiscard]] bool is_start_verified(std::uint64_t stored_map_version) const {
+    return stored_map_version >= verified_map_version_ && !is_restarting_;
+  }
+
   [[nodiscard]] const proto::DiskState& get_boot_state() const override { return boot_state_; }
   void record_peer_version(ServerId peer, const proto::DiskVersion& version) override;
   void handle_rollback(ServerId peer, const proto::DiskVersion& seen) override;
 
  private:
-  void mark_old(const std::string& evidence, Timestamp now, std::uint64_t min_epoch);
+  void mark_old(const std::string& evidence, std::uint64_t min_epoch = 0);
+  void schedule_write();
   void schedule_periodic_write();
   void write_state();
 
   const ServerRuntime& runtime_;
   proto::DiskState boot_state_;
+  const storage::WriteAheadLog* log_ = nullptr;
   std::atomic<bool> is_old_ = false;
+  std::atomic<bool> is_restarting_ = false;
+  std::atomic<std::uint64_t> verified_map_version_ = std::numeric_limits<std::uint64_t>::max();
   runtime::Timer write_timer_;  // On the loop of shard 0.
+
+  mutable std::mutex mutex_;  // Guards changes of the next two members, and reads of the first.
+  std::map<std::uint32_t, proto::DiskVersion> peer_versions_;
+  std::atomic<bool> is_dirty_ = false;
 
   // Used only on the log's executor, once the server runs.
   proto::DiskState state_;
-  bool is_dirty_ = false;
-  bool is_restarting_ = false;
   std::size_t recovered_shard_count_ = 0;
 };
 

@@ -4,8 +4,19 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <system_error>
+#include <tuple>
+#include <utility>
+#include <vector>
 
+#include <spdlog/spdlog.h>
+
+#include "base/big_endian.h"
 #include "base/limits.h"
 #include "runtime/posix_disk.h"
 #include "server/message_file.h"
@@ -16,11 +27,23 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kWitnessFileName = "witness";
-// Well above the largest block of a file system.
+constexpr const char* kNextWitnessFileName = "witness.tmp";
+// The differences between these sizes are at least the largest block of a file system.
+constexpr std::size_t kWitnessReplacementBytes = 64 * kKibibyte;
+constexpr std::size_t kMaxWitnessBytes = 128 * kKibibyte;
+constexpr std::size_t kMinAllocatedBytes = 192 * kKibibyte;
 constexpr std::size_t kWitnessAllocatedBytes = 256 * kKibibyte;
 
-// A log segment is renamed after its first sync, which advances only the change time.
-constexpr std::chrono::milliseconds kMaxRenameDelay(250);
+// The witness is a sequence of 64-bit fields: these, and then the positions. The stamp's change
+// time invalidates it after the start of a release that does not maintain it.
+enum WitnessField : std::uint8_t {
+  kStampChangeTime,
+  kInode,
+  kBirthTime,
+  kHasBlocksBeyondEnd,
+  kFirstPosition,
+};
+constexpr std::size_t kFieldBytes = sizeof(std::uint64_t);
 
 std::chrono::nanoseconds to_duration(const statx_timestamp& time) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
@@ -50,57 +73,120 @@ bool is_same_file(const struct statx& status, const proto::FileIdentity& identit
 }
 
 bool has_blocks_beyond_end(const struct statx& witness) {
-  return witness.stx_blocks * S_BLKSIZE >= kWitnessAllocatedBytes;
+  return witness.stx_blocks * S_BLKSIZE > kMinAllocatedBytes;
 }
 
-bool has_modification_time_before(const struct statx& status, const statx_timestamp& time) {
-  return to_duration(time) - to_duration(status.stx_mtime) > kMaxRenameDelay;
-}
-
-// Returns false if the file system does not keep blocks beyond the end of a file.
-bool create_witness(runtime::Disk& disk) {
-  const fs::path path = disk.get_path(kWitnessFileName);
-  disk.open_file(kWitnessFileName)->write_at(0, "\n");
-  fallocate(runtime::open_path(path, O_WRONLY).get(), FALLOC_FL_KEEP_SIZE, 0,
-            kWitnessAllocatedBytes);
-  return has_blocks_beyond_end(read_status(path));
+// Returns no field unless the witness belongs to the start that `identity` describes.
+std::vector<std::uint64_t> read_witness(runtime::Disk& disk,
+                                        const proto::DataDirectoryIdentity& identity) {
+  if (!disk.has_file(kWitnessFileName)) return {};
+  std::string content(kMaxWitnessBytes, '\0');
+  content.resize(disk.open_for_reading(kWitnessFileName)->read_at(0, content));
+  std::vector<std::uint64_t> fields;
+  for (std::string_view rest = content; rest.size() >= kFieldBytes;
+       rest.remove_prefix(kFieldBytes)) {
+    fields.push_back(read_big_endian(rest));
+  }
+  const bool is_current = fields.size() >= kFirstPosition &&
+                          std::cmp_equal(fields[kStampChangeTime], identity.stamp().change_time());
+  if (!is_current) fields.clear();
+  return fields;
 }
 
 }  // namespace
 
 // The stamp's names alternate, so that a crash here leaves the recorded stamp.
-void create_restore_markers(runtime::Disk& disk, proto::DataDirectoryIdentity& identity) {
+void create_stamp(runtime::Disk& disk, proto::DataDirectoryIdentity& identity) {
   identity.set_stamp_name(identity.stamp_name() == "stamp-1" ? "stamp-2" : "stamp-1");
   write_message_file(disk, identity.stamp_name(), identity);
   *identity.mutable_stamp() = sync_and_identify(disk.get_path(identity.stamp_name()));
-
-  const fs::path witness_path = disk.get_path(kWitnessFileName);
   identity.clear_witness();
-  if (has_blocks_beyond_end(read_status(witness_path)) || create_witness(disk)) {
-    *identity.mutable_witness() = sync_and_identify(witness_path);
-  }
 }
 
-void touch_restore_witness(const fs::path& directory) {
-  utimensat(AT_FDCWD, (directory / kWitnessFileName).c_str(), nullptr, 0);
-}
-
-bool is_copied_or_restored(const fs::path& directory, const proto::DataDirectoryIdentity& identity,
-                           const std::string& newest_log_name) {
-  const struct statx stamp = read_status(directory / identity.stamp_name());
-  const struct statx log = read_status(directory / newest_log_name);
+bool is_copied_or_restored(runtime::Disk& disk, const proto::DataDirectoryIdentity& identity) {
+  const struct statx stamp = read_status(disk.get_path(identity.stamp_name()));
+  const struct statx witness = read_status(disk.get_path(kWitnessFileName));
   if (!is_same_file(stamp, identity.stamp())) return true;
   if (identity.has_witness()) {
-    const struct statx witness = read_status(directory / kWitnessFileName);
-    if (!is_same_file(witness, identity.witness()) || !has_blocks_beyond_end(witness)) return true;
+    return !is_same_file(witness, identity.witness()) || !has_blocks_beyond_end(witness);
   }
+  if (const std::vector<std::uint64_t> fields = read_witness(disk, identity); !fields.empty()) {
+    if (witness.stx_ino != fields[kInode] ||
+        std::cmp_not_equal(to_duration(witness.stx_btime).count(), fields[kBirthTime])) {
+      return true;
+    }
+    if (fields[kHasBlocksBeyondEnd] != 0) return !has_blocks_beyond_end(witness);
+    // An append sets both times.
+    if (fields.size() > kFirstPosition &&
+        to_duration(witness.stx_ctime) != to_duration(witness.stx_mtime)) {
+      return true;
+    }
+  }
+  return to_duration(stamp.stx_ctime).count() != identity.stamp().change_time();
+}
 
-  // A copy from the server's last second may leave the witness alone, but not the newest segment,
-  // whose modification time it sets back.
-  const bool has_changed_attributes =
-      to_duration(stamp.stx_ctime).count() != identity.stamp().change_time();
-  if (!has_changed_attributes) return has_modification_time_before(log, log.stx_ctime);
-  return !identity.has_witness() || has_modification_time_before(log, log.stx_btime);
+std::uint64_t read_witnessed_log_position(runtime::Disk& disk,
+                                          const proto::DataDirectoryIdentity& identity) {
+  const std::vector<std::uint64_t> fields = read_witness(disk, identity);
+  if (fields.size() <= kFirstPosition) return 0;
+  // A power loss may leave zeros at the end.
+  return *std::max_element(fields.begin() + kFirstPosition, fields.end());
+}
+
+void WitnessWriter::start_witness(runtime::Disk& disk, const proto::FileIdentity& stamp) {
+  stamp_change_time_ = stamp.change_time();
+  fs::remove(disk.get_path(kWitnessFileName));  // A full disk needs its blocks.
+  replace_witness(disk);
+  disk.sync_directory();
+}
+
+void WitnessWriter::append_position(std::uint64_t position) {
+  const std::scoped_lock lock(mutex_);
+  position_ = std::max(position_, position);
+  if (!file_.is_open()) return;
+  std::string field;
+  append_big_endian(field, position_);
+  file_bytes_ = std::min(file_bytes_ + kFieldBytes, kMaxWitnessBytes);
+  std::ignore =
+      pwrite(file_.get(), field.data(), kFieldBytes, static_cast<off_t>(file_bytes_ - kFieldBytes));
+}
+
+void WitnessWriter::refresh_witness(runtime::Disk& disk) {
+  append_position(0);
+  if (const std::scoped_lock lock(mutex_); file_bytes_ < kWitnessReplacementBytes) return;
+  try {
+    replace_witness(disk);
+  } catch (const std::system_error& error) {
+    spdlog::debug("cannot replace the witness: {}", error.what());
+  }
+}
+
+// The old and the new witness are both valid, so the rename need not be durable.
+void WitnessWriter::replace_witness(runtime::Disk& disk) {
+  const fs::path path = disk.get_path(kNextWitnessFileName);
+  const std::unique_ptr<runtime::File> file = disk.open_file(kNextWitnessFileName);
+  file->truncate(0);
+  runtime::FileDescriptor descriptor = runtime::open_path(path, O_WRONLY);
+  fallocate(descriptor.get(), FALLOC_FL_KEEP_SIZE, 0, kWitnessAllocatedBytes);
+  const struct statx status = read_status(path);
+  if (has_blocks_beyond_end_ && !has_blocks_beyond_end(status)) return;  // The disk is full.
+  has_blocks_beyond_end_ = has_blocks_beyond_end(status);
+
+  std::string header;
+  append_big_endian(header, stamp_change_time_);
+  append_big_endian(header, status.stx_ino);
+  append_big_endian(header, to_duration(status.stx_btime).count());
+  append_big_endian(header, has_blocks_beyond_end_ ? 1 : 0);
+  file->write_at(0, header);
+  file->sync();
+  fsync(descriptor.get());  // For the blocks beyond the end.
+  disk.rename_file(kNextWitnessFileName, kWitnessFileName);
+  {
+    const std::scoped_lock lock(mutex_);
+    std::swap(file_, descriptor);
+    file_bytes_ = header.size();
+  }
+  append_position(0);
 }
 
 }  // namespace tetherfs::server

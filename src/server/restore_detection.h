@@ -4,29 +4,59 @@
 // The *stamp* is a file that each start creates. A copy of the directory, or a restore from before
 // that start, gives it another inode number or birth time.
 //
-// The *witness* reveals a restore that overwrites the files in place. It has blocks allocated
-// beyond its end, which no tool copies and which a truncation frees. A running server keeps
-// advancing its modification time, so that a tool that skips unchanged files does not skip it.
+// The *witness* reveals a restore from the same run. The server appends each durable position of
+// the log to it, so a restore has to do one of these:
+//
+// - Skip it, which leaves a position beyond the end of the restored log.
+// - Truncate it, which frees the blocks that are allocated beyond its end. No tool copies those.
+// - Replace it, or overwrite it with an earlier witness. Its header then names another inode.
 #pragma once
 
-#include <filesystem>
-#include <string>
+#include <cstddef>
+#include <cstdint>
+#include <mutex>
 
 #include "protocol/cluster.pb.h"
 #include "runtime/disk.h"
+#include "runtime/file_descriptor.h"
 
 namespace tetherfs::server {
 
-// Creates a new stamp and, if necessary, the witness, and describes both in `identity`. The caller
-// stores `identity` and then removes the previous stamp.
-void create_restore_markers(runtime::Disk& disk, proto::DataDirectoryIdentity& identity);
+// Creates a new stamp and describes it in `identity`. The caller stores `identity` and then removes
+// the previous stamp.
+void create_stamp(runtime::Disk& disk, proto::DataDirectoryIdentity& identity);
 
-// Call periodically while the server runs.
-void touch_restore_witness(const std::filesystem::path& directory);
+// True if the stamp or the witness was replaced or rewritten.
+[[nodiscard]] bool is_copied_or_restored(runtime::Disk& disk,
+                                         const proto::DataDirectoryIdentity& identity);
 
-// `newest_log_name` names the newest log segment in `directory`.
-[[nodiscard]] bool is_copied_or_restored(const std::filesystem::path& directory,
-                                         const proto::DataDirectoryIdentity& identity,
-                                         const std::string& newest_log_name);
+// Returns a position that the log has reached since the start that `identity` describes, or 0.
+[[nodiscard]] std::uint64_t read_witnessed_log_position(
+    runtime::Disk& disk, const proto::DataDirectoryIdentity& identity);
+
+// Maintains the witness. It does not sync positions and ignores errors in writing them, because a
+// witness that is behind is no evidence.
+class WitnessWriter {
+ public:
+  // Replaces the witness by one for `stamp`, which the stored identity must describe.
+  void start_witness(runtime::Disk& disk, const proto::FileIdentity& stamp);
+  // Call after `position` is durable and before that is acknowledged. It is thread-safe, and may
+  // precede start_witness.
+  void append_position(std::uint64_t position);
+  // Call periodically. Repeats the last position, so that the witness differs from old copies even
+  // after a power loss, and replaces a witness that is large.
+  void refresh_witness(runtime::Disk& disk);
+
+ private:
+  void replace_witness(runtime::Disk& disk);
+
+  std::int64_t stamp_change_time_ = 0;
+  bool has_blocks_beyond_end_ = false;
+
+  std::mutex mutex_;  // Guards the remaining members.
+  runtime::FileDescriptor file_;
+  std::size_t file_bytes_ = 0;
+  std::uint64_t position_ = 0;
+};
 
 }  // namespace tetherfs::server

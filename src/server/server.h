@@ -60,7 +60,13 @@ struct ServerRuntime {
   // Why the disk or the store may lack something that the server has acknowledged. Empty if the
   // machine shows no such sign. The server then still learns of a rollback from its peers.
   std::string old_disk_evidence;
-  // Called on `log_executor` after that. Ends the server as a crash does, and starts it again.
+  // A log that ends before this position is such evidence too.
+  std::uint64_t min_log_position = 0;
+  std::function<void(std::uint64_t)> on_log_position_durable;  // See storage::WriteAheadLog.
+  // What the server had stored outside `disk` before this start. It may be empty.
+  proto::ServerBackup backup;
+  // Called on `log_executor` after a peer has reported a rollback. Ends the server as a crash does,
+  // and starts it again.
   std::function<void()> restart_server = [] { abort_process("the server must restart"); };
   // Called on `log_executor` with each map that the server has stored.
   std::function<void(const proto::ClusterMap&)> on_map_stored = [](const proto::ClusterMap&) {};

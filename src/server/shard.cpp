@@ -85,6 +85,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       replicas_(loop_, identity.endpoint, identity.shard_count, shared.log, store_, transport_,
                 shared.liveness, shared.commit_policy, shared.snapshot_limiters, shared.disk_state,
                 options.replication, std::bind_front(&Shard::create_state_machine, this)),
+      state_exchange_(loop_, identity.endpoint, pool_, router_, shared.disk_state, replicas_,
+                      cluster_map_, runtime.backup.cluster_map()),
       replica_manager_(replicas_, *this, cluster_map_),
       relay_(loop_, *this, shared.find_relay, options.pool.silence_timeout),
       rpc_server_(loop_, runtime.shards[identity.endpoint.shard].network, identity, *this,
@@ -101,7 +103,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   tasks_.spawn(correct_clock_periodically(loop_, router_, identity.endpoint.server,
                                           options.metadata.max_clock_skew / 4, *metadata_));
   if (shared.disk_state.is_old()) {
-    tasks_.spawn(recover_shard(loop_, router_, cluster_map_, replica_manager_, shared.disk_state));
+    tasks_.spawn(recover_shard(loop_, pool_, router_, cluster_map_, runtime.backup,
+                               replica_manager_, shared.disk_state));
   } else {
     resume_file_removals();
   }
@@ -193,6 +196,8 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       return metadata_->resolve_paths(request);
     case proto::Request::kGetSpace:
       return space_tracker_.handle_request(request.get_space());
+    case proto::Request::kExchangeState:
+      return state_exchange_.handle_request(request.exchange_state());
     case proto::Request::kScrub: {
       const GroupId group{request.group()};
       if (replicas_.find_replica(group) == nullptr) return answer_with_status(Error::kNotLeader);

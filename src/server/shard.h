@@ -28,6 +28,7 @@
 #include "server/options.h"
 #include "server/server.h"
 #include "server/space_tracker.h"
+#include "server/state_exchange.h"
 #include "server/transfer_loop.h"
 #include "storage/shard_store.h"
 
@@ -118,6 +119,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   storage::ShardStore store_;
   replication::PoolTransport transport_{pool_};
   replication::ReplicaHost replicas_;
+  StateExchange state_exchange_;
   replication::ReplicaManager replica_manager_;
   runtime::TaskScope tasks_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.

@@ -13,8 +13,10 @@ namespace tetherfs::server {
 // The server's map may be old too, so the shard first has to follow one that the control group
 // confirms: only then has it opened every replica that it may have had. `stored_map` is the map
 // that `replicas` follows.
-Task<void> recover_shard(runtime::EventLoop& loop, rpc::Router& router,
-                         const proto::ClusterMap& stored_map, replication::ReplicaManager& replicas,
-                         DiskStateFile& disk_state);
+//
+// If the control group was restored too, it first gets the revocations and server ids of `backup`.
+Task<void> recover_shard(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
+                         const proto::ClusterMap& stored_map, const proto::ServerBackup& backup,
+                         replication::ReplicaManager& replicas, DiskStateFile& disk_state);
 
 }  // namespace tetherfs::server

@@ -19,10 +19,12 @@ constexpr int kIntervalPerSyncOffset = 5;
 
 WriteAheadLog::WriteAheadLog(runtime::Disk& disk, runtime::Executor& executor,
                              const LogOptions& options, std::uint64_t random_seed,
-                             runtime::Executor* read_executor)
+                             runtime::Executor* read_executor,
+                             std::function<void(std::uint64_t)> on_position_durable)
     : executor_(executor),
       read_executor_(read_executor != nullptr ? *read_executor : executor),
-      backlog_bytes_(options.backlog_bytes) {
+      backlog_bytes_(options.backlog_bytes),
+      on_position_durable_(std::move(on_position_durable)) {
   try {
     log_ = std::make_unique<SegmentedLog>(disk, options, random_seed);
     recovered_logs_ = log_->read_all_logs();
@@ -30,6 +32,7 @@ WriteAheadLog::WriteAheadLog(runtime::Disk& disk, runtime::Executor& executor,
     throw SetupError(error.what());
   }
   durable_position_ = log_->get_end_position();
+  if (on_position_durable_) on_position_durable_(durable_position_);
   compaction_requests_ = log_->get_compaction_requests();
 }
 
@@ -126,6 +129,7 @@ void WriteAheadLog::sync_commit() {
   if (!current_commit_.records.empty()) {
     log_->sync();
     ++sync_count_;
+    if (on_position_durable_) on_position_durable_(log_->get_end_position());
   }
   durable_position_ = log_->get_end_position();
   unsynced_bytes_ -= current_commit_.records.size();

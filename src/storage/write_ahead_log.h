@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -43,9 +44,11 @@ class WriteAheadLog {
   //
   // All later I/O runs on `executor`, which should run nothing else, except that reads use
   // `read_executor` if it is not null. `random_seed` must be fresh for each start
-  // (EventLoop::generate_random).
+  // (EventLoop::generate_random). `on_position_durable`, if set, runs with the recovered position,
+  // and then with each new durable position before any batch up to it is reported durable.
   WriteAheadLog(runtime::Disk& disk, runtime::Executor& executor, const LogOptions& options,
-                std::uint64_t random_seed, runtime::Executor* read_executor = nullptr);
+                std::uint64_t random_seed, runtime::Executor* read_executor = nullptr,
+                std::function<void(std::uint64_t)> on_position_durable = {});
   ~WriteAheadLog();
 
   // Returns, in ascending order, the recovered groups that have not been taken.
@@ -123,6 +126,7 @@ class WriteAheadLog {
   runtime::Executor& executor_;
   runtime::Executor& read_executor_;
   const std::size_t backlog_bytes_;
+  const std::function<void(std::uint64_t)> on_position_durable_;
   std::atomic<std::size_t> unsynced_bytes_ = 0;
   std::atomic<std::uint64_t> durable_position_ = 0;
   std::atomic<std::uint64_t> sync_count_ = 0;

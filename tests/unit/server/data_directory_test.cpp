@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <string>
 #include <thread>
 
@@ -14,7 +15,6 @@
 #include "server/disk_state_file.h"
 #include "server/message_file.h"
 #include "server/quarantine.h"
-#include "server/restore_detection.h"
 #include "tetherfs/result.h"
 #include "unit/storage/scratch_directory.h"
 
@@ -45,7 +45,8 @@ class DataDirectoryTest : public testing::Test {
 
   // Writes the files that a server's start does, and returns the evidence that it found.
   std::string start_server() {
-    DataDirectory directory = open_directory();
+    DataDirectory& directory =
+        running_directory_.emplace(path_, backup_path_, kFileSystem, kServer);
     proto::DiskState state;
     state.set_is_old(!directory.get_old_disk_evidence().empty());
     write_message_file(directory.get_disk(), kDiskStateFileName, state);
@@ -54,6 +55,11 @@ class DataDirectoryTest : public testing::Test {
     std::ofstream(path_ / kLogName) << "frame";
     directory.record_start(directory.get_disk());
     return directory.get_old_disk_evidence();
+  }
+
+  void append_frame(std::uint64_t end_position) {
+    std::ofstream(path_ / kLogName, std::ios::app) << "later frame";
+    running_directory_->record_log_position(end_position);
   }
 
   void replace_by_copy() {
@@ -77,6 +83,7 @@ class DataDirectoryTest : public testing::Test {
   storage::ScratchDirectory scratch_;
   fs::path path_ = scratch_.get_path() / "data";
   fs::path backup_path_ = scratch_.get_path() / "server.backup";
+  std::optional<DataDirectory> running_directory_;
 };
 
 TEST_F(DataDirectoryTest, OpensRepeatedlyWithTheFormattedMap) {
@@ -130,16 +137,52 @@ TEST_F(DataDirectoryTest, FreshFormatIsEvidenceIfTheServerHasStartedBefore) {
   EXPECT_THAT(start_server(), HasSubstr("before the server's first start"));
 }
 
-TEST_F(DataDirectoryTest, LogThatWasRestoredInPlaceIsEvidence) {
+TEST_F(DataDirectoryTest, RestoreThatSkipsTheWitnessLeavesTheLastLogPosition) {
   start_server();
-  fs::last_write_time(path_ / kLogName, fs::file_time_type::clock::now() - std::chrono::seconds(1));
-  EXPECT_THAT(start_server(), HasSubstr("copied or restored"));
+  run_shell("cp -a data copy");
+  append_frame(512);
+  run_shell("cp -a copy/wal-* data");
+  EXPECT_EQ(open_directory().read_min_log_position(), 512);
+  start_server();
+  EXPECT_EQ(open_directory().read_min_log_position(), 0);
+}
+
+// Some tools write in place, and truncate only a file that is too long.
+TEST_F(DataDirectoryTest, RestoreThatAvoidsTruncationIsEvidence) {
+  for (const int commit_count : {1, 10'000}) {
+    start_server();
+    for (int index = 0; index < commit_count; ++index) running_directory_->record_log_position(1);
+    run_shell("rm -rf copy && cp -a data copy");
+    append_frame(512);
+    running_directory_->refresh_witness();
+    EXPECT_EQ(open_directory().get_old_disk_evidence(), "");
+    run_shell(
+        "dd if=copy/witness of=data/witness conv=notrunc status=none && "
+        "{ cmp -s copy/witness data/witness || truncate -r copy/witness data/witness; }");
+    EXPECT_THAT(start_server(), HasSubstr("copied or restored")) << commit_count;
+  }
+}
+
+TEST_F(DataDirectoryTest, EmptyMountPointCannotBeMarkedOld) {
+  fs::remove_all(path_);
+  fs::create_directory(path_);
+  EXPECT_THROW(mark_data_directory_old(path_), SetupError);
+}
+
+TEST_F(DataDirectoryTest, NewerMapIsEvidenceOnlyInTheServersOwnBackup) {
+  start_server();
+  proto::ClusterMap newer_map = make_map(kFileSystem);
+  newer_map.set_version(8);
+  write_server_backup(backup_path_, newer_map, /*has_started=*/true, ServerId{3});
+  EXPECT_EQ(start_server(), "");
+  write_server_backup(backup_path_, newer_map, /*has_started=*/true, kServer);
+  EXPECT_THAT(start_server(), HasSubstr("its backup has version 8"));
 }
 
 TEST_F(DataDirectoryTest, ChangedOwnersModesAndLinkCountsAreNoEvidence) {
   start_server();
-  for (const char* command :
-       {"chown -R $(id -u) data", "chmod -R u+rw data", "cp -al data links"}) {
+  for (const char* command : {"chown -R $(id -u) data", "chmod -R u+rw data", "cp -al data links",
+                              "chmod g+r data/wal-*", "touch -d yesterday data/*"}) {
     std::this_thread::sleep_for(std::chrono::milliseconds(300));
     run_shell(command);
     EXPECT_EQ(start_server(), "") << command;
@@ -150,10 +193,10 @@ TEST_F(DataDirectoryTest, RestoreFromTheSameRunIsEvidenceEvenIfTheOwnerIsSetAfte
   start_server();
   for (const std::string command :
        {"cp -a copy/. data", "cp -r copy/. data", "rsync -a --delete copy/ data",
-        "rsync -a --delete --inplace copy/ data", "tar -c -C copy . | tar -x -C data"}) {
+        "rsync -a --delete --inplace copy/ data", "tar -c -C copy . | tar -x -C data",
+        "rsync -rc --delete copy/ data", "rsync -ac --delete --inplace copy/ data"}) {
     run_shell("rm -rf copy && touch -d '1 minute ago' data/witness && cp -a data copy");
-    std::ofstream(path_ / kLogName, std::ios::app) << "later frame";
-    touch_restore_witness(path_);
+    append_frame(512);
     run_shell(command + " && chown -R $(id -u) data");
     EXPECT_THAT(start_server(), HasSubstr("copied or restored")) << command;
   }

@@ -1,0 +1,68 @@
+#include "cluster/restore_fixture.h"
+
+#include <utility>
+
+#include "cluster/cluster_access.h"
+#include "cluster/command_matchers.h"
+#include "cluster/membership_fixture.h"
+
+namespace tetherfs::cluster_test {
+
+namespace fs = std::filesystem;
+
+fs::path RestorableCluster::get_data_path(int server) const {
+  return get_server_directory(server) / "data";
+}
+
+fs::path RestorableCluster::get_copy_path(int server) const {
+  return get_scratch_directory() / fmt::format("copy-{}", server);
+}
+
+std::string RestorableCluster::read_log(int server) const {
+  return read_text_file(get_server_directory(server) / "server.log");
+}
+
+void RestorableCluster::back_up_data(const std::vector<int>& servers) const {
+  for (const int server : servers) {
+    EXPECT_THAT(run_command({"cp", "-a", get_data_path(server), get_copy_path(server)}),
+                has_exit_status(0));
+  }
+}
+
+void RestorableCluster::restore_data(const std::vector<int>& servers) const {
+  for (const int server : servers) {
+    fs::remove_all(get_data_path(server));
+    EXPECT_THAT(run_command({"cp", "-a", get_copy_path(server), get_data_path(server)}),
+                has_exit_status(0));
+  }
+}
+
+void RestorableCluster::start_servers(const std::vector<int>& servers) {
+  std::map<int, std::size_t> log_offsets;
+  for (const int server : servers) {
+    const fs::path directory = get_server_directory(server);
+    log_offsets[server] = read_log(server).size();
+    processes_.erase(server);
+    const Arguments command =
+        redirect_output(make_server_command(*this, server), directory / "server.log");
+    const Process& process = processes_.try_emplace(server, command).first->second;
+    write_text_file(directory / "pid", std::to_string(process.get_pid()));
+  }
+  for (const int server : servers) {
+    ASSERT_TRUE(wait_until([&] {
+      return read_log(server).find("is listening", log_offsets[server]) != std::string::npos ||
+             !is_process_running(get_pid(server));
+    }));
+    ASSERT_TRUE(is_process_running(get_pid(server))) << "server " << server;
+  }
+}
+
+void RestorableCluster::expect_success(Arguments admin_command) const {
+  EXPECT_THAT(run_admin_command(*this, std::move(admin_command)), has_exit_status(0));
+}
+
+void RestorableCluster::wait_until_settled() const {
+  expect_success({"status", "--wait", "--timeout-seconds=80"});
+}
+
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/test_cluster.h"
+
+namespace tetherfs::cluster_test {
+
+// A TestCluster with the steps of the backup and restore procedures in docs/operations.md.
+class RestorableCluster : public TestCluster {
+ public:
+  using TestCluster::TestCluster;
+
+  [[nodiscard]] std::filesystem::path get_data_path(int server) const;
+  [[nodiscard]] std::filesystem::path get_copy_path(int server) const;
+  [[nodiscard]] std::string read_log(int server) const;
+
+  // These two require stopped servers.
+  void back_up_data(const std::vector<int>& servers) const;
+  void restore_data(const std::vector<int>& servers) const;
+  // Starts only `servers`, and returns when they listen.
+  void start_servers(const std::vector<int>& servers);
+
+  // Fails the test unless the command exits with status 0.
+  void expect_success(Arguments admin_command) const;
+  // Returns when every group is fully replicated and none moves.
+  void wait_until_settled() const;
+
+ private:
+  std::map<int, Process> processes_;
+};
+
+}  // namespace tetherfs::cluster_test
