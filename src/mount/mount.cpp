@@ -30,8 +30,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kDevicePath = "/dev/fuse";
-// Bounds the kernel's read-ahead, page write-back and asynchronous I/O upcalls in progress.
-constexpr unsigned kMaxBackgroundUpcalls = 128;
+// Bounds the kernel's read-ahead and write-back upcalls in progress. It is the largest value,
+// because those of one unavailable file must not block all others.
+constexpr unsigned kMaxBackgroundUpcalls = 65535;
 constexpr std::chrono::seconds kShutdownTimeout{30};
 constexpr std::chrono::seconds kUnlockTimeout{10};
 
@@ -39,7 +40,12 @@ fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   fuse_lowlevel_ops operations{};
   // The writeback cache stays off, because the kernel would trust its own copy of each file's size.
   operations.init = [](void* /*user_data*/, fuse_conn_info* connection) {
-    connection->want |= FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_ATOMIC_O_TRUNC;
+    connection->want |= FUSE_CAP_EXPORT_SUPPORT;
+    // The kernel would set its size to 0 at an unknown time after the OPEN.
+    connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
+    // The parts of one append would overtake each other, and a WRITE that waits for an eviction
+    // would hold a background slot that the eviction needs.
+    connection->want &= ~FUSE_CAP_ASYNC_DIO;
     // It would add a GETATTR to every read(2). Opens and locks revalidate the pages instead.
     connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
     connection->max_background = kMaxBackgroundUpcalls;
@@ -108,7 +114,7 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
   }
   co_await state.syscall_threads.stop();
   co_await state.client.close_cache();
-  co_await state.page_cache.wait_for_evictions();
+  co_await state.workers.wait_until_idle();
   loop.stop();
 }
 

@@ -52,6 +52,7 @@ class PermissionRefresher {
 
   // Returns an O_PATH descriptor of `thread`, or a negative value.
   Task<int> open_node(SyscallThread& thread, fuse_ino_t node);
+  [[nodiscard]] InodeIdentity get_identity(fuse_ino_t node) const;
 
  private:
   struct Permissions {
@@ -77,7 +78,6 @@ class PermissionRefresher {
     std::optional<bool> has_succeeded;  // Empty while in progress.
   };
 
-  [[nodiscard]] InodeIdentity get_identity(fuse_ino_t node) const;
   [[nodiscard]] static Permissions get_permissions(const struct stat& attributes);
   // For a new node, the kernel installs the first reply.
   Inode& get_inode(fuse_ino_t node, const struct stat& attributes);

@@ -36,7 +36,6 @@ struct ReplySender {
   void operator()(const SymlinkReply& reply) const {
     fuse_reply_readlink(request, reply.target.c_str());
   }
-  void operator()(const TruncateReply& reply) const { (*this)(reply.file); }
   void operator()(WriteReply reply) const { fuse_reply_write(request, reply.byte_count); }
   void operator()(const XattrReply& reply) const {
     if (reply.max_bytes == 0) {

@@ -29,10 +29,6 @@ struct SeekReply {
 struct SymlinkReply {
   std::string target;
 };
-// The kernel suspends the write-back of the file's pages until it has this reply.
-struct TruncateReply {
-  Attributes file;
-};
 struct WriteReply {
   std::size_t byte_count = 0;
 };
@@ -44,8 +40,8 @@ struct XattrReply {
 
 // The answer to an upcall.
 using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
-                           CreateReply, DataReply, SeekReply, SymlinkReply, TruncateReply,
-                           WriteReply, XattrReply, struct flock, struct statvfs, InterruptedReply>;
+                           CreateReply, DataReply, SeekReply, SymlinkReply, WriteReply, XattrReply,
+                           struct flock, struct statvfs, InterruptedReply>;
 
 [[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
   if (!status) return status.error();

@@ -16,18 +16,6 @@
 namespace tetherfs::mount {
 namespace {
 
-// For an entry, the result has only the fields that PageCache uses.
-std::optional<Attributes> find_file_attributes(const Reply& reply) {
-  if (const auto* attributes = std::get_if<Attributes>(&reply)) return *attributes;
-  const auto* entry = std::get_if<fuse_entry_param>(&reply);
-  if (entry == nullptr || !S_ISREG(entry->attr.st_mode)) return std::nullopt;
-  const timespec time = entry->attr.st_ctim;
-  return Attributes{.id = ObjectId{entry->attr.st_ino},
-                    .size = static_cast<std::uint64_t>(entry->attr.st_size),
-                    .change_time = Timestamp(std::chrono::seconds(time.tv_sec) +
-                                             std::chrono::nanoseconds(time.tv_nsec))};
-}
-
 struct PendingReply {
   void set_value(Reply reply) {
     if (!value) value = std::move(reply);
@@ -43,7 +31,7 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
   NodeTable& nodes = state.nodes;
   Reply reply = co_await handler;
   // The reply may be sent in a deferred callback. A FORGET before that must not erase the node.
-  const auto* entry = std::get_if<fuse_entry_param>(&reply);
+  auto* entry = std::get_if<fuse_entry_param>(&reply);
   if (entry != nullptr) nodes.add_reference(entry->ino);
   if (const auto* created = std::get_if<CreateReply>(&reply)) {
     nodes.add_reference(created->entry.ino);
@@ -64,9 +52,17 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
       co_return;
     }
   }
-  if (const auto file = find_file_attributes(reply);
-      file && !state.page_cache.try_prepare_attributes(*file)) {
-    co_await state.page_cache.prepare_attributes(*file);
+  if (entry != nullptr && S_ISREG(entry->attr.st_mode)) {
+    const pid_t thread = upcall.get_thread();
+    std::uint64_t size = entry->attr.st_size;
+    if (upcall.get_header().opcode == FUSE_LOOKUP) {
+      size = state.sizes.prepare_lookup(entry->ino, size, thread,
+                                        state.syscall_threads.contains(thread));
+    } else {
+      size =
+          co_await state.sizes.prepare_mutation(entry->ino, size, thread, /*has_inode_lock=*/false);
+    }
+    entry->attr.st_size = static_cast<off_t>(size);
   }
   std::move(undo_reference).Cancel();
   result.set_value(std::move(reply));
@@ -136,8 +132,8 @@ fuse_entry_param Upcall::make_entry(const Attributes& attributes,
 
 void Upcall::send_reply(Reply reply) const {
   MountState& state = get_state();
-  // Truncations can be tracked only if their replies do not wait in a queue.
-  if (std::holds_alternative<TruncateReply>(reply)) {
+  // A caller whose reply waits in a queue sleeps, and so would count as having applied it.
+  if (state.sizes.take_tracked_reply(get_thread()) || header_.opcode == FUSE_SETATTR) {
     write_reply(get_request(), reply);
   } else {
     state.replies.send(get_request(), std::move(reply));

@@ -11,7 +11,7 @@
 #include "mount/cache/directory_attributes.h"
 #include "mount/data/descriptor_table.h"
 #include "mount/data/large_write_queue.h"
-#include "mount/data/truncation_tracker.h"
+#include "mount/data/truncation_filter.h"
 #include "mount/device/busy_poller.h"
 #include "mount/device/reply_writer.h"
 #include "mount/device/signal_watcher.h"
@@ -49,7 +49,8 @@ struct MountState {
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
   Reconnector reconnector{loop, client, nodes, syscall_threads};
   ThreadMap<CallState> calls{};
-  PageCache page_cache{loop, client, session, nodes};
+  WorkerPool workers{loop};
+  PageCache page_cache{loop, client, session, nodes, workers};
   DescriptorTable descriptors{client};
   KernelLocks locks{loop, client, descriptors, syscall_threads};
   WalIndexGuard wal_indexes{loop, client, page_cache};
@@ -57,8 +58,9 @@ struct MountState {
   OperandTracker operands{};
   OperandPrefetcher prefetcher{client};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
-  TruncationTracker truncations{loop, syscall_threads, permissions, nodes,
-                                page_cache.get_size_bounds()};
+  InodeControl inode_control{loop, session, workers, syscall_threads, permissions};
+  InodeSizes sizes{loop, client, page_cache, inode_control};
+  TruncationFilter truncation_filter{};
   LargeWriteQueue large_writes{loop};
   ReplyWriter replies{};
   BusyPoller poller{loop};

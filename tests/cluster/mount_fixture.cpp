@@ -5,6 +5,7 @@
 #include <sys/mount.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <stdexcept>
@@ -35,9 +36,10 @@ fs::path create_mountpoint(const fs::path& path) {
 
 Arguments make_mount_command(const TestCluster& cluster, const fs::path& path,
                              const Arguments& options) {
-  Arguments arguments = {"mount", "--foreground", "--timeout-seconds",
-                         "60",    "--config",     cluster.get_client_config(),
-                         path};
+  Arguments arguments = {"mount", "--foreground", "--timeout-seconds", "60", path};
+  if (std::ranges::count(options, "--config") == 0) {
+    arguments.insert(arguments.end(), {"--config", cluster.get_client_config()});
+  }
   arguments.insert(arguments.end(), options.begin(), options.end());
   return make_tetherfs_command(arguments);
 }

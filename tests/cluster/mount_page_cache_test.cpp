@@ -10,7 +10,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
-#include "cluster/mount_calls.h"
+#include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
 #include "cluster/shared_mapping.h"
@@ -19,20 +19,6 @@ namespace tetherfs::cluster_test {
 namespace {
 
 namespace fs = std::filesystem;
-
-void set_old_modification_time(const fs::path& path) {
-  fs::last_write_time(path, fs::last_write_time(path) - std::chrono::hours(1));
-}
-
-// Returns a descriptor that reads through the page cache: `path` is large and old during the open.
-FileDescriptor open_cached_reader(const fs::path& path) {
-  const std::uintmax_t size = fs::file_size(path);
-  fs::resize_file(path, size + kMebibyte);
-  set_old_modification_time(path);
-  FileDescriptor file = open_file(path, O_RDONLY);
-  fs::resize_file(path, size);
-  return file;
-}
 
 // Reads `file` in calls of `read_bytes`, as tail -f does, until it has `total_bytes`.
 std::string follow_file(const FileDescriptor& file, std::size_t read_bytes,
@@ -277,15 +263,18 @@ TEST_F(MountPageCacheTest, ReaderSeesNoPaddingDuringATruncation) {
 }
 
 TEST_F(MountPageCacheTest, DaemonThatIsKilledDuringAnEvictionExitsAndReleasesItsCallers) {
-  write_text_file(a / "f", make_random_bytes(kMebibyte + 1, 1));
-  const FileDescriptor reader = open_file(b / "f", O_RDONLY);
-  const FileDescriptor writer = open_file(b / "f", O_WRONLY);
+  const std::string content = make_random_bytes(8 * kMebibyte, 1);
+  write_text_file(a / "f", content);
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  const SharedMapping mapping(file, 1);
+  ASSERT_EQ(get_errno(madvise(mapping.get_address(), 1, MADV_RANDOM)), 0);
+  ASSERT_EQ(mapping.get_bytes(), content.substr(0, 1));
   for (const int server : {1, 2, 3}) cluster->kill_server(server);
-  // The READ of the last page stays unanswered, and a write beyond it must evict that page.
-  ASSERT_EQ(posix_fadvise(reader.get(), kMebibyte, 1, POSIX_FADV_WILLNEED), 0);
+  // This READ stays unanswered, and SEEK_DATA on a mapped file must evict its page.
+  ASSERT_EQ(posix_fadvise(file.get(), 7 * kMebibyte, 1, POSIX_FADV_WILLNEED), 0);
   {
     const std::jthread caller(
-        [&] { EXPECT_EQ(get_errno(pwrite(writer.get(), "x", 1, 2 * kMebibyte)), ECONNABORTED); });
+        [&] { EXPECT_EQ(get_errno(lseek(file.get(), 0, SEEK_DATA)), ECONNABORTED); });
     EXPECT_TRUE(wait_until([&] { return has_uninterruptible_thread(mount_b->get_pid()); },
                            std::chrono::seconds(30)));
     mount_b->kill_daemon();

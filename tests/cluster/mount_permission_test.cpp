@@ -15,6 +15,7 @@
 #include "cluster/cluster_access.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
+#include "cluster/run_as.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::cluster_test {
@@ -26,18 +27,6 @@ constexpr gid_t kSharedGroup = 3000;
 const Credentials kOwner{.uid = 1001, .gid = 2001};
 const Credentials kMember{.uid = 1002, .gid = 2002, .supplementary_groups = {kSharedGroup}};
 const Credentials kOther{.uid = 1003, .gid = 2003};
-
-// Calls `function` on a thread with `user`'s credentials. The C library's wrappers of these system
-// calls would change every thread.
-void run_as(const Credentials& user, const std::function<void()>& function) {
-  std::thread([&] {
-    const auto& groups = user.supplementary_groups;
-    ASSERT_EQ(syscall(SYS_setgroups, groups.size(), groups.data()), 0);
-    ASSERT_EQ(syscall(SYS_setresgid, user.gid, user.gid, user.gid), 0);
-    ASSERT_EQ(syscall(SYS_setresuid, user.uid, user.uid, user.uid), 0);
-    EXPECT_NO_THROW(function());
-  }).join();
-}
 
 void set_owner_and_mode(const fs::path& path, mode_t mode) {
   ASSERT_EQ(get_errno(chown(path.c_str(), kOwner.uid, kSharedGroup)), 0);

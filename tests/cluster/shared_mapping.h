@@ -27,6 +27,8 @@ class SharedMapping {
   void store(std::string_view data, std::size_t offset = 0) const {
     data.copy(&bytes_[offset], bytes_.size() - offset);
   }
+  [[nodiscard]] char* get_address() const { return bytes_.data(); }
+  [[nodiscard]] std::string_view get_bytes() const { return {bytes_.data(), bytes_.size()}; }
   [[nodiscard]] int sync() const { return get_errno(msync(bytes_.data(), bytes_.size(), MS_SYNC)); }
 
  private:

@@ -87,7 +87,7 @@ bool is_rename(long number) {
   return number == SYS_renameat || number == SYS_renameat2;
 }
 
-using Arguments = std::array<std::uintptr_t, 3>;
+using Arguments = decltype(SystemCall::arguments);
 
 std::optional<std::uintptr_t> find_open_flags(long number, const Arguments& arguments) {
 #ifdef SYS_open
@@ -150,7 +150,9 @@ SystemCall parse_system_call(const std::string& line) {
   const auto path_index = find_stat_path_index(number);
   const auto open_flags = find_open_flags(number, arguments);
   const bool is_creating_open = open_flags && (*open_flags & (O_CREAT | O_PATH)) == O_CREAT;
-  return {.may_return_attributes = !absl::c_linear_search(kCallsWithoutAttributes, number),
+  return {.number = number,
+          .arguments = arguments,
+          .may_return_attributes = !absl::c_linear_search(kCallsWithoutAttributes, number),
           .is_lock_free = path_index || (open_flags && !is_creating_open) ||
                           absl::c_linear_search(kOtherLockFreeCalls, number),
           .checks_last_directory = (number == SYS_utimensat && arguments[1] == 0) ||

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -15,6 +16,8 @@ struct SystemCall {
     return is_rename || (may_return_attributes && !is_lock_free);
   }
 
+  long number = -1;
+  std::array<std::uintptr_t, 6> arguments{};
   // False only for a known call that returns neither times, nor sizes, nor link counts.
   bool may_return_attributes = true;
   // True only for a known call that holds no directory lock while it checks a permission.

@@ -20,7 +20,8 @@ class DescriptorTable {
  public:
   explicit DescriptorTable(Client& client) : client_(client) {}
 
-  // Returns the value for fuse_file_info::fh. `file` is null for a directory.
+  // Returns the value for fuse_file_info::fh. `file` is null for a directory, and for the daemon's
+  // own descriptor.
   [[nodiscard]] std::uint64_t add(ObjectId object, std::unique_ptr<OpenFile> file);
   void remove(std::uint64_t descriptor);
   // Each later descriptor is higher.
@@ -35,6 +36,9 @@ class DescriptorTable {
   [[nodiscard]] std::optional<Attributes> take_creation(pid_t thread, ObjectId file);
 
   [[nodiscard]] bool is_open(ObjectId object) const { return open_counts_.contains(object); }
+  [[nodiscard]] bool has_open_file(std::uint64_t descriptor) const {
+    return descriptors_.at(descriptor).file != nullptr;
+  }
   // These references are valid until `descriptor` is removed.
   [[nodiscard]] OpenFile& get_open_file(std::uint64_t descriptor) {
     return *descriptors_.at(descriptor).file;

@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <tuple>
 #include <utility>
 
 namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::seconds kInheritedCloseTimeout{2};
+constexpr std::uint64_t kMaxSinglePageCount = 16;
 
 // Writing is better off without the page cache: the kernel would split writes at page boundaries,
 // which tears appends, and would clear setuid bits with a chmod that only the owner may make. But
@@ -21,38 +23,46 @@ bool should_use_direct_io(const Attributes& file, int flags, bool has_direct_mma
 }
 
 // sendfile(2), splice(2) and RWF_APPEND use the kernel's copy of the size without an upcall.
-Task<void> refresh_size(Client& client, PageCache& page_cache, ObjectId id) {
-  const auto file = co_await client.get_attributes({.timeout = std::nullopt}, id, Via::kDescriptor);
-  if (file) co_await page_cache.raise_size(*file);
+Task<void> refresh_size(OpenFile::Services services, ObjectId id) {
+  const auto file =
+      co_await services.client.get_attributes({.timeout = std::nullopt}, id, Via::kDescriptor);
+  if (!file) co_return;
+  for (const fuse_ino_t node : services.page_cache.list_open_nodes(id)) {
+    std::ignore = co_await services.sizes.synchronize(node, *file, /*thread=*/0);
+  }
 }
 
 }  // namespace
 
-OpenFile::OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const Attributes& file,
-                   int flags, pid_t thread)
-    : client_(client),
-      page_cache_(page_cache),
+OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& file, int flags,
+                   pid_t thread, Credentials credentials)
+    : client_(services.client),
+      page_cache_(services.page_cache),
+      inode_control_(services.inode_control),
+      sizes_(services.sizes),
+      node_(node),
       id_(file.id),
-      was_opened_with_setgid_((file.mode & S_ISGID) != 0),
+      credentials_(std::move(credentials)),
+      mode_at_open_(file.mode),
       is_writable_((flags & O_ACCMODE) != O_RDONLY),
-      uses_direct_io_(should_use_direct_io(file, flags, page_cache.has_direct_mmap(),
-                                           page_cache.can_cache_reads(file, flags, thread))),
-      uses_page_cache_(!uses_direct_io_ || (flags & O_ACCMODE) != O_WRONLY) {
+      can_modify_pages_((flags & O_ACCMODE) == O_RDWR),
+      uses_direct_io_(should_use_direct_io(file, flags, page_cache_.has_direct_mmap(),
+                                           page_cache_.can_cache_reads(file, flags, thread))),
+      commit_mutex_(services.loop) {
   // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
   keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.get_versions().has_version(file) &&
                  (uses_direct_io_ || !is_writable_);
-  if (uses_page_cache_) page_cache_.add_descriptor(file, is_writable_, keeps_pages_);
+  page_cache_.add_descriptor(node, can_modify_pages_, keeps_pages_);
   file_ = client_.open_file(
-      file, ExternalCache{.evict = [&page_cache, id = id_] { return page_cache.evict(id); },
-                          .is_writable = is_writable_ && uses_page_cache_,
-                          .refresh = [&client, &page_cache,
-                                      id = id_] { return refresh_size(client, page_cache, id); }});
+      file, ExternalCache{.evict = [services, id = id_] { return services.page_cache.evict(id); },
+                          .is_writable = can_modify_pages_,
+                          .refresh = [services, id = id_] { return refresh_size(services, id); }});
   if (!keeps_pages_ && !NodeTable::is_alias(node)) unconfirmed_version_ = file;
 }
 
 OpenFile::~OpenFile() {
   if (has_written_) page_cache_.get_versions().clear_version(id_);
-  if (uses_page_cache_) page_cache_.remove_descriptor(id_, is_writable_);
+  page_cache_.remove_descriptor(node_, can_modify_pages_);
 }
 
 void OpenFile::set_cache_flags(fuse_file_info& reply) const {
@@ -60,14 +70,13 @@ void OpenFile::set_cache_flags(fuse_file_info& reply) const {
   reply.keep_cache = keeps_pages_;
 }
 
-Task<Result<std::string>> OpenFile::read(Context context, std::uint64_t offset,
-                                         std::uint32_t length, fuse_file_info request) {
+Task<Result<std::string>> OpenFile::read(pid_t thread, std::uint64_t offset, std::uint32_t length,
+                                         fuse_file_info request) {
   confirm_version();
-  if (is_page_read(request)) co_return co_await fill_pages(std::move(context), offset, length);
-  if ((request.flags & O_DIRECT) == 0) {
-    co_return co_await file_->read(std::move(context), offset, length);
-  }
-  auto content = co_await client_.read(std::move(context), id_, offset, length, Via::kDescriptor);
+  if (is_page_read(request)) co_return co_await fill_pages(thread, offset, length);
+  if ((request.flags & O_DIRECT) == 0)
+    co_return co_await file_->read(get_context(), offset, length);
+  auto content = co_await client_.read(get_context(), id_, offset, length, Via::kDescriptor);
   if (!content) co_return content.error();
   co_return std::move(content->data);
 }
@@ -79,14 +88,16 @@ Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t 
   unconfirmed_version_.reset();
   page_cache_.get_versions().clear_version(id_);
   writers_.add(request.writepage ? 0 : thread);
-  if (request.writepage) return write_back_pages(std::move(context), offset, std::move(data));
-  if (uses_direct_io_) return write_directly(std::move(context), offset, std::move(data), request);
-  return write_through_pages(std::move(context), offset, std::move(data), request);
+  if (request.writepage) return write_back_pages(offset, std::move(data));
+  if (uses_direct_io_) {
+    return write_directly(std::move(context), thread, offset, std::move(data), request);
+  }
+  return write_through_pages(std::move(context), thread, offset, std::move(data), request);
 }
 
 Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   confirm_version();
-  has_been_closed_ = true;
+  sizes_.record_return(node_, thread);
   if (!is_writable_) co_return {};
   const auto status = co_await file_->flush(
       {.credentials = context.credentials, .timeout = kInheritedCloseTimeout});
@@ -97,36 +108,54 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   co_return co_await file_->flush(std::move(context));
 }
 
-Task<Result<std::string>> OpenFile::fill_pages(Context context, std::uint64_t offset,
+Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offset,
                                                std::uint32_t length) {
-  page_cache_.start_read(id_);
-  auto data = co_await file_->read(std::move(context), offset, length);
-  if (data) page_cache_.finish_read(id_, offset, length, *data);
+  page_cache_.start_read(node_);
+  const auto read_range = [=, this] { return file_->read(get_context(), offset, length); };
+  auto data = co_await sizes_.read_pages(node_, id_, offset, length, thread, read_range);
+  if (data) page_cache_.finish_read(node_, offset, length, *data);
   co_return data;
 }
 
-Task<Result<void>> OpenFile::write_back_pages(Context context, std::uint64_t offset,
-                                              std::string data) {
-  std::string baseline = page_cache_.exchange_baseline(id_, offset, data);
-  const auto status =
-      co_await file_->write_changes(context, offset, std::move(baseline), std::move(data));
-  // No FLUSH follows the munmap of a closed file. An eviction writes one page at a time, and its
-  // caller flushes afterwards.
-  if (!status || !has_been_closed_ || page_cache_.is_evicting(id_)) co_return status;
-  co_return co_await file_->flush(context);
+// No upcall follows a munmap(2), and it does not wait for pages that are already written back. So
+// each write-back is committed, whatever has caused it.
+Task<Result<void>> OpenFile::write_back_pages(std::uint64_t offset, std::string data) {
+  // An eviction writes one page at a time, which would take a commit per page.
+  const bool is_single_page =
+      std::cmp_less_equal(data.size(), getpagesize()) && !commit_mutex_.is_locked();
+  single_page_count_ = is_single_page ? single_page_count_ + 1 : 0;
+  if (single_page_count_ == kMaxSinglePageCount) {
+    single_page_count_ = 0;
+    inode_control_.start_write_back(node_);
+  }
+  std::string baseline = page_cache_.exchange_baseline(node_, offset, data);
+  auto status =
+      co_await file_->write_changes(get_context(), offset, std::move(baseline), std::move(data));
+  if (!status) co_return status;
+  const std::uint64_t number = ++write_back_count_;
+  const FifoMutex::Guard guard = co_await commit_mutex_.lock();
+  if (committed_write_back_count_ >= number) co_return {};
+  const std::uint64_t buffered_count = write_back_count_;
+  status = co_await file_->flush(get_context());
+  if (status) committed_write_back_count_ = buffered_count;
+  co_return status;
 }
 
-Task<Result<void>> OpenFile::write_through_pages(Context context, std::uint64_t offset,
-                                                 std::string data, fuse_file_info request) {
+Task<Result<void>> OpenFile::write_through_pages(Context context, pid_t thread,
+                                                 std::uint64_t offset, std::string data,
+                                                 fuse_file_info request) {
   // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
   // it at `offset`.
   if ((request.flags & O_APPEND) != 0) co_return Error::kUnsupported;
-  page_cache_.record_cached_write(id_, offset, data);
-  co_return co_await store(std::move(context), offset, std::move(data), request);
+  page_cache_.record_cached_write(node_, offset, data);
+  const std::uint64_t end_offset = offset + data.size();
+  const auto status = co_await store(std::move(context), offset, std::move(data), request);
+  if (status) sizes_.prepare_cached_write(node_, end_offset, thread);
+  co_return status;
 }
 
-Task<Result<void>> OpenFile::write_directly(Context context, std::uint64_t offset, std::string data,
-                                            fuse_file_info request) {
+Task<Result<void>> OpenFile::write_directly(Context context, pid_t thread, std::uint64_t offset,
+                                            std::string data, fuse_file_info request) {
   const std::size_t length = data.size();
   // Such a kernel does not first write back earlier stores to the same bytes.
   if (!page_cache_.has_direct_mmap()) co_await page_cache_.evict(id_, offset, length);
@@ -136,7 +165,7 @@ Task<Result<void>> OpenFile::write_directly(Context context, std::uint64_t offse
                                     : store(std::move(context), offset, std::move(data), request));
   // Other descriptors must not keep reading the old bytes from the page cache.
   co_await page_cache_.evict(id_, offset, length);
-  if (status) co_await page_cache_.prepare_growth(id_, offset + length);
+  if (status) co_await sizes_.prepare_direct_write(node_, offset + length, thread);
   co_return status;
 }
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "mount/data/page_cache.h"
+#include "mount/data/inode_sizes.h"
 #include "mount/data/writer_set.h"
 #include "mount/fuse.h"
 #include "tetherfs/client.h"
@@ -15,9 +15,18 @@ namespace tetherfs::mount {
 // One open file description of a regular file: a File, kept coherent with the page cache.
 class OpenFile {
  public:
-  // `file` must have been read during the open(2) of `node` with `flags` by `thread`.
-  OpenFile(Client& client, PageCache& page_cache, fuse_ino_t node, const Attributes& file,
-           int flags, pid_t thread);
+  struct Services {
+    runtime::EventLoop& loop;
+    Client& client;
+    PageCache& page_cache;
+    InodeControl& inode_control;
+    InodeSizes& sizes;
+  };
+
+  // `file` must have been read during the open(2) of `node` with `flags` by `thread`, and
+  // `credentials` must have permitted it.
+  OpenFile(const Services& services, fuse_ino_t node, const Attributes& file, int flags,
+           pid_t thread, Credentials credentials);
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
   ~OpenFile();
@@ -32,10 +41,14 @@ class OpenFile {
 
   [[nodiscard]] ObjectId get_id() const { return id_; }
   [[nodiscard]] File& get_file() const { return *file_; }
-  [[nodiscard]] bool was_opened_with_setgid() const { return was_opened_with_setgid_; }
+  [[nodiscard]] std::uint32_t get_mode_at_open() const { return mode_at_open_; }
+  // Read-ahead and write-back name no user, and no upcall has the supplementary groups.
+  [[nodiscard]] Context get_context() const {
+    return {.credentials = credentials_, .timeout = std::nullopt};
+  }
 
   // Each serves an upcall. `request` has the flags that the description has now.
-  Task<Result<std::string>> read(Context context, std::uint64_t offset, std::uint32_t length,
+  Task<Result<std::string>> read(pid_t thread, std::uint64_t offset, std::uint32_t length,
                                  fuse_file_info request);
   Task<Result<void>> write(Context context, pid_t thread, std::uint64_t offset, std::string data,
                            fuse_file_info request);
@@ -43,26 +56,34 @@ class OpenFile {
   Task<Result<void>> close(Context context, pid_t thread);
 
  private:
-  Task<Result<std::string>> fill_pages(Context context, std::uint64_t offset, std::uint32_t length);
-  Task<Result<void>> write_back_pages(Context context, std::uint64_t offset, std::string data);
-  Task<Result<void>> write_through_pages(Context context, std::uint64_t offset, std::string data,
-                                         fuse_file_info request);
-  Task<Result<void>> write_directly(Context context, std::uint64_t offset, std::string data,
-                                    fuse_file_info request);
+  Task<Result<std::string>> fill_pages(pid_t thread, std::uint64_t offset, std::uint32_t length);
+  Task<Result<void>> write_back_pages(std::uint64_t offset, std::string data);
+  Task<Result<void>> write_through_pages(Context context, pid_t thread, std::uint64_t offset,
+                                         std::string data, fuse_file_info request);
+  Task<Result<void>> write_directly(Context context, pid_t thread, std::uint64_t offset,
+                                    std::string data, fuse_file_info request);
   Task<Result<void>> store(Context context, std::uint64_t offset, std::string data,
                            fuse_file_info request);
   void confirm_version();
 
   Client& client_;
   PageCache& page_cache_;
+  InodeControl& inode_control_;
+  InodeSizes& sizes_;
+  const fuse_ino_t node_;
   const ObjectId id_;
-  const bool was_opened_with_setgid_;
+  const Credentials credentials_;
+  const std::uint32_t mode_at_open_;
   const bool is_writable_;
+  const bool can_modify_pages_;
   const bool uses_direct_io_;
-  const bool uses_page_cache_;  // For reads and writes, or only for mappings.
   bool keeps_pages_ = false;
   bool has_written_ = false;
-  bool has_been_closed_ = false;
+  // Concurrent write-backs share a commit.
+  FifoMutex commit_mutex_;
+  std::uint64_t write_back_count_ = 0;
+  std::uint64_t committed_write_back_count_ = 0;
+  std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.
   // The file at the open, until an upcall proves that the kernel has dropped older pages.
   std::optional<Attributes> unconfirmed_version_;
   WriterSet writers_;

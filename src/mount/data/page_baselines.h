@@ -16,6 +16,9 @@ class PageBaselines {
   explicit PageBaselines(std::size_t page_bytes) : page_bytes_(page_bytes) {}
 
   [[nodiscard]] std::size_t get_byte_count() const { return pages_.size() * page_bytes_; }
+  [[nodiscard]] bool contains(std::uint64_t offset) const {
+    return pages_.contains(offset / page_bytes_);
+  }
 
   // The kernel fills the pages of `length` bytes from `offset` with `data`, followed by zeros.
   void record_read(std::uint64_t offset, std::size_t length, std::string_view data);

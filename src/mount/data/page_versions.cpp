@@ -21,25 +21,24 @@ void PageVersions::set_version(const Attributes& file) {
   }
 }
 
-void PageVersions::clear_version_if_resized(const Attributes& file) {
-  const auto version = versions_.find(file.id);
-  if (version != versions_.end() && version->second.size != file.size) versions_.erase(version);
-}
-
 bool PageVersions::has_version(const Attributes& file) const {
   const auto version = versions_.find(file.id);
   return version != versions_.end() && version->second.change_time == file.change_time;
 }
 
 Task<std::optional<client::ChunkFingerprint>> PageVersions::compare_chunks(Attributes file) {
-  clear_version_if_resized(file);
   const auto version = versions_.find(file.id);
-  if (version == versions_.end() || !version->second.chunk_hash || has_version(file)) {
+  if (version == versions_.end() || version->second.size != file.size ||
+      !version->second.chunk_hash || has_version(file)) {
     co_return std::nullopt;
   }
   const std::uint64_t recorded_hash = *version->second.chunk_hash;
   const auto fingerprint = co_await client_.read_chunk_fingerprint({}, file.id);
-  if (!fingerprint || fingerprint->hash != recorded_hash) co_return std::nullopt;
+  // Evicted pages may be refilled from cached extents that are as old as `file`.
+  if (!fingerprint || fingerprint->hash != recorded_hash ||
+      fingerprint->change_time != file.change_time) {
+    co_return std::nullopt;
+  }
   co_return *fingerprint;
 }
 

@@ -19,7 +19,6 @@ class PageVersions {
   // Records that no page of the primary node is older than `file`. The record may be forgotten.
   void set_version(const Attributes& file);
   void clear_version(ObjectId file) { versions_.erase(file); }
-  void clear_version_if_resized(const Attributes& file);
   [[nodiscard]] bool has_version(const Attributes& file) const;
 
   // If the recorded version is older than `file` and has the same chunks, returns their

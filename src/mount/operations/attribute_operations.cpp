@@ -1,5 +1,3 @@
-#include <absl/cleanup/cleanup.h>
-
 #include "base/limits.h"
 #include "mount/cache/system_call.h"
 #include "mount/kernel_types.h"
@@ -13,9 +11,6 @@
 namespace tetherfs::mount {
 namespace {
 
-// Each further attempt needs a change of the size during the one before.
-constexpr int kMaxSizeAttempts = 1000;
-
 // link(2) sends a GETATTR after it has looked up its source, and fails with ENOENT if the inode
 // then has no links, although a rename may only have replaced that name. stat(2) takes its values
 // from the reply even if the kernel discards that, so the inode can keep its link count.
@@ -26,10 +21,7 @@ Attributes keep_inode_linked(const Upcall& upcall, fuse_ino_t node, Attributes o
     orphan.link_count = 1;
     return orphan;
   }
-  // The inode of an open file needs each new size.
-  if (!state.page_cache.is_open_with_other_size(orphan)) {
-    fuse_lowlevel_notify_inval_inode(&state.session, node, /*off=*/-1, /*len=*/0);
-  }
+  state.inode_control.discard_replies(node);
   return orphan;
 }
 
@@ -38,46 +30,22 @@ bool is_in_stat_call(pid_t thread) {
   return has_own_proc_file_system() && read_system_call(thread).is_stat;
 }
 
-// Answers the GETATTR of TruncationTracker::lower_kernel_size.
-Reply lower_size(const Upcall& upcall, Attributes file, std::uint64_t max_size) {
-  if (file.size > max_size) return Error::kWouldBlock;
-  file.link_count = std::max(file.link_count, 1U);  // See keep_inode_linked.
-  upcall.get_state().page_cache.record_truncation(file);
-  upcall.get_state().truncations.record_size_reply(upcall.get_thread());
-  return TruncateReply{file};
-}
-
-// lseek(2) and read(2) use the kernel's size even if it discards the reply. Returns the attributes
-// of `node` once the kernel has no size from before a truncation.
-Task<Result<Attributes>> read_and_apply_truncation(MountState& state, Context context,
-                                                   fuse_ino_t node) {
-  const ObjectId object = state.nodes.get_object(node);
-  for (int attempt = 0; attempt < kMaxSizeAttempts; ++attempt) {
-    const auto file = co_await state.client.get_attributes(context, object, Via::kDescriptor);
-    if (!file) co_return file;
-    state.page_cache.record_attributes(*file);
-    // A size that the kernel gets later is one that the file has during this call.
-    if (file->size >= state.page_cache.get_max_size(object)) co_return file;
-    if (!state.page_cache.try_prepare_attributes(*file)) {
-      co_await state.page_cache.prepare_attributes(*file);
-    }
-    if (co_await state.truncations.lower_kernel_size(node, file->size) != EAGAIN) co_return file;
+// lseek(2), read(2) and at times stat(2) use the kernel's size, also if it discards the reply.
+Task<Result<void>> prepare_size(const Upcall& upcall, fuse_ino_t node, Attributes& file) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  if (state.syscall_threads.contains(thread)) {
+    state.inode_control.record_own_get_attributes(node, thread);
+    file.size = state.sizes.prepare_lookup(node, file.size, thread, /*is_own_thread=*/true);
+    co_return {};
   }
-  co_return Error::kUnavailable;
-}
-
-// If `file` is truncated meanwhile, its size is not given to the kernel, which may still have a
-// size from before this call. The newer size is then applied.
-Task<Result<void>> raise_kernel_size(MountState& state, Context context, fuse_ino_t node,
-                                     Attributes file) {
-  for (int attempt = 0; attempt < kMaxSizeAttempts; ++attempt) {
-    co_await state.page_cache.ensure_min_size(file);
-    if (!state.page_cache.was_truncated_after(file)) co_return Result<void>{};
-    const auto newer_file = co_await read_and_apply_truncation(state, context, node);
-    if (!newer_file) co_return newer_file.error();
-    file = *newer_file;
+  const auto status = co_await state.sizes.synchronize(node, file, thread);
+  state.sizes.prepare_status(node, file.size, thread);
+  // tar(1) takes a file without blocks for a hole, but a mapping may have stores.
+  if (file.allocated_bytes == 0 && state.page_cache.may_be_modified(node)) {
+    file.allocated_bytes = std::min<std::uint64_t>(file.size, 1);
   }
-  co_return Error::kUnavailable;
+  co_return status;
 }
 
 // The kernel passes a descriptor when it needs only the size, for a read or a seek. Any other
@@ -91,19 +59,16 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
   Client& client = upcall.get_client();
   const Context context = upcall.get_context_without_groups();
-  const auto size_limit = upcall.get_state().truncations.find_size_limit(upcall.get_thread());
   if (has_descriptor) {
-    upcall.get_state().page_cache.record_reader(object, upcall.get_thread());
-  } else if (!size_limit) {
+    upcall.get_state().sizes.record_reader(node, upcall.get_thread());
+  } else if (!upcall.get_state().syscall_threads.contains(upcall.get_thread())) {
     const auto drained = co_await client.drain_writes(context, object);
     if (!drained) co_return drained.error();
   }
-  Task<Result<Attributes>> query =
-      has_descriptor ? read_and_apply_truncation(upcall.get_state(), context, node)
-                     : client.get_attributes(context, object, Via::kDescriptor);
-  const auto attributes = co_await query;
+  auto attributes = co_await client.get_attributes(context, object, Via::kDescriptor);
   if (created && attributes.has_error(Error::kStale)) {
     created->link_count = 0;
+    upcall.get_state().sizes.prepare_status(node, created->size, upcall.get_thread());
     co_return *created;
   }
   if (!attributes) co_return attributes.error();
@@ -116,10 +81,9 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
       co_return Error::kStale;
     }
   }
-  if (size_limit) co_return lower_size(upcall, *attributes, *size_limit);
-  if (has_descriptor && attributes->type == ObjectType::kFile) {
-    const auto raised = co_await raise_kernel_size(upcall.get_state(), context, node, *attributes);
-    if (!raised) co_return raised.error();
+  if (attributes->type == ObjectType::kFile) {
+    const auto prepared = co_await prepare_size(upcall, node, *attributes);
+    if (!prepared && has_descriptor) co_return prepared.error();
   }
   if (attributes->link_count == 0 && attributes->type != ObjectType::kDirectory) {
     co_return keep_inode_linked(upcall, node, *attributes, has_descriptor);
@@ -128,12 +92,20 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
 }
 
 Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object,
-                                           const AttributeChanges& changes, Via via) {
+                                           AttributeChanges changes, bool has_descriptor) {
   client::ExtendedClient& client = upcall.get_client();
-  if (changes == AttributeChanges{}) {
-    return client.clear_privilege_bits(upcall.get_context(), object);
+  const Context context = upcall.get_context();
+  if (changes == AttributeChanges{})
+    co_return co_await client.clear_privilege_bits(context, object);
+  // Via::kDescriptor would skip the write permission that truncate(2) requires.
+  if (changes.size && !has_descriptor) {
+    auto file = co_await client.set_attributes(context, object, changes, Via::kHandle);
+    if (!file.has_error(Error::kStale)) co_return file;
+    // The file has lost its last name since the lookup.
+    file = co_await client.check_access(context, object, kAccessWrite);
+    if (!file) co_return file;
   }
-  return client.set_attributes(upcall.get_context(), object, changes, via);
+  co_return co_await client.set_attributes(context, object, changes, Via::kDescriptor);
 }
 
 // With FUSE_HANDLE_KILLPRIV the kernel sends no mode to clear setuid and setgid, which would undo a
@@ -141,25 +113,29 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
 // fields remains: before a write to such a file, and for chown(path, -1, -1).
 Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges changes,
                            bool has_descriptor) {
-  const ObjectId object = upcall.get_state().nodes.get_object(node);
-  // Via::kDescriptor would skip the write permission that truncate(2) requires.
-  const Via via = changes.size && !has_descriptor ? Via::kHandle : Via::kDescriptor;
-  TruncationTracker& truncations = upcall.get_state().truncations;
-  if (changes.size) truncations.start_truncation(object);
-  const absl::Cleanup finish_truncation = [&, thread = upcall.get_thread()] {
-    if (changes.size) truncations.finish_truncation(object, thread);
-  };
-  const auto attributes = co_await change_attributes(upcall, object, changes, via);
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  const ObjectId object = state.nodes.get_object(node);
+  if (thread != 0 || changes.size) {
+    const bool is_requested = state.truncation_filter.take_capability_read(node, thread);
+    if (changes.size && has_descriptor && !is_requested) co_return Error::kNotPermitted;
+  }
+  // The write-back of an earlier store through a mapping would replace the time.
+  if (changes.modification_time && !changes.size && state.page_cache.may_be_modified(node)) {
+    co_await state.page_cache.start_eviction(node);
+  }
+  Task<Result<Attributes>> change = change_attributes(upcall, object, changes, has_descriptor);
+  if (changes.size)
+    change = state.sizes.run_truncation(node, *changes.size, thread, std::move(change));
+  auto attributes = co_await change;
   if (!attributes) co_return attributes.error();
-  upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), node,
-                                                       to_stat(*attributes));
-  if (!changes.size) co_return *attributes;
-  PageCache& page_cache = upcall.get_state().page_cache;
-  page_cache.record_attributes(*attributes);
-  page_cache.get_size_bounds().confirm_writes(object);
-  co_await page_cache.prepare_extension(*attributes);
-  page_cache.record_truncation(*attributes);
-  co_return TruncateReply{*attributes};
+  if (attributes->type == ObjectType::kFile && !changes.size) {
+    attributes->size = co_await state.sizes.prepare_mutation(node, attributes->size, thread,
+                                                             /*has_inode_lock=*/true);
+  }
+  attributes->link_count = std::max(attributes->link_count, 1U);  // See keep_inode_linked.
+  state.permissions.record_mutation_reply(thread, node, to_stat(*attributes));
+  co_return *attributes;
 }
 
 // The inode counts are 0, which means that there is no fixed number of them.

@@ -5,6 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "mount/data/io_call.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
 #include "mount/upcall.h"
@@ -12,41 +13,47 @@
 namespace tetherfs::mount {
 namespace {
 
-// Each further attempt needs a change of the size during the one before.
-constexpr int kMaxReadAttempts = 1000;
-
 OpenFile& get_open_file(const Upcall& upcall, std::uint64_t descriptor) {
   return upcall.get_state().descriptors.get_open_file(descriptor);
 }
 
-// The writer's groups only decide whether a setgid bit is cleared.
+// The writer decides whether setuid and setgid are cleared. Otherwise every user but root has the
+// same effect, and only the opener is known to have access.
 Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
-  return get_open_file(upcall, descriptor).was_opened_with_setgid()
-             ? upcall.get_context()
-             : upcall.get_context_without_groups();
+  const OpenFile& file = get_open_file(upcall, descriptor);
+  if ((file.get_mode_at_open() & (S_ISUID | S_ISGID)) != 0) return upcall.get_context();
+  Context context = file.get_context();
+  return context.credentials.uid == 0 ? upcall.get_context_without_groups() : context;
 }
 
-// Waits until the kernel's size is at most `end_offset`. Returns false if the file has grown
-// beyond.
-Task<bool> confirm_end_of_file(MountState& state, fuse_ino_t node, std::uint64_t end_offset) {
-  const ObjectId id = state.nodes.get_object(node);
-  if (state.page_cache.get_size_bounds().get_upper_bound(id) <= end_offset) co_return true;
-  co_return co_await state.truncations.lower_kernel_size(node, end_offset) != EAGAIN;
+Task<Reply> fill_mapped_buffer(Upcall upcall, ObjectId file, std::uint64_t offset,
+                               std::string data) {
+  const pid_t thread = upcall.get_thread();
+  const SystemCall call = co_await wait_for_system_call(upcall.get_state().loop, thread);
+  const auto shared_data = std::make_shared<std::string>(std::move(data));
+  const auto copy_data = [=] {
+    return copy_to_mapped_buffer(thread, call, file, offset, *shared_data);
+  };
+  const int error = co_await upcall.get_state().workers.start(copy_data);
+  if (error != 0) co_return Error::kUnavailable;
+  co_return DataReply{std::move(*shared_data)};
 }
 
 Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
                       std::uint32_t length) {
-  const KernelLocks::ReadGuard read_guard(upcall.get_state().locks, file.fh);
+  MountState& state = upcall.get_state();
+  const KernelLocks::ReadGuard read_guard(state.locks, file.fh);
   OpenFile& open_file = get_open_file(upcall, file.fh);
-  for (int attempt = 1;; ++attempt) {
-    auto data = co_await open_file.read(upcall.get_context_without_groups(), offset, length, file);
-    if (!data) co_return data.error();
-    if (data->size() == length || !OpenFile::is_page_read(file) ||
-        co_await confirm_end_of_file(upcall.get_state(), node, offset + data->size())) {
-      co_return DataReply{std::move(*data)};
-    }
-    if (attempt == kMaxReadAttempts) co_return Error::kUnavailable;
+  auto data = co_await open_file.read(upcall.get_thread(), offset, length, file);
+  if (!data) co_return data.error();
+  if (OpenFile::is_page_read(file) || data->empty()) co_return DataReply{std::move(*data)};
+  // Calls that stop at the kernel's size must not miss bytes that read(2) has returned.
+  const Attributes read_part{.id = open_file.get_id(), .size = offset + data->size()};
+  if (read_part.size > state.sizes.get_size(node)) {
+    std::ignore = co_await state.sizes.synchronize(node, read_part, upcall.get_thread());
   }
+  if (!state.page_cache.may_have_modified_pages()) co_return DataReply{std::move(*data)};
+  co_return co_await fill_mapped_buffer(upcall, read_part.id, offset, std::move(*data));
 }
 
 Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
@@ -56,16 +63,24 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
   }
   PermissionRefresher& permissions = upcall.get_state().permissions;
   if (!file.writepage && permissions.is_refreshing(node)) co_await permissions.delay_write();
+  if (!file.writepage) {
+    const pid_t thread = upcall.get_thread();
+    const SystemCall call = co_await wait_for_system_call(upcall.get_state().loop, thread);
+    file.flags =
+        apply_append_flags(thread, call, get_open_file(upcall, file.fh).get_id(), file.flags);
+  }
   const std::size_t byte_count = data.size();
   const auto status = co_await get_open_file(upcall, file.fh)
                           .write(get_write_context(upcall, file.fh), upcall.get_thread(), offset,
                                  std::move(data), file);
+  upcall.get_state().truncation_filter.record_write(node, upcall.get_thread(), !status);
   if (!status) co_return status.error();
   co_return WriteReply{byte_count};
 }
 
 // The unlock stores the buffered writes too, and completes even if this upcall is cancelled.
 Task<Reply> close_file(Upcall upcall, ObjectId id, fuse_file_info file) {
+  if (!upcall.get_state().descriptors.has_open_file(file.fh)) co_return EmptyReply{};
   const absl::Cleanup record_flush = [&locks = upcall.get_state().locks, id, &file] {
     locks.record_flush(id, file.fh);
   };
@@ -82,9 +97,10 @@ Task<Reply> sync_file(Upcall upcall, std::uint64_t descriptor) {
 }
 
 // Reserves no space: every write goes to a new chunk, so a reservation could not cover it.
-Task<Reply> allocate_range(Upcall upcall, ObjectId id, std::uint64_t descriptor, int mode,
+Task<Reply> allocate_range(Upcall upcall, fuse_ino_t node, std::uint64_t descriptor, int mode,
                            std::uint64_t offset, std::uint64_t length) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  upcall.get_state().truncation_filter.take_capability_read(node, upcall.get_thread());
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return Error::kUnsupported;
   File& file = get_open_file(upcall, descriptor).get_file();
   const Context context = get_write_context(upcall, descriptor);
@@ -93,18 +109,22 @@ Task<Reply> allocate_range(Upcall upcall, ObjectId id, std::uint64_t descriptor,
   if (status && (mode & kZeroingModes) != 0) {
     status = co_await file.punch_hole(context, offset, length);
   }
-  if (status && (mode & FALLOC_FL_KEEP_SIZE) == 0) {
-    co_await upcall.get_state().page_cache.prepare_growth(id, offset + length);
+  if (status) {
+    co_await upcall.get_state().sizes.prepare_allocation(node, mode, offset, offset + length,
+                                                         upcall.get_thread());
   }
   co_return make_empty_reply(status);
 }
 
 // The kernel handles every `whence` but SEEK_DATA and SEEK_HOLE.
-Task<Reply> seek_file(Upcall upcall, std::uint64_t descriptor, std::uint64_t offset, int whence) {
-  File& file = get_open_file(upcall, descriptor).get_file();
-  const auto position =
-      co_await file.seek(upcall.get_context_without_groups(), offset,
-                         whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole);
+Task<Reply> seek_file(Upcall upcall, fuse_ino_t node, std::uint64_t descriptor,
+                      std::uint64_t offset, int whence) {
+  const OpenFile& file = get_open_file(upcall, descriptor);
+  // A store through a mapping may have filled a hole.
+  PageCache& page_cache = upcall.get_state().page_cache;
+  if (page_cache.may_be_modified(node)) co_await page_cache.start_eviction(node, offset);
+  const auto position = co_await file.get_file().seek(
+      file.get_context(), offset, whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole);
   if (!position) co_return position.error();
   co_return SeekReply{*position};
 }
@@ -135,12 +155,11 @@ void add_data_operations(fuse_lowlevel_ops& operations) {
                         fuse_file_info* file) { Upcall::serve(request, sync_file, file->fh); };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t node, int mode, off_t offset,
                             off_t length, fuse_file_info* file) {
-    Upcall::serve(request, allocate_range, get_object(request, node), file->fh, mode, offset,
-                  length);
+    Upcall::serve(request, allocate_range, node, file->fh, mode, offset, length);
   };
-  operations.lseek = [](fuse_req_t request, fuse_ino_t, off_t offset, int whence,
+  operations.lseek = [](fuse_req_t request, fuse_ino_t node, off_t offset, int whence,
                         fuse_file_info* file) {
-    Upcall::serve(request, seek_file, file->fh, offset, whence);
+    Upcall::serve(request, seek_file, node, file->fh, offset, whence);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
     Upcall::serve(request, read_symlink, get_object(request, node));

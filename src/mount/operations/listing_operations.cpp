@@ -95,17 +95,27 @@ Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
       (co_await upcall.get_client().lookup_entries(upcall.get_context(), request.directory,
                                                    request.after_cookie, max_entries))
           .value_or(std::vector<EntryWithAttributes>());
+  for (const EntryWithAttributes& current : current_entries) {
+    for (const fuse_ino_t node : upcall.get_state().page_cache.list_open_nodes(current.entry.id)) {
+      std::ignore = co_await upcall.get_state().sizes.synchronize(node, current.attributes,
+                                                                  upcall.get_thread());
+    }
+  }
   const auto describe = [&](const DirectoryEntry& entry) {
     const auto current = std::ranges::lower_bound(
         current_entries, entry.cookie, {},
         [](const EntryWithAttributes& other) { return other.entry.cookie; });
     const auto node = upcall.get_state().nodes.find_node({request.node, entry.name}, entry.id);
     if (current == current_entries.end() || current->entry != entry ||
-        current->attributes.link_count == 0 || !node || entry.type == ObjectType::kDirectory ||
-        !upcall.get_state().page_cache.try_prepare_attributes(current->attributes)) {
+        current->attributes.link_count == 0 || !node || entry.type == ObjectType::kDirectory) {
       return fuse_entry_param{.attr = to_minimal_stat(entry)};
     }
-    return upcall.make_entry(current->attributes, node);
+    Attributes object = current->attributes;
+    if (object.type == ObjectType::kFile) {
+      object.size = upcall.get_state().sizes.prepare_lookup(*node, object.size, upcall.get_thread(),
+                                                            /*is_own_thread=*/false);
+    }
+    return upcall.make_entry(object, node);
   };
   co_return encode_entries(upcall, *entries, request.max_bytes, fuse_add_direntry_plus, describe);
 }

@@ -216,7 +216,11 @@ void add_lookup_operations(fuse_lowlevel_ops& operations) {
   operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {
     MountState& state = Upcall(request).get_state();
     state.nodes.remove_references(node, count);
-    if (!state.nodes.contains(node)) state.permissions.remove_node(node);
+    if (!state.nodes.contains(node)) {
+      state.permissions.remove_node(node);
+      state.sizes.remove_node(node);
+      state.truncation_filter.remove_node(node);
+    }
     fuse_reply_none(request);
   };
 }

@@ -11,45 +11,52 @@ namespace tetherfs::mount {
 namespace {
 
 fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attributes& object,
-                              int flags) {
+                              int flags, const Context& context) {
   MountState& state = upcall.get_state();
   fuse_file_info reply{};
   std::unique_ptr<OpenFile> file;
   if (object.type == ObjectType::kFile) {
-    file = std::make_unique<OpenFile>(state.client, state.page_cache, node, object, flags,
-                                      upcall.get_thread());
+    const OpenFile::Services services{state.loop, state.client, state.page_cache,
+                                      state.inode_control, state.sizes};
+    file = std::make_unique<OpenFile>(services, node, object, flags, upcall.get_thread(),
+                                      context.credentials);
     file->set_cache_flags(reply);
   }
   reply.fh = state.descriptors.add(object.id, std::move(file));
   return reply;
 }
 
-// Returns the attributes of `object` after any truncation.
-Task<Result<Attributes>> apply_truncate_flag(const Upcall& upcall, Attributes object, int flags) {
-  if ((flags & O_TRUNC) == 0) co_return object;
-  const auto file = co_await upcall.get_client().set_attributes(upcall.get_context(), object.id,
-                                                                {.size = 0}, Via::kDescriptor);
-  if (file) co_await upcall.get_state().page_cache.prepare_attributes(*file);
-  co_return file;
-}
-
+// The kernel applies O_TRUNC afterwards, with a SETATTR.
 Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
   const std::uint32_t access_mask = to_access_mask(flags);
-  auto object = co_await state.client.check_access(upcall.get_permitted_context(id, access_mask),
-                                                   id, access_mask);
+  Context context = upcall.get_permitted_context(id, access_mask);
+  auto object = co_await state.client.check_access(context, id, access_mask);
   if (object.has_error(Error::kAccessDenied)) {
-    object = co_await state.client.check_access(upcall.get_context(), id, access_mask);
+    context = upcall.get_context();
+    object = co_await state.client.check_access(context, id, access_mask);
   }
   if (!object) co_return object.error();
   // An object that is open on this mount can be opened again through /proc/PID/fd.
   const bool is_orphan = object->link_count == 0 && !state.descriptors.is_open(id);
   if (state.threads.record_open(upcall.get_thread(), id, is_orphan)) co_return Error::kStale;
-  object = co_await apply_truncate_flag(upcall, *object, flags);
-  if (!object) co_return object.error();
-  if (object->type == ObjectType::kFile) co_await state.page_cache.revalidate(*object);
-  co_return add_descriptor(upcall, node, *object, flags);
+  if (object->type == ObjectType::kFile) {
+    // Page faults and copy_file_range(2) use the kernel's size without an upcall. If it stays too
+    // large, their READs fail.
+    std::ignore = co_await state.sizes.synchronize(node, *object, upcall.get_thread());
+    co_await state.page_cache.revalidate(*object);
+  }
+  co_return add_descriptor(upcall, node, *object, flags, context);
+}
+
+// For InodeControl::start_write_back.
+Task<Reply> open_own_descriptor(Upcall upcall, fuse_ino_t node) {
+  MountState& state = upcall.get_state();
+  fuse_file_info reply{};
+  reply.keep_cache = reply.noflush = true;
+  reply.fh = state.descriptors.add(state.nodes.get_object(node), /*file=*/nullptr);
+  co_return reply;
 }
 
 // The attributes of a directory whose entries keep changing would need a request.
@@ -62,7 +69,8 @@ Task<Reply> open_directory(Upcall upcall, fuse_ino_t node, int flags) {
     co_return co_await open_object(upcall, node, flags);
   }
   std::ignore = state.threads.record_open(upcall.get_thread(), id, /*is_orphan=*/false);
-  co_return add_descriptor(upcall, node, {.id = id, .type = ObjectType::kDirectory}, flags);
+  co_return add_descriptor(upcall, node, {.id = id, .type = ObjectType::kDirectory}, flags,
+                           context);
 }
 
 // Another client created the name after the kernel's lookup. The kernel takes the object for a new
@@ -71,11 +79,18 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
   if (existing.type == ObjectType::kDirectory) co_return Error::kIsDirectory;
   // The kernel accepts only a regular file in this reply. ESTALE makes it look the name up again.
   if (existing.type != ObjectType::kFile) co_return Error::kStale;
-  const auto file = co_await upcall.get_client().check_access(upcall.get_context(), existing.id,
-                                                              to_access_mask(flags));
-  if (!file) co_return file;
-  co_await upcall.get_state().page_cache.prepare_attributes(*file);
-  co_return co_await apply_truncate_flag(upcall, *file, flags);
+  const Context context = upcall.get_context();
+  auto file =
+      co_await upcall.get_client().check_access(context, existing.id, to_access_mask(flags));
+  if (file && (flags & O_TRUNC) != 0) {
+    file = co_await upcall.get_client().set_attributes(context, existing.id, {.size = 0},
+                                                       Via::kDescriptor);
+  }
+  if (file) {
+    std::ignore = co_await upcall.get_state().sizes.synchronize(to_underlying(file->id), *file,
+                                                                upcall.get_thread());
+  }
+  co_return file;
 }
 
 Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
@@ -91,17 +106,15 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   if (!result->created) file = co_await open_existing(upcall, *file, flags);
   if (!file) co_return file.error();
   if (result->created) upcall.get_state().descriptors.record_creation(upcall.get_thread(), *file);
-  upcall.get_state().page_cache.get_size_bounds().record_reply(file->id, file->size);
-  const fuse_entry_param entry = upcall.make_entry(*file);
+  fuse_entry_param entry = upcall.make_entry(*file);
+  entry.attr.st_size = static_cast<off_t>(co_await upcall.get_state().sizes.prepare_mutation(
+      entry.ino, file->size, upcall.get_thread(), /*has_inode_lock=*/false));
   upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
-  co_return CreateReply{entry, add_descriptor(upcall, entry.ino, *file, flags)};
+  co_return CreateReply{entry, add_descriptor(upcall, entry.ino, *file, flags, context)};
 }
 
 Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t descriptor) {
   upcall.get_state().descriptors.remove(descriptor);
-  if (!upcall.get_state().descriptors.is_open(object)) {
-    upcall.get_state().page_cache.get_size_bounds().confirm_writes(object);
-  }
   upcall.get_state().locks.release_descriptor_locks(object, descriptor);
   co_await upcall.get_state().wal_indexes.release_descriptor(object, descriptor);
   co_return EmptyReply{};
@@ -111,6 +124,10 @@ Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t des
 
 void add_open_operations(fuse_lowlevel_ops& operations) {
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    if (const Upcall upcall(request);
+        upcall.get_state().syscall_threads.contains(upcall.get_thread())) {
+      return Upcall::serve(request, open_own_descriptor, node);
+    }
     Upcall::serve(request, open_object, node, file->flags);
   };
   operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,

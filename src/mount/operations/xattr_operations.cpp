@@ -20,6 +20,13 @@ Task<Reply> get_xattr(Upcall upcall, ObjectId object, std::string name, std::siz
   co_return XattrReply{std::move(*value), max_bytes};
 }
 
+// The kernel asks for this before a truncation, an fallocate and a write through the page cache.
+Task<Reply> get_capability(Upcall upcall, fuse_ino_t node) {
+  co_await upcall.get_state().sizes.wait_for_lowering(node);
+  upcall.get_state().truncation_filter.record_capability_read(node, upcall.get_thread());
+  co_return Error::kUnsupported;
+}
+
 Task<Reply> list_xattrs(Upcall upcall, ObjectId object, std::size_t max_bytes) {
   const auto names = co_await upcall.get_client().list_xattrs(upcall.get_context_without_groups(),
                                                               object, Via::kDescriptor);
@@ -51,8 +58,10 @@ Task<Reply> remove_xattr(Upcall upcall, ObjectId object, std::string name) {
 void add_xattr_operations(fuse_lowlevel_ops& operations) {
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name,
                            std::size_t size) {
-    // The kernel asks for security.capability before each write through the page cache. This saves
-    // reading the caller's groups.
+    if (std::string_view(name) == "security.capability") {
+      return Upcall::serve(request, get_capability, node);
+    }
+    // This saves reading the caller's groups.
     if (!std::string_view(name).starts_with(kXattrNamespace)) {
       fuse_reply_err(request, EOPNOTSUPP);
       return;

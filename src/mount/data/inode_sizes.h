@@ -1,0 +1,114 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "mount/data/inode_control.h"
+#include "mount/data/page_cache.h"
+#include "mount/threads/thread_progress.h"
+
+namespace tetherfs::mount {
+
+// Decides the size of each of the kernel's inodes of regular files. See journal/inode-sizes.md.
+//
+// The kernel pads a file's last page with zeros, and zeroes or drops what it caches beyond its
+// size. A caller applies the size in its reply whenever it next runs, or not at all. These rules
+// keep such zeros from replacing data:
+//
+// - A size changes under the inode's mutex, one change at a time.
+// - A page gets no byte beyond the size, and no padding below it.
+// - The daemon raises a size itself, once the padding is evicted and no earlier reply can lower it.
+// - Every reply has the current size, or is discarded.
+class InodeSizes {
+ public:
+  using ReadFunction = std::function<Task<Result<std::string>>()>;
+
+  InodeSizes(runtime::EventLoop& loop, Client& client, PageCache& page_cache, InodeControl& control)
+      : loop_(loop), client_(client), page_cache_(page_cache), control_(control) {}
+
+  void remove_node(fuse_ino_t node) { inodes_.erase(node); }
+  [[nodiscard]] std::uint64_t get_size(fuse_ino_t node);
+
+  // Gives the inode `file.size`, which must be current, or a newer size. Fails with
+  // Error::kUnavailable if the inode may keep a larger one.
+  Task<Result<void>> synchronize(fuse_ino_t node, Attributes file, pid_t thread);
+
+  // Await this before the upcall that precedes an fallocate is answered. The kernel accepts no
+  // smaller size during that call, so consecutive ones would starve synchronize.
+  Task<void> wait_for_lowering(fuse_ino_t node);
+
+  // Replies. Each of these must be the last step before its reply.
+
+  // For a LOOKUP, or a GETATTR of a SyscallThread. Returns the size that the reply must have.
+  [[nodiscard]] std::uint64_t prepare_lookup(fuse_ino_t node, std::uint64_t size, pid_t thread,
+                                             bool is_own_thread);
+  // For any other GETATTR, whose reply keeps `size`.
+  void prepare_status(fuse_ino_t node, std::uint64_t size, pid_t thread);
+  // For a reply that the kernel never discards. Returns the size that it must have. The caller of a
+  // SETATTR has the kernel's lock of the inode.
+  Task<std::uint64_t> prepare_mutation(fuse_ino_t node, std::uint64_t size, pid_t thread,
+                                       bool has_inode_lock);
+  // Runs `truncation`, which sets the file's size to `size`.
+  Task<Result<Attributes>> run_truncation(fuse_ino_t node, std::uint64_t size, pid_t thread,
+                                          Task<Result<Attributes>> truncation);
+  Task<void> prepare_direct_write(fuse_ino_t node, std::uint64_t end_offset, pid_t thread);
+  void prepare_cached_write(fuse_ino_t node, std::uint64_t end_offset, pid_t thread);
+  // `mode` is that of fallocate(2).
+  Task<void> prepare_allocation(fuse_ino_t node, int mode, std::uint64_t offset,
+                                std::uint64_t end_offset, pid_t thread);
+  // Returns the data for a READ that fills pages. `read` reads its range of `file`.
+  Task<Result<std::string>> read_pages(fuse_ino_t node, ObjectId file, std::uint64_t offset,
+                                       std::uint32_t length, pid_t thread, ReadFunction read);
+
+  // Callers
+
+  // Call for a GETATTR with a descriptor, which precedes every read(2) that reaches the padding.
+  void record_reader(fuse_ino_t node, pid_t thread);
+  // Call when the previous system call of `thread` is known to have returned.
+  void record_return(fuse_ino_t node, pid_t thread);
+  // Call for each reply. If true, the reply must not wait in a queue: a sleeping `thread` counts as
+  // having applied it.
+  [[nodiscard]] bool take_tracked_reply(pid_t thread) { return tracked_replies_.erase(thread) > 0; }
+
+ private:
+  struct Inode;
+  using InodePointer = std::shared_ptr<Inode>;
+  enum class Step : std::uint8_t { kDone, kRetry, kUnreachable };
+  enum class LockedCall : std::uint8_t { kNone, kWrite, kSetAttributes };
+
+  // A new inode has the size of its first reply.
+  InodePointer get_inode(fuse_ino_t node, std::uint64_t initial_size = 0);
+  [[nodiscard]] bool can_observe(pid_t thread) const { return has_own_proc_ && thread != 0; }
+  void add_installer(Inode& inode, pid_t thread);
+  void set_lock_holder(Inode& inode, pid_t thread, LockedCall call);
+  [[nodiscard]] bool has_installers(const Inode& inode) const;
+  // An installer may wait for a held READ, so the caller must not have the mutex.
+  Task<void> wait_for_installers(InodePointer inode,
+                                 runtime::MonotonicTime deadline = runtime::kNoDeadline);
+
+  // These require the mutex. After Step::kRetry or false, the caller must release it.
+  Task<void> wait_for_lock_holder(InodePointer inode);
+  Task<Step> lower_size(InodePointer inode, std::uint64_t size, pid_t thread);
+  Task<bool> raise_size(InodePointer inode, std::uint64_t size, FifoMutex::Guard guard,
+                        runtime::MonotonicTime deadline = runtime::kNoDeadline);
+  Task<bool> evict_pages(InodePointer inode, std::uint64_t offset, std::uint64_t length,
+                         runtime::MonotonicTime deadline = runtime::kNoDeadline);
+  Task<void> prepare_extension(InodePointer inode, Attributes file, FifoMutex::Guard guard);
+
+  runtime::EventLoop& loop_;
+  Client& client_;
+  PageCache& page_cache_;
+  InodeControl& control_;
+  const bool has_own_proc_ = has_own_proc_file_system();
+  absl::flat_hash_map<fuse_ino_t, InodePointer> inodes_;
+  absl::flat_hash_set<pid_t> tracked_replies_;
+};
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,162 @@
+#include "mount/data/io_call.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <bit>
+#include <cerrno>
+#include <climits>
+#include <cstdlib>
+#include <fstream>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <fmt/core.h>
+
+#include "base/ids.h"
+#include "mount/threads/thread_progress.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::mount {
+namespace {
+
+constexpr std::chrono::microseconds kPollInterval{20};
+constexpr std::uintptr_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+// Each further attempt needs an eviction during the copy of the same page.
+constexpr int kMaxCopyAttempts = 100;
+
+// A range of the caller's memory, with the layout of iovec.
+struct AddressRange {
+  std::uintptr_t address = 0;
+  std::size_t length = 0;
+};
+
+using TransferFunction = decltype(&process_vm_readv);
+
+int transfer_bytes(TransferFunction transfer, pid_t thread, AddressRange range, const void* bytes) {
+  const auto local =
+      std::bit_cast<iovec>(AddressRange{std::bit_cast<std::uintptr_t>(bytes), range.length});
+  const auto remote = std::bit_cast<iovec>(range);
+  const ssize_t byte_count = transfer(thread, &local, 1, &remote, 1, /*flags=*/0);
+  if (byte_count < 0) return errno;
+  return std::cmp_equal(byte_count, range.length) ? 0 : EFAULT;
+}
+
+std::vector<AddressRange> list_buffers(pid_t thread, const SystemCall& call) {
+  const std::uintptr_t address = call.arguments[1];
+  const std::size_t count = call.arguments[2];
+  if (call.number == SYS_read || call.number == SYS_pread64) return {{address, count}};
+  if (call.number != SYS_readv && call.number != SYS_preadv && call.number != SYS_preadv2)
+    return {};
+  std::vector<AddressRange> buffers(std::min<std::size_t>(count, IOV_MAX));
+  const AddressRange vector{address, buffers.size() * sizeof(iovec)};
+  if (transfer_bytes(process_vm_readv, thread, vector, buffers.data()) != 0) buffers.clear();
+  return buffers;
+}
+
+// Returns the writable shared mappings that begin below `end_address`.
+std::vector<AddressRange> list_shared_mappings(pid_t thread, std::uintptr_t end_address) {
+  std::vector<AddressRange> mappings;
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread));
+  for (std::string line; std::getline(maps, line);) {
+    char* rest = nullptr;
+    const std::uintptr_t begin = std::strtoull(line.c_str(), &rest, /*base=*/16);
+    if (begin >= end_address || *rest != '-') break;
+    const std::uintptr_t end = std::strtoull(rest + 1, &rest, /*base=*/16);
+    const std::string_view permissions = std::string_view(rest).substr(0, 5);
+    if (permissions.find('w') != std::string_view::npos && permissions.ends_with('s')) {
+      mappings.push_back({begin, end - begin});
+    }
+  }
+  return mappings;
+}
+
+// Returns the offset at which `call` began, or nothing unless its descriptor is of `file`: it may
+// be of a file system that is stacked on the mount.
+std::optional<std::uint64_t> read_start_offset(pid_t thread, const SystemCall& call,
+                                               ObjectId file) {
+  std::ifstream fields(
+      fmt::format("/proc/{}/fdinfo/{}", thread, static_cast<int>(call.arguments[0])));
+  std::uint64_t position = 0;
+  std::uint64_t inode_number = 0;
+  for (std::string name; fields >> name;) {
+    if (name == "pos:") fields >> position;
+    if (name == "ino:") fields >> inode_number;
+  }
+  if (inode_number != to_underlying(file)) return std::nullopt;
+  const bool has_offset =
+      call.number != SYS_read && call.number != SYS_readv && call.arguments[3] != UINTPTR_MAX;
+  return has_offset ? call.arguments[3] : position;
+}
+
+// The copy pins pages too. Bytes that can be read back are in the file's current pages.
+int store_and_verify(pid_t thread, std::uintptr_t address, std::string_view data) {
+  for (int attempt = 0; attempt < kMaxCopyAttempts; ++attempt) {
+    const AddressRange range{address, data.size()};
+    std::string stored(data.size(), '\0');
+    int error = transfer_bytes(process_vm_writev, thread, range, data.data());
+    if (error == 0) error = transfer_bytes(process_vm_readv, thread, range, stored.data());
+    if (error != 0 || stored == data) return error;
+    const std::size_t equal_count = std::ranges::mismatch(data, stored).in1 - data.begin();
+    if (equal_count > 0) attempt = 0;
+    address += equal_count;
+    data.remove_prefix(equal_count);
+  }
+  return EAGAIN;
+}
+
+}  // namespace
+
+Task<SystemCall> wait_for_system_call(runtime::EventLoop& loop, pid_t thread) {
+  static const bool has_own_proc = has_own_proc_file_system();
+  if (!has_own_proc || thread == 0) co_return SystemCall{};
+  SystemCall call = read_system_call(thread);
+  while (call.is_running) {
+    co_await runtime::sleep_for(loop, kPollInterval);
+    call = read_system_call(thread);
+  }
+  co_return call;
+}
+
+int apply_append_flags(pid_t thread, const SystemCall& call, ObjectId file, int descriptor_flags) {
+  const std::uintptr_t call_flags = call.number == SYS_pwritev2 ? call.arguments.back() : 0;
+  if ((call_flags & (RWF_APPEND | kNoAppendFlag)) == 0 || !read_start_offset(thread, call, file)) {
+    return descriptor_flags;
+  }
+  return (call_flags & RWF_APPEND) != 0 ? descriptor_flags | O_APPEND
+                                        : descriptor_flags & ~O_APPEND;
+}
+
+int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file, std::uint64_t offset,
+                          std::string_view data) {
+  const std::vector<AddressRange> buffers = list_buffers(thread, call);
+  std::uintptr_t end_address = 0;
+  for (const auto& [address, length] : buffers)
+    end_address = std::max(end_address, address + length);
+  const std::vector<AddressRange> mappings = list_shared_mappings(thread, end_address);
+  const auto start_offset = mappings.empty() ? std::nullopt : read_start_offset(thread, call, file);
+  if (!start_offset) return 0;
+  std::uint64_t buffer_offset = *start_offset;
+  for (const auto& [address, length] : buffers) {
+    const auto to_file_offset = [&](std::uintptr_t other) {
+      return buffer_offset + (std::clamp(other, address, address + length) - address);
+    };
+    for (const AddressRange& mapping : mappings) {
+      const std::uint64_t begin = std::max(offset, to_file_offset(mapping.address));
+      const std::uint64_t end =
+          std::min(offset + data.size(), to_file_offset(mapping.address + mapping.length));
+      if (begin >= end) continue;
+      const int error = store_and_verify(thread, address + (begin - buffer_offset),
+                                         data.substr(begin - offset, end - begin));
+      if (error != 0) return error;
+    }
+    buffer_offset += length;
+  }
+  return 0;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <string_view>
+
+#include "mount/cache/system_call.h"
+#include "runtime/event_loop.h"
+#include "tetherfs/task.h"
+#include "tetherfs/types.h"
+
+// Takes from /proc what a READ or WRITE with direct I/O omits of its system call. That needs
+// permission to trace the caller, and finds nothing for AIO, io_uring and 32-bit calls.
+namespace tetherfs::mount {
+
+// Returns the call of `thread`, which waits for a reply, once /proc shows it.
+Task<SystemCall> wait_for_system_call(runtime::EventLoop& loop, pid_t thread);
+
+// Returns `descriptor_flags` with the RWF_APPEND or RWF_NOAPPEND of `call` applied to O_APPEND.
+[[nodiscard]] int apply_append_flags(pid_t thread, const SystemCall& call, ObjectId file,
+                                     int descriptor_flags);
+
+// The kernel pins the buffer of a direct READ, and copies the reply into those pages even if they
+// have meanwhile been evicted from a mapped file. This stores `data`, the bytes of `file` at
+// `offset`, in the parts of the buffer of `call` that lie in shared mappings. Returns 0 or an errno
+// value. Waits for page faults, so it must not run on the event loop.
+[[nodiscard]] int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file,
+                                        std::uint64_t offset, std::string_view data);
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <thread>
+#include <vector>
+
+#include <absl/functional/any_invocable.h>
+#include <asio/thread_pool.hpp>
+
+#include "runtime/future.h"
+#include "runtime/notifier.h"
+
+namespace tetherfs::mount {
+
+// Runs functions that may block until an upcall is answered. Each gets a thread of its own, so one
+// that waits for an unavailable file delays no other.
+class WorkerPool {
+ public:
+  using Function = absl::AnyInvocable<int()>;
+
+  explicit WorkerPool(runtime::EventLoop& loop) : loop_(loop) {}
+  WorkerPool(const WorkerPool&) = delete;
+  WorkerPool& operator=(const WorkerPool&) = delete;
+  ~WorkerPool() { pool_.stop(); }
+
+  // `function` and then, on the event loop, `on_finished` run even if the result is not awaited.
+  runtime::Future<int> start(Function function, runtime::Callback on_finished = nullptr);
+  // Await this before upcalls stop being answered, or the destructor may never return.
+  Task<void> wait_until_idle();
+
+ private:
+  runtime::EventLoop& loop_;
+  std::size_t running_count_ = 0;
+  runtime::Notifier function_returned_{loop_};
+  asio::thread_pool pool_{1};
+  std::vector<std::jthread> added_threads_;
+};
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,50 @@
+#include <unistd.h>
+
+#include <gmock/gmock.h>
+
+#include "cluster/cluster_access.h"
+#include "cluster/key_commands.h"
+#include "cluster/mount_data_calls.h"
+#include "cluster/mount_fixture.h"
+#include "cluster/run_as.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using MountDataAccessTest = MountTest;
+
+TEST_F(MountDataAccessTest, GroupMemberUsesAFileOfRootWithRootSquash) {
+  if (geteuid() != 0) GTEST_SKIP() << "changing credentials requires root";
+  constexpr gid_t kGroup = 3000;
+  write_text_file(a / "f", "...");
+  ASSERT_EQ(get_errno(chown((a / "f").c_str(), 0, kGroup)), 0);
+  ASSERT_EQ(get_errno(chmod((a / "f").c_str(), 0660)), 0);
+  const auto config =
+      write_config_for_key(*cluster, issue_key(*cluster, "squashed", {"--root-squash"}));
+  const TestMount squashed_mount(*cluster, "c", {"--config", config});
+  run_as({.uid = 1000, .gid = 1000, .supplementary_groups = {kGroup}}, [&] {
+    const FileDescriptor file = open_file(squashed_mount.get_path() / "f", O_RDWR);
+    ASSERT_EQ(read_content(file), "...");
+    ASSERT_EQ(try_write(file, "w"), 0);
+    ASSERT_EQ(get_errno(fsync(file.get())), 0);
+    SharedMapping(file, 3).store("m", 1);
+  });
+  EXPECT_EQ(read_content(a / "f"), "wm.");
+}
+
+TEST_F(MountDataAccessTest, TruncationSucceedsWhileItsNameIsReplaced) {
+  const auto client = create_client(*cluster);
+  get_value(client->create_file(kRootId, "f"));
+  const std::jthread publisher = start_loop([&] {
+    ASSERT_TRUE(client->create_file(kRootId, "new"));
+    ASSERT_TRUE(client->rename(kRootId, "new", kRootId, "f"));
+  });
+  for (int round = 0; round < 200; ++round) {
+    ASSERT_EQ(get_errno(truncate((b / "f").c_str(), 1)), 0);
+    ASSERT_EQ(try_open(b / "f", O_WRONLY | O_TRUNC), 0);
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

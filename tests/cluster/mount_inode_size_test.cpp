@@ -1,0 +1,178 @@
+#include <sched.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/mount.h>
+#include <sys/resource.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+
+#include <absl/cleanup/cleanup.h>
+#include <gmock/gmock.h>
+
+#include "cluster/mount_data_calls.h"
+#include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using MountInodeSizeTest = MountTest;
+
+// Returns the size that page faults and copy_file_range(2) use.
+off_t get_kernel_size(const FileDescriptor& file) {
+  struct statx status{};
+  EXPECT_EQ(statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status), 0);
+  return static_cast<off_t>(status.stx_size);
+}
+
+off_t get_file_size(const FileDescriptor& file) {
+  struct stat status{};
+  EXPECT_EQ(get_errno(fstat(file.get(), &status)), 0);
+  return status.st_size;
+}
+
+int write_with_flags(const FileDescriptor& file, std::string data, int flags) {
+  const iovec part{data.data(), data.size()};
+  return get_errno(pwritev2(file.get(), &part, 1, 0, flags | RWF_SYNC));
+}
+
+void bind_to_processor(int processor) {
+  cpu_set_t processors{};
+  CPU_SET(processor, &processors);
+  EXPECT_EQ(get_errno(sched_setaffinity(0, sizeof processors, &processors)), 0);
+}
+
+TEST_F(MountInodeSizeTest, OpenRaisesTheSizeDuringLocalWrites) {
+  write_text_file(a / "f", "x");
+  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  const std::jthread writer = start_loop([&] { EXPECT_EQ(pwrite(file.get(), "x", 1, 0), 1); });
+  for (off_t size = 2; size < 50; ++size) {
+    ASSERT_EQ(try_write(appender, "x"), 0);
+    ASSERT_EQ(get_kernel_size(open_file(b / "f", O_RDONLY)), size);
+  }
+}
+
+TEST_F(MountInodeSizeTest, StatSeesARemoteAppendDuringLocalAllocations) {
+  write_text_file(a / "f", "x");
+  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  const std::jthread allocator = start_loop([&] { EXPECT_EQ(fallocate(file.get(), 0, 0, 1), 0); });
+  for (off_t size = 2; size < 100; ++size) {
+    ASSERT_EQ(try_write(appender, "x"), 0);
+    ASSERT_EQ(get_file_size(file), size);
+  }
+}
+
+TEST_F(MountInodeSizeTest, StatSeesARemoteTruncationDuringLocalAllocations) {
+  write_text_file(a / "f", std::string(30, 'x'));
+  const FileDescriptor writer = open_file(a / "f", O_WRONLY);
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  const std::jthread allocator = start_loop([&] { EXPECT_EQ(fallocate(file.get(), 0, 0, 1), 0); });
+  for (off_t size = 29; size > 0; --size) {
+    ASSERT_EQ(get_errno(ftruncate(writer.get(), size)), 0);
+    ASSERT_EQ(get_file_size(file), size);
+  }
+}
+
+TEST_F(MountInodeSizeTest, DelayedCallerOfUtimensatDoesNotRestoreAnOldSize) {
+  const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  const int processor = sched_getcpu();
+  const std::jthread competitor = start_loop([&] { bind_to_processor(processor); });
+  const std::jthread caller = start_loop([&] {
+    bind_to_processor(processor);
+    setpriority(PRIO_PROCESS, gettid(), 19);
+    EXPECT_EQ(get_errno(futimens(file.get(), nullptr)), 0);
+  });
+  using Clock = std::chrono::steady_clock;
+  const auto deadline = Clock::now() + std::chrono::seconds(4);
+  for (off_t size = 1; Clock::now() < deadline; ++size) {
+    ASSERT_EQ(try_write(appender, "x"), 0);
+    ASSERT_EQ(get_file_size(file), size);
+    for (const auto end = Clock::now() + std::chrono::milliseconds(10); Clock::now() < end;) {
+      ASSERT_EQ(get_kernel_size(file), size);
+    }
+  }
+}
+
+TEST_F(MountInodeSizeTest, SeekInACoveredMountSeesARemoteTruncation) {
+  if (geteuid() != 0) GTEST_SKIP() << "covering a mount requires root";
+  const FileDescriptor writer = open_file(a / "f", O_CREAT | O_WRONLY);
+  const FileDescriptor file = open_file(b / "f", O_RDONLY);
+  ASSERT_EQ(get_errno(unlink((b / "f").c_str())), 0);  // Each fstat then discards other replies.
+  ASSERT_EQ(get_errno(mount("cover", b.c_str(), "tmpfs", 0, nullptr)), 0);
+  const absl::Cleanup remove_cover = [&] { umount2(b.c_str(), MNT_DETACH); };
+  const auto call_stat = [&] { get_file_size(file); };
+  const std::array callers{start_loop(call_stat), start_loop(call_stat)};
+  for (int round = 0; round < 200; ++round) {
+    const off_t size = round % 2 == 0 ? 100'000 : 10;
+    ASSERT_EQ(get_errno(ftruncate(writer.get(), size)), 0);
+    ASSERT_EQ(lseek(file.get(), 0, SEEK_END), size);
+  }
+}
+
+TEST_F(MountInodeSizeTest, CachedReadsGetNoZerosDuringAppendsAndTruncations) {
+  constexpr off_t kMinSize = 40'000;
+  write_text_file(a / "f", std::string(kMinSize, 'x'));
+  const FileDescriptor reader = open_cached_reader(a / "f");
+  const std::array appenders{open_file(a / "f", O_WRONLY | O_APPEND),
+                             open_file(b / "f", O_WRONLY | O_APPEND)};
+  const auto read_tail = [&] {
+    std::string data(10'000, '.');
+    EXPECT_GE(pread(reader.get(), data.data(), data.size(), kMinSize - 1), 1);
+    EXPECT_EQ(data.find('\0'), std::string::npos);
+  };
+  const std::array callers{start_loop(read_tail), start_loop(read_tail), start_loop(read_tail),
+                           start_loop([&] { get_file_size(reader); })};
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(6);
+  for (int round = 0; std::chrono::steady_clock::now() < deadline && !HasFailure(); ++round) {
+    run_concurrently(2, [&](int index) {
+      for (int count = 0; count < 4; ++count) {
+        EXPECT_EQ(try_write(appenders.at(index), std::string(150, 'y')), 0);
+      }
+    });
+    ASSERT_EQ(get_errno(ftruncate(appenders.at(round % 2).get(), kMinSize)), 0);
+  }
+}
+
+TEST_F(MountInodeSizeTest, LockLowersTheSizeAfterARemoteTruncation) {
+  write_text_file(a / "f", "data");
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  std::filesystem::resize_file(a / "f", 1);
+  ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
+  EXPECT_EQ(get_kernel_size(file), 1);
+}
+
+TEST_F(MountInodeSizeTest, DirectReadRaisesTheSize) {
+  write_text_file(a / "f", "first");
+  const FileDescriptor file = open_file(b / "f", O_RDWR | O_APPEND);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "second"), 0);
+  ASSERT_EQ(read_content(file), "firstsecond");
+  EXPECT_EQ(get_kernel_size(file), 11);
+}
+
+TEST_F(MountInodeSizeTest, AppendFlagKeepsARemoteAppend) {
+  if (geteuid() != 0) GTEST_SKIP() << "reading the system call of a caller requires root";
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  ASSERT_EQ(write_with_flags(file, "c", RWF_APPEND), 0);
+  EXPECT_EQ(read_content(a / "f"), "abc");
+}
+
+TEST_F(MountInodeSizeTest, NoAppendFlagOverwrites) {
+  constexpr int kNoAppendFlag = 0x20;
+  if (geteuid() != 0) GTEST_SKIP() << "reading the system call of a caller requires root";
+  write_text_file(a / "f", "ab");
+  const int error = write_with_flags(open_file(b / "f", O_WRONLY | O_APPEND), "c", kNoAppendFlag);
+  if (error == EOPNOTSUPP) GTEST_SKIP() << "RWF_NOAPPEND requires Linux 6.9";
+  ASSERT_EQ(error, 0);
+  EXPECT_EQ(read_content(a / "f"), "cb");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
