@@ -186,7 +186,9 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   const absl::Cleanup end_mutation = [&] { running_mutations_.erase(key); };
 
   ++term_.shard.counters.mutations;
-  if (mutation.has_set_file_lock()) file_lock_monitor_.renew_lease(mutation.id().client());
+  if (mutation.has_set_file_lock() || mutation.write().lease() != 0) {
+    file_lock_monitor_.renew_lease(mutation.id().client());
+  }
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
   const runtime::MonotonicTime deadline = term_.shard.make_deadline();
   std::optional<Coordinator> coordinator(std::in_place, term_, attempts_, request, priority,
