@@ -76,6 +76,8 @@ bool CachedObject::drop_item(std::uint64_t part) {
   }
   const auto entry = directory->entries.extract(part);
   if (entry) directory->entry_byte_count -= client::estimate_byte_count(entry.mapped().value);
+  // The table never shrinks by itself.
+  if (directory->entries.size() < directory->entries.capacity() / 4) directory->entries.rehash(0);
   return !entry.empty();
 }
 
@@ -92,7 +94,9 @@ std::size_t CachedObject::estimate_byte_count() const {
   if (!directory) return byte_count;
   if (directory->permissions) byte_count += directory->permissions->value.name.size();
   if (directory->listing) byte_count += directory->listing->get_byte_count();
-  return byte_count + sizeof(CachedDirectory) + directory->entry_byte_count;
+  const std::size_t table_bytes =
+      directory->entries.capacity() * sizeof(decltype(directory->entries)::value_type);
+  return byte_count + sizeof(CachedDirectory) + std::max(directory->entry_byte_count, table_bytes);
 }
 
 CachedObject* ObjectCache::find_object(ObjectId id, std::uint64_t epoch) {

@@ -1,5 +1,8 @@
 #include "client/cache/pending_misses.h"
 
+#include <algorithm>
+#include <chrono>
+
 namespace tetherfs::client {
 
 PendingMisses::Guard::Guard(PendingMisses& misses, ObjectId object, std::string_view name)
@@ -18,6 +21,10 @@ Task<bool> PendingMisses::wait_for_hit(ObjectId object, std::string_view name,
                                        absl::FunctionRef<bool()> is_cached) {
   // The lease from a query that has waited for an election may have lapsed on arrival.
   constexpr int kMaxWaitCount = 2;
+  // The query may also ask for other items, and be blocked by one of those.
+  constexpr std::chrono::seconds kMaxWaitTime{1};
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  deadline = now + std::min<runtime::Duration>((deadline - now) / 2, kMaxWaitTime);
   for (int count = 0; !is_cached(); ++count) {
     if (count == kMaxWaitCount || !has_query(object, name)) co_return false;
     if (!co_await queries_.at({object, name}).wait(deadline)) co_return false;

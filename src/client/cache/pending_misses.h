@@ -40,7 +40,8 @@ class PendingMisses {
   [[nodiscard]] bool has_query(ObjectId object, std::string_view name) const {
     return queries_.contains({object, name});
   }
-  // Waits until `is_cached` is true, for at most two queries of the item. Returns whether it is.
+  // Waits until `is_cached` is true, for at most two queries of the item, a second, and half of the
+  // time until `deadline`. Returns whether it is.
   Task<bool> wait_for_hit(ObjectId object, std::string_view name, runtime::MonotonicTime deadline,
                           absl::FunctionRef<bool()> is_cached);
 

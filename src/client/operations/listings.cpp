@@ -1,6 +1,6 @@
 #include "client/operations/listings.h"
 
-#include <limits>
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -14,6 +14,9 @@
 
 namespace tetherfs::client {
 namespace {
+
+// Servers keep no earlier versions of a directory with fewer than half as many entries.
+constexpr int kMaxRetainedEntries = 2048;
 
 proto::ReadDirectoryRequest make_request(ObjectId directory, std::uint64_t after_cookie,
                                          std::uint32_t max_entries) {
@@ -37,7 +40,7 @@ std::optional<proto::ReadDirectoryReply> find_cached_page(
   }
   return listing->value->encode_page(request.after_cookie(),
                                      request.needs_snapshot()
-                                         ? std::numeric_limits<std::size_t>::max()
+                                         ? kMaxPageEntries
                                          : std::min(request.max_entries(), kMaxPageEntries));
 }
 
@@ -74,10 +77,12 @@ class SnapshotReader final : public DirectoryReader {
                  const ListingOptions& options)
       : session_(session),
         context_(std::move(context)),
-        next_request_(make_request(directory, options.after_cookie, options.max_page_entries)),
+        next_request_(make_request(directory, /*after_cookie=*/0, options.max_page_entries)),
         pages_(options, session.get_listing_byte_count()) {
     next_request_.set_needs_snapshot(true);
     next_request_.clear_ignores_version();
+    // The first request always starts at 0, so that it fetches all of a small directory.
+    if (options.after_cookie > 0) seek_after(options.after_cookie);
   }
 
   Task<Result<DirectoryPage>> read_page() override {
@@ -97,7 +102,7 @@ class SnapshotReader final : public DirectoryReader {
 
   // A forward seek keeps the fetched pages, because the servers may no longer have their version.
   void seek_after(std::uint64_t cookie) override {
-    min_cookie_ = cookie + 1;
+    skipped_cookie_ = cookie;
     if (cookie < std::exchange(last_returned_cookie_, cookie)) discard_fetched_pages();
   }
 
@@ -110,7 +115,7 @@ class SnapshotReader final : public DirectoryReader {
       return std::nullopt;
     }
     std::erase_if(page->entries,
-                  [this](const DirectoryEntry& entry) { return entry.cookie < min_cookie_; });
+                  [this](const DirectoryEntry& entry) { return entry.cookie <= skipped_cookie_; });
     if (page->entries.empty()) return page->is_last ? page : std::nullopt;
     last_returned_cookie_ = page->entries.back().cookie;
     return page;
@@ -121,7 +126,11 @@ class SnapshotReader final : public DirectoryReader {
     pages_.clear();
     error_.reset();
     is_fetching_ = has_fetched_all_ = false;
-    next_request_.set_after_cookie(last_returned_cookie_);
+    if (next_request_.has_version()) next_request_.set_after_cookie(last_returned_cookie_);
+    if (whole_listing_) {
+      pages_.push_reply(*whole_listing_);
+      has_fetched_all_ = true;
+    }
   }
 
   void start_fetching() {
@@ -142,8 +151,12 @@ class SnapshotReader final : public DirectoryReader {
         if (pages_.is_empty()) error_ = reply.error();
         break;
       }
+      if (!next_request_.has_version() && reply->is_last() &&
+          reply->entries_size() <= kMaxRetainedEntries) {
+        whole_listing_ = *reply;
+      }
       next_request_.set_version(reply->version());
-      next_request_.set_after_cookie(reply->last_cookie());
+      next_request_.set_after_cookie(std::max(reply->last_cookie(), last_returned_cookie_));
       has_fetched_all_ = reply->is_last();
       pages_.push_reply(std::move(*reply));
     }
@@ -158,8 +171,9 @@ class SnapshotReader final : public DirectoryReader {
   Session& session_;
   const Context context_;
   proto::ReadDirectoryRequest next_request_;
-  std::uint64_t last_returned_cookie_ = next_request_.after_cookie();
-  std::uint64_t min_cookie_ = 0;  // A seek has skipped the entries below it.
+  std::uint64_t last_returned_cookie_ = 0;
+  std::optional<std::uint64_t> skipped_cookie_;  // A seek has skipped the entries up to it.
+  std::optional<proto::ReadDirectoryReply> whole_listing_;  // Of a small directory.
   bool is_fetching_ = false;
   bool has_fetched_all_ = false;
   PageQueue pages_;

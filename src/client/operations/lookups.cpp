@@ -22,6 +22,8 @@ using Names = std::span<const std::string_view>;
 using Components = absl::InlinedVector<std::string_view, 16>;
 
 constexpr std::size_t kMaxNamesPerRequest = 32;
+// After this many replacements of a name during one lookup, a replaced object is the answer.
+constexpr int kMaxStaleTargetCount = 16;
 
 // A path of which the components `remaining` are not resolved yet.
 struct PathWalk {
@@ -130,12 +132,29 @@ Task<Result<proto::ReadReply>> read_object(Session& session, const Call& call, E
   co_return reply;
 }
 
+// For an object that had the name during this call and has lost it since.
+Task<Result<proto::ReadReply>> read_replaced_object(Session& session, const Call& call,
+                                                    ObjectId object, Detail detail) {
+  const bool needs_content = detail == proto::LookupRequest::CONTENT;
+  const auto attributes = co_await get_attributes(session, call, object, Via::kDescriptor,
+                                                  needs_content ? kAccessRead : 0);
+  if (!attributes) co_return attributes.error();
+  Result<proto::ReadReply> reply;
+  protocol::encode(*attributes, *reply->mutable_attributes());
+  if (needs_content) {
+    reply = co_await read_extents(session, call, object, 0, kMaxFileBytes, Via::kDescriptor);
+  }
+  if (reply)
+    reply->mutable_attributes()->set_link_count(attributes->type == ObjectType::kDirectory ? 2 : 1);
+  co_return reply;
+}
+
 // An object in another partition than its entry takes a second request. If it is stale by then, its
 // name was removed or replaced, and only another lookup tells which.
 Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call, ObjectId directory,
                                              std::string_view name, Detail detail) {
   std::optional<ObjectId> stale_object;
-  while (true) {
+  for (int stale_count = 0;; ++stale_count) {
     std::optional<EntryTarget> target = find_cached_entry(session, call, directory, name);
     if (target && target->is_absent()) co_return Error::kNotFound;
     // Within one partition, the entry and its object are read at one instant.
@@ -157,6 +176,9 @@ Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call,
     // Only a damaged tree has an entry that outlives its object. Retrying would never end.
     if (target->id == stale_object) co_return Error::kStale;
     auto content = co_await read_object(session, call, *target, detail);
+    if (content.has_error(Error::kStale) && stale_count >= kMaxStaleTargetCount) {
+      content = co_await read_replaced_object(session, call, target->id, detail);
+    }
     if (!content.has_error(Error::kStale)) co_return content;
     stale_object = target->id;
   }
@@ -183,6 +205,15 @@ void walk_cached_names(Session& session, const Call& call, PathWalk& walk, std::
   }
 }
 
+// For "." and "..", which no server looks up.
+Task<Result<void>> check_search_permission(Session& session, const Call& call, ObjectId directory) {
+  if (session.view_cache(call).find_permissions(directory, kAccessExecute)) co_return {};
+  const auto attributes =
+      co_await get_attributes(session, call, directory, Via::kHandle, kAccessExecute);
+  if (!attributes) co_return attributes.error();
+  co_return {};
+}
+
 // With the detail ENTRY, the result has only the id and the type.
 Task<Result<Attributes>> walk_path(Session& session, const Call& call, Names names, Detail detail) {
   const bool needs_attributes = detail != proto::LookupRequest::ENTRY;
@@ -199,6 +230,8 @@ Task<Result<Attributes>> walk_path(Session& session, const Call& call, Names nam
     if (walk.remaining.empty())
       co_return co_await get_attributes(session, call, directory, Via::kHandle);
     if (walk.remaining.front() == "..") {
+      const auto permitted = co_await check_search_permission(session, call, directory);
+      if (!permitted) co_return permitted.error();
       const auto parent = co_await get_parent(session, call, directory);
       if (!parent) co_return parent.error();
       walk = {{*parent, ObjectType::kDirectory}, walk.remaining.subspan(1)};
@@ -275,6 +308,10 @@ Task<Result<Attributes>> lookup_path(Session& session, Call call, std::string pa
   if (!object) co_return to_path_error(object.error());
   const bool must_be_directory = path.ends_with('/') || path.ends_with("/.");
   if (must_be_directory && object->type != ObjectType::kDirectory) co_return Error::kNotDirectory;
+  if (path.ends_with("/.")) {
+    const auto permitted = co_await check_search_permission(session, call, object->id);
+    if (!permitted) co_return to_path_error(permitted.error());
+  }
   co_return object;
 }
 

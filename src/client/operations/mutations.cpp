@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "client/operations/lookups.h"
 #include "client/operations/queries.h"
 #include "protocol/conversions.h"
 
@@ -53,7 +54,7 @@ Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId dir
     co_return CreateResult{.attributes = *attributes, .created = true};
   }
   mutation.mutable_create()->set_open_existing(true);
-  // Starts again if the existing object is deleted before its attributes are read.
+  // Starts again if the name is removed before the attributes of its object are read.
   while (true) {
     const auto reply = co_await session.send_mutation(call, get_partition(directory), mutation);
     if (!reply) co_return reply.error();
@@ -61,9 +62,12 @@ Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId dir
       co_return CreateResult{.attributes = protocol::decode(reply->attributes()), .created = true};
     }
     const ObjectId existing{reply->existing().id()};
-    const auto attributes = co_await get_attributes(session, call, existing, Via::kHandle);
+    auto attributes = co_await get_attributes(session, call, existing, Via::kHandle);
+    if (attributes.has_error(Error::kStale)) {
+      attributes = co_await lookup(session, call, directory, mutation.create().name());
+    }
     if (attributes) co_return CreateResult{.attributes = *attributes, .created = false};
-    if (attributes.error() != Error::kStale) co_return attributes.error();
+    if (attributes.error() != Error::kNotFound) co_return attributes.error();
   }
 }
 

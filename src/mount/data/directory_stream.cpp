@@ -8,8 +8,7 @@
 namespace tetherfs::mount {
 
 bool DirectoryStream::can_continue(std::uint64_t after_cookie) const {
-  return after_cookie >= kDotDotCookie ? has_snapshot_
-                                       : after_cookie != 0 && is_in_page(after_cookie);
+  return after_cookie != 0 && has_snapshot_;
 }
 
 bool DirectoryStream::is_in_page(std::uint64_t after_cookie) const {
@@ -41,8 +40,9 @@ Task<Result<std::span<const DirectoryEntry>>> DirectoryStream::read_entries(
     has_snapshot_ = true;
     page_start_ = after_cookie;
     page_ = std::move(*page);
-    page_.entries.insert(page_.entries.begin(), prefix_.begin(), prefix_.end());
-    prefix_.clear();
+    if (after_cookie < kDotDotCookie) {
+      page_.entries.insert(page_.entries.begin(), prefix_.begin(), prefix_.end());
+    }
   }
   const auto first =
       std::ranges::upper_bound(page_.entries, after_cookie, {}, &DirectoryEntry::cookie);
