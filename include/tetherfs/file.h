@@ -35,6 +35,7 @@ class File {
   virtual ~File() = default;
 
   // Returns fewer than `length` bytes only at the end of the file. Sequential reads are prefetched.
+  // Buffered writes that affect the result are stored first.
   virtual Task<Result<std::string>> read(Context context, std::uint64_t offset,
                                          std::uint32_t length) = 0;
 
@@ -55,7 +56,8 @@ class File {
   // repeat it until this client truncates the file to zero.
   virtual Task<Result<void>> flush(Context context) = 0;
 
-  // Frees a range, which then reads as zeros. The size does not change. Atomic per GiB.
+  // Frees a range, which then reads as zeros. The size does not change. Atomic per GiB and per
+  // 4,096 separately written ranges.
   virtual Task<Result<void>> punch_hole(Context context, std::uint64_t offset,
                                         std::uint64_t length) = 0;
 

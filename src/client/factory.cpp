@@ -197,13 +197,17 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<void>> set_xattr(Context context, ObjectId object, std::string name,
                                std::string value, XattrCondition condition, Via via) override {
-    return client::set_xattr(session_, start_call(context), object, std::move(name),
-                             std::move(value), condition, via);
+    const Call call = start_call(context);
+    return run_after_writes(call, object,
+                            client::set_xattr(session_, call, object, std::move(name),
+                                              std::move(value), condition, via));
   }
   Task<Result<void>> remove_xattr(Context context, ObjectId object, std::string name,
                                   Via via) override {
-    return client::set_xattr(session_, start_call(context), object, std::move(name), std::nullopt,
-                             XattrCondition::kNone, via);
+    const Call call = start_call(context);
+    return run_after_writes(call, object,
+                            client::set_xattr(session_, call, object, std::move(name), std::nullopt,
+                                              XattrCondition::kNone, via));
   }
 
   Task<Result<void>> set_lock(Context context, ObjectId file, LockOwner owner, LockRange range,
@@ -257,6 +261,12 @@ class ClusterClient final : public ExtendedClient {
     auto attributes = co_await query;
     if (attributes) files_.merge_attributes(*attributes, sequence);
     co_return attributes;
+  }
+
+  Task<Result<void>> run_after_writes(Call call, ObjectId object,
+                                      Task<Result<void>> mutation) const {
+    if (const auto drained = co_await files_.drain(call, object); !drained) co_return drained;
+    co_return co_await mutation;
   }
 
   Session session_;

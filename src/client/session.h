@@ -10,6 +10,7 @@
 #include "client/cache/pending_misses.h"
 #include "client/cache/prefetch_policy.h"
 #include "client/config.h"
+#include "client/data/transfer_window.h"
 #include "client/mutation_window.h"
 #include "client/request_sequencer.h"
 #include "protocol/features.h"
@@ -74,6 +75,10 @@ class Session {
   [[nodiscard]] rpc::ChunkClient& get_chunk_client() {
     return decorated_chunks_ ? *decorated_chunks_ : chunks_;
   }
+  // Small chunks have a window of their own, so that they do not wait behind streams.
+  [[nodiscard]] TransferWindow& get_upload_window(std::size_t chunk_bytes) {
+    return chunk_bytes < rpc::kMinAdmittedChunkBytes ? small_upload_window_ : large_upload_window_;
+  }
   // Returns the epoch until a server has replied.
   [[nodiscard]] Timestamp estimate_server_time() const {
     return router_.estimate_server_time().value_or(Timestamp{});
@@ -109,6 +114,8 @@ class Session {
   ClientCounters counters_;  // Without those of `leases_`.
   rpc::ClusterChunkClient chunks_;
   std::unique_ptr<rpc::ChunkClient> decorated_chunks_;
+  TransferWindow small_upload_window_{loop_};
+  TransferWindow large_upload_window_{loop_};
   RequestSequencer sequencer_;
   std::map<GroupId, MutationWindow> mutation_windows_;
   runtime::Notifier window_opened_{loop_};  // That of `sequencer_`, in any partition.

@@ -96,6 +96,7 @@ class PartitionReplica final : public Partition {
 
   void on_leadership_gained(Term term) override {
     last_led_term_ = term;
+    state_.extents.get_snapshots() = {};
     leader_ = std::make_shared<Leader>(shard_, replica_, state_, term);
     leader_->start();
   }
@@ -145,6 +146,7 @@ class PartitionReplica final : public Partition {
  private:
   void stop_leader() {
     if (leader_) std::exchange(leader_, nullptr)->stop();
+    state_.extents.get_snapshots() = {};
   }
 
   ShardContext& shard_;

@@ -31,6 +31,7 @@ class ChunkClient {
 
   // Returns exactly `length` verified bytes. Error::kChunkExpired means that the chunk was deleted,
   // so the caller's extents are out of date. Error::kCorrupt means that no replica is intact.
+  // Error::kUnavailable may come before the deadline, because the chunk may have been deleted.
   virtual Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
                                                std::uint32_t length,
                                                runtime::MonotonicTime deadline) = 0;

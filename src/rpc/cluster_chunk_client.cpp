@@ -26,6 +26,8 @@ constexpr runtime::Duration kMinOverloadBackoff = std::chrono::milliseconds(20);
 constexpr runtime::Duration kMaxOverloadBackoff = std::chrono::seconds(2);
 // Ends an attempt at a server that answers pings while its disk is stalled.
 constexpr runtime::Duration kAttemptTimeout = std::chrono::seconds(30);
+// A reader then checks whether its file still has the chunk.
+constexpr runtime::Duration kReadRetryTimeout = std::chrono::seconds(1);
 
 // Returns false if `deadline` has passed.
 Task<bool> wait_to_retry(runtime::EventLoop& loop, Backoff& backoff, MonotonicTime deadline) {
@@ -169,13 +171,21 @@ Task<Result<proto::Response>> ClusterChunkClient::send_write(ServerId server,
 Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference chunk,
                                                          std::uint32_t offset, std::uint32_t length,
                                                          MonotonicTime deadline) {
-  return read_chunk(std::move(chunk), offset, length, deadline, {});
+  return read_with_retries(std::move(chunk), offset, length, deadline,
+                           std::min(deadline, loop_.get_monotonic_time() + kReadRetryTimeout), {});
 }
 
 Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference chunk,
                                                          std::uint32_t offset, std::uint32_t length,
                                                          MonotonicTime deadline,
                                                          std::vector<ServerId> abandoned_servers) {
+  return read_with_retries(std::move(chunk), offset, length, deadline, deadline,
+                           std::move(abandoned_servers));
+}
+
+Task<Result<std::string>> ClusterChunkClient::read_with_retries(
+    proto::ChunkReference chunk, std::uint32_t offset, std::uint32_t length, MonotonicTime deadline,
+    MonotonicTime retry_deadline, std::vector<ServerId> abandoned_servers) {
   const GroupId group{chunk.id().group()};
   if (!is_chunk_group(group) || std::uint64_t{offset} + length > chunk.length()) {
     co_return Error::kInvalidArgument;
@@ -201,7 +211,7 @@ Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference c
     if (std::exchange(was_corrupt, is_corrupt) && is_corrupt) co_return Error::kCorrupt;
     if (status || is_corrupt) continue;
     if (status.error() != Error::kUnavailable) co_return status.error();
-    if (!co_await wait_to_retry(loop_, backoff, deadline)) co_return Error::kUnavailable;
+    if (!co_await wait_to_retry(loop_, backoff, retry_deadline)) co_return Error::kUnavailable;
   }
   co_return data;
 }

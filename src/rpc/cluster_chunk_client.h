@@ -40,7 +40,8 @@ class ClusterChunkClient final : public ChunkClient {
   Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
                                        std::uint32_t length,
                                        runtime::MonotonicTime deadline) override;
-  // As above, but an unavailable replica on a server of `abandoned_servers` counts as defective.
+  // As above, but retries until `deadline`, and an unavailable replica on a server of
+  // `abandoned_servers` counts as defective.
   Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
                                        std::uint32_t length, runtime::MonotonicTime deadline,
                                        std::vector<ServerId> abandoned_servers);
@@ -63,6 +64,10 @@ class ClusterChunkClient final : public ChunkClient {
   Task<Result<proto::Response>> send_write(ServerId server, proto::Request& request,
                                            std::string_view data, runtime::MonotonicTime deadline);
   [[nodiscard]] Endpoint get_transfer_endpoint(ServerId server, GroupId group) const;
+  Task<Result<std::string>> read_with_retries(proto::ChunkReference chunk, std::uint32_t offset,
+                                              std::uint32_t length, runtime::MonotonicTime deadline,
+                                              runtime::MonotonicTime retry_deadline,
+                                              std::vector<ServerId> abandoned_servers);
   Task<Result<void>> read_from_replicas(proto::Request& request, std::string& data,
                                         runtime::MonotonicTime deadline,
                                         const std::vector<ServerId>& abandoned_servers);

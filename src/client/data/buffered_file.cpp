@@ -4,9 +4,7 @@
 
 #include <algorithm>
 #include <utility>
-#include <vector>
 
-#include "client/data/change_merger.h"
 #include "client/data/file_reader.h"
 
 namespace tetherfs::client {
@@ -36,21 +34,17 @@ class BufferedFile final : public File {
   Task<Result<std::string>> read(Context context, std::uint64_t offset,
                                  std::uint32_t length) override {
     offset = std::min(offset, kMaxFileBytes);
-    // Copied first, because a block that commits during the read leaves the buffer.
-    const std::vector<WriteBuffer::Piece> pieces = state_->buffer.read(offset, length);
-    const std::uint64_t buffered_end_offset =
-        std::clamp(state_->buffer.get_end_offset(), offset, offset + length);
-    auto data = co_await reader_.read(start_call(context), offset, length, state_->cache_epoch);
-    if (!data) co_return data;
-    data->resize(std::max<std::uint64_t>(data->size(), buffered_end_offset - offset));
-    for (const WriteBuffer::Piece& piece : pieces) {
-      if (piece.baseline.empty()) {
-        data->replace(piece.offset - offset, piece.data.size(), piece.data);
-      } else {
-        copy_changes(piece.baseline, piece.data, std::span(*data).subspan(piece.offset - offset));
-      }
+    const Call call = start_call(context);
+    // Buffered bytes are stored before they are read, because only then do they have a time and an
+    // order relative to truncations.
+    if (!state_->buffer.has_overlap(offset, length)) {
+      const std::uint64_t buffered_end_offset =
+          std::min(state_->buffer.get_end_offset(), offset + length);
+      auto data = co_await reader_.read(call, offset, length, state_->cache_epoch);
+      if (!data || offset + data->size() >= buffered_end_offset) co_return data;
     }
-    co_return data;
+    if (const auto drained = co_await files_.drain(call, id_); !drained) co_return drained.error();
+    co_return co_await reader_.read(call, offset, length, state_->cache_epoch);
   }
 
   Task<Result<void>> write(Context context, std::uint64_t offset, std::string data) override {

@@ -61,6 +61,12 @@ Task<Result<FileContent>> read_ranges(Session& session, ContentReader& content, 
   co_return result;
 }
 
+void copy_changes(std::string_view baseline, std::string_view data, std::span<char> output) {
+  for (std::size_t index = 0; index < data.size(); ++index) {
+    output[index] = data[index] != baseline[index] ? data[index] : output[index];
+  }
+}
+
 }  // namespace
 
 std::vector<WriteBlock::Range> find_changes(std::string_view baseline, std::string_view data,
@@ -74,12 +80,6 @@ std::vector<WriteBlock::Range> find_changes(std::string_view baseline, std::stri
     --end;
   }
   return runs;
-}
-
-void copy_changes(std::string_view baseline, std::string_view data, std::span<char> output) {
-  for (std::size_t index = 0; index < data.size(); ++index) {
-    output[index] = data[index] != baseline[index] ? data[index] : output[index];
-  }
 }
 
 Task<Result<Attributes>> commit_changes(Session& session, ContentReader& content, const Call& call,

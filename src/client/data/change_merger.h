@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string_view>
 #include <vector>
 
@@ -15,8 +14,6 @@ namespace tetherfs::client {
 [[nodiscard]] std::vector<WriteBlock::Range> find_changes(std::string_view baseline,
                                                           std::string_view data,
                                                           std::size_t max_count);
-
-void copy_changes(std::string_view baseline, std::string_view data, std::span<char> output);
 
 // Stores the changes of `block`. An array of small integers has a run in every element, so many
 // runs are merged into the file's current bytes, and those are stored if the file is still

@@ -12,7 +12,6 @@ constexpr std::size_t kCapacityBytes = 128 * kMebibyte;
 // Above this size, blocks that have been read are evicted. A stream then reuses their memory, which
 // saves a page fault per page.
 constexpr std::size_t kRetainedBytes = 16 * kMebibyte;
-constexpr std::chrono::seconds kPrefetchTimeout{10};
 // An unread block is not evicted for this long. Otherwise many streams would evict each other's
 // blocks and fetch every byte twice.
 constexpr std::chrono::seconds kUnreadBlockLifetime{2};
@@ -26,8 +25,8 @@ Task<Result<void>> ChunkCache::read(Slice slice, std::span<char> output,
     if (output.empty()) co_return {};
     slice.set_offset(slice.offset() + static_cast<std::uint32_t>(byte_count));
   }
-  const auto data = co_await chunks_.read_chunk(
-      slice.chunk(), slice.offset(), static_cast<std::uint32_t>(output.size()), deadline);
+  const auto data = co_await fetch_range(slice.chunk(), slice.offset(),
+                                         static_cast<std::uint32_t>(output.size()), deadline);
   if (!data) co_return data.error();
   data->copy(output.data(), output.size());
   co_return {};
@@ -39,7 +38,7 @@ bool ChunkCache::prefetch(const Slice& slice, std::uint32_t length) {
        offset < slice.offset() + length; offset += kBlockBytes) {
     if (blocks_.contains(make_key(chunk, offset))) continue;
     const std::uint32_t block_length = std::min(kBlockBytes, chunk.length() - offset);
-    if (!reserve_bytes(block_length)) return false;
+    if (window_.is_full() || !reserve_bytes(block_length)) return false;
     fetches_.spawn(fetch_block(chunk, offset, block_length));
   }
   return true;
@@ -50,12 +49,20 @@ ChunkCache::Key ChunkCache::make_key(const proto::ChunkReference& chunk, std::ui
           offset / kBlockBytes * kBlockBytes};
 }
 
+Task<Result<std::string>> ChunkCache::fetch_range(proto::ChunkReference chunk, std::uint32_t offset,
+                                                  std::uint32_t length,
+                                                  runtime::MonotonicTime deadline) {
+  TransferWindow::Slot slot(window_, length);
+  auto data = co_await chunks_.read_chunk(std::move(chunk), offset, length, deadline);
+  if (data) slot.record_success();
+  co_return data;
+}
+
 Task<void> ChunkCache::fetch_block(proto::ChunkReference chunk, std::uint32_t offset,
                                    std::uint32_t length) {
   const Key key = make_key(chunk, offset);
   Block& block = blocks_.emplace(key, Block{.fetched = Notifier(loop_)}).first->second;
-  auto data = co_await chunks_.read_chunk(std::move(chunk), offset, length,
-                                          loop_.get_monotonic_time() + kPrefetchTimeout);
+  auto data = co_await fetch_range(std::move(chunk), offset, length, runtime::kNoDeadline);
   block.fetched.notify_all();
   if (!data) {
     // Each reader repeats the fetch with its own deadline, and gets its own error.

@@ -10,6 +10,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "client/data/transfer_window.h"
 #include "client/notifier.h"
 #include "rpc/chunk_client.h"
 #include "runtime/task_scope.h"
@@ -29,8 +30,11 @@ class ChunkCache {
   Task<Result<void>> read(Slice slice, std::span<char> output, runtime::MonotonicTime deadline);
 
   // Starts to fetch the blocks that hold the first `length` bytes of `slice`. Returns false if the
-  // cache is full of blocks that still await their readers.
+  // cache is full of blocks that still await their readers, or the link is busy.
   bool prefetch(const Slice& slice, std::uint32_t length);
+
+  // Returns how many bytes a reader should fetch at once.
+  [[nodiscard]] std::size_t get_window_bytes() const { return window_.get_max_bytes(); }
 
  private:
   // A chunk's group, term and counter, and the offset of a block in that chunk.
@@ -43,6 +47,8 @@ class ChunkCache {
   };
 
   [[nodiscard]] static Key make_key(const proto::ChunkReference& chunk, std::uint32_t offset);
+  Task<Result<std::string>> fetch_range(proto::ChunkReference chunk, std::uint32_t offset,
+                                        std::uint32_t length, runtime::MonotonicTime deadline);
   Task<void> fetch_block(proto::ChunkReference chunk, std::uint32_t offset, std::uint32_t length);
   // Returns the number of bytes copied, which end with `output` or the block, or 0 on a miss.
   Task<std::size_t> copy_from_block(const Slice& slice, std::span<char> output,
@@ -55,6 +61,8 @@ class ChunkCache {
   std::map<Key, Block> blocks_;
   absl::btree_set<std::pair<runtime::MonotonicTime, Key>> eviction_order_;  // Fetched blocks.
   std::size_t reserved_bytes_ = 0;
+  // No read waits for it, because one server with a stalled disk could then stop all reads.
+  TransferWindow window_{loop_};
   runtime::TaskScope fetches_;
 };
 

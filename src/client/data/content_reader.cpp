@@ -4,14 +4,15 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <utility>
 #include <vector>
 
 #include "base/limits.h"
 #include "base/probe.h"
+#include "client/data/range_assembler.h"
 #include "client/operations/lookups.h"
 #include "client/operations/queries.h"
-#include "client/run_concurrently.h"
 #include "protocol/conversions.h"
 #include "protocol/extent.h"
 
@@ -21,49 +22,29 @@ namespace {
 using protocol::clip_page;
 using protocol::get_end_offset;
 
-// Compaction replaces chunks without changing the file, but not again and again. After this many
-// attempts at one version, its extents reference a chunk that no longer exists.
-constexpr int kMaxAttemptsPerVersion = 8;
-
-Task<Result<proto::ReadReply>> lookup_whole_file(Session& session, const Call& call,
-                                                 ObjectId directory, const std::string& name) {
-  auto page = co_await lookup_content(session, call, directory, name);
-  if (page && page->attributes().size() > kMaxReadFileBytes) co_return Error::kFileTooLarge;
-  co_return page;
-}
-
 }  // namespace
-
-template <typename Function>
-Task<Result<FileContent>> ContentReader::read_latest_version(const Call& call, std::uint64_t offset,
-                                                             std::uint64_t length,
-                                                             Function read_first_page) {
-  Timestamp version;
-  for (int attempt = 0; attempt < kMaxAttemptsPerVersion; ++attempt) {
-    const Result<proto::ReadReply> page = co_await read_first_page();
-    if (!page) co_return page.error();
-    const Attributes attributes = protocol::decode(page->attributes());
-    auto data = co_await read_version(call, *page, offset, length);
-    if (data) co_return FileContent{.attributes = attributes, .data = std::move(*data)};
-    if (data.error() != Error::kChunkExpired) co_return data.error();
-    hit_probe<"client.read_restarted">();
-    if (std::exchange(version, attributes.change_time) != attributes.change_time) attempt = 0;
-  }
-  co_return Error::kCorrupt;
-}
 
 Task<Result<FileContent>> ContentReader::read(const Call& call, ObjectId file, std::uint64_t offset,
                                               std::uint32_t length, Via via) {
-  return read_latest_version(call, offset, length, [=, this, &call] {
-    return read_extents(session_, call, file, offset, length, via);
-  });
+  const auto page = co_await read_extents(session_, call, file, offset, length, via);
+  if (!page) co_return page.error();
+  auto range = co_await read_from_page(call, *page, offset, length, via);
+  if (!range) co_return range.error();
+  co_return std::move(range->content);
 }
 
 Task<Result<FileContent>> ContentReader::read_file(const Call& call, ObjectId directory,
                                                    const std::string& name) {
-  return read_latest_version(call, 0, kMaxReadFileBytes, [=, this, &call, &name] {
-    return lookup_whole_file(session_, call, directory, name);
-  });
+  while (true) {
+    const auto page = co_await lookup_content(session_, call, directory, name);
+    if (!page) co_return page.error();
+    if (page->attributes().size() > kMaxReadFileBytes) co_return Error::kFileTooLarge;
+    auto range = co_await read_from_page(call, *page, 0, kMaxReadFileBytes, Via::kHandle);
+    if (range.has_error(Error::kStale)) continue;  // The file has changed and lost its name.
+    if (!range) co_return range.error();
+    if (range->content.attributes.size > kMaxReadFileBytes) co_return Error::kFileTooLarge;
+    co_return std::move(range->content);
+  }
 }
 
 Task<Result<std::optional<std::uint64_t>>> ContentReader::seek(const Call& call, ObjectId file,
@@ -115,25 +96,30 @@ Task<Result<proto::ReadReply>> ContentReader::read_page(const Call& call, Object
   return read_extents(session_, call, file, offset, length, Via::kDescriptor);
 }
 
-Task<Result<std::string>> ContentReader::read_version(const Call& call,
-                                                      const proto::ReadReply& first_page,
-                                                      std::uint64_t offset, std::uint64_t length) {
-  const proto::Attributes& file = first_page.attributes();
-  std::string data(std::min(length, file.size() - std::min(offset, file.size())), '\0');
-  Result<proto::ReadReply> next_page;
-  for (const proto::ReadReply* page = &first_page;; page = &*next_page) {
-    const auto copied = co_await copy_page(call, page->content(), offset, data);
-    // Compaction replaces extents without a recall.
-    if (copied.has_error(Error::kChunkExpired))
-      session_.get_cache().drop_content(ObjectId{file.id()});
-    if (!copied) co_return copied.error();
-    const std::uint64_t position = page->content().end_offset();
-    if (data.empty() || position >= offset + data.size()) co_return data;
-    next_page =
-        co_await read_page(call, ObjectId{file.id()}, position, offset + data.size() - position);
-    if (next_page.has_error(Error::kStale)) co_return Error::kChunkExpired;
-    if (!next_page) co_return next_page.error();
-    if (next_page->attributes().change_time() != file.change_time()) co_return Error::kChunkExpired;
+Task<Result<ContentReader::RangeContent>> ContentReader::read_from_page(
+    const Call& call, const proto::ReadReply& first_page, std::uint64_t offset,
+    std::uint64_t length, Via via) {
+  RangeAssembler assembler(session_.get_loop(), cache_, offset);
+  Result<proto::ReadReply> snapshot_page;
+  for (const proto::ReadReply* page = &first_page;; page = &*snapshot_page) {
+    const bool is_restarted = page != &first_page;
+    const Attributes file = protocol::decode(page->attributes());
+    const std::uint64_t byte_count = std::min(length, file.size - std::min(offset, file.size));
+    const auto extents = co_await list_extents(call, *page, offset, offset + byte_count,
+                                               /*has_snapshot=*/is_restarted);
+    if (!extents && extents.error() != Error::kWouldBlock) co_return extents.error();
+    if (extents) {
+      const auto status = co_await assembler.fetch_extents(*extents, byte_count, call.deadline);
+      if (status) co_return RangeContent{{file, assembler.take_data()}, is_restarted};
+      if (status.error() != Error::kChunkExpired) co_return status.error();
+      // Compaction replaces extents without a recall.
+      session_.get_cache().drop_content(file.id);
+    }
+    hit_probe<"client.read_restarted">();
+    proto::ReadRequest request = make_read_request(file.id, offset, length, via);
+    request.set_starts_snapshot(true);
+    snapshot_page = co_await send_read(session_, call, std::move(request));
+    if (!snapshot_page) co_return snapshot_page.error();
   }
 }
 
@@ -147,18 +133,24 @@ std::uint64_t ContentReader::prefetch(const proto::ExtentPage& page, std::uint64
   return std::max(begin_offset, std::min(end_offset, page.end_offset()));
 }
 
-Task<Result<void>> ContentReader::copy_page(const Call& call, const proto::ExtentPage& page,
-                                            std::uint64_t offset, std::span<char> output) {
-  std::vector<Task<Result<void>>> fetches;
-  for (const proto::Extent& extent : clip_page(page, offset, offset + output.size())) {
-    const std::span<char> part = output.subspan(extent.offset() - offset, extent.length());
-    if (extent.has_slice()) {
-      fetches.push_back(cache_.read(extent.slice(), part, call.deadline));
-    } else {
-      extent.data().copy(part.data(), part.size());
+Task<Result<std::vector<proto::Extent>>> ContentReader::list_extents(
+    const Call& call, const proto::ReadReply& first_page, std::uint64_t offset,
+    std::uint64_t end_offset, bool has_snapshot) {
+  const proto::Attributes& file = first_page.attributes();
+  std::vector<proto::Extent> extents = clip_page(first_page.content(), offset, end_offset);
+  for (offset = std::max(offset, first_page.content().end_offset()); offset < end_offset;) {
+    auto request =
+        make_read_request(ObjectId{file.id()}, offset, end_offset - offset, Via::kDescriptor);
+    if (has_snapshot) request.set_snapshot_change_time(file.change_time());
+    const auto page = co_await send_read(session_, call, std::move(request));
+    if (!page) co_return page.error();
+    if (!page->is_from_snapshot() && page->attributes().change_time() != file.change_time()) {
+      co_return Error::kWouldBlock;
     }
+    std::ranges::move(clip_page(page->content(), offset, end_offset), std::back_inserter(extents));
+    offset = page->content().end_offset();
   }
-  return run_concurrently(session_.get_loop(), std::move(fetches));
+  co_return extents;
 }
 
 }  // namespace tetherfs::client

@@ -2,8 +2,8 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
+#include <vector>
 
 #include "client/data/chunk_cache.h"
 #include "client/extended_client.h"
@@ -15,6 +15,11 @@ namespace tetherfs::client {
 // Reads the committed bytes of files. Every result belongs to one instant.
 class ContentReader {
  public:
+  struct RangeContent {
+    FileContent content;
+    bool is_page_outdated = false;
+  };
+
   explicit ContentReader(Session& session)
       : session_(session), cache_(session.get_loop(), session.get_chunk_client()) {}
 
@@ -32,9 +37,10 @@ class ContentReader {
                                            std::uint64_t length);
 
   // Reads a range of the version of the file that `first_page` describes, which must start at or
-  // before `offset`. Returns Error::kChunkExpired if that version is no longer readable.
-  Task<Result<std::string>> read_version(const Call& call, const proto::ReadReply& first_page,
-                                         std::uint64_t offset, std::uint64_t length);
+  // before `offset`. If that version is no longer readable, starts again with a later one, to which
+  // `via` applies.
+  Task<Result<RangeContent>> read_from_page(const Call& call, const proto::ReadReply& first_page,
+                                            std::uint64_t offset, std::uint64_t length, Via via);
 
   // Starts to fetch the chunk data of `page` in [begin_offset, end_offset). Returns the offset up
   // to which that succeeded.
@@ -42,13 +48,14 @@ class ContentReader {
                          std::uint64_t end_offset);
 
  private:
-  // Copies the bytes of `page` from `offset` on into `output`, which must be zeroed.
-  Task<Result<void>> copy_page(const Call& call, const proto::ExtentPage& page,
-                               std::uint64_t offset, std::span<char> output);
-  // Reads the version that `read_first_page()` returns, and starts again if that one expires.
-  template <typename Function>
-  Task<Result<FileContent>> read_latest_version(const Call& call, std::uint64_t offset,
-                                                std::uint64_t length, Function read_first_page);
+  // Returns all extents within [offset, end_offset) of the version that `first_page` describes, or
+  // Error::kWouldBlock if the leader no longer has it. `has_snapshot` means that the request for
+  // `first_page` had ReadRequest.starts_snapshot.
+  Task<Result<std::vector<proto::Extent>>> list_extents(const Call& call,
+                                                        const proto::ReadReply& first_page,
+                                                        std::uint64_t offset,
+                                                        std::uint64_t end_offset,
+                                                        bool has_snapshot);
 
   Session& session_;
   ChunkCache cache_;

@@ -5,11 +5,17 @@
 
 #include "base/probe.h"
 #include "client/operations/mutations.h"
+#include "client/operations/queries.h"
 #include "client/run_concurrently.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::client {
 namespace {
+
+// An upload then waits for its TransferWindow again, which has shrunk meanwhile.
+constexpr std::chrono::seconds kUploadTimeout{30};
+// A mutation of punch_hole frees less than a page of extents more than this.
+constexpr int kMaxExtentsPerHoleStep = 4096;
 
 proto::Mutation make_write(const WriteTarget& target) {
   proto::Mutation mutation;
@@ -49,16 +55,49 @@ void add_block(proto::Mutation& mutation, const WriteBlock& block) {
   }
 }
 
+// Returns the next part of [offset, end_offset) for one mutation to free. It skips a leading hole
+// if the range needs several. If the extents cannot be read, only its length is bounded.
+Task<WriteBlock::Range> select_hole_step(Session& session, const Call& call, ObjectId file,
+                                         std::uint64_t offset, std::uint64_t end_offset) {
+  int extent_count = 0;
+  for (std::uint64_t position = offset;
+       position + kMaxExtentsPerHoleStep < std::min(end_offset, offset + kMaxWriteBytes);) {
+    const auto page = co_await read_extents(session, call, file, position, end_offset - position,
+                                            Via::kDescriptor);
+    if (!page) break;
+    const auto& extents = page->content().extents();
+    if (position == offset && end_offset - offset > kMaxWriteBytes) {
+      offset = extents.empty() ? end_offset - kMaxWriteBytes : extents[0].offset();
+    }
+    position = page->content().end_offset();
+    if (position >= page->attributes().size()) break;
+    extent_count += extents.size();
+    if (extent_count >= kMaxExtentsPerHoleStep) end_offset = position;
+  }
+  co_return WriteBlock::Range{offset, static_cast<std::uint32_t>(std::min<std::uint64_t>(
+                                          end_offset - offset, kMaxWriteBytes))};
+}
+
 }  // namespace
 
 Task<Result<void>> upload_block(Session& session, ObjectId file, WriteBlock& block,
                                 runtime::MonotonicTime deadline) {
   if (block.is_inline() || block.chunk) co_return {};
   if (const auto loaded = co_await session.load_cluster_map(deadline); !loaded) co_return loaded;
-  auto chunk = co_await session.get_chunk_client().write_chunk(file, block.data, deadline);
-  if (!chunk) co_return chunk.error();
-  block.chunk = std::move(*chunk);
-  co_return {};
+  TransferWindow& window = session.get_upload_window(block.data.size());
+  while (co_await window.wait_for_capacity(deadline)) {
+    const runtime::MonotonicTime now = session.get_loop().get_monotonic_time();
+    if (now >= deadline) break;
+    TransferWindow::Slot slot(window, block.data.size());
+    auto chunk = co_await session.get_chunk_client().write_chunk(
+        file, block.data, std::min(deadline, now + kUploadTimeout));
+    if (chunk.has_error(Error::kUnavailable)) continue;
+    if (!chunk) co_return chunk.error();
+    slot.record_success();
+    block.chunk = std::move(*chunk);
+    co_return {};
+  }
+  co_return Error::kUnavailable;
 }
 
 Task<Result<Attributes>> commit_blocks(Session& session, const Call& call, WriteTarget target,
@@ -100,14 +139,16 @@ Task<Result<Attributes>> punch_hole(Session& session, const Call& call, WriteTar
                                     std::uint64_t offset, std::uint64_t length) {
   offset = std::min(offset, kMaxFileBytes);
   const std::uint64_t end_offset = offset + std::min(length, kMaxFileBytes - offset);
-  while (true) {
-    const auto step_bytes =
-        static_cast<std::uint32_t>(std::min<std::uint64_t>(end_offset - offset, kMaxWriteBytes));
+  for (bool is_first_step = true;; is_first_step = false) {
+    const WriteBlock::Range step =
+        co_await select_hole_step(session, call, target.file, offset, end_offset);
     proto::Mutation mutation = make_write(target);
     mutation.mutable_write()->set_keeps_size(true);
-    add_extent(mutation, {offset, step_bytes});
+    add_extent(mutation, step);
     auto attributes = co_await mutate_object(session, call, target.file, std::move(mutation));
-    offset += step_bytes;
+    if (attributes.has_error(Error::kUnavailable) && !is_first_step)
+      co_return Error::kOutcomeUnknown;
+    offset = step.offset + step.length;
     if (!attributes || offset >= std::min(end_offset, attributes->size)) co_return attributes;
   }
 }

@@ -40,12 +40,11 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
                                                 offset + length + window_bytes);
   }
 
-  auto data = co_await content_.read_version(call, page->reply, offset, length);
-  if (!data.has_error(Error::kChunkExpired)) co_return data;
-  page_.reset();
-  auto content = co_await content_.read(call, file_, offset, length, Via::kDescriptor);
-  if (!content) co_return content.error();
-  co_return std::move(content->data);
+  auto range =
+      co_await content_.read_from_page(call, page->reply, offset, length, Via::kDescriptor);
+  if (!range || range->is_page_outdated) page_.reset();
+  if (!range) co_return range.error();
+  co_return std::move(range->content.data);
 }
 
 std::uint64_t FileReader::advance_window(std::uint64_t offset, std::uint32_t length) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include <absl/container/btree_map.h>
@@ -17,6 +18,9 @@ namespace tetherfs::client {
 namespace {
 
 using LostWrites = absl::btree_map<ObjectId, Error>;
+
+// After this many changes of a moved entry during one rename, all files are flushed instead.
+constexpr int kMaxConditionalAttempts = 8;
 
 // Returns the error of a file below `root` that is in `lost_writes`. The search goes down and not
 // up from each file, because it then finds every hard link.
@@ -38,11 +42,20 @@ Task<Result<void>> find_lost_write(Session& session, const Call& call, ObjectId 
     }
     ListingOptions options;
     auto reader = open_directory(session, root_context, directory, options);
-    while (true) {
+    for (bool is_listed_as_owner = false;;) {
       const auto page = co_await reader->read_page();
       if (page.has_error(Error::kStale)) break;
       // The search needs only the entries that exist throughout.
       if (page.has_error(Error::kSnapshotLost)) {
+        reader = open_directory(session, root_context, directory, options);
+        continue;
+      }
+      // The key may squash root.
+      if (page.has_error(Error::kAccessDenied) && !std::exchange(is_listed_as_owner, true)) {
+        const auto attributes = co_await get_attributes(session, call, directory, Via::kHandle);
+        if (attributes.has_error(Error::kStale)) break;
+        if (!attributes) co_return attributes.error();
+        root_context.credentials = {.uid = attributes->uid, .gid = attributes->gid};
         reader = open_directory(session, root_context, directory, options);
         continue;
       }
@@ -59,10 +72,7 @@ Task<Result<void>> find_lost_write(Session& session, const Call& call, ObjectId 
   co_return {};
 }
 
-// Waits for every unflushed file, wherever it is, because another client may move it below
-// `directory` before the rename commits. A lost write never ends, so it counts only if it is there.
-Task<Result<void>> flush_directory(Session& session, FileTable& files, const Call& call,
-                                   ObjectId directory) {
+Task<Result<LostWrites>> flush_all_files(Session& session, FileTable& files, const Call& call) {
   const std::vector<ObjectId> unflushed_files(files.get_unflushed_files().begin(),
                                               files.get_unflushed_files().end());
   std::vector<Task<Result<void>>> flushes;
@@ -76,8 +86,17 @@ Task<Result<void>> flush_directory(Session& session, FileTable& files, const Cal
     if (results[index].has_error(Error::kUnavailable)) co_return Error::kUnavailable;
     if (!results[index]) lost_writes.emplace(unflushed_files[index], results[index].error());
   }
-  if (lost_writes.empty()) co_return {};
-  co_return co_await find_lost_write(session, call, directory, lost_writes);
+  co_return lost_writes;
+}
+
+// Waits for every unflushed file, wherever it is, because another client may move it below
+// `directory` before the rename commits. A lost write never ends, so it counts only if it is there.
+Task<Result<void>> flush_directory(Session& session, FileTable& files, const Call& call,
+                                   ObjectId directory) {
+  const auto lost_writes = co_await flush_all_files(session, files, call);
+  if (!lost_writes) co_return lost_writes.error();
+  if (lost_writes->empty()) co_return {};
+  co_return co_await find_lost_write(session, call, directory, *lost_writes);
 }
 
 // Flushes only the files in `directory`, and returns the change time at which it had those. Returns
@@ -134,7 +153,16 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
 
 Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
                                     RenamedEntry source, RenamedEntry target, RenameMode mode) {
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
+  for (int attempt = 0;; ++attempt) {
+    if (attempt >= kMaxConditionalAttempts) {
+      const auto lost_writes = co_await flush_all_files(session, files, call);
+      if (!lost_writes) co_return lost_writes.error();
+      if (lost_writes->empty()) {
+        source.expected_object = target.expected_object = std::nullopt;
+        co_return co_await rename(session, call, source, target, mode);
+      }
+    }
+    const bool is_first_attempt = attempt == 0;
     auto status = co_await flush_entry(session, files, call, source, is_first_attempt);
     if (status && mode == RenameMode::kExchange) {
       status = co_await flush_entry(session, files, call, target, /*may_expect_change_time=*/false);

@@ -10,44 +10,29 @@ namespace tetherfs::client {
 namespace {
 
 constexpr std::size_t kMaxBytesPerClient = 256 * kMebibyte;
+// Beyond that, and up to twice as much, each partition may use this. Files of an unavailable
+// partition then cannot stop the writes to others.
+constexpr std::size_t kReservedBytesPerPartition = 8 * kMebibyte;
 // Also bounds the parallel uploads of a file, and the share that an unavailable file can occupy.
 constexpr std::size_t kMaxBytesPerFile = 64 * kMebibyte;
 // Scattered short writes fill blocks with few bytes but many ranges.
 constexpr std::size_t kMaxBlocksPerFile = 64;
 constexpr std::chrono::seconds kSealDelay{1};
 
-// Returns nothing if `bytes` is empty.
-std::string_view slice(std::string_view bytes, std::size_t index, std::size_t length) {
-  return bytes.empty() ? bytes : bytes.substr(index, length);
-}
-
 }  // namespace
 
-std::vector<WriteBuffer::Piece> WriteBuffer::read(std::uint64_t offset,
-                                                  std::uint64_t length) const {
-  std::vector<Piece> pieces;
-  const auto add_overlap = [&](std::uint64_t range_offset, std::string_view data,
-                               std::string_view baseline) {
-    const std::uint64_t begin = std::max(offset, range_offset);
-    const std::uint64_t end = std::min(offset + length, range_offset + data.size());
-    if (begin >= end) return;
-    pieces.push_back({begin, std::string(data.substr(begin - range_offset, end - begin)),
-                      std::string(slice(baseline, begin - range_offset, end - begin))});
+bool WriteBuffer::has_overlap(std::uint64_t offset, std::uint64_t length) const {
+  const auto is_overlapping = [&](std::uint64_t range_offset, std::uint64_t range_length) {
+    return range_offset < offset + length && offset < range_offset + range_length;
   };
   for (const SealedBlock& sealed : sealed_blocks_) {
-    std::size_t index = 0;
     for (const WriteBlock::Range& range : sealed.block.ranges) {
-      add_overlap(range.offset, slice(sealed.block.data.get_view(), index, range.length),
-                  slice(sealed.baseline, index, range.length));
-      index += range.length;
+      if (is_overlapping(range.offset, range.length)) return true;
     }
   }
-  std::size_t index = 0;
-  for (const auto& [range_offset, data] : open_block_.get_ranges()) {
-    add_overlap(range_offset, data, slice(open_baseline_, index, data.size()));
-    index += data.size();
-  }
-  return pieces;
+  return std::ranges::any_of(open_block_.get_ranges(), [&](const auto& range) {
+    return is_overlapping(range.first, range.second.size());
+  });
 }
 
 void WriteBuffer::apply_to(Attributes& attributes) const {
@@ -61,7 +46,8 @@ void WriteBuffer::apply_to(Attributes& attributes) const {
 
 Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
   while (byte_count_ >= kMaxBytesPerFile || sealed_blocks_.size() >= kMaxBlocksPerFile ||
-         budget_.used_bytes >= kMaxBytesPerClient) {
+         budget_.used_bytes >=
+             (partition_bytes_ < kReservedBytesPerPartition ? 2 : 1) * kMaxBytesPerClient) {
     if (sealed_blocks_.empty()) seal();
     if (!co_await budget_.released.wait(deadline)) co_return false;
   }
@@ -88,6 +74,7 @@ std::size_t WriteBuffer::write(const Credentials& credentials, std::uint64_t lea
   const std::size_t added_bytes = open_block_.get_byte_count() - old_byte_count;
   byte_count_ += added_bytes;
   budget_.used_bytes += added_bytes;
+  partition_bytes_ += added_bytes;
   end_offset_ = std::max(end_offset_, offset + data.size());
   last_write_time_ = session_.estimate_server_time();
   if (open_block_.get_free_bytes() == 0) seal();
@@ -204,8 +191,10 @@ Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> 
 
 void WriteBuffer::remove_blocks(std::size_t block_count) {
   for (std::size_t index = 0; index < block_count; ++index) {
-    byte_count_ -= sealed_blocks_.front().block.data.size();
-    budget_.used_bytes -= sealed_blocks_.front().block.data.size();
+    const std::size_t block_bytes = sealed_blocks_.front().block.data.size();
+    byte_count_ -= block_bytes;
+    budget_.used_bytes -= block_bytes;
+    partition_bytes_ -= block_bytes;
     sealed_blocks_.pop_front();
   }
   removed_block_count_ += block_count;

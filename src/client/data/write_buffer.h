@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -20,6 +21,7 @@ namespace tetherfs::client {
 struct BufferBudget {
   Notifier released;
   std::size_t used_bytes = 0;
+  std::map<GroupId, std::size_t> partition_bytes{};
 };
 
 // The uncommitted writes of one client to one file.
@@ -29,20 +31,13 @@ struct BufferBudget {
 // holds a prefix of the blocks. A failure discards every block.
 class WriteBuffer {
  public:
-  struct Piece {
-    std::uint64_t offset = 0;
-    std::string data;
-    std::string baseline;  // Empty, or as in File::write_changes.
-  };
-
   WriteBuffer(Session& session, ContentReader& content, BufferBudget& budget, ObjectId file)
       : session_(session), content_(content), budget_(budget), file_(file) {}
 
   [[nodiscard]] bool is_empty() const { return byte_count_ == 0; }
   // Returns the end of the last buffered byte, or 0.
   [[nodiscard]] std::uint64_t get_end_offset() const { return end_offset_; }
-  // Returns the buffered bytes within a range, oldest first.
-  [[nodiscard]] std::vector<Piece> read(std::uint64_t offset, std::uint64_t length) const;
+  [[nodiscard]] bool has_overlap(std::uint64_t offset, std::uint64_t length) const;
   // Changes committed attributes to what they will be after the buffered writes.
   void apply_to(Attributes& attributes) const;
 
@@ -91,6 +86,7 @@ class WriteBuffer {
   ContentReader& content_;
   BufferBudget& budget_;
   const ObjectId file_;
+  std::size_t& partition_bytes_ = budget_.partition_bytes[get_partition(file_)];
 
   DirtyRanges open_block_;
   std::string open_baseline_;

@@ -92,17 +92,29 @@ Task<Result<proto::ReadReply>> read_extents(Session& session, const Call& call, 
           co_await find_or_prefetch_content(session, call, file, ObjectType::kFile, via)) {
     co_return make_read_reply(*cached, offset, length);
   }
-  proto::Query query;
-  proto::ReadRequest& request = *query.mutable_read();
+  auto reply = co_await send_read(session, call, make_read_request(file, offset, length, via));
+  if (reply && offset == 0)
+    session.get_cache().store_content(reply->attributes(), reply->content());
+  co_return reply;
+}
+
+proto::ReadRequest make_read_request(ObjectId file, std::uint64_t offset, std::uint64_t length,
+                                     Via via) {
+  proto::ReadRequest request;
   request.set_object(to_underlying(file));
   request.set_via_descriptor(via == Via::kDescriptor);
   request.set_offset(offset);
   request.set_length(length);
-  auto reply = co_await session.send_query(call, get_partition(file), std::move(query));
+  return request;
+}
+
+Task<Result<proto::ReadReply>> send_read(Session& session, const Call& call,
+                                         proto::ReadRequest request) {
+  const GroupId partition = get_partition(ObjectId{request.object()});
+  proto::Query query;
+  *query.mutable_read() = std::move(request);
+  auto reply = co_await session.send_query(call, partition, std::move(query));
   if (!reply) co_return reply.error();
-  if (offset == 0) {
-    session.get_cache().store_content(reply->read().attributes(), reply->read().content());
-  }
   co_return std::move(*reply->mutable_read());
 }
 

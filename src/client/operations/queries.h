@@ -11,6 +11,11 @@ namespace tetherfs::client {
 // The caller must have the permissions in `access_mask`.
 Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId object, Via via,
                                         std::uint32_t access_mask = 0);
+[[nodiscard]] proto::ReadRequest make_read_request(ObjectId file, std::uint64_t offset,
+                                                   std::uint64_t length, Via via);
+// Bypasses the cache.
+Task<Result<proto::ReadReply>> send_read(Session& session, const Call& call,
+                                         proto::ReadRequest request);
 Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId symlink);
 Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory);
 

@@ -1,6 +1,9 @@
 #include "metadata/operations/queries.h"
 
+#include <algorithm>
+
 #include "base/error_table.h"
+#include "base/limits.h"
 #include "metadata/operations/permissions.h"
 #include "protocol/conversions.h"
 
@@ -29,8 +32,26 @@ Result<void> read_file(const proto::ReadRequest& request, View& view, proto::Rea
   const auto file = view.read_file(ObjectId{request.object()}, get_via(request), kAccessRead);
   if (!file) return file.error();
   protocol::encode(*file, *reply.mutable_attributes());
-  *reply.mutable_content() =
-      view.get_state().extents.read(*file, request.offset(), request.length());
+  const ExtentTable& extents = view.get_state().extents;
+  ExtentSnapshots& snapshots = extents.get_snapshots();
+  const std::uint64_t offset = std::min(request.offset(), kMaxFileBytes);
+  const std::uint64_t end_offset = offset + std::min(request.length(), kMaxFileBytes);
+  const Timestamp change_time = request.has_snapshot_change_time()
+                                    ? protocol::decode_time(request.snapshot_change_time())
+                                    : file->change_time;
+  const auto* cells = snapshots.find_snapshot(file->id, change_time, offset, end_offset);
+  proto::ExtentPage& page = *reply.mutable_content();
+  if (cells != nullptr && change_time != file->change_time) {
+    page = extents.read_version(file->id, offset, end_offset, *cells);
+    reply.set_is_from_snapshot(true);
+  } else {
+    page = extents.read(*file, offset, request.length());
+  }
+  if (request.starts_snapshot() && page.end_offset() < std::min(end_offset, file->size)) {
+    snapshots.retain_snapshot(*file, offset, std::min(end_offset, file->size));
+  } else if (request.has_snapshot_change_time() && page.end_offset() == end_offset) {
+    snapshots.release_snapshot(file->id, change_time);
+  }
   return {};
 }
 

@@ -32,15 +32,20 @@ void ExtentTable::visit(ObjectId file, std::uint64_t offset, Visitor visitor) co
 
 proto::ExtentPage ExtentTable::read(const Object& file, std::uint64_t offset,
                                     std::uint64_t length) const {
-  proto::ExtentPage page;
   offset = std::min(offset, file.size);
-  const std::uint64_t end_offset = offset + std::min(length, file.size - offset);
+  return read_version(file.id, offset, offset + std::min(length, file.size - offset), {});
+}
+
+proto::ExtentPage ExtentTable::read_version(
+    ObjectId file, std::uint64_t offset, std::uint64_t end_offset,
+    const ExtentSnapshots::PreviousCells& previous_cells) const {
+  proto::ExtentPage page;
   page.set_end_offset(end_offset);
   if (offset == end_offset) return page;
 
   std::size_t inline_bytes = 0;
-  visit(file.id, offset, [&](proto::ExtentRecord record) {
-    proto::Extent& extent = *record.mutable_extent();
+  // Returns whether the page needs further extents.
+  const auto add_extent = [&](proto::Extent extent) {
     if (extent.offset() >= end_offset) return false;
     if (page.extents_size() == kMaxPageExtents || inline_bytes >= kMaxPageInlineBytes) {
       page.set_end_offset(extent.offset());
@@ -51,7 +56,25 @@ proto::ExtentPage ExtentTable::read(const Object& file, std::uint64_t offset,
     const bool is_range_covered = get_end_offset(extent) == end_offset;
     *page.add_extents() = std::move(extent);
     return !is_range_covered;
+  };
+  bool needs_extents = true;
+  auto previous = previous_cells.upper_bound(offset);
+  const auto add_previous_extents = [&](std::uint64_t max_end_offset) {
+    for (; needs_extents && previous != previous_cells.end() && previous->first <= max_end_offset;
+         ++previous) {
+      if (const auto& extent = previous->second) needs_extents = add_extent(*extent);
+    }
+  };
+  visit(file, offset, [&](proto::ExtentRecord record) {
+    if (record.extent().offset() >= end_offset) return false;
+    const std::uint64_t cell_key = get_end_offset(record.extent());
+    add_previous_extents(cell_key);
+    if (needs_extents && !previous_cells.contains(cell_key)) {
+      needs_extents = add_extent(std::move(*record.mutable_extent()));
+    }
+    return needs_extents;
   });
+  add_previous_extents(kMaxFileBytes);
   return page;
 }
 
@@ -160,11 +183,13 @@ bool ExtentTable::contains(const Object& file, const proto::ExtentRecord& expect
 }
 
 void ExtentTable::put(ObjectId file, const proto::ExtentRecord& record) {
+  snapshots_.record_change(file, record.extent(), /*is_erased=*/false);
   put_record(store_, objects_.get_row(file), make_extent_column(get_end_offset(record.extent())),
              record);
 }
 
 void ExtentTable::erase(ObjectId file, const proto::Extent& extent) {
+  snapshots_.record_change(file, extent, /*is_erased=*/true);
   store_.erase(objects_.get_row(file), make_extent_column(get_end_offset(extent)));
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/state/chunk_table.h"
+#include "metadata/state/extent_snapshots.h"
 #include "metadata/state/window_marks.h"
 
 namespace tetherfs::metadata {
@@ -30,6 +31,12 @@ class ExtentTable {
   void visit(ObjectId file, std::uint64_t offset, Visitor visitor) const;
   [[nodiscard]] proto::ExtentPage read(const Object& file, std::uint64_t offset,
                                        std::uint64_t length) const;
+  // Reads the version in which the cells that have changed since were `previous_cells`.
+  [[nodiscard]] proto::ExtentPage read_version(
+      ObjectId file, std::uint64_t offset, std::uint64_t end_offset,
+      const ExtentSnapshots::PreviousCells& previous_cells) const;
+  // They see only the changes that are made through this table, so each leader must reset them.
+  [[nodiscard]] ExtentSnapshots& get_snapshots() const { return snapshots_; }
 
   // Stores `extents`, each moved by `base_offset`. Does not change the size, which must already
   // cover every extent that is not a hole.
@@ -57,6 +64,7 @@ class ExtentTable {
   ObjectTable& objects_;
   ChunkTable& chunks_;
   WindowMarks& window_marks_;
+  mutable ExtentSnapshots snapshots_;
 };
 
 // A chunk extent below this length is worth merging with others.

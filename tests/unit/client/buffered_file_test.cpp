@@ -203,7 +203,6 @@ TEST_F(BufferedFileTest, ManyChangesAreMergedIntoTheCurrentBytesAndRepeatedAfter
   ASSERT_TRUE(write(*file, 0, 600));
   ASSERT_TRUE(flush(*file));
   ASSERT_TRUE(write_alternating_changes(600));
-  EXPECT_EQ(*simulation.run_task(file->read({}, 1, 4)), "xcxc");
   std::size_t attempt_count = 0;
   answer = [&, serve = answer](const proto::Request& request) {
     if (!request.has_mutation() || ++attempt_count > 1) return serve(request);
@@ -226,6 +225,16 @@ TEST_F(BufferedFileTest, WriterWaitsWhileItsBufferIsFullAndCommitsKeepTheOrder) 
   EXPECT_EQ(file_size, offset);
   EXPECT_TRUE(std::ranges::is_sorted(extents, {}, &proto::Extent::offset));
   EXPECT_LE(mutations.size(), 2);
+}
+
+TEST_F(BufferedFileTest, UnavailablePartitionLeavesBufferSpaceForOthers) {
+  for (std::uint64_t serial = 10; serial < 14; ++serial) {
+    const ObjectId id = make_object_id(GroupId{1}, serial);
+    write_errors[id] = Error::kOverloaded;
+    ASSERT_TRUE(write(*open_file(id), 0, 64 * kMebibyte));
+  }
+  ASSERT_TRUE(write(*open_file(kOther)).has_error(Error::kUnavailable));
+  EXPECT_TRUE(write(*file, 0, 16 * kMebibyte) && flush(*file));
 }
 
 TEST_F(BufferedFileTest, ExpiredChunkIsUploadedAgainUnderANewRequestId) {
@@ -262,6 +271,80 @@ TEST_F(BufferedFileTest, ReadFollowsAReplacedChunkAndReportsAMissingOne) {
   EXPECT_EQ(simulation.run_task(file->read({}, 2, 2)), "yy");
   chunks.clear();
   EXPECT_TRUE(simulation.run_task(file->read({}, 4, 2)).has_error(Error::kCorrupt));
+}
+
+TEST_F(BufferedFileTest, ReadFinishesWhileOneChunkAfterAnotherIsCompacted) {
+  constexpr std::size_t kChunkCount = 20;
+  constexpr std::size_t kChunkBytes = 2 * kMaxInlineBytes;
+  for (std::size_t index = 0; index < kChunkCount; ++index) {
+    ASSERT_TRUE(write(*file, index * kChunkBytes, kChunkBytes) && flush(*file));
+  }
+  std::size_t compacted_count = 0;
+  answer = [&, serve = answer](const proto::Request& request) {
+    proto::Response response = serve(request);
+    if (request.query().has_read() && compacted_count < kChunkCount) {
+      proto::ChunkId& id =
+          *extents[compacted_count++].mutable_slice()->mutable_chunk()->mutable_id();
+      chunks[++chunk_count] = chunks.extract(id.counter()).mapped();
+      id.set_counter(chunk_count);
+    }
+    return response;
+  };
+  EXPECT_TRUE(simulation.run_task(file->read({}, 0, kChunkCount * kChunkBytes)) ==
+              std::string(kChunkCount * kChunkBytes, 'x'));
+  EXPECT_LE(fetched_bytes, 2 * kChunkCount * kChunkBytes);
+}
+
+TEST_F(BufferedFileTest, ReadThatOverlapsATruncationReturnsNoZeros) {
+  ASSERT_TRUE(write(*file) && flush(*file) && write(*file, 4));
+  answer = [&, serve = answer](const proto::Request& request) {
+    if (request.mutation().has_set_attributes()) {
+      extents.clear();
+      file_size = 0;
+    }
+    return request.has_query() && file_size > 0 ? make_error(Error::kInterrupted) : serve(request);
+  };
+  std::optional<Result<std::string>> data;
+  scope.spawn(store_result(file->read({}, 0, 4), data));
+  ASSERT_TRUE(simulation.run_task(client->set_attributes({}, kFile, {.size = 0}, Via::kHandle)));
+  simulation.run_for(5s);
+  EXPECT_EQ(data.value().value(), "");
+}
+
+TEST_F(BufferedFileTest, SearchForALostWriteListsADirectoryAsItsOwnerIfRootIsSquashed) {
+  write_errors[kOther] = Error::kNoSpace;
+  ASSERT_TRUE(write(*open_file(kOther)));
+  answer = [serve = answer](const proto::Request& request) {
+    const proto::Query& query = request.query();
+    if (query.has_read_directory() && query.credentials().uid() != 1000)
+      return make_error(Error::kAccessDenied);
+    proto::Response response = serve(request);
+    if (query.has_get_attributes()) {
+      response.mutable_query()
+          ->mutable_get_attributes()
+          ->mutable_items(0)
+          ->mutable_attributes()
+          ->set_uid(1000);
+    }
+    return response;
+  };
+  EXPECT_TRUE(rename(kRootId, "inside"));
+  write_errors[kFile] = Error::kNoSpace;
+  ASSERT_TRUE(write(*file));
+  EXPECT_TRUE(rename(kRootId, "inside").has_error(Error::kNoSpace));
+}
+
+TEST_F(BufferedFileTest, RenameFinishesWhileItsSourceIsReplacedSteadily) {
+  ASSERT_TRUE(write(*file));
+  const auto evict = []() -> Task<void> { co_return; };
+  const auto mapped =
+      client->open_file({.id = kOther}, ExternalCache{.evict = evict, .is_writable = true});
+  answer = [serve = answer](const proto::Request& request) {
+    return request.mutation().rename().has_expected_source() ? make_error(Error::kWouldBlock)
+                                                             : serve(request);
+  };
+  EXPECT_TRUE(rename(kRootId, "other"));
+  EXPECT_THAT(list_write_flags(), ElementsAre(true, false));
 }
 
 TEST_F(BufferedFileTest, AttributesThatACommitOvertookKeepItsSize) {

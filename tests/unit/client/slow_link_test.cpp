@@ -1,0 +1,54 @@
+// Uploads over a link that needs minutes for the client's buffers.
+#include "base/limits.h"
+#include "unit/client/client_fixture.h"
+
+namespace tetherfs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Sends chunks in order. An attempt is repeated after 30 s, and its bytes still use the link.
+class SlowChunkClient final : public rpc::ChunkClient {
+ public:
+  static constexpr std::chrono::nanoseconds kTimePerByte{1000};
+
+  explicit SlowChunkClient(runtime::EventLoop& loop) : loop_(loop) {}
+
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId /*owner*/, SharedBytes data,
+                                                  runtime::MonotonicTime deadline) override {
+    for (auto now = loop_.get_monotonic_time(); now < deadline; now = loop_.get_monotonic_time()) {
+      idle_time_ = std::max(idle_time_, now) + kTimePerByte * static_cast<int>(data.size());
+      const runtime::MonotonicTime end_time = std::min({idle_time_, now + 30s, deadline});
+      const bool is_delivered = end_time == idle_time_;
+      co_await runtime::sleep_for(loop_, end_time - now);
+      if (is_delivered) co_return proto::ChunkReference();
+    }
+    co_return Error::kUnavailable;
+  }
+
+  Task<Result<std::string>> read_chunk(proto::ChunkReference /*chunk*/, std::uint32_t /*offset*/,
+                                       std::uint32_t /*length*/,
+                                       runtime::MonotonicTime /*deadline*/) override {
+    co_return Error::kUnsupported;
+  }
+
+ private:
+  runtime::EventLoop& loop_;
+  runtime::MonotonicTime idle_time_;
+};
+
+TEST_F(ClientTest, UploadsOverASlowLinkSendEachByteOnce) {
+  runtime::EventLoop& loop = client_process.get_loop();
+  client = create_client(loop, client_process.get_network(), config, {}, [&](rpc::ChunkClient&) {
+    return std::make_unique<SlowChunkClient>(loop);
+  });
+  constexpr int kFileBytes = 64 * kMebibyte;
+  const auto file = client->open_file({.id = ObjectId{2}}, std::nullopt);
+  ASSERT_TRUE(simulation.run_task(file->write({}, 0, std::string(kFileBytes, 'x'))));
+  const auto transfer_time =
+      std::chrono::ceil<std::chrono::seconds>(SlowChunkClient::kTimePerByte * kFileBytes);
+  EXPECT_TRUE(simulation.run_task(file->flush({.timeout = transfer_time + 1s})));
+}
+
+}  // namespace
+}  // namespace tetherfs::client
