@@ -9,11 +9,15 @@ Found by an independent tester (a model).
 failed 64 paths.
 
 **Fix.** With `skips_blocked_objects`, a batch answers what it can. The client repeats the rest while that makes
-progress, and then lets each remaining handle wait in its own request, where its claim prevents starvation. A batch of
-paths waits at most 250 ms for a partition, and 16 such batches run at once. Clients of earlier releases keep the old
-behavior.
+progress, and then lets each remaining handle wait in its own request, where its claim prevents starvation. Clients of
+earlier releases keep the old behavior. The first version skipped a partition after 250 ms and sent 16 batches at once.
+A second tester showed that this collapsed under load, with over half of 800,000 paths failing, and that blocked handles
+used up the time of later ones. A batch now skips only a partition that has timed out or failed its probe, and those
+handles wait last.
 
-**Test.** `UnavailablePartitionTest.BatchOpensTheHandlesThatItsIntentsDoNotLock` and
-`BatchResolvesThePathsThatDoNotPassIt`.
+**Test.** `UnavailablePartitionTest.BatchOpensTheHandlesThatItsIntentsDoNotLock`,
+`BatchResolvesThePathsThatDoNotPassIt`, `ManyBlockedHandlesDoNotUseUpTheTimeoutOfALaterOne` and
+`PathBatchTest.BusyPartitionIsNotSkipped`.
 
-**Cost.** Further requests for blocked handles only. The starved call now takes 0.2 s.
+**Cost.** Further requests for blocked handles only. Batches of paths wait for the first 2 s of an outage. The starved
+call now takes 0.2 s.

@@ -40,6 +40,12 @@ rpc::RouterOptions make_router_options(const ClientConfig& config, const ClientO
   return router_options;
 }
 
+bool uses_lock_lease(const proto::Mutation& mutation) {
+  return mutation.has_set_file_lock() || mutation.write().lease() != 0 ||
+         mutation.write().attribute_changes().lease() != 0 ||
+         mutation.set_attributes().lease() != 0;
+}
+
 }  // namespace
 
 Session::Session(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
@@ -136,18 +142,20 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   MutationWindow::Slot slot(mutation_windows_.try_emplace(partition, loop_).first->second,
                             call.deadline);
   if (slot.is_waiting() && !co_await slot.wait_for_admission()) co_return Error::kUnavailable;
-  while (sequencer_.is_window_full(partition)) {
+  const std::uint64_t session_index =
+      uses_lock_lease(mutation) ? 0 : sequencer_.choose_session_index(partition);
+  while (sequencer_.is_window_full(partition, session_index)) {
     if (!co_await window_opened_.wait(call.deadline)) co_return Error::kUnavailable;
   }
   // Runs after the destruction of the reservation.
-  const absl::Cleanup wake_waiters = [this, partition] {
-    if (window_opened_.has_waiters() && !sequencer_.is_window_full(partition)) {
+  const absl::Cleanup wake_waiters = [this, partition, session_index] {
+    if (window_opened_.has_waiters() && !sequencer_.is_window_full(partition, session_index)) {
       window_opened_.notify_all();
     }
   };
-  const RequestSequencer::Reservation reservation(sequencer_, partition);
+  const RequestSequencer::Reservation reservation(sequencer_, partition, session_index);
   proto::RequestId& id = *mutation.mutable_id();
-  id.set_client(client_id_);
+  id.set_client(client_id_ + session_index);
   id.set_sequence(reservation.get_sequence());
   id.set_first_send_time(protocol::encode_time(estimate_server_time()));
   id.set_watermark(reservation.get_watermark());

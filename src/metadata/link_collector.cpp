@@ -88,11 +88,13 @@ Task<Result<void>> LinkCollector::read_in_parallel(std::vector<ObjectId> objects
 Task<Result<void>> LinkCollector::send_request(proto::Request request, LinkMap& links,
                                                std::vector<ObjectId>& parents) {
   const GroupId partition{request.group()};
+  if (skips_blocked_objects_ && shard_.partition_monitor.is_unavailable(partition)) {
+    skipped_partitions_.insert(partition);
+  }
   if (skipped_partitions_.contains(partition)) co_return {};
   Result<proto::Response> response = Error::kStale;
   if (is_partition(partition)) {
-    response =
-        co_await shard_.caller.call(request, shard_.loop.get_monotonic_time() + read_timeout_);
+    response = co_await shard_.partition_monitor.call_partition(request, shard_.make_deadline());
   }
   // The objects of a partition that does not exist are stale.
   if (response.has_error(Error::kStale)) {

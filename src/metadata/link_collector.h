@@ -44,11 +44,10 @@ class LinkCollector {
   LinkCollector(ShardContext& shard, Priority priority, std::optional<AttemptId> attempt)
       : shard_(shard), priority_(priority), attempt_(attempt) {}
 
-  // Later results omit each object that has an undecided intent, or whose partition has failed to
-  // answer this collector within `read_timeout`.
-  void skip_blocked_objects(runtime::Duration read_timeout) {
-    skips_blocked_objects_ = true;
-    read_timeout_ = read_timeout;
+  // Later results omit each object that has an undecided intent or whose partition is unavailable.
+  void skip_blocked_objects() { skips_blocked_objects_ = true; }
+  [[nodiscard]] bool has_skipped(GroupId partition) const {
+    return skipped_partitions_.contains(partition);
   }
 
   // Reads the links of `objects` in one round, each at an instant when it has no intent.
@@ -69,7 +68,6 @@ class LinkCollector {
   ShardContext& shard_;
   Priority priority_;
   std::optional<AttemptId> attempt_;
-  runtime::Duration read_timeout_ = kRequestTimeout;
   bool skips_blocked_objects_ = false;
   absl::flat_hash_set<GroupId> skipped_partitions_;
 };

@@ -9,7 +9,9 @@
 namespace tetherfs::metadata {
 namespace {
 
-constexpr runtime::Duration kFirstProbeTimeout = std::chrono::milliseconds(200);
+// Together below kRequestTimeout, so that the retry of a call that timed out finds the result.
+constexpr runtime::Duration kProbeDelay = std::chrono::milliseconds(500);
+constexpr runtime::Duration kFirstProbeTimeout = std::chrono::milliseconds(1400);
 constexpr runtime::Duration kPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
@@ -17,11 +19,11 @@ constexpr runtime::Duration kPollInterval = std::chrono::milliseconds(20);
 Task<Result<proto::Response>> PartitionMonitor::call_partition(proto::Request request,
                                                                runtime::MonotonicTime deadline) {
   const GroupId partition{request.group()};
-  auto response = co_await caller_.call(std::move(request), deadline);
-  if (response.has_error(Error::kUnavailable) && probed_partitions_.insert(partition).second) {
-    probes_.spawn(probe_partition(partition));
-  }
-  co_return response;
+  runtime::Timer probe_timer(loop_);
+  probe_timer.start_after(kProbeDelay, [this, partition] {
+    if (probed_partitions_.insert(partition).second) probes_.spawn(probe_partition(partition));
+  });
+  co_return co_await caller_.call(std::move(request), deadline);
 }
 
 Task<void> PartitionMonitor::wait_for_recovery(runtime::MonotonicTime deadline) {
@@ -32,10 +34,10 @@ Task<void> PartitionMonitor::wait_for_recovery(runtime::MonotonicTime deadline) 
   }
 }
 
-// A read of no object needs a leader with a majority, and waits for no lock.
+// Aborts an attempt of term 0, which cannot exist. That needs a log entry, and waits for no lock.
 Task<void> PartitionMonitor::probe_partition(GroupId partition) {
   proto::Request request = make_request(partition);
-  request.mutable_read_links();
+  request.mutable_resolve();
   for (runtime::Duration timeout = kFirstProbeTimeout;; timeout = kRequestTimeout) {
     const auto response = co_await caller_.call(request, loop_.get_monotonic_time() + timeout);
     if (!response.has_error(Error::kUnavailable)) break;

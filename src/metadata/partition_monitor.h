@@ -16,7 +16,7 @@ class PartitionMonitor {
  public:
   PartitionMonitor(runtime::EventLoop& loop, rpc::Caller& caller) : loop_(loop), caller_(caller) {}
 
-  // As Caller::call. After Error::kUnavailable, probes the partition until it answers.
+  // As Caller::call. If the call is slow, probes the partition until it answers.
   Task<Result<proto::Response>> call_partition(proto::Request request,
                                                runtime::MonotonicTime deadline);
 

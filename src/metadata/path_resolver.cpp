@@ -1,6 +1,5 @@
 #include "metadata/path_resolver.h"
 
-#include <chrono>
 #include <numeric>
 #include <ranges>
 #include <string>
@@ -15,9 +14,6 @@
 namespace tetherfs::metadata {
 namespace {
 
-// How long one partition may delay the objects of a batch that do not need it.
-constexpr runtime::Duration kBatchReadTimeout = std::chrono::milliseconds(250);
-
 Result<std::string> format_path(const Chain& chain) {
   std::string path;
   for (const auto link : std::views::reverse(chain.links)) {
@@ -28,16 +24,19 @@ Result<std::string> format_path(const Chain& chain) {
   return path.empty() ? "/" : path;
 }
 
-// Returns Error::kConflict if the chain changed, or if one of its objects was not read.
-Result<std::string> confirm_path(ObjectId object, const LinkMap& earlier, const LinkMap& later) {
+// Returns Error::kConflict if the chain changed or has an intent, and Error::kUnavailable if
+// `collector` has skipped one of its partitions.
+Result<std::string> confirm_path(ObjectId object, const LinkCollector& collector,
+                                 const LinkMap& earlier, const LinkMap& later) {
   if (const auto link = later.find(object); link != later.end() && !link->second) {
     return Error::kStale;
   }
   const Chain chain = follow_links(earlier, object);
   if (!chain.is_confirmed_by(later)) return Error::kConflict;
   if (chain.reaches_end) return format_path(chain);
-  if (chain.links.empty() || !earlier.contains(chain.links.back()->second->link.directory)) {
-    return Error::kConflict;
+  const ObjectId top = chain.links.empty() ? object : chain.links.back()->second->link.directory;
+  if (chain.links.empty() || !earlier.contains(top)) {
+    return collector.has_skipped(get_partition(top)) ? Error::kUnavailable : Error::kConflict;
   }
   // The chain loops, or a link has outlasted its directory. Only a forced recovery causes that.
   return Error::kNotFound;
@@ -58,7 +57,7 @@ Task<Result<proto::ResolvePathsReply>> resolve_paths(ShardContext& shard,
   std::iota(unresolved.begin(), unresolved.end(), 0);
 
   LinkCollector collector(shard, shard.make_priority(), std::nullopt);
-  if (request.skips_blocked_objects()) collector.skip_blocked_objects(kBatchReadTimeout);
+  if (request.skips_blocked_objects()) collector.skip_blocked_objects();
   auto earlier = co_await collector.collect(objects);
   if (!earlier) co_return earlier.error();
   const runtime::MonotonicTime deadline = shard.make_deadline();
@@ -70,7 +69,7 @@ Task<Result<proto::ResolvePathsReply>> resolve_paths(ShardContext& shard,
       if (earlier->size() > kMaxAttributeBatch) {
         co_await shard.read_scheduler.wait_for_turn(ReadClass::kBulk);
       }
-      auto path = confirm_path(objects[index], *earlier, *later);
+      auto path = confirm_path(objects[index], collector, *earlier, *later);
       reply.mutable_items(index)->set_error(encode_status(path));
       if (path.has_error(Error::kConflict)) {
         hit_probe<"metadata.path_changed_during_resolution">();

@@ -20,7 +20,6 @@ constexpr std::size_t kMaxWaitingRequestCount = 256;
 struct AttributesBatch {
   using Value = Attributes;
   static constexpr std::size_t kMaxSize = kMaxAttributeBatch;
-  static constexpr std::size_t kMaxRequestCount = 1;
 
   static auto& prepare_request(proto::Request& request, const Credentials& credentials) {
     protocol::encode(credentials, *request.mutable_query()->mutable_credentials());
@@ -37,8 +36,6 @@ struct AttributesBatch {
 struct PathBatch {
   using Value = std::string;
   static constexpr std::size_t kMaxSize = kMaxPathBatch;
-  // A batch waits briefly for an unavailable partition of an ancestor.
-  static constexpr std::size_t kMaxRequestCount = 16;
 
   static auto& prepare_request(proto::Request& request, const Credentials& /*credentials*/) {
     return *request.mutable_resolve_paths();
@@ -67,12 +64,17 @@ struct PartitionQuery {
   // A batch skips the objects that would make it wait. They are asked for again while that makes
   // progress, and then each waits in a request of its own.
   Task<void> query_all(std::vector<std::size_t> indexes) {
-    const auto is_answered = [this](std::size_t index) {
+    std::vector<std::size_t> unavailable_indexes;
+    const auto has_no_conflict = [&](std::size_t index) {
+      if (results[index].has_error(Error::kUnavailable)) unavailable_indexes.push_back(index);
       return !results[index].has_error(Error::kConflict);
     };
-    do {
-      co_await query_in_parallel(indexes, Batch::kMaxSize, Batch::kMaxRequestCount);
-    } while (std::erase_if(indexes, is_answered) > 0 && !indexes.empty());
+    while (indexes.size() > 1) {
+      co_await query_in_parallel(indexes, Batch::kMaxSize, 1);
+      if (std::erase_if(indexes, has_no_conflict) == 0) break;
+    }
+    // These are likely to wait until the deadline, so they come last.
+    indexes.insert(indexes.end(), unavailable_indexes.begin(), unavailable_indexes.end());
     if (!indexes.empty()) co_await query_in_parallel(indexes, 1, kMaxWaitingRequestCount);
   }
 
@@ -93,7 +95,7 @@ struct PartitionQuery {
       proto::Request request;
       auto& body = Batch::prepare_request(request, call.credentials);
       for (const std::size_t index : batch) body.add_objects(to_underlying(handles[index].id));
-      body.set_skips_blocked_objects(batch.size() > 1);
+      body.set_skips_blocked_objects(batch_size > 1);
       const auto response =
           co_await session.send_request(partition, std::move(request), call.deadline);
       int item_index = 0;

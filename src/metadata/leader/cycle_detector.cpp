@@ -1,5 +1,6 @@
 #include "metadata/leader/cycle_detector.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -21,7 +22,11 @@ Task<bool> CycleDetector::prove_cycle(const proto::Mutation& mutation, const Ste
   if (!route && move != nullptr) {
     route = shard_.ancestor_search.predict_route(move->new_link.directory, directory);
   }
-  if (!route) co_return false;
+  // The route may be outdated, and the search that corrects it does not need such a partition.
+  const auto is_unavailable = [this](ObjectId object) {
+    return shard_.partition_monitor.is_unavailable(get_partition(object));
+  };
+  if (!route || std::ranges::any_of(*route, is_unavailable)) co_return false;
   if (move != nullptr) route->push_back(directory);
   const auto links = co_await make_collector(std::nullopt).read_links(*route);
   if (!links || move == nullptr ||

@@ -19,7 +19,7 @@ class AncestorSearchTest : public testing::Test, public rpc::Caller {
  protected:
   Task<Result<proto::Response>> call(proto::Request request,
                                      runtime::MonotonicTime deadline) override {
-    if (!request.read_links().objects().empty()) ++request_count;  // Not a probe.
+    ++(request.has_read_links() ? request_count : probe_count);
     co_await runtime::sleep_for(loop, deadline - loop.get_monotonic_time());
     co_return Error::kUnavailable;
   }
@@ -36,6 +36,7 @@ class AncestorSearchTest : public testing::Test, public rpc::Caller {
   AncestorSearch search{loop, partitions};
   runtime::TaskScope searches;
   int request_count = 0;
+  int probe_count = 0;
 };
 
 TEST_F(AncestorSearchTest, ReadsOfAnUnavailablePartitionDoNotAccumulate) {
@@ -45,6 +46,7 @@ TEST_F(AncestorSearchTest, ReadsOfAnUnavailablePartitionDoNotAccumulate) {
   simulation.run_for(1min);
   EXPECT_EQ(searches.get_task_count(), 0);
   EXPECT_EQ(request_count, 2);
+  EXPECT_LE(probe_count, 31);  // One at a time, each for up to 2 s.
 }
 
 // The parent of each object has the next serial.

@@ -16,5 +16,19 @@ TEST_F(DeepPathTest, ResolutionOutlastsTheTimeoutOfARead) {
   EXPECT_EQ(resolve_path(directory).value(), expected_path);
 }
 
+using PathBatchTest = PartitionTest;
+
+TEST_F(PathBatchTest, BusyPartitionIsNotSkipped) {
+  proto::Request request;
+  request.mutable_resolve_paths()->add_objects(to_underlying(create(make_mkdir(kRootId, "d", 1))));
+  request.mutable_resolve_paths()->set_skips_blocked_objects(true);
+  bool is_busy = true;
+  is_held_ = [&](const proto::Request& held) { return is_busy && held.group() == 1; };
+  const Call& resolution = start(request);
+  run_for(std::chrono::seconds(1));
+  is_busy = false;
+  EXPECT_EQ(wait_for(resolution).value().resolve_paths().items(0).path(), "/d");
+}
+
 }  // namespace
 }  // namespace tetherfs::metadata

@@ -51,6 +51,16 @@ TEST_F(ParallelCommitTest, RenamesOfAChainTakeOneLogEntryInEachPartition) {
   EXPECT_LE(count_cells(2, kReceiptRow), 2);
 }
 
+TEST_F(ParallelCommitTest, RetryTakesNoLockWhileAParticipantCanReadButNotCommit) {
+  create(make_create(c_, "file"));
+  ASSERT_TRUE(send(make_rename(c_, "file", a_, "file")));
+  ASSERT_EQ(count_transaction_records(), 0);
+  is_held_ = [](const proto::Request& held) { return held.group() == 3 && !held.has_read_links(); };
+  start(make_rename(a_, "file", b_, "file"));
+  run_for(5s);
+  EXPECT_EQ(count_cells(2, kIntentRow), 0);
+}
+
 TEST_F(ParallelCommitTest, NewLeaderCommitsFromAnIntent) {
   is_held_ = is_decision;
   const proto::Request exchange = make_rename(a_, "source", b_, "other", RenameMode::kExchange);

@@ -134,7 +134,6 @@ proto::Request PartitionTest::make_listing(ObjectId directory, std::uint64_t aft
   listing.set_directory(to_underlying(directory));
   listing.set_after_cookie(after_cookie);
   listing.set_max_entries(max_entries);
-  request.mutable_query()->mutable_read_directory()->set_ignores_version(true);
   return request;
 }
 

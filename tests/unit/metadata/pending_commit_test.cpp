@@ -47,16 +47,20 @@ class PendingCommitTest : public ThreeDirectoryTest {
       stat.set_via_descriptor(true);
       queries.emplace_back(make_query(id)).mutable_read_links()->add_objects(to_underlying(id));
     }
-    const std::uint64_t wait_count = get_counter("lock_waits");
     const std::vector<std::string> early_replies = send_all(queries);
-    EXPECT_EQ(get_counter("lock_waits"), wait_count);
+    EXPECT_EQ(get_counter("lock_waits"), expected_wait_count_);
     ASSERT_GT(replicas_[1].get_store().count_cells(kIntentRow), 0);
     ASSERT_GT(replicas_[2].get_store().count_cells(kIntentRow), 0);
+    const runtime::MonotonicTime start_time = process_.get_loop().get_monotonic_time();
     const std::vector<std::string> delayed_replies = send_all(waiting_queries);
+    EXPECT_LT(process_.get_loop().get_monotonic_time() - start_time, 3 * FakeReplica::kRoundTrip);
+    expected_wait_count_ = get_counter("lock_waits");
     ASSERT_EQ(count_transaction_records(), 0);
     EXPECT_EQ(delayed_replies, send_all(waiting_queries));
     EXPECT_EQ(early_replies, send_all(queries));
   }
+
+  std::uint64_t expected_wait_count_ = 0;
 };
 
 TEST_F(PendingCommitTest, ReadsShowWhatTheResolutionWillApply) {
@@ -104,7 +108,6 @@ TEST_F(PendingCommitTest, ListingWithoutFlagsShowsOneNameOfARenamedFile) {
         make_rename(b_, "name-" + std::to_string(index), b_, "name-" + std::to_string(index + 1))));
     proto::Request request = make_listing(b_, 0, 8);
     proto::ReadDirectoryRequest& listing = *request.mutable_query()->mutable_read_directory();
-    listing.clear_ignores_version();
     std::ptrdiff_t name_count = 0;
     for (proto::ReadDirectoryReply page; !page.is_last();) {
       page = send(request).value().query().read_directory();
@@ -130,10 +133,14 @@ TEST_F(PendingCommitTest, PageOfALargeDirectoryWaitsOnlyForIntentsInItsRange) {
   const std::uint64_t cookie = protocol::compute_cookie("target", 0);
   proto::Request snapshot = make_listing(b_, cookie, 2);
   snapshot.mutable_query()->mutable_read_directory()->set_needs_snapshot(true);
-  snapshot.mutable_query()->mutable_read_directory()->clear_ignores_version();
+  const auto make_page = [&](std::uint64_t after_cookie) {
+    proto::Request request = make_listing(b_, after_cookie, 2);
+    request.mutable_query()->mutable_read_directory()->set_ignores_version(true);
+    return request;
+  };
 
-  const Call& page_with_target = start(make_listing(b_, cookie - 1, 2));
-  const Call& page_after_target = start(make_listing(b_, cookie, 2));
+  const Call& page_with_target = start(make_page(cookie - 1));
+  const Call& page_after_target = start(make_page(cookie));
   const Call& snapshot_page = start(snapshot);
   run_for(50ms);
   EXPECT_TRUE(page_after_target);

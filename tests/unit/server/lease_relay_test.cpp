@@ -266,11 +266,25 @@ TEST_F(LeaseRelayTest, StopOfADrainedRelayDelaysNoChange) {
 }
 
 TEST_F(LeaseRelayTest, ClientsLeaveARelayThatCannotReachTheLeader) {
+  std::vector<ObjectId> files(30);
+  for (int index = 0; ObjectId & file : files) {
+    file =
+        run(writer_->create_file({}, kRootId, std::to_string(index++), {})).value().attributes.id;
+  }
   cluster_.get_simulation().get_network().partition_hosts(
       {SimulatedCluster::get_address(kRootServer)},
       {SimulatedCluster::get_address(kProjectServer)});
+  Reader& reader = readers_.front();
+  for (const ObjectId file : files)
+    ASSERT_TRUE(run(writer_->get_attributes({}, file, Via::kHandle)));
   run_for(3s);
-  for (int count = 0; count < 10; ++count, run_for(300ms)) EXPECT_LT(change_mode(), 100ms);
+  for (const ObjectId file : files) {
+    ASSERT_TRUE(run(reader.client->get_attributes({}, file, Via::kHandle)));
+    run_for(50ms);
+    const runtime::Duration start_time = get_time();
+    ASSERT_TRUE(run(writer_->set_attributes({}, file, {.mode = 0600}, Via::kHandle)));
+    EXPECT_LT(get_time() - start_time, 100ms);
+  }
 }
 
 }  // namespace

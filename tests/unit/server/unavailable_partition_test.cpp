@@ -1,6 +1,7 @@
 // A partition without a majority blocks only the calls that need it.
 #include <gmock/gmock.h>
 
+#include "base/limits.h"
 #include "runtime/task_scope.h"
 #include "unit/server/simulated_cluster.h"
 
@@ -86,6 +87,40 @@ TEST_F(UnavailablePartitionTest, BatchResolvesThePathsThatDoNotPassIt) {
     ASSERT_TRUE(paths[index + 1]);
     ASSERT_EQ(*paths[index + 1], "/incoming/file");
   }
+}
+
+TEST_F(UnavailablePartitionTest, ManyBlockedHandlesDoNotUseUpTheTimeoutOfALaterOne) {
+  std::vector handles(49'000, client_->get_handle(create_directory(remote_, "child", 0)));
+  handles.push_back(client_->get_handle(incoming_));
+  run_for(3s);
+  cluster_.stop_server(3);
+  EXPECT_TRUE(run(client_->resolve_paths({.timeout = 5s}, handles)).back());
+}
+
+TEST_F(UnavailablePartitionTest, MoveDoesNotWaitForAFormerAncestor) {
+  const ObjectId former_parent = create_directory(incoming_, "former", 2);
+  const ObjectId target = create_directory(former_parent, "target", 0);
+  create_directory(kRootId, "first", 0);
+  run(move_entry(kRootId, "first", target));  // Caches the ancestors of `target`.
+  run(move_entry(former_parent, "target", kRootId));
+  run_for(3s);
+  cluster_.stop_server(3);
+  EXPECT_TRUE(run(client_->rename({.timeout = 10s}, kRootId, "incoming", target, "incoming",
+                                  RenameMode::kReplace)));
+}
+
+TEST_F(UnavailablePartitionTest, WaitingRenameDoesNotBlockLaterMutationsOfItsClient) {
+  const ObjectId file = create_file(incoming_, "changed");
+  create_file(incoming_, "moved");
+  run_for(3s);
+  cluster_.stop_server(3);
+  renames_.spawn(move_entry(incoming_, "moved", remote_));
+  for (std::uint64_t count = 0; count < kMaxMutationWindow + 10; ++count) {
+    ASSERT_TRUE(run(client_->set_attributes({.timeout = 5s}, file, {.mode = 0600}, Via::kHandle)));
+  }
+  cluster_.restart_server(3);
+  run_for(5s);
+  EXPECT_EQ(renames_.get_task_count(), 0);
 }
 
 TEST_F(UnavailablePartitionTest, BatchOpensTheHandlesThatItsIntentsDoNotLock) {
