@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t kServerCount = 6;
 constexpr std::uint32_t kRootServer = 1;
-constexpr std::uint32_t kProjectServer = 2;
+constexpr std::uint32_t kSeedServer = 2;
 constexpr std::size_t kReaderCount = 200;
 
 struct Reader {
@@ -259,9 +259,9 @@ TEST_F(LeaseRelayTest, ClientsLeaveAFailedRelay) {
 TEST_F(LeaseRelayTest, StopOfADrainedRelayDelaysNoChange) {
   sends_requests_ = false;
   run_for(100ms);
-  cluster_.drain_server(kProjectServer);
+  cluster_.drain_server(kSeedServer);
   run_for(3s);
-  cluster_.stop_server(kProjectServer);
+  cluster_.stop_server(kSeedServer);
   EXPECT_LT(change_mode(), 50ms);
 }
 
@@ -271,16 +271,24 @@ TEST_F(LeaseRelayTest, ClientsLeaveARelayThatCannotReachTheLeader) {
     file =
         run(writer_->create_file({}, kRootId, std::to_string(index++), {})).value().attributes.id;
   }
-  cluster_.get_simulation().get_network().partition_hosts(
-      {SimulatedCluster::get_address(kRootServer)},
-      {SimulatedCluster::get_address(kProjectServer)});
+  // The leader of a partition that is not hot becomes the relay of each client that it answers.
   Reader& reader = readers_.front();
-  for (const ObjectId file : files)
-    ASSERT_TRUE(run(writer_->get_attributes({}, file, Via::kHandle)));
+  const ObjectId work =
+      run(writer_->create_directory({}, kRootId, "work", {.partition = 2})).value().id;
+  const auto change_work_directory = [&] {
+    EXPECT_TRUE(run(reader.client->set_attributes({}, work, {.mode = 0700}, Via::kHandle)));
+  };
+  for (int count = 0; count < 100; ++count) change_work_directory();
+  const std::uint32_t relay = std::ranges::max(cluster_.list_running_servers(), {}, [&](auto id) {
+    return cluster_.get_counter(id, "mutations");
+  });
+  ASSERT_NE(relay, kRootServer);
+  cluster_.get_simulation().get_network().partition_hosts(
+      {SimulatedCluster::get_address(kRootServer)}, {SimulatedCluster::get_address(relay)});
   run_for(3s);
   for (const ObjectId file : files) {
     ASSERT_TRUE(run(reader.client->get_attributes({}, file, Via::kHandle)));
-    run_for(50ms);
+    change_work_directory();
     const runtime::Duration start_time = get_time();
     ASSERT_TRUE(run(writer_->set_attributes({}, file, {.mode = 0600}, Via::kHandle)));
     EXPECT_LT(get_time() - start_time, 100ms);
