@@ -52,6 +52,7 @@ fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   };
   add_lookup_operations(operations);
   add_name_operations(operations);
+  add_link_operations(operations);
   add_attribute_operations(operations);
   add_open_operations(operations);
   add_data_operations(operations);

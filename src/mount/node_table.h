@@ -49,6 +49,10 @@ class NodeTable {
   [[nodiscard]] bool is_connected_directory(fuse_ino_t node) {
     return node == FUSE_ROOT_ID || directories_.find(node) != nullptr;
   }
+  // An alias of the root is an empty directory without a name, which only the kernel lists.
+  [[nodiscard]] bool is_placeholder(fuse_ino_t node) const {
+    return is_alias(node) && get_object(node) == kRootId;
+  }
 
   // Returns the node id for a reply that `entry` names `object`, or nothing if that needs a new
   // alias.

@@ -108,14 +108,14 @@ PermissionRefresher::Permissions PermissionRefresher::get_permissions(
 
 PermissionRefresher::Inode& PermissionRefresher::get_inode(fuse_ino_t node,
                                                            const struct stat& attributes) {
+  recent_groups_.record_use(attributes.st_gid);
   return inodes_.try_emplace(node, Inode{get_permissions(attributes)}).first->second;
 }
 
 Task<void> PermissionRefresher::wait_for_mutation(fuse_ino_t node) {
-  const pid_t thread = inodes_.at(node).mutating_thread;
+  const pid_t thread = inodes_.contains(node) ? inodes_.at(node).mutating_thread : 0;
   if (thread == 0) co_return;
-  const ThreadProgress progress(thread);
-  while (!progress.has_progressed()) co_await runtime::sleep_for(loop_, kProgressPollInterval);
+  co_await wait_for_progress(threads_, thread);
   const auto inode = inodes_.find(node);
   if (inode != inodes_.end() && inode->second.mutating_thread == thread) {
     inode->second = {inode->second.permissions};

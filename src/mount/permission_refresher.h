@@ -10,6 +10,7 @@
 
 #include "client/notifier.h"
 #include "mount/node_table.h"
+#include "mount/recent_groups.h"
 #include "mount/threads/inode_opener.h"
 #include "mount/threads/syscall_thread.h"
 #include "runtime/log_throttle.h"
@@ -44,6 +45,8 @@ class PermissionRefresher {
   // Call for attributes that are sent without waiting, as in READDIRPLUS.
   void record_unordered_reply(fuse_ino_t node, const struct stat& attributes);
   void remove_node(fuse_ino_t node) { inodes_.erase(node); }
+  // Includes the group of each recorded reply.
+  [[nodiscard]] RecentGroups& get_recent_groups() { return recent_groups_; }
 
   // Await in a WRITE while is_refreshing. It waits for a short time, because each write(2) that
   // returns makes the kernel discard the reply to the statx.
@@ -95,6 +98,7 @@ class PermissionRefresher {
   const NodeTable& nodes_;
   SyscallThreadPool& threads_;
   absl::flat_hash_map<fuse_ino_t, Inode> inodes_;
+  RecentGroups recent_groups_;
   std::uint64_t refresh_count_ = 0;
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<Refresh>> refreshes_;  // Those in progress.
   client::Notifier refresh_finished_{loop_};

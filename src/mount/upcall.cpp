@@ -3,15 +3,16 @@
 #include <linux/fuse.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <optional>
+#include <vector>
 
 #include <absl/cleanup/cleanup.h>
 
 #include "base/limits.h"
 #include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
+#include "mount/threads/current_call.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -26,9 +27,48 @@ struct PendingReply {
   std::optional<Reply> value{};
 };
 
+// Returns false if the kernel could check an access against older permissions than `entry` has.
+Task<bool> refresh_permissions(const Upcall& upcall, const fuse_entry_param& entry) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  // An error would detach the mounts in a directory. Each check of one either follows a GETATTR or
+  // is repeated by a server.
+  const bool is_directory = S_ISDIR(entry.attr.st_mode);
+  if (is_directory && fuse_lowlevel_notify_inval_inode(&state.session, entry.ino, /*off=*/-1,
+                                                       /*len=*/0) == -ENOENT) {
+    // The LOOKUP has overtaken the FORGET of the inode.
+    state.permissions.record_unordered_reply(entry.ino, entry.attr);
+    co_return true;
+  }
+  const bool is_mutation = state.permissions.is_mutation_reply(thread, entry.ino, entry.attr);
+  const bool is_refreshed =
+      co_await state.permissions.wait_for_refresh(thread, entry.ino, entry.attr);
+  co_return is_refreshed || is_directory || is_mutation;
+}
+
+// See LinkCountGuard. stat(2) takes its values from a reply even if the kernel discards that.
+void keep_extra_link(const Upcall& upcall, Reply& reply) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  if (auto* entry = std::get_if<fuse_entry_param>(&reply)) {
+    if (state.link_counts.needs_extra_link(ObjectId{entry->attr.st_ino}, thread))
+      ++entry->attr.st_nlink;
+  }
+  auto* file = std::get_if<Attributes>(&reply);
+  if (file == nullptr || !state.link_counts.needs_extra_link(file->id, thread)) return;
+  if (state.syscall_threads.contains(thread)) {
+    ++file->link_count;
+  } else {
+    state.inode_control.discard_replies(upcall.get_header().node);
+  }
+}
+
 Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result) {
   MountState& state = upcall.get_state();
   NodeTable& nodes = state.nodes;
+  if (upcall.get_header().opcode == FUSE_GETATTR && has_saved_state(upcall)) {
+    co_await discard_state_of_earlier_call(upcall);
+  }
   Reply reply = co_await handler;
   // The reply may be sent in a deferred callback. A FORGET before that must not erase the node.
   auto* entry = std::get_if<fuse_entry_param>(&reply);
@@ -37,20 +77,16 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
     nodes.add_reference(created->entry.ino);
   }
   absl::Cleanup undo_reference = [&] {
-    if (entry != nullptr) nodes.remove_references(entry->ino, 1);
+    if (entry != nullptr) forget_node(state, entry->ino, 1);
   };
-  const bool is_mutation = entry != nullptr && state.permissions.is_mutation_reply(
-                                                   upcall.get_thread(), entry->ino, entry->attr);
   if (entry != nullptr &&
       !state.permissions.record_reply(upcall.get_thread(), entry->ino, entry->attr)) {
-    const bool is_refreshed =
-        co_await state.permissions.wait_for_refresh(upcall.get_thread(), entry->ino, entry->attr);
-    // An error would detach the mounts in a directory. Each check of one either follows a GETATTR
-    // or is repeated by a server.
-    if (!is_refreshed && !S_ISDIR(entry->attr.st_mode) && !is_mutation) {
-      result.set_value(Error::kStale);
-      co_return;
-    }
+    const bool is_usable = co_await refresh_permissions(upcall, *entry);
+    if (!is_usable) co_return result.set_value(Error::kStale);
+  }
+  if (entry != nullptr && S_ISFIFO(entry->attr.st_mode)) {
+    const ObjectId fifo{entry->attr.st_ino};
+    if (state.retained_fifos.emplace(entry->ino, fifo).second) state.client.retain(fifo);
   }
   if (entry != nullptr && S_ISREG(entry->attr.st_mode)) {
     const pid_t thread = upcall.get_thread();
@@ -64,6 +100,7 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
     }
     entry->attr.st_size = static_cast<off_t>(size);
   }
+  if (state.link_counts.has_removals()) keep_extra_link(upcall, reply);
   std::move(undo_reference).Cancel();
   result.set_value(std::move(reply));
 }
@@ -91,14 +128,31 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
 
 }  // namespace
 
+void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
+  state.nodes.remove_references(node, count);
+  if (!state.nodes.contains(node)) {
+    state.permissions.remove_node(node);
+    state.sizes.remove_node(node);
+    state.truncation_filter.remove_node(node);
+    if (const auto fifo = state.retained_fifos.extract(node)) state.client.release(fifo.mapped());
+  }
+}
+
 Context Upcall::get_context() const {
   Context context = get_context_without_groups();
   if (context.credentials.uid == 0) return context;
   // Missing groups cannot grant access, because the kernel checks the permissions too.
-  std::array<gid_t, kMaxSupplementaryGroups> groups;
-  const int capacity = groups.size();
-  const int count = std::clamp(fuse_req_getgroups(request_, capacity, groups.data()), 0, capacity);
-  context.credentials.supplementary_groups.assign(groups.begin(), groups.begin() + count);
+  std::vector<gid_t> groups(kMaxSupplementaryGroups);
+  const auto read_groups = [&]() -> std::size_t {
+    return std::max(fuse_req_getgroups(request_, static_cast<int>(groups.size()), groups.data()),
+                    0);
+  };
+  groups.resize(read_groups());
+  if (groups.size() > kMaxSupplementaryGroups) {
+    groups.resize(std::min(groups.size(), read_groups()));
+    get_state().permissions.get_recent_groups().limit_groups(groups);
+  }
+  context.credentials.supplementary_groups.assign(groups.begin(), groups.end());
   return context;
 }
 
@@ -127,13 +181,23 @@ fuse_entry_param Upcall::make_entry(const Attributes& attributes,
                                     std::optional<fuse_ino_t> node) const {
   fuse_entry_param entry = to_entry(attributes, get_client().get_handle(attributes.id).file_system);
   if (node) entry.ino = *node;
+  // link(2) fails for an inode without links, although a rename may only have replaced its name.
+  entry.attr.st_nlink = std::max<nlink_t>(entry.attr.st_nlink, 1);
+  return entry;
+}
+
+Reply Upcall::make_mutation_reply(const Result<Attributes>& attributes) const {
+  if (!attributes) return to_entry_error(attributes.error());
+  const fuse_entry_param entry = make_entry(*attributes);
+  get_state().permissions.record_mutation_reply(get_thread(), entry.ino, entry.attr);
   return entry;
 }
 
 void Upcall::send_reply(Reply reply) const {
   MountState& state = get_state();
   // A caller whose reply waits in a queue sleeps, and so would count as having applied it.
-  if (state.sizes.take_tracked_reply(get_thread()) || header_.opcode == FUSE_SETATTR) {
+  if (state.sizes.take_tracked_reply(get_thread()) || header_.opcode == FUSE_SETATTR ||
+      state.link_counts.has_removals()) {
     write_reply(get_request(), reply);
   } else {
     state.replies.send(get_request(), std::move(reply));

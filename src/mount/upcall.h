@@ -16,6 +16,7 @@
 #include "mount/device/reply_writer.h"
 #include "mount/device/signal_watcher.h"
 #include "mount/fuse.h"
+#include "mount/link_count_guard.h"
 #include "mount/locks/kernel_locks.h"
 #include "mount/locks/wal_index_guard.h"
 #include "mount/node_table.h"
@@ -51,7 +52,10 @@ struct MountState {
   ThreadMap<CallState> calls{};
   WorkerPool workers{loop};
   PageCache page_cache{loop, client, session, nodes, workers};
+  ThreadMap<std::size_t> call_signatures{};  // See bind_saved_state.
   DescriptorTable descriptors{client};
+  // The kernel sends no OPEN for a FIFO, so each is retained until its FORGET.
+  absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};
   KernelLocks locks{loop, client, descriptors, syscall_threads};
   WalIndexGuard wal_indexes{loop, client, page_cache};
   ThreadTracker threads{};
@@ -62,6 +66,7 @@ struct MountState {
   InodeSizes sizes{loop, client, page_cache, inode_control};
   TruncationFilter truncation_filter{};
   LargeWriteQueue large_writes{loop};
+  LinkCountGuard link_counts{loop, client, nodes, syscall_threads, permissions};
   ReplyWriter replies{};
   BusyPoller poller{loop};
   UpcallHeader current_header{};  // Of the upcall that libfuse is dispatching.
@@ -70,6 +75,9 @@ struct MountState {
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
 };
+
+// Removes `count` of the references that replies have added to `node`, and with the last its state.
+void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count);
 
 // One request from the kernel. Valid until it is answered.
 class Upcall {
@@ -119,6 +127,8 @@ class Upcall {
   // Without `node`, the entry has the primary node id.
   [[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes,
                                             std::optional<fuse_ino_t> node = std::nullopt) const;
+  // Returns the reply to a mutation that has created an entry.
+  [[nodiscard]] Reply make_mutation_reply(const Result<Attributes>& attributes) const;
 
  private:
   fuse_req_t request_;

@@ -23,8 +23,10 @@ class KernelHandle {
   }
 
   FileDescriptor open_on(const std::filesystem::path& mountpoint) {
-    const FileDescriptor root = open_file(mountpoint, O_RDONLY);
-    return FileDescriptor(open_by_handle_at(root.get(), get_header(), O_RDONLY | O_CLOEXEC));
+    return open_on(open_file(mountpoint, O_RDONLY));
+  }
+  FileDescriptor open_on(const FileDescriptor& root, int flags = O_RDONLY) {
+    return FileDescriptor(open_by_handle_at(root.get(), get_header(), flags | O_CLOEXEC));
   }
 
   // Keeps the generation, which follows the node id in a FUSE handle.

@@ -1,4 +1,3 @@
-#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -14,6 +13,7 @@
 #include "cluster/kernel_handle.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
+#include "cluster/mount_threads.h"
 #include "cluster/rename_lock_holder.h"
 
 // Mount b moves directories whose dentries the kernel keeps for mount a.
@@ -26,38 +26,11 @@ using testing::IsEmpty;
 
 constexpr int kRoundCount = 40;
 
-// Runs `function` in a loop on another thread until the result is destroyed.
-std::jthread start_loop(std::function<void()> function) {
-  return std::jthread([function = std::move(function)](const std::stop_token& stop) {
-    while (!stop.stop_requested()) function();
-  });
-}
-
 // Keeps the kernel's lock of `directory` busy.
 std::jthread start_file_creation(const fs::path& directory) {
   return start_loop([directory, index = 0]() mutable {
     EXPECT_EQ(try_open(directory / fmt::format("file-{}", ++index), O_CREAT), 0);
   });
-}
-
-// Runs `function` on a thread whose working directory is `directory`.
-void run_in_directory(const fs::path& directory, const std::function<void()>& function) {
-  run_concurrently(1, [&](int /*index*/) {
-    ASSERT_EQ(get_errno(unshare(CLONE_FS)), 0);
-    fs::current_path(directory);
-    function();
-  });
-}
-
-std::string get_working_directory() {
-  std::error_code error;
-  const fs::path path = fs::current_path(error);
-  return error ? error.message() : path.string();
-}
-
-// Returns a path that starts at `directory` without looking up its name.
-fs::path make_relative_path(const FileDescriptor& directory, std::string_view path) {
-  return fmt::format("/proc/self/fd/{}/{}", directory.get(), path);
 }
 
 // Returns whether a thread of the daemon has a descriptor on its own mount.
@@ -175,7 +148,6 @@ TEST_P(MountMovedDirectoryTest, FormerAncestorCanBeMovedIntoItsFormerDescendant)
   EXPECT_EQ(try_stat(b / "middle/inner/outer"), 0);
 }
 
-// With an entry timeout, the kernel would check for a cycle without looking up the source.
 TEST_P(MountMovedDirectoryTest, CachedFormerAncestorCanBeMovedWhileTheRenameLockIsBusy) {
   fs::create_directories(b / "outer/middle/inner");
   const FileDescriptor inner = open_file(a / "outer/middle/inner", O_PATH);

@@ -91,7 +91,10 @@ TEST_P(MountOperandRaceTest, LinkSucceedsWhileItsSourceNameIsReplaced) {
   });
   for (int round = 0; round < 4 * kRoundCount; ++round) {
     const fs::path target = a / std::to_string(round);
-    ASSERT_EQ(get_errno(link((a / "source").c_str(), target.c_str())), 0) << "round " << round;
+    // Without a thread id, the source may be a descriptor, whose replacement must not be linked.
+    ASSERT_THAT(get_errno(link((a / "source").c_str(), target.c_str())),
+                testing::AnyOf(0, pid_namespace == PidNamespace::kOwn ? ESTALE : 0))
+        << "round " << round;
   }
 }
 

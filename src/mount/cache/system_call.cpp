@@ -12,6 +12,7 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
+#include <absl/hash/hash.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -72,6 +73,10 @@ constexpr auto kCallsThatCheckTheLastDirectory = std::to_array<long>({
     SYS_chdir,   SYS_fchdir,  SYS_execve,    SYS_readlinkat,
 });
 
+// Parts of the names of the entry functions on x86-64 and arm64.
+constexpr auto kFramesOf32BitCalls =
+    std::to_array<std::string_view>({"ia32_", "int80_", "_syscall_32", "_svc_compat"});
+
 // Returns the index of the path among the arguments of a call of the stat(2) family.
 std::optional<int> find_stat_path_index(long number) {
 #ifdef SYS_stat
@@ -87,7 +92,7 @@ bool is_rename(long number) {
   return number == SYS_renameat || number == SYS_renameat2;
 }
 
-using Arguments = decltype(SystemCall::arguments);
+using Arguments = SystemCall::Arguments;
 
 std::optional<std::uintptr_t> find_open_flags(long number, const Arguments& arguments) {
 #ifdef SYS_open
@@ -139,6 +144,27 @@ class ProcFileCache {
 
 }  // namespace
 
+bool SystemCall::is_link_of_name() const {
+#ifdef SYS_link
+  if (number == SYS_link) return true;
+#endif
+  return number == SYS_linkat && static_cast<int>(arguments[4]) == 0;
+}
+
+bool SystemCall::is_replacing_rename() const {
+  return is_rename && (number != SYS_renameat2 || static_cast<int>(arguments[4]) == 0);
+}
+
+std::optional<mode_t> SystemCall::find_new_mode() const {
+  constexpr long kFchmodat2 = 452;  // From Linux 6.6 on.
+#ifdef SYS_chmod
+  if (number == SYS_chmod) return arguments[1] & ALLPERMS;
+#endif
+  if (number == SYS_fchmod) return arguments[1] & ALLPERMS;
+  if (number == SYS_fchmodat || number == kFchmodat2) return arguments[2] & ALLPERMS;
+  return std::nullopt;
+}
+
 SystemCall parse_system_call(const std::string& line) {
   // An io_uring worker has a program counter of 0, and the other registers of its creator.
   if (line.ends_with(" 0x0\n")) return {};
@@ -147,10 +173,15 @@ SystemCall parse_system_call(const std::string& line) {
   if (end == line.c_str()) return {};
   Arguments arguments{};
   for (std::uintptr_t& argument : arguments) argument = std::strtoull(end, &end, /*base=*/16);
+  const std::size_t signature = absl::HashOf(line) | 1;
+  const std::uint64_t stack_pointer = std::strtoull(end, &end, /*base=*/16);
+  const std::uint64_t program_counter = std::strtoull(end, &end, /*base=*/16);
+  if (std::max(stack_pointer, program_counter) <= UINT32_MAX) return {.signature = signature};
   const auto path_index = find_stat_path_index(number);
   const auto open_flags = find_open_flags(number, arguments);
   const bool is_creating_open = open_flags && (*open_flags & (O_CREAT | O_PATH)) == O_CREAT;
-  return {.number = number,
+  return {.signature = signature,
+          .number = number,
           .arguments = arguments,
           .may_return_attributes = !absl::c_linear_search(kCallsWithoutAttributes, number),
           .is_lock_free = path_index || (open_flags && !is_creating_open) ||
@@ -187,6 +218,21 @@ std::optional<bool> read_permission_check(pid_t thread) {
   constexpr std::size_t kMaxStackBytes = 512;
   thread_local ProcFileCache files("stack");
   return parse_permission_check(files.read_file(thread, kMaxStackBytes));
+}
+
+std::optional<KernelStack> parse_kernel_stack(std::string_view stack) {
+  const auto has_frame = [stack](std::string_view name) {
+    return stack.find(name) != std::string_view::npos;
+  };
+  if (!parse_permission_check(stack).has_value()) return std::nullopt;
+  return KernelStack{.is_path_walk = has_frame(" link_path_walk"),
+                     .is_32_bit_call = absl::c_any_of(kFramesOf32BitCalls, has_frame)};
+}
+
+std::optional<KernelStack> read_kernel_stack(pid_t thread) {
+  constexpr std::size_t kMaxStackBytes = 8192;
+  return parse_kernel_stack(
+      read_bytes(open_proc_file(thread, "stack"), kMaxStackBytes, /*offset=*/0));
 }
 
 std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address) {

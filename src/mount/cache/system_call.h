@@ -8,16 +8,28 @@
 #include <string>
 #include <string_view>
 
-// Inspects the system call of a thread that waits for the reply to a GETATTR of a directory.
+// Inspects the system call of a thread that waits for the reply to an upcall.
 namespace tetherfs::mount {
 
+inline constexpr std::size_t kUnknownSignature = 0;
+
 struct SystemCall {
+  using Arguments = std::array<std::uintptr_t, 6>;
+
   [[nodiscard]] bool may_be_rename() const {
     return is_rename || (may_return_attributes && !is_lock_free);
   }
+  // True only for a link(2) whose source cannot be a descriptor.
+  [[nodiscard]] bool is_link_of_name() const;
+  // True only for a rename(2) without flags.
+  [[nodiscard]] bool is_replacing_rename() const;
+  // Returns the mode that a chmod(2) sets.
+  [[nodiscard]] std::optional<mode_t> find_new_mode() const;
 
-  long number = -1;
-  std::array<std::uintptr_t, 6> arguments{};
+  // A hash of the caller's registers, which do not change during a call.
+  std::size_t signature = kUnknownSignature;
+  std::optional<long> number{};  // Empty for an unknown call, which includes any 32-bit call.
+  Arguments arguments{};
   // False only for a known call that returns neither times, nor sizes, nor link counts.
   bool may_return_attributes = true;
   // True only for a known call that holds no directory lock while it checks a permission.
@@ -42,6 +54,18 @@ struct SystemCall {
 [[nodiscard]] std::optional<bool> parse_permission_check(std::string_view stack);
 // Never blocks. Returns nothing without CAP_SYS_ADMIN. `thread` must have been seen asleep.
 [[nodiscard]] std::optional<bool> read_permission_check(pid_t thread);
+
+// What /proc/TID/stack shows of a thread that waits for the reply to a GETATTR.
+struct KernelStack {
+  // The thread is about to look up a name or to follow "..". It holds no directory lock then.
+  bool is_path_walk = false;
+  // The only sign of such a call in a 64-bit process. Its numbers have other meanings.
+  bool is_32_bit_call = false;
+};
+
+[[nodiscard]] std::optional<KernelStack> parse_kernel_stack(std::string_view stack);
+// Has the conditions of read_permission_check.
+[[nodiscard]] std::optional<KernelStack> read_kernel_stack(pid_t thread);
 
 // Returns the string at `address`, if absolute paths mean to `thread` what they mean to the daemon.
 // May wait for a page fault on the mount, so call it on a SyscallThread.

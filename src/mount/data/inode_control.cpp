@@ -26,7 +26,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::microseconds kPollInterval{100};
-constexpr std::chrono::milliseconds kMinProgressCpuTime{1};
 constexpr std::chrono::milliseconds kAcquireInterval{10};
 constexpr int kMaxAcquireAttempts = 1000;
 
@@ -48,7 +47,7 @@ bool has_text(const fs::path& path, std::initializer_list<const char*> candidate
 
 void wait_for_thread(pid_t thread, InodeControl::PageWait page_wait) {
   while (true) {
-    const ThreadProgress progress(thread, kMinProgressCpuTime);
+    const ThreadProgress progress(thread);
     while (!progress.has_progressed()) std::this_thread::sleep_for(kPollInterval);
     if (page_wait == InodeControl::PageWait::kIsProgress) return;
     if (has_text(fmt::format("/proc/{}/wchan", thread),

@@ -18,13 +18,10 @@
 #include <fmt/core.h>
 
 #include "base/ids.h"
-#include "mount/threads/thread_progress.h"
-#include "runtime/timer.h"
 
 namespace tetherfs::mount {
 namespace {
 
-constexpr std::chrono::microseconds kPollInterval{20};
 constexpr std::uintptr_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 // Each further attempt needs an eviction during the copy of the same page.
 constexpr int kMaxCopyAttempts = 100;
@@ -110,17 +107,6 @@ int store_and_verify(pid_t thread, std::uintptr_t address, std::string_view data
 }
 
 }  // namespace
-
-Task<SystemCall> wait_for_system_call(runtime::EventLoop& loop, pid_t thread) {
-  static const bool has_own_proc = has_own_proc_file_system();
-  if (!has_own_proc || thread == 0) co_return SystemCall{};
-  SystemCall call = read_system_call(thread);
-  while (call.is_running) {
-    co_await runtime::sleep_for(loop, kPollInterval);
-    call = read_system_call(thread);
-  }
-  co_return call;
-}
 
 int apply_append_flags(pid_t thread, const SystemCall& call, ObjectId file, int descriptor_flags) {
   const std::uintptr_t call_flags = call.number == SYS_pwritev2 ? call.arguments.back() : 0;

@@ -6,16 +6,11 @@
 #include <string_view>
 
 #include "mount/cache/system_call.h"
-#include "runtime/event_loop.h"
-#include "tetherfs/task.h"
 #include "tetherfs/types.h"
 
 // Takes from /proc what a READ or WRITE with direct I/O omits of its system call. That needs
 // permission to trace the caller, and finds nothing for AIO, io_uring and 32-bit calls.
 namespace tetherfs::mount {
-
-// Returns the call of `thread`, which waits for a reply, once /proc shows it.
-Task<SystemCall> wait_for_system_call(runtime::EventLoop& loop, pid_t thread);
 
 // Returns `descriptor_flags` with the RWF_APPEND or RWF_NOAPPEND of `call` applied to O_APPEND.
 [[nodiscard]] int apply_append_flags(pid_t thread, const SystemCall& call, ObjectId file,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <system_error>
 
 #include "runtime/processor_load.h"
 
@@ -46,7 +47,13 @@ void ReplyWriter::send(fuse_req_t request, Reply reply) {
     return;
   }
   if (++awake_count_ > threads_.size()) {
-    threads_.emplace_back([this] { run_thread(); });
+    try {
+      threads_.emplace_back([this] { run_thread(); });
+    } catch (const std::system_error&) {
+      --awake_count_;
+      write_reply(request, replies_.back().second);
+      replies_.pop_back();
+    }
     return;
   }
   ++wake_up_count_;

@@ -3,6 +3,7 @@
 #include "mount/kernel_types.h"
 #include "mount/operations/directory_getattr.h"
 #include "mount/operations/operations.h"
+#include "mount/threads/current_call.h"
 #include "mount/threads/thread_progress.h"
 #include "mount/upcall.h"
 
@@ -94,7 +95,13 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
 Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object,
                                            AttributeChanges changes, bool has_descriptor) {
   client::ExtendedClient& client = upcall.get_client();
+  if (changes.gid) upcall.get_state().permissions.get_recent_groups().record_use(*changes.gid);
   const Context context = upcall.get_context();
+  // The kernel clears setgid by a group that may be outdated. The server applies that rule too.
+  if (changes.mode && context.credentials.uid != 0) {
+    const SystemCall call = co_await wait_for_system_call(upcall);
+    if (call.find_new_mode() == (*changes.mode | S_ISGID)) *changes.mode |= S_ISGID;
+  }
   if (changes == AttributeChanges{})
     co_return co_await client.clear_privilege_bits(context, object);
   // Via::kDescriptor would skip the write permission that truncate(2) requires.

@@ -8,6 +8,7 @@
 #include "mount/data/io_call.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
+#include "mount/threads/current_call.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -29,7 +30,7 @@ Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
 Task<Reply> fill_mapped_buffer(Upcall upcall, ObjectId file, std::uint64_t offset,
                                std::string data) {
   const pid_t thread = upcall.get_thread();
-  const SystemCall call = co_await wait_for_system_call(upcall.get_state().loop, thread);
+  const SystemCall call = co_await wait_for_system_call(upcall);
   const auto shared_data = std::make_shared<std::string>(std::move(data));
   const auto copy_data = [=] {
     return copy_to_mapped_buffer(thread, call, file, offset, *shared_data);
@@ -65,7 +66,7 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
   if (!file.writepage && permissions.is_refreshing(node)) co_await permissions.delay_write();
   if (!file.writepage) {
     const pid_t thread = upcall.get_thread();
-    const SystemCall call = co_await wait_for_system_call(upcall.get_state().loop, thread);
+    const SystemCall call = co_await wait_for_system_call(upcall);
     file.flags =
         apply_append_flags(thread, call, get_open_file(upcall, file.fh).get_id(), file.flags);
   }

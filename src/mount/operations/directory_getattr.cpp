@@ -2,6 +2,7 @@
 
 #include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
+#include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
 #include "mount/upcall.h"
 
@@ -16,13 +17,12 @@ bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
   if (state.is_stopping || upcall.find_walker() != nullptr) return false;
   const auto hit =
       client::CacheView(state.client.get_cache(), {}).find_attributes(state.nodes.get_object(node));
-  CallState& call = upcall.get_call();
-  if (!hit || call.may_restart() || !is_path_confirmed_by_cache(state, node) ||
+  if (!hit || has_saved_state(upcall) || !is_path_confirmed_by_cache(state, node) ||
       !state.permissions.record_reply(thread, node, to_stat(hit->value))) {
     return false;
   }
   state.threads.record_get_attributes(thread);
-  std::ignore = call.record_get_attributes(node);
+  std::ignore = upcall.get_call().record_get_attributes(node);
   upcall.send_reply(hit->value);
   return true;
 }

@@ -22,6 +22,7 @@ struct ListingRequest {
 
 // Includes "." and "..".
 Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& request) {
+  if (upcall.get_state().nodes.is_placeholder(request.node)) co_return Entries();
   DirectoryStream& stream = upcall.get_state().descriptors.get_stream(request.descriptor);
   if (!stream.can_continue(request.after_cookie)) {
     Client& client = upcall.get_client();

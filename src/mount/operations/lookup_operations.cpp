@@ -5,6 +5,7 @@
 
 #include "client/cache/cache_view.h"
 #include "mount/operations/operations.h"
+#include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
 #include "mount/upcall.h"
 
@@ -20,7 +21,8 @@ Task<Reply> lookup_handle(Upcall upcall, fuse_ino_t node) {
   const auto attributes = co_await upcall.get_client().get_attributes(
       upcall.get_context_without_groups(), upcall.get_state().nodes.get_object(node), Via::kHandle);
   if (!attributes) co_return attributes.error();
-  if (NodeTable::is_alias(node) && attributes->type != ObjectType::kDirectory) {
+  if (NodeTable::is_alias(node) &&
+      (attributes->type != ObjectType::kDirectory || attributes->id == kRootId)) {
     co_return Error::kStale;
   }
   co_return upcall.make_entry(*attributes, node);
@@ -28,12 +30,16 @@ Task<Reply> lookup_handle(Upcall upcall, fuse_ino_t node) {
 
 // To connect a directory's handle to the root, the kernel looks up "..", searches that directory
 // for the name, and looks the name up. A rename in between would fail it with ESTALE, unless the
-// dentry is connected by then. The search is then pointless, and the root cannot be removed during
-// it.
+// dentry is connected by then. The search is then pointless, so it gets an empty directory.
+//
+// The daemon's own threads open only inodes that the kernel has. A connection could wait for a lock
+// of the caller that waits for them.
 Task<Reply> lookup_parent(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
-  if (co_await state.reconnector.connect_handle(node)) {
-    co_return co_await lookup_handle(upcall, FUSE_ROOT_ID);
+  if (state.syscall_threads.contains(upcall.get_thread())) co_return Error::kStale;
+  if (co_await state.reconnector.connect_handle(node, upcall.get_thread())) {
+    co_return upcall.make_entry({.id = kRootId, .type = ObjectType::kDirectory},
+                                state.nodes.add_alias(kRootId));
   }
   const auto parent = co_await state.client.get_parent(upcall.get_context_without_groups(),
                                                        state.nodes.get_object(node));
@@ -86,8 +92,8 @@ std::optional<fuse_ino_t> find_node_to_move(const Upcall& upcall, const NodeEntr
     return std::nullopt;
   }
   const DentryTable::NodeList nodes = dentries.list_nodes(object);
-  if (nodes.empty() || absl::c_linear_search(nodes, source)) return std::nullopt;
-  return nodes.front();
+  if (absl::c_linear_search(nodes, source)) return std::nullopt;
+  return dentries.find_movable_node(object, entry.parent);
 }
 
 Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& entry) {
@@ -106,6 +112,29 @@ Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& en
   co_return co_await state.client.lookup(upcall.get_context(), directory, entry.name);
 }
 
+// rename(2) fails without an upcall if only one of its two lookups finds a directory. Returns a
+// result for the current lookup with which it does so only if both results held at one instant.
+Task<Result<Attributes>> reconcile_operand_types(const Upcall& upcall, Attributes object) {
+  const CallState::Lookup current = upcall.get_call().get_lookup();
+  const CallState::Lookup source = upcall.get_call().get_source_lookup().value_or(current);
+  if (!source.object ||
+      (source.object->type == ObjectType::kDirectory) == (object.type == ObjectType::kDirectory)) {
+    co_return object;
+  }
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  if (!call.is_replacing_rename()) co_return object;
+  if (source.entry == current.entry) co_return *source.object;
+  const auto new_source = co_await lookup_object(upcall, source.entry);
+  const bool is_unchanged = new_source && new_source->id == source.object->id &&
+                            new_source->change_time == source.object->change_time;
+  // For an absent target the servers decide. That reply would detach the mounts in a hashed one.
+  NodeTable& nodes = upcall.get_state().nodes;
+  const auto hashed_node = nodes.get_directories().find_hashed_node(current.entry);
+  if (is_unchanged || (hashed_node && nodes.get_object(*hashed_node) == object.id))
+    co_return object;
+  co_return Error::kNotFound;
+}
+
 // `is_repeated` is true if the thread's previous upcall was a LOOKUP of `entry`.
 Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, bool is_repeated) {
   MountState& state = upcall.get_state();
@@ -115,8 +144,14 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
     for (const fuse_ino_t node : moved_nodes) state.reconnector.finish_lookup(node);
   };
   for (int remaining_count = kMaxPreparationCount;; is_repeated = true) {
-    const ObservationId observation = dentries.start_observation();
-    const auto object = co_await lookup_object(upcall, entry);
+    ObservationId observation = dentries.start_observation();
+    auto object = co_await lookup_object(upcall, entry);
+    if (object && (is_repeated || upcall.get_call().get_source_lookup())) {
+      const ObjectId current_id = object->id;
+      object = co_await reconcile_operand_types(upcall, *object);
+      if (object && object->id != current_id) observation = {};
+    }
+    upcall.get_call().get_lookup().object = object ? std::optional(*object) : std::nullopt;
     const bool needs_alias =
         state.operands.record_lookup(upcall.get_thread(), entry, object, is_repeated);
     if (!object) co_return object.error();
@@ -214,13 +249,7 @@ void add_lookup_operations(fuse_lowlevel_ops& operations) {
     Upcall::serve(request, lookup, NodeEntry{parent, name});
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {
-    MountState& state = Upcall(request).get_state();
-    state.nodes.remove_references(node, count);
-    if (!state.nodes.contains(node)) {
-      state.permissions.remove_node(node);
-      state.sizes.remove_node(node);
-      state.truncation_filter.remove_node(node);
-    }
+    forget_node(Upcall(request).get_state(), node, count);
     fuse_reply_none(request);
   };
 }

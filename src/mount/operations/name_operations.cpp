@@ -1,32 +1,24 @@
 #include <cstdio>
-#include <fstream>
 #include <string>
 
 #include <absl/cleanup/cleanup.h>
 
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
+#include "mount/threads/current_call.h"
 #include "mount/tree/rename.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
 namespace {
 
-Reply make_entry_reply(const Upcall& upcall, const Result<Attributes>& attributes) {
-  if (!attributes) return to_entry_error(attributes.error());
-  const fuse_entry_param entry = upcall.make_entry(*attributes);
-  upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
-  return entry;
-}
-
 Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
                         dev_t device) {
   if (!S_ISREG(mode)) {
     const SpecialFileOptions options{
         .type = to_object_type(mode), .mode = mode & ALLPERMS, .device = device};
-    co_return make_entry_reply(
-        upcall, co_await upcall.get_client().create_special_file(upcall.get_context(), directory,
-                                                                 std::move(name), options));
+    co_return upcall.make_mutation_reply(co_await upcall.get_client().create_special_file(
+        upcall.get_context(), directory, std::move(name), options));
   }
   const auto file = co_await upcall.get_client().create_file(
       upcall.get_context(), directory, std::move(name), {.mode = mode & ALLPERMS});
@@ -47,69 +39,8 @@ Task<Reply> create_directory(Upcall upcall, NodeEntry entry, mode_t mode) {
 
 Task<Reply> create_symlink(Upcall upcall, ObjectId directory, std::string name,
                            std::string target) {
-  co_return make_entry_reply(
-      upcall, co_await upcall.get_client().create_symlink(upcall.get_context(), directory,
-                                                          std::move(name), std::move(target)));
-}
-
-bool are_hard_links_protected() {
-  return std::ifstream("/proc/sys/fs/protected_hardlinks").get() != '0';
-}
-
-// Applies fs.protected_hardlinks, as proc(5) defines it, to an object that the kernel has not seen.
-Task<Result<void>> check_link_permission(Client& client, Context context, Attributes object) {
-  const uid_t uid = context.credentials.uid;
-  if (uid == 0 || uid == object.uid || !are_hard_links_protected()) co_return Result<void>{};
-  constexpr mode_t kExecutableSetgid = S_ISGID | S_IXGRP;
-  if (object.type != ObjectType::kFile || (object.mode & S_ISUID) != 0 ||
-      (object.mode & kExecutableSetgid) == kExecutableSetgid) {
-    co_return Error::kNotPermitted;
-  }
-  const auto access = co_await client.check_access(context, object.id, kAccessRead | kAccessWrite);
-  if (access) co_return Result<void>{};
-  co_return access.has_error(Error::kAccessDenied) ? Error::kNotPermitted : access.error();
-}
-
-// Links the object that now has the name of `source`, which has lost its last name.
-Task<Reply> link_replacement(const Upcall& upcall, OperandTracker::Lookup source,
-                             ObjectId directory, const std::string& name) {
-  Client& client = upcall.get_client();
-  const Context context = upcall.get_context();
-  while (true) {
-    const auto object =
-        co_await client.lookup(context, get_directory(upcall, source.entry), source.entry.name);
-    if (!object) co_return to_entry_error(object.error());
-    if (object->id == source.object.id) co_return Error::kNotFound;  // `directory` was removed.
-    if (object->type == ObjectType::kDirectory) co_return Error::kNotPermitted;
-    // The kernel refuses a reply with another file type.
-    if (object->type != source.object.type) co_return Error::kStale;
-    source.object = *object;
-    const auto permitted = co_await check_link_permission(client, context, *object);
-    if (permitted.has_error(Error::kStale)) continue;
-    if (!permitted) co_return permitted.error();
-    const auto linked = co_await client.create_link(context, object->id, directory, name);
-    if (!linked.has_error(Error::kStale)) co_return make_entry_reply(upcall, linked);
-  }
-}
-
-// If `object` has lost its last name, ESTALE makes the kernel repeat the system call once. Only if
-// that finds another object has the caller passed a name, and not a descriptor.
-Task<Reply> create_link(Upcall upcall, ObjectId object, ObjectId directory, std::string name) {
-  OperandTracker& operands = upcall.get_state().operands;
-  const pid_t thread = upcall.get_thread();
-  const auto previous = operands.exchange_stale_link(thread, std::nullopt);
-  auto linked =
-      co_await upcall.get_client().create_link(upcall.get_context(), object, directory, name);
-  if (!linked.has_error(Error::kStale)) co_return make_entry_reply(upcall, linked);
-  if (!previous || previous->target_name != name) {
-    operands.exchange_stale_link(thread, {{object, std::move(name)}});
-    co_return Error::kStale;
-  }
-  const auto source = operands.find_link_source(thread, object);
-  if (source && object != previous->object) {
-    co_return co_await link_replacement(upcall, *source, directory, name);
-  }
-  co_return make_entry_reply(upcall, linked);
+  co_return upcall.make_mutation_reply(co_await upcall.get_client().create_symlink(
+      upcall.get_context(), directory, std::move(name), std::move(target)));
 }
 
 // Returns `entry` with the condition under which it may be removed. See OperandTracker.
@@ -122,14 +53,17 @@ client::EntryOperand start_removal(const Upcall& upcall, const NodeEntry& entry)
           state.operands.start_removal(upcall.get_thread(), entry, cached_directory)};
 }
 
-Error to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error error) {
-  if (error != Error::kWouldBlock) return to_entry_error(error);
+Task<Error> to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error error) {
+  if (error != Error::kWouldBlock) co_return to_entry_error(error);
+  const SystemCall call = co_await wait_for_system_call(upcall);
   upcall.get_state().operands.record_refusal(upcall.get_thread(), entry);
-  return Error::kStale;
+  bind_saved_state(upcall, call);
+  co_return Error::kStale;
 }
 
 Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
   client::ExtendedClient& client = upcall.get_client();
+  const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), entry);
   Task<Result<void>> removal =
       is_directory
           ? client.remove_directory_entry(upcall.get_context(), start_removal(upcall, entry))
@@ -139,9 +73,10 @@ Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
     if (is_directory) dentries.suspect_entry(entry);
   };
   const auto status = co_await removal;
-  if (!status) co_return to_removal_error(upcall, entry, status.error());
+  if (!status) co_return co_await to_removal_error(upcall, entry, status.error());
   upcall.get_state().prefetcher.record_removal({get_directory(upcall, entry), entry.name});
   upcall.get_state().nodes.record_removal(entry);
+  if (file) co_await upcall.get_state().link_counts.prepare_removal(*file, upcall.get_thread());
   co_return EmptyReply{};
 }
 
@@ -157,16 +92,20 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
     co_return make_empty_reply(walker->answer_rename());
   const auto mode = to_rename_mode(flags);
   if (!mode) co_return mode.error();
+  const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), target);
   RenameOperand source_operand{source, {get_directory(upcall, source), source.name}};
   RenameOperand target_operand{target, start_removal(upcall, target)};
   if (*mode != RenameMode::kReplace) target_operand.operand.required_object.reset();
   const auto status =
       co_await rename_and_move_dentries(upcall, source_operand, target_operand, *mode);
-  if (!status) co_return to_removal_error(upcall, target, status.error());
+  if (!status) co_return co_await to_removal_error(upcall, target, status.error());
   upcall.get_state().prefetcher.record_rename(
       upcall.get_permitted_context(target_operand.operand.directory, kAccessExecute).credentials,
       source_operand.operand, target_operand.operand);
   upcall.get_state().nodes.record_rename(source, target, *mode == RenameMode::kExchange);
+  if (file && *mode == RenameMode::kReplace) {
+    co_await upcall.get_state().link_counts.prepare_removal(*file, upcall.get_thread());
+  }
   co_return EmptyReply{};
 }
 
@@ -183,10 +122,6 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
                           const char* name) {
     Upcall::serve(request, create_symlink, get_object(request, parent), name, target);
-  };
-  operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
-    Upcall::serve(request, create_link, get_object(request, node), get_object(request, parent),
-                  name);
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     Upcall::serve(request, remove_entry, NodeEntry{parent, name}, /*is_directory=*/false);

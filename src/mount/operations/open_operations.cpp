@@ -1,10 +1,12 @@
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 #include <string>
 
 #include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
+#include "mount/threads/current_call.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -26,6 +28,14 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
   return reply;
 }
 
+// An orphan is stale for open_by_handle_at(2), but not for a path whose lookup preceded the unlink.
+Task<bool> is_open_by_handle(const Upcall& upcall, ObjectId object) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  if (call.number) co_return call.number == SYS_open_by_handle_at;
+  co_return upcall.get_thread() != kUnknownThread &&
+      !upcall.get_state().threads.is_last_found_object(upcall.get_thread(), object);
+}
+
 // The kernel applies O_TRUNC afterwards, with a SETATTR.
 Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   MountState& state = upcall.get_state();
@@ -38,9 +48,10 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
     object = co_await state.client.check_access(context, id, access_mask);
   }
   if (!object) co_return object.error();
-  // An object that is open on this mount can be opened again through /proc/PID/fd.
-  const bool is_orphan = object->link_count == 0 && !state.descriptors.is_open(id);
-  if (state.threads.record_open(upcall.get_thread(), id, is_orphan)) co_return Error::kStale;
+  if (object->link_count == 0 && !state.descriptors.is_open(id)) {
+    const bool is_stale = co_await is_open_by_handle(upcall, id);
+    if (is_stale) co_return Error::kStale;
+  }
   if (object->type == ObjectType::kFile) {
     // Page faults and copy_file_range(2) use the kernel's size without an upcall. If it stays too
     // large, their READs fail.
@@ -64,11 +75,12 @@ Task<Reply> open_directory(Upcall upcall, fuse_ino_t node, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
   const Context context = upcall.get_permitted_context(id, kAccessRead);
-  if (!client::CacheView(state.client.get_cache(), context.credentials)
-           .find_permissions(id, kAccessRead)) {
+  const bool is_internal =
+      state.syscall_threads.contains(upcall.get_thread()) || state.nodes.is_placeholder(node);
+  if (!is_internal && !client::CacheView(state.client.get_cache(), context.credentials)
+                           .find_permissions(id, kAccessRead)) {
     co_return co_await open_object(upcall, node, flags);
   }
-  std::ignore = state.threads.record_open(upcall.get_thread(), id, /*is_orphan=*/false);
   co_return add_descriptor(upcall, node, {.id = id, .type = ObjectType::kDirectory}, flags,
                            context);
 }

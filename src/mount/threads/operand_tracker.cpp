@@ -5,6 +5,12 @@
 #include "mount/threads/thread_tracker.h"
 
 namespace tetherfs::mount {
+namespace {
+
+// The source of a link, and two lookups of each of the 40 symbolic links that a path may have.
+constexpr std::size_t kMaxLookupCount = 81;
+
+}  // namespace
 
 bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
                                    const Result<Attributes>& object, bool is_repeated) {
@@ -21,32 +27,55 @@ bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
   state.may_have_ended = is_refused_entry || !object;
   state.has_alias = is_refused_entry && is_directory;
   state.last_entry = entry;
-  state.last_directory = is_directory ? std::optional(object->id) : std::nullopt;
-  if (object && !is_directory) state.last_non_directory = {entry, *object};
+  state.last_object = object ? std::optional(*object) : std::nullopt;
+  if (object && !is_directory) {
+    std::vector<Lookup>& lookups = state.non_directories;
+    if (object->type != ObjectType::kSymlink) lookups.clear();
+    if (lookups.size() == kMaxLookupCount) lookups.erase(lookups.begin());
+    lookups.push_back({entry, *object});
+  }
   return state.has_alias;
+}
+
+std::optional<ObjectId> OperandTracker::find_file(pid_t thread, const NodeEntry& entry) {
+  const Thread& state = threads_[thread];
+  if (state.last_entry != entry || !state.last_object ||
+      state.last_object->type == ObjectType::kDirectory) {
+    return std::nullopt;
+  }
+  return state.last_object->id;
 }
 
 std::optional<ObjectId> OperandTracker::start_removal(pid_t thread, const NodeEntry& entry,
                                                       std::optional<ObjectId> cached_directory) {
   const Thread state = std::exchange(threads_[thread], {});
   if (state.last_entry != entry) return cached_directory;
-  if (state.has_alias) return std::nullopt;
-  return state.last_directory;
+  if (state.has_alias || !state.last_object || state.last_object->type != ObjectType::kDirectory) {
+    return std::nullopt;
+  }
+  return state.last_object->id;
 }
 
 void OperandTracker::record_refusal(pid_t thread, NodeEntry entry) {
   threads_[thread].refused_entry = std::move(entry);
 }
 
-std::optional<OperandTracker::Lookup> OperandTracker::find_link_source(pid_t thread,
-                                                                       ObjectId object) {
-  const Lookup& lookup = threads_[thread].last_non_directory;
-  return lookup.object.id == object ? std::optional(lookup) : std::nullopt;
+OperandTracker::Link OperandTracker::start_link(pid_t thread, ObjectId object) {
+  const Thread state = std::exchange(threads_[thread], {});
+  Link link{.refused_object = state.refused_link_source};
+  for (const Lookup& lookup : state.non_directories) {
+    if (lookup.object.id == object) link.source = lookup;
+  }
+  return link;
 }
 
-std::optional<OperandTracker::Link> OperandTracker::exchange_stale_link(pid_t thread,
-                                                                        std::optional<Link> link) {
-  return std::exchange(threads_[thread].stale_link, std::move(link));
+void OperandTracker::record_link_refusal(pid_t thread, ObjectId object) {
+  threads_[thread].refused_link_source = object;
+}
+
+bool OperandTracker::has_refusal(pid_t thread) {
+  const Thread& state = threads_[thread];
+  return state.refused_entry || state.refused_link_source;
 }
 
 }  // namespace tetherfs::mount

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <vector>
 
 #include "mount/node_table.h"
 #include "mount/threads/thread_map.h"
@@ -25,8 +26,9 @@ class OperandTracker {
     Attributes object;
   };
   struct Link {
-    ObjectId object{};
-    std::string target_name;
+    // The thread's last lookup that found the source, since any refusal.
+    std::optional<Lookup> source;
+    std::optional<ObjectId> refused_object;
   };
 
   // Call with the result of each LOOKUP. `is_repeated` is true if the previous upcall of `thread`
@@ -34,6 +36,9 @@ class OperandTracker {
   // reply must have a new alias.
   [[nodiscard]] bool record_lookup(pid_t thread, const NodeEntry& entry,
                                    const Result<Attributes>& object, bool is_repeated);
+
+  // Returns the non-directory that the last lookup of `thread` found, if that was of `entry`.
+  [[nodiscard]] std::optional<ObjectId> find_file(pid_t thread, const NodeEntry& entry);
 
   // Call for each RMDIR of `entry`, and each RENAME that may replace it. Returns the directory that
   // the server must remove, or nothing if the last lookup of `thread` returned an alias at `entry`.
@@ -43,21 +48,25 @@ class OperandTracker {
   // Call before that upcall is answered with ESTALE.
   void record_refusal(pid_t thread, NodeEntry entry);
 
-  // Returns the last lookup by `thread` that found `object`, unless it has found another
-  // non-directory since.
-  [[nodiscard]] std::optional<Lookup> find_link_source(pid_t thread, ObjectId object);
-  // Stores a LINK that is answered with ESTALE, and returns the previous value.
-  std::optional<Link> exchange_stale_link(pid_t thread, std::optional<Link> link);
+  // Call for each LINK of `object`.
+  [[nodiscard]] Link start_link(pid_t thread, ObjectId object);
+  // Call before that upcall is answered with ESTALE.
+  void record_link_refusal(pid_t thread, ObjectId object);
+
+  [[nodiscard]] bool has_refusal(pid_t thread);
+  // Call when `thread` is known to be in another system call.
+  void finish_call(pid_t thread) { threads_[thread] = {}; }
 
  private:
   struct Thread {
     NodeEntry last_entry;
-    std::optional<ObjectId> last_directory;  // Found at `last_entry`.
-    bool has_alias = false;                  // The reply with `last_directory` had a new alias.
-    Lookup last_non_directory;
+    std::optional<Attributes> last_object;  // Found at `last_entry`.
+    bool has_alias = false;                 // The reply with `last_object` had a new alias.
+    // The last non-directory that ended a path, and the symbolic links found after it.
+    std::vector<Lookup> non_directories;
     std::optional<NodeEntry> refused_entry;
     bool may_have_ended = false;  // The last lookup failed or was of `refused_entry`.
-    std::optional<Link> stale_link;
+    std::optional<ObjectId> refused_link_source;
   };
 
   ThreadMap<Thread> threads_;

@@ -10,21 +10,21 @@
 #include <csignal>
 #include <fstream>
 #include <string>
+#include <system_error>
 #include <utility>
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
-#include "base/check.h"
+#include "mount/threads/mount_table.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::mount {
 namespace {
 
 constexpr int kFirstPrivateDescriptor = STDERR_FILENO + 1;
+constexpr std::chrono::milliseconds kAcquirePollInterval{1};
 
 // Sends no upcall.
 std::optional<dev_t> get_device(int directory, const char* path) {
@@ -40,24 +40,6 @@ int open_on_device(const char* path, dev_t device) {
   runtime::FileDescriptor directory(open(path, O_PATH | O_DIRECTORY | O_CLOEXEC));
   return directory.is_open() && get_device(directory.get(), "") == device ? directory.release()
                                                                           : -1;
-}
-
-// Returns the paths at which the root of `device` is mounted.
-std::vector<std::string> list_mountpoints(dev_t device) {
-  constexpr std::size_t kDeviceField = 2;
-  constexpr std::size_t kRootField = 3;
-  constexpr std::size_t kMountpointField = 4;
-  const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
-  std::vector<std::string> mountpoints;
-  std::ifstream mount_table("/proc/self/mountinfo");
-  for (std::string line, path; std::getline(mount_table, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields.size() > kMountpointField && fields[kDeviceField] == device_number &&
-        fields[kRootField] == "/" && absl::CUnescape(fields[kMountpointField], &path)) {
-      mountpoints.push_back(path);
-    }
-  }
-  return mountpoints;
 }
 
 int close_private_descriptors() {
@@ -81,7 +63,8 @@ void isolate_thread() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   // The first needs Linux 5.9, and container runtimes may refuse the second.
   if (close_range(kFirstPrivateDescriptor, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
-    check(unshare(CLONE_FILES) == 0, "a thread can have a descriptor table of its own");
+    if (unshare(CLONE_FILES) != 0)
+      throw std::system_error(errno, std::generic_category(), "unshare");
     close_private_descriptors();
   }
 }
@@ -143,11 +126,25 @@ SyscallThreadPool::Handle SyscallThreadPool::try_acquire() {
   if (is_stopping_) return nullptr;
   if (idle_threads_.empty()) {
     if (threads_.size() == kMaxThreadCount) return nullptr;
-    return Handle(threads_.emplace_back(std::make_unique<SyscallThread>(*this)).get());
+    try {
+      return Handle(threads_.emplace_back(std::make_unique<SyscallThread>(*this)).get());
+    } catch (const std::system_error& error) {
+      if (failure_log_.try_acquire(loop_.get_monotonic_time())) {
+        spdlog::warn("cannot start a thread for system calls on the mount: {}", error.what());
+      }
+      return nullptr;
+    }
   }
   Handle thread(idle_threads_.back());
   idle_threads_.pop_back();
   return thread;
+}
+
+Task<SyscallThreadPool::Handle> SyscallThreadPool::acquire() {
+  while (true) {
+    if (Handle thread = try_acquire(); thread || is_stopping_) co_return thread;
+    co_await runtime::sleep_for(loop_, kAcquirePollInterval);
+  }
 }
 
 bool SyscallThreadPool::contains(pid_t thread) const {

@@ -14,6 +14,7 @@
 #include "client/notifier.h"
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
+#include "runtime/log_throttle.h"
 #include "runtime/task_scope.h"
 #include "tetherfs/task.h"
 
@@ -62,10 +63,14 @@ class SyscallThreadPool {
   // Its destruction closes the thread's descriptors, once its functions have returned.
   using Handle = std::unique_ptr<SyscallThread, Releaser>;
 
+  static constexpr std::size_t kMaxThreadCount = 256;
+
   SyscallThreadPool(runtime::EventLoop& loop, std::filesystem::path mountpoint);
 
-  // Returns null if kMaxThreadCount threads are in use, or after stop.
+  // Returns null if kMaxThreadCount threads are in use, if no thread can be started, or after stop.
   [[nodiscard]] Handle try_acquire();
+  // Waits for a thread. Returns null only after stop.
+  Task<Handle> acquire();
   [[nodiscard]] bool contains(pid_t thread) const;
   [[nodiscard]] std::optional<dev_t> get_mount_device() const { return device_; }
 
@@ -79,14 +84,13 @@ class SyscallThreadPool {
  private:
   friend class SyscallThread;
 
-  static constexpr std::size_t kMaxThreadCount = 256;
-
   runtime::EventLoop& loop_;
   const std::filesystem::path mountpoint_;
   const std::optional<dev_t> device_;
   bool is_stopping_ = false;
   std::size_t running_count_ = 0;  // Of functions.
   client::Notifier function_returned_{loop_};
+  runtime::LogThrottle failure_log_;
   std::vector<SyscallThread*> idle_threads_;
   // Posts results to `loop_`, which takes a descriptor that a SyscallThread lacks.
   asio::thread_pool relay_{1};

@@ -2,14 +2,19 @@
 
 #include <unistd.h>
 
+#include <chrono>
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <thread>
 
 #include <fmt/core.h>
 
 namespace tetherfs::mount {
 namespace {
+
+constexpr std::chrono::microseconds kPollInterval{100};
+constexpr std::uint64_t kMinCpuNanoseconds = 1'000'000;
 
 // /proc/TID/stat has the state too, but reading it waits for an execve(2) in progress.
 bool is_runnable(pid_t thread) {
@@ -36,15 +41,24 @@ bool has_own_proc_file_system() {
   return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
 }
 
-ThreadProgress::ThreadProgress(pid_t thread, std::chrono::nanoseconds min_cpu_time)
-    : thread_(thread),
-      min_cpu_time_(min_cpu_time.count()),
-      initial_cpu_time_(read_cpu_time_if_runnable(thread)) {}
+ThreadProgress::ThreadProgress(pid_t thread)
+    : thread_(thread), initial_cpu_time_(read_cpu_time_if_runnable(thread)) {}
 
 bool ThreadProgress::has_progressed() const {
   if (!initial_cpu_time_) return true;
   const auto cpu_time = read_cpu_time_if_runnable(thread_);
-  return !cpu_time || *cpu_time - *initial_cpu_time_ >= min_cpu_time_;
+  return !cpu_time || *cpu_time - *initial_cpu_time_ >= kMinCpuNanoseconds;
+}
+
+Task<void> wait_for_progress(SyscallThreadPool& threads, pid_t thread) {
+  const SyscallThreadPool::Handle reader = co_await threads.acquire();
+  if (!reader) co_return;
+  co_await reader->run([thread] {
+    for (const ThreadProgress progress(thread); !progress.has_progressed();) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return 0;
+  });
 }
 
 }  // namespace tetherfs::mount

@@ -2,9 +2,10 @@
 
 #include <sys/types.h>
 
-#include <chrono>
 #include <cstdint>
 #include <optional>
+
+#include "mount/threads/syscall_thread.h"
 
 namespace tetherfs::mount {
 
@@ -12,21 +13,24 @@ namespace tetherfs::mount {
 [[nodiscard]] bool has_own_proc_file_system();
 
 // Detects that a thread has left the non-sleeping section of kernel code in which it may have been
-// preempted when this object was constructed. Reads /proc, and never blocks.
+// preempted when this object was constructed.
+//
+// Never use it on the event loop. A read of /proc/TID/status holds the thread's address space. If
+// the process exits meanwhile, the reader unmaps its files and waits for their WRITE upcalls.
 class ThreadProgress {
  public:
-  // `min_cpu_time` is the CPU time that counts as progress.
-  explicit ThreadProgress(pid_t thread,
-                          std::chrono::nanoseconds min_cpu_time = std::chrono::nanoseconds(1));
+  explicit ThreadProgress(pid_t thread);
 
-  // True once the thread has used more CPU time, or has been seen asleep, stopped or exited. Also
-  // true for a thread that /proc does not show.
+  // True once the thread has used far more CPU time than that takes, or has been seen asleep,
+  // stopped or exited. Also true for a thread that /proc does not show.
   [[nodiscard]] bool has_progressed() const;
 
  private:
   pid_t thread_;
-  std::uint64_t min_cpu_time_;
   std::optional<std::uint64_t> initial_cpu_time_;  // Empty unless the thread was runnable.
 };
+
+// Awaits ThreadProgress::has_progressed on one of `threads`.
+Task<void> wait_for_progress(SyscallThreadPool& threads, pid_t thread);
 
 }  // namespace tetherfs::mount

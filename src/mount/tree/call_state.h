@@ -20,6 +20,7 @@ class CallState {
   struct Lookup {
     NodeEntry entry;
     fuse_ino_t directory = 0;  // The node in the reply, if that is a directory.
+    std::optional<Attributes> object{};
   };
 
   struct Check {
@@ -65,6 +66,10 @@ class CallState {
   }
   // Returns false if the LOOKUP must get ESTALE.
   [[nodiscard]] bool start_lookup(const NodeEntry& entry);
+  // The current lookup has the results of the previous upcall, if that was of the same entry. The
+  // other one directly preceded them, so it is of a rename's source.
+  [[nodiscard]] Lookup& get_lookup() { return lookup_; }
+  [[nodiscard]] const std::optional<Lookup>& get_source_lookup() const { return source_lookup_; }
   // `invalidated_node` is a directory that this reply makes the kernel unhash, or 0.
   void finish_lookup(fuse_ino_t directory, fuse_ino_t invalidated_node);
   // The kernel repeats a lookup that invalidated a dentry. Returns that node once, or 0.

@@ -62,6 +62,31 @@ std::vector<fuse_ino_t> DentryTable::list_path(fuse_ino_t node) const {
   return path;
 }
 
+std::optional<fuse_ino_t> DentryTable::find_ancestor(fuse_ino_t node, ObjectId object) const {
+  for (const fuse_ino_t ancestor : list_path(node)) {
+    if (dentries_.at(ancestor).object == object) return ancestor;
+  }
+  return std::nullopt;
+}
+
+bool DentryTable::can_move_below(fuse_ino_t node, fuse_ino_t parent) const {
+  absl::flat_hash_map<ObjectId, NodeList> ancestors;
+  for (const fuse_ino_t ancestor : list_path(node)) {
+    ancestors[dentries_.at(ancestor).object].push_back(ancestor);
+  }
+  return absl::c_all_of(list_path(parent), [&](fuse_ino_t new_ancestor) {
+    const auto nodes = ancestors.find(dentries_.at(new_ancestor).object);
+    return nodes == ancestors.end() || absl::c_linear_search(nodes->second, new_ancestor);
+  });
+}
+
+std::optional<fuse_ino_t> DentryTable::find_movable_node(ObjectId object, fuse_ino_t parent) const {
+  for (const fuse_ino_t node : list_nodes(object)) {
+    if (can_move_below(node, parent)) return node;
+  }
+  return std::nullopt;
+}
+
 std::string DentryTable::get_path(fuse_ino_t node) const {
   std::string path;
   const std::vector<fuse_ino_t> nodes = list_path(node);

@@ -88,6 +88,14 @@ class DentryTable {
                                                                bool may_change_name) const;
   // Returns `node` and its ancestors below the root, upwards.
   [[nodiscard]] std::vector<fuse_ino_t> list_path(fuse_ino_t node) const;
+  // Returns the nearest of those that is a node of `object`.
+  [[nodiscard]] std::optional<fuse_ino_t> find_ancestor(fuse_ino_t node, ObjectId object) const;
+  // Returns false if the path of `parent` has another node of a directory above `node`. The present
+  // one may be the root of a process or of a bind mount, which ".." would leave after the move.
+  [[nodiscard]] bool can_move_below(fuse_ino_t node, fuse_ino_t parent) const;
+  // Returns the first of list_nodes that can_move_below accepts.
+  [[nodiscard]] std::optional<fuse_ino_t> find_movable_node(ObjectId object,
+                                                            fuse_ino_t parent) const;
 
   // Returns a slash and a name for each of those nodes, downwards.
   [[nodiscard]] std::string get_path(fuse_ino_t node) const;

@@ -1,6 +1,7 @@
 #include "mount/tree/dentry_walker.h"
 
 #include <fcntl.h>
+#include <sys/mount.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -13,6 +14,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <linux/openat2.h>
 
+#include "mount/threads/inode_opener.h"
+#include "mount/threads/mount_table.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::mount {
@@ -97,14 +100,25 @@ Task<int> DentryWalker::unhash_node(fuse_ino_t node) {
   co_return 0;
 }
 
-bool DentryWalker::is_takeover_refused(const DentryMove& move) const {
+bool DentryWalker::is_takeover(const DentryMove& move) const {
   const auto owner = dentries_.find_hashed_node(move.target);
-  return control_.takeover_count == 0 && owner && owner != move.node &&
-         nodes_.get_object(*owner) == move.object;
+  return owner && owner != move.node && nodes_.get_object(*owner) == move.object;
+}
+
+bool DentryWalker::is_takeover_refused(const DentryMove& move) const {
+  return control_.takeover_count == 0 && is_takeover(move);
+}
+
+Task<bool> DentryWalker::would_detach_mount(DentryMove move) {
+  if (!is_takeover(move)) co_return false;
+  const std::string path = dentries_.get_path(move.target.parent) + '/' + move.target.name;
+  const dev_t device = threads_.get_mount_device().value_or(0);
+  SyscallThread::Function find_mount = [=] { return has_mount_below(device, path) ? 1 : 0; };
+  co_return co_await thread_->run(std::move(find_mount)) != 0;
 }
 
 Task<void> DentryWalker::close_descriptors() {
-  descriptor_ = -1;
+  root_descriptor_ = descriptor_ = -1;
   open_node_ = 0;
   co_await thread_->close_descriptors();
 }
@@ -160,13 +174,26 @@ Result<void> DentryWalker::answer_rename() {
   return {};
 }
 
+Task<int> DentryWalker::open_root() {
+  return thread_->run([&threads = threads_, control = control_] {
+    int root = threads.open_root();
+    if (root < 0 && control.caller != 0) {
+      const dev_t device = threads.get_mount_device().value_or(0);
+      root = open_through_thread(control.caller, {device, FUSE_ROOT_ID, FUSE_ROOT_ID});
+    }
+    if (root < 0 || !control.uses_mount_clone) return root;
+    return open_tree(root, "", OPEN_TREE_CLONE | AT_EMPTY_PATH);
+  });
+}
+
 Task<int> DentryWalker::open_node(fuse_ino_t node) {
   if (open_node_ == node) co_return 0;
-  SyscallThread::Function open_root = [&threads = threads_, previous = descriptor_] {
+  if (root_descriptor_ < 0) root_descriptor_ = co_await open_root();
+  SyscallThread::Function copy_root = [root = root_descriptor_, previous = descriptor_] {
     const runtime::FileDescriptor directory(previous);
-    return threads.open_root();
+    return dup(root);
   };
-  descriptor_ = co_await thread_->run(std::move(open_root));
+  descriptor_ = co_await thread_->run(std::move(copy_root));
   open_node_ = descriptor_ >= 0 ? FUSE_ROOT_ID : 0;
   if (descriptor_ < 0) co_return ENODEV;
   const std::vector<fuse_ino_t> path = dentries_.list_path(node);
@@ -215,7 +242,10 @@ bool DentryWalker::is_permitted(const DentryMove& move) {
   const Dentry* dentry = dentries_.find(move.node);
   if (dentry == nullptr) return true;
   if (dentry->mover != nullptr && dentry->mover != thread_.get()) return false;
-  if (dentry->entry.parent != move.target.parent) return dentry->confirmed_by < move.observation;
+  if (dentry->entry.parent != move.target.parent) {
+    return dentry->confirmed_by < move.observation &&
+           dentries_.can_move_below(move.node, move.target.parent);
+  }
   return !dentry->is_hashed || dentry->entry == move.target ||
          dentry->name_confirmed_by < move.observation;
 }

@@ -25,6 +25,10 @@ struct WalkerControl {
   // The number of held callers whose system call starts in the node. Only for them may it take the
   // entry from another node of its directory, in which getcwd(2) then fails.
   int takeover_count = 0;
+  // A caller through whose descriptors the root is opened if no path leads to it, or 0.
+  pid_t caller = 0;
+  // Walks in a clone of the mount, which has no mounts inside. Needs CAP_SYS_ADMIN.
+  bool uses_mount_clone = false;
 };
 
 // Changes the kernel's dentry tree, and nothing on the servers. FUSE has no notification for that,
@@ -59,6 +63,8 @@ class DentryWalker {
   Task<int> unhash_node(fuse_ino_t node);
   // Returns whether `move` needs a takeover that WalkerControl does not allow.
   [[nodiscard]] bool is_takeover_refused(const DentryMove& move) const;
+  // Returns whether `move` needs a takeover that would make the kernel detach a mount.
+  Task<bool> would_detach_mount(DentryMove move);
   Task<void> close_descriptors();
 
   // These answer the thread's upcalls. Error::kInterrupted stands for EINTR, after which the
@@ -80,12 +86,14 @@ class DentryWalker {
     DentryTable::NodeList replaced_nodes{};
   };
 
+  Task<int> open_root();
   // These two make `descriptor_` refer to a node.
   Task<int> open_node(fuse_ino_t node);
   Task<int> open_child(DentryMove move);
 
   // Returns the lookup that finds `node` under its present parent.
   [[nodiscard]] std::optional<DentryMove> make_stationary_move(fuse_ino_t node);
+  [[nodiscard]] bool is_takeover(const DentryMove& move) const;
   [[nodiscard]] bool is_permitted(const DentryMove& move);
   [[nodiscard]] std::uint64_t get_version(fuse_ino_t node);
   // Returns whether the dentry that the thread may have found at `entry` is still there.
@@ -103,7 +111,9 @@ class DentryWalker {
   SyscallThreadPool::Handle thread_;
   client::Notifier& move_finished_;
   const WalkerControl& control_;
-  int descriptor_ = -1;  // In the table of `thread_`.
+  // These two are in the table of `thread_`.
+  int root_descriptor_ = -1;
+  int descriptor_ = -1;
   fuse_ino_t open_node_ = 0;
   const SyscallThread* awaited_mover_ = nullptr;
   Script script_;

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <chrono>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "client/cache/cache_view.h"
-#include "mount/cache/system_call.h"
+#include "mount/threads/current_call.h"
+#include "mount/threads/thread_progress.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::mount {
@@ -18,8 +20,21 @@ constexpr std::size_t kMaxCheckedDepth = 64;
 // Not unlimited, because the kernel does not repeat every call.
 constexpr std::chrono::seconds kRepeatedWalkLockTimeout{60};
 constexpr std::chrono::milliseconds kUnknownPhaseLockTimeout{500};
-constexpr std::chrono::microseconds kSleepPollInterval{200};
-constexpr int kMaxSleepPollCount = 50'000;
+
+// Unlike a lookup, this needs no permission, so it works with a key that squashes root.
+Task<bool> has_parent_link(client::ExtendedClient& client, ObjectId object, ObjectId directory,
+                           std::string name) {
+  const Context context{.timeout = std::nullopt};
+  const auto parent = co_await client.get_parent(context, object);
+  if (!parent || *parent != directory) co_return false;
+  if (const auto link =
+          client::CacheView(client.get_cache(), context.credentials).find_permissions(object)) {
+    co_return link->value->name == name;
+  }
+  const std::vector handles{client.get_handle(object)};
+  const auto paths = co_await client.resolve_paths(context, handles);
+  co_return paths.front() && paths.front()->ends_with('/' + name);
+}
 
 // Returns Error::kNotFound if the directory of `node` no longer has the entry of its dentry.
 Task<Result<void>> check_entry(MountState& state, fuse_ino_t node) {
@@ -30,11 +45,11 @@ Task<Result<void>> check_entry(MountState& state, fuse_ino_t node) {
   const ObjectId object = dentry->object;
   const ObjectId directory = state.nodes.get_object(dentry->entry.parent);
   const Context context{.timeout = std::nullopt};
-  const auto entry = co_await state.client.lookup_entry(context, directory, dentry->entry.name);
+  const std::string name = dentry->entry.name;
+  const auto entry = co_await state.client.lookup_entry(context, directory, name);
   bool is_current = entry && entry->id == object;
   if (entry.has_error(Error::kAccessDenied)) {
-    const auto parent = co_await state.client.get_parent(context, object);
-    is_current = parent && *parent == directory;
+    is_current = co_await has_parent_link(state.client, object, directory, name);
   }
   if (!is_current) co_return Error::kNotFound;
   dentry = dentries.find(node);
@@ -67,10 +82,31 @@ Task<bool> is_path_outdated(MountState& state, fuse_ino_t node) {
   co_return !status || !dentries.is_path_verified(node, observation);
 }
 
+struct Caller {
+  SystemCall call;
+  std::optional<KernelStack> stack;
+  std::optional<Phase> phase;  // Only a guess, for which `stack` substitutes if it is known.
+
+  [[nodiscard]] bool is_path_walk() const { return stack && stack->is_path_walk; }
+};
+
+Task<Caller> inspect_caller(const Upcall& upcall, std::optional<Phase> phase) {
+  Caller caller{.call = co_await wait_for_system_call(upcall), .phase = phase};
+  if (phase && has_own_proc_file_system()) caller.stack = read_kernel_stack(upcall.get_thread());
+  if (caller.stack && caller.stack->is_32_bit_call)
+    caller.call = {.signature = caller.call.signature};
+  co_return caller;
+}
+
 // Returns how long the caller may wait for a kernel lock: the less, the likelier it holds one.
-runtime::Duration get_lock_timeout(const Upcall& upcall, const SystemCall& call,
-                                   std::optional<Phase> phase) {
-  if (call.is_lock_free) return runtime::Duration::max();
+runtime::Duration get_lock_timeout(const Upcall& upcall, const Caller& caller) {
+  const auto& [call, stack, phase] = caller;
+  if (stack) {
+    return stack->is_path_walk || call.is_lock_free ? runtime::Duration::max()
+                                                    : Reconnector::kShortLockTimeout;
+  }
+  // Not unlimited, because it may be a 32-bit call with that number.
+  if (call.is_lock_free) return kRepeatedWalkLockTimeout;
   if (!phase) return kUnknownPhaseLockTimeout;
   const CallState& progress = upcall.get_call();
   if (phase == Phase::kRepeated) {
@@ -82,13 +118,10 @@ runtime::Duration get_lock_timeout(const Upcall& upcall, const SystemCall& call,
   return may_hold_lock ? Reconnector::kShortLockTimeout : Reconnector::kLongLockTimeout;
 }
 
-// Returns the system call of the caller, once the path is current or the caller can wait no longer.
-Task<SystemCall> reconnect_path(const Upcall& upcall, fuse_ino_t node, std::optional<Phase> phase) {
-  MountState& state = upcall.get_state();
-  const SystemCall call = co_await wait_for_system_call(upcall);
-  co_await state.reconnector.reconnect_node(node, get_lock_timeout(upcall, call, phase),
-                                            Reconnector::Takeover::kAllowed);
-  co_return call;
+// Returns once the path is current or the caller can wait no longer.
+Task<void> reconnect_path(const Upcall& upcall, fuse_ino_t node, const Caller& caller) {
+  co_await upcall.get_state().reconnector.reconnect_node(
+      node, get_lock_timeout(upcall, caller), Reconnector::Takeover::kAllowed, upcall.get_thread());
 }
 
 }  // namespace
@@ -112,17 +145,6 @@ bool is_path_confirmed_by_cache(MountState& state, fuse_ino_t node) {
   return true;
 }
 
-// A caller that was preempted after queueing its upcall is not yet asleep, and /proc shows nothing.
-Task<SystemCall> wait_for_system_call(const Upcall& upcall) {
-  if (upcall.get_thread() == kUnknownThread || !has_own_proc_file_system()) co_return SystemCall{};
-  for (int count = 0; count < kMaxSleepPollCount; ++count) {
-    const SystemCall call = read_system_call(upcall.get_thread());
-    if (!call.is_running) co_return call;
-    co_await runtime::sleep_for(upcall.get_state().loop, kSleepPollInterval);
-  }
-  co_return SystemCall{};
-}
-
 Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
@@ -142,7 +164,7 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   const auto parent =
       co_await state.client.get_parent(upcall.get_context_without_groups(), dentry->object);
   dentry = dentries.find(node);
-  if (parent.has_error(Error::kStale) || parent.has_error(Error::kNotFound)) {
+  if (dentry == nullptr || parent.has_error(Error::kStale) || parent.has_error(Error::kNotFound)) {
     co_return Result<void>();  // The directory was removed.
   }
   if (!parent) co_return parent.error();
@@ -154,18 +176,21 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
     if (is_passing) co_return Result<void>();
     const bool is_outdated = co_await is_path_outdated(state, node);
     if (!is_outdated) co_return Result<void>();
-    const SystemCall call = co_await wait_for_system_call(upcall);
-    if (phase != Phase::kUnderRenameLock || !call.may_be_rename()) {
-      co_await reconnect_path(upcall, node, phase);
+    const Caller caller = co_await inspect_caller(upcall, phase);
+    if (caller.is_path_walk() || phase != Phase::kUnderRenameLock || !caller.call.may_be_rename()) {
+      co_await reconnect_path(upcall, node, caller);
     }
     co_return Result<void>();
   }
-  const SystemCall call = co_await reconnect_path(upcall, node, phase);
+  const Caller caller = co_await inspect_caller(upcall, phase);
+  co_await reconnect_path(upcall, node, caller);
   dentry = dentries.find(node);
-  if (dentry->confirmed_by >= observation) co_return Result<void>();
+  if (dentry == nullptr || dentry->confirmed_by >= observation) co_return Result<void>();
+  if (caller.stack && !caller.is_path_walk()) co_return Result<void>();
+  bind_saved_state(upcall, caller.call);
   // The caller may hold the lock that the move needs. Its next upcall shows whether it follows
   // "..". A call that may end there without an upcall is repeated, and then waits before it locks.
-  if (!phase || !call.checks_last_directory) {
+  if (!phase || !caller.call.checks_last_directory) {
     upcall.get_call().record_restart();
     co_return Error::kStale;
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "mount/cache/system_call.h"
 #include "mount/upcall.h"
 
 // Compares the kernel's dentries with the servers' parent links.
@@ -12,9 +11,6 @@ namespace tetherfs::mount {
 //
 // Once it has confirmed those dentries, no work that the daemon started earlier changes them.
 Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node);
-
-// Returns the system call that has sent `upcall`, if /proc shows it.
-Task<SystemCall> wait_for_system_call(const Upcall& upcall);
 
 // Returns whether the client's cache confirms the dentries of `node` and its ancestors.
 [[nodiscard]] bool is_path_confirmed_by_cache(MountState& state, fuse_ino_t node);

@@ -21,6 +21,8 @@ constexpr std::chrono::milliseconds kLookupLockTimeout{4};
 constexpr int kMaxHandleTimeoutCount = 60;
 constexpr int kMaxNameCheckCount = 8;
 constexpr int kMaxAttemptCount = 1000;
+// Walkers wait for the locks of callers, which may in turn need one of the other threads.
+constexpr std::size_t kMaxWalkerCount = SyscallThreadPool::kMaxThreadCount / 2;
 
 struct PathComponent {
   ObjectId object{};
@@ -82,11 +84,11 @@ DentryWalker* Reconnector::find_walker(pid_t thread) const {
 }
 
 Task<bool> Reconnector::reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout,
-                                       Takeover takeover) {
+                                       Takeover takeover, pid_t caller) {
   const ObservationId start = dentries_.start_observation();
   const auto is_forgotten = [&] { return !nodes_.contains(node); };
   while (!is_forgotten()) {
-    const JobPointer job = start_reconnection(node);
+    const JobPointer job = start_reconnection(node, caller);
     const int takeover_count = takeover == Takeover::kAllowed ? 1 : 0;
     job->control.takeover_count += takeover_count;
     const absl::Cleanup end_takeover = [&] { job->control.takeover_count -= takeover_count; };
@@ -98,9 +100,9 @@ Task<bool> Reconnector::reconnect_node(fuse_ino_t node, runtime::Duration lock_t
 }
 
 // The caller may hold the lock of `node`, which only a move from an entry needs.
-Task<bool> Reconnector::connect_handle(fuse_ino_t node) {
+Task<bool> Reconnector::connect_handle(fuse_ino_t node, pid_t caller) {
   for (int count = 0; count < kMaxHandleTimeoutCount; ++count) {
-    co_await reconnect_node(node, kLongLockTimeout, Takeover::kAllowed);
+    co_await reconnect_node(node, kLongLockTimeout, Takeover::kAllowed, caller);
     if (nodes_.is_connected_directory(node)) co_return true;
     if (!reconnections_.contains(node)) break;
   }
@@ -148,18 +150,19 @@ void Reconnector::finish_lookup(fuse_ino_t node) {
   }
 }
 
-Reconnector::JobPointer Reconnector::start_reconnection(fuse_ino_t node) {
+Reconnector::JobPointer Reconnector::start_reconnection(fuse_ino_t node, pid_t caller) {
   const auto running = reconnections_.find(node);
   if (running != reconnections_.end()) return running->second;
   JobPointer job =
-      start_job([this, node](DentryWalker& walker) { return try_reconnect(walker, node); });
+      start_job([this, node](DentryWalker& walker) { return try_reconnect(walker, node); }, caller);
   if (!job->error) reconnections_[node] = job;
   return job;
 }
 
-Reconnector::JobPointer Reconnector::start_job(Attempt attempt) {
+Reconnector::JobPointer Reconnector::start_job(Attempt attempt, pid_t caller) {
   const auto job = std::make_shared<Job>();
   job->start = dentries_.start_observation();
+  job->control.caller = caller;
   tasks_.spawn(run_job(job, std::move(attempt)));
   return job;
 }
@@ -167,7 +170,7 @@ Reconnector::JobPointer Reconnector::start_job(Attempt attempt) {
 Task<void> Reconnector::run_job(JobPointer job, Attempt attempt) {
   int error = EAGAIN;
   for (int count = 0; count < kMaxAttemptCount && !job->control.is_cancelled; ++count) {
-    if (auto thread = threads_.try_acquire()) {
+    if (auto thread = walkers_.size() < kMaxWalkerCount ? threads_.try_acquire() : nullptr) {
       DentryWalker& walker = job->walker.emplace(client_, nodes_, threads_, std::move(thread),
                                                  progress_, job->control);
       walkers_[walker.get_thread()] = &walker;
@@ -176,6 +179,7 @@ Task<void> Reconnector::run_job(JobPointer job, Attempt attempt) {
       walkers_.erase(walker.get_thread());
       job->walker.reset();
     }
+    if (error == EXDEV && !std::exchange(job->control.uses_mount_clone, true)) continue;
     if (!is_transient(error)) break;
     job->is_backing_off = true;
     co_await runtime::sleep_for(loop_, kPollInterval);
@@ -203,6 +207,15 @@ Task<bool> Reconnector::wait_for_job(JobPointer job, runtime::Duration& lock_tim
   co_return true;
 }
 
+fuse_ino_t Reconnector::choose_ancestor(fuse_ino_t node, ObjectId directory,
+                                        const NodeEntry& entry) {
+  auto ancestor = dentries_.find_ancestor(node, directory);
+  if (!ancestor)
+    ancestor = dentries_.find_attachable_node(entry, directory, /*may_change_name=*/true);
+  if (!ancestor) ancestor = dentries_.find_movable_node(directory, entry.parent);
+  return ancestor ? *ancestor : nodes_.add_directory_node(directory);
+}
+
 Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node) {
   const ObservationId observation = dentries_.start_observation();
   const auto path = co_await read_path(client_, nodes_.get_object(node));
@@ -211,11 +224,9 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node) {
   for (const PathComponent& component : *path) {
     if (!nodes_.contains(node)) co_return ENOENT;
     DentryMove move{node, component.object, {parent, component.name}, observation};
-    if (&component != &path->back()) {
-      const DentryTable::NodeList nodes = dentries_.list_nodes(move.object);
-      move.node = dentries_.find_attachable_node(move.target, move.object, /*may_change_name=*/true)
-                      .value_or(nodes.empty() ? to_underlying(move.object) : nodes.front());
-    }
+    if (&component != &path->back()) move.node = choose_ancestor(node, move.object, move.target);
+    const bool keeps_mounts = co_await walker.would_detach_mount(move);
+    if (keeps_mounts) move.target.name = DentryTable::make_temporary_name(move.node);
     int error = co_await walker.move_by_lookup(move);
     if (error != 0 && walker.is_takeover_refused(move)) {
       // getcwd(2) must fail rather than return the temporary name.
@@ -231,6 +242,7 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node) {
       if (rename_error == 0) error = 0;
     }
     if (error != 0) co_return error;
+    if (keeps_mounts && move.node == node) co_await walker.unhash_node(node);
     parent = move.node;
   }
   co_return 0;

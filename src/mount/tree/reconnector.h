@@ -35,11 +35,12 @@ class Reconnector {
   // Gives `node` and its ancestors the entries that their directories had at some time during the
   // call. Returns false on failure, or after `lock_timeout`, in which case the work continues.
   // With Takeover::kAllowed, and only until it returns, it may unhash other nodes of them.
+  // See WalkerControl for `caller`.
   Task<bool> reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout,
-                            Takeover takeover = Takeover::kRefused);
+                            Takeover takeover = Takeover::kRefused, pid_t caller = 0);
   // Like reconnect_node for the node of a file handle, but waits much longer while it has no entry.
   // Returns whether it has one.
-  Task<bool> connect_handle(fuse_ino_t node);
+  Task<bool> connect_handle(fuse_ino_t node, pid_t caller);
   // Starts that work if `node` still has its temporary name. Call when the LOOKUP of prepare_lookup
   // ends.
   void finish_lookup(fuse_ino_t node);
@@ -64,13 +65,15 @@ class Reconnector {
   using Attempt = absl::AnyInvocable<Task<int>(DentryWalker&)>;
 
   // Returns the job in progress for `node`, or a new one.
-  JobPointer start_reconnection(fuse_ino_t node);
-  JobPointer start_job(Attempt attempt);
+  JobPointer start_reconnection(fuse_ino_t node, pid_t caller = 0);
+  JobPointer start_job(Attempt attempt, pid_t caller = 0);
   Task<void> run_job(JobPointer job, Attempt attempt);
   // Waits until `job` has ended or `is_done` holds, and subtracts the time for which it was blocked
   // from `lock_timeout`. Returns false if that is used up.
   Task<bool> wait_for_job(JobPointer job, runtime::Duration& lock_timeout,
                           absl::FunctionRef<bool()> is_done);
+  // Returns the node of `directory` that gets `entry` on the path to `node`.
+  fuse_ino_t choose_ancestor(fuse_ino_t node, ObjectId directory, const NodeEntry& entry);
   Task<int> try_reconnect(DentryWalker& walker, fuse_ino_t node);
 
   runtime::EventLoop& loop_;

@@ -10,7 +10,7 @@ namespace {
 
 SystemCall parse_call(long number) {
   return parse_system_call(
-      fmt::format("{} 0xffffff9c 0x1234 0x0 0x0 0x0 0x0 0x7f00 0x7f01", number));
+      fmt::format("{} 0xffffff9c 0x1234 0x0 0x0 0x0 0x0 0x7f0000000000 0x7f01", number));
 }
 
 TEST(SystemCallTest, OnlyListedCallsReturnNoAttributes) {
@@ -40,6 +40,21 @@ TEST(SystemCallTest, KernelStackSeparatesAPathWalkFromTheEndOfAStat) {
   EXPECT_EQ(parse_permission_check("[<0>] fuse_permission+0x1/0x2\n[<0>] vfs_statx+0x1/0x2"), true);
   EXPECT_EQ(parse_permission_check("[<0>] fuse_getattr+0x1/0x2 [fuse]"), false);
   EXPECT_EQ(parse_permission_check("[<0>] fuse_do_getattr+0x1/0x2"), std::nullopt);
+}
+
+TEST(SystemCallTest, NumberOfA32BitProcessIsUnknown) {
+  const SystemCall call = parse_system_call(
+      fmt::format("{} 0x3 0x1234 0x0 0x0 0x0 0x0 0xffd00000 0xf7f00000", SYS_fanotify_mark));
+  EXPECT_EQ(call.number, std::nullopt);
+  EXPECT_FALSE(call.is_lock_free);
+  EXPECT_NE(call.signature, kUnknownSignature);
+  EXPECT_TRUE(parse_call(SYS_fanotify_mark).is_lock_free);
+}
+
+TEST(SystemCallTest, SignatureChangesWithTheRegisters) {
+  EXPECT_EQ(parse_call(SYS_linkat).signature, parse_call(SYS_linkat).signature);
+  EXPECT_NE(parse_call(SYS_linkat).signature, parse_call(SYS_openat).signature);
+  EXPECT_EQ(parse_system_call("").signature, kUnknownSignature);
 }
 
 TEST(SystemCallTest, OnlyAStatHasAPathAddress) {

@@ -1,0 +1,34 @@
+# `linkat` of a descriptor linked another file
+
+Found by two independent testers (models).
+
+## Symptoms
+
+- After one `link` had lost a race with a remote unlink, the thread's next `linkat` of a descriptor returned 0 and published the file that
+  had replaced the descriptor's: 123 of 200 calls.
+- `link` gave `ESTALE` while its source was replaced with files of other types: 258 of 850 calls. That was a documented limit.
+
+## Cause
+
+A `LINK` of a file without a name got `ESTALE`, and the daemon noted that the kernel would repeat it. If the repetition ended at its lookup,
+the note stayed. The next `LINK` was taken for the repetition, which may link a replacement.
+
+## Fix
+
+The daemon reads `/proc/TID/syscall`. A `link`, or a `linkat` without flags, has a name as its source, so the replacement is linked at once and
+no state is kept. With flags, the note is bound to a hash of the caller's registers. The first `GETATTR` of a call with other registers
+discards it, and the replacement also needs a lookup after the refusal.
+
+The same rule now covers a refused `rmdir` or `rename`. Its note could give a later call a private inode, whose `..` is never corrected.
+
+The kernel refuses a `LINK` reply with another file type. Such a reply now carries a new alias of the old file. Nothing uses it, because
+every name is looked up again. The loop in `link_replacement` has no bound, but repeats only after another client's replacement has succeeded.
+
+## Tests
+
+`LinkOfADescriptorAfterALostRaceLinksNoOtherFile`, `LinkSucceedsWhileItsSourceIsReplacedWithOtherFileTypes`.
+
+## Cost
+
+The upcalls of `open(O_PATH)` and `linkat` equal those of `link`. So a caller that `/proc` does not show (another PID namespace, io_uring)
+gets `ESTALE` if its source is replaced twice during the call. `LinkSucceedsWhileItsSourceNameIsReplaced` accepts that for such a caller.

@@ -1,0 +1,63 @@
+#include "mount/threads/mount_table.h"
+
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <ranges>
+#include <sstream>
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+namespace tetherfs::mount {
+namespace {
+
+struct MountRecord {
+  int parent_id = 0;
+  bool has_device = false;
+  std::string root;
+  std::string mountpoint;
+};
+
+// Returns the mounts by their ids.
+std::map<int, MountRecord> read_mount_table(dev_t device) {
+  const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
+  std::map<int, MountRecord> mounts;
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line, number, root, mountpoint; std::getline(table, line);) {
+    int id = 0;
+    MountRecord mount;
+    if (std::istringstream(line) >> id >> mount.parent_id >> number >> root >> mountpoint &&
+        absl::CUnescape(root, &mount.root) && absl::CUnescape(mountpoint, &mount.mountpoint)) {
+      mount.has_device = number == device_number;
+      mounts.emplace(id, std::move(mount));
+    }
+  }
+  return mounts;
+}
+
+}  // namespace
+
+std::vector<std::string> list_mountpoints(dev_t device) {
+  std::vector<std::string> mountpoints;
+  for (const auto& [id, mount] : read_mount_table(device)) {
+    if (mount.has_device && mount.root == "/") mountpoints.push_back(mount.mountpoint);
+  }
+  return mountpoints;
+}
+
+bool has_mount_below(dev_t device, const std::string& directory) {
+  const std::map<int, MountRecord> mounts = read_mount_table(device);
+  return std::ranges::any_of(std::views::values(mounts), [&](const MountRecord& mount) {
+    const auto parent = mounts.find(mount.parent_id);
+    if (parent == mounts.end() || !parent->second.has_device) return false;
+    const auto relative_path =
+        std::filesystem::path(mount.mountpoint).lexically_relative(parent->second.mountpoint);
+    return (parent->second.root / relative_path / "").string().starts_with(directory + '/');
+  });
+}
+
+}  // namespace tetherfs::mount

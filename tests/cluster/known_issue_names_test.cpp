@@ -1,0 +1,115 @@
+// Expected failures for names, handles and permissions on a mount.
+#include <gmock/gmock.h>
+
+#include "cluster/kernel_handle.h"
+#include "cluster/known_issue.h"
+#include "cluster/mount_name_fixture.h"
+#include "cluster/run_as.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr gid_t kSharedGroup = 3000;
+const Credentials kUser{.uid = 1001, .gid = 2001, .supplementary_groups = {kSharedGroup}};
+
+class KnownIssueNameTest : public MountNameTest {};
+
+TEST_F(KnownIssueNameTest, GetcwdGivesTheOldPathAfterARemoteMove) {
+  create_directories({"old"});
+  run_in_directory(a / "old", [&] {
+    fs::rename(b / "old", b / "new");
+    expect_known_issue(get_working_directory() == a / "old", "getcwd gives the old path");
+  });
+}
+
+TEST_F(KnownIssueNameTest, LookupOfAnOldNameDetachesTheMountsInside) {
+  create_directories({"old/scratch", "source"});
+  const auto scratch = create_bind_mount(b / "source", a / "old/scratch");
+  fs::rename(b / "old", b / "new");
+  ASSERT_EQ(try_stat(a / "old"), ENOENT);
+  ASSERT_EQ(try_stat(a / "new/scratch"), 0);
+  expect_known_issue(!is_mounted(a / "new/scratch"), "the mount is detached");
+}
+
+TEST_F(KnownIssueNameTest, SecondInodeMakesGetcwdFailInTheFirst) {
+  create_directories({"old/job", "new"});
+  run_in_directory(a / "old/job", [&] {
+    move_to_second_inode("old/job", "new/job");
+    expect_known_issue(get_working_directory() == std::generic_category().message(ENOENT),
+                       "getcwd gives ENOENT");
+  });
+}
+
+TEST_F(KnownIssueNameTest, HandleOfANinthInodeIsStaleOnAnotherMount) {
+  create_directories({"0/job", "1"});
+  std::vector<FileDescriptor> inodes;
+  for (int count = 0; count < 8; ++count) {
+    const std::string source = fmt::format("{}/job", count);
+    inodes.push_back(open_file(a / source, O_PATH));
+    fs::create_directory(b / std::to_string(count + 1));
+    move_to_second_inode(source, fmt::format("{}/job", count + 1));
+  }
+  expect_known_issue(get_errno(KernelHandle(a / "8/job").open_on(b).get()) == ESTALE,
+                     "the handle is stale");
+}
+
+TEST_F(KnownIssueNameTest, MovedAndRemovedDirectoryKeepsItsOldParent) {
+  create_directories({"old/job", "new"});
+  const FileDescriptor job = open_file(a / "old/job", O_RDONLY);
+  fs::rename(b / "old/job", b / "new/job");
+  fs::remove(b / "new/job");
+  expect_known_issue(get_stat(make_relative_path(job, "..")).st_ino == get_stat(b / "old").st_ino,
+                     "\"..\" is the old parent");
+}
+
+TEST_F(KnownIssueNameTest, HandleOfARemovedFileOpensAsAPath) {
+  write_text_file(b / "file", "");
+  const FileDescriptor cached_inode = open_file(a / "file", O_PATH);
+  KernelHandle handle(a / "file");
+  fs::remove(b / "file");
+  expect_known_issue(handle.open_on(open_file(a, O_RDONLY), O_PATH).is_open(),
+                     "the handle opens with O_PATH");
+}
+
+TEST_F(KnownIssueNameTest, RootHandleOpensOnAnotherFileSystem) {
+  const TestCluster other_cluster(1);
+  const TestMount other_mount(other_cluster, "other");
+  expect_known_issue(KernelHandle(a).open_on(other_mount.get_path()).is_open(),
+                     "the handle opens the other root");
+}
+
+TEST_F(KnownIssueNameTest, NewOwnerCannotFchmodAnEarlierDescriptor) {
+  write_text_file(b / "file", "");
+  const FileDescriptor file = open_file(a / "file", O_RDONLY);
+  ASSERT_EQ(get_errno(chown((b / "file").c_str(), kUser.uid, kUser.gid)), 0);
+  run_as(kUser, [&] {
+    expect_known_issue(get_errno(fchmod(file.get(), 0600)) == EPERM, "fchmod gives EPERM");
+  });
+}
+
+class KnownIssuePidNamespaceTest : public MountNameTest {
+ protected:
+  KnownIssuePidNamespaceTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+TEST_F(KnownIssuePidNamespaceTest, SupplementaryGroupIsIgnored) {
+  ASSERT_EQ(get_errno(chown(b.c_str(), 0, kSharedGroup)), 0);
+  ASSERT_EQ(get_errno(chmod(b.c_str(), 0775)), 0);
+  run_as(kUser, [&] {
+    expect_known_issue(try_open(a / "file", O_CREAT) == EACCES, "the creation gives EACCES");
+  });
+}
+
+TEST_F(KnownIssuePidNamespaceTest, HandleOfARemovedFileOpens) {
+  write_text_file(b / "removed", "data");
+  const FileDescriptor cached_inode = open_file(a / "removed", O_PATH);
+  KernelHandle handle(a / "removed");
+  fs::remove(b / "removed");
+  expect_known_issue(read_content(handle.open_on(a)) == "data",
+                     "the handle opens the removed file");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

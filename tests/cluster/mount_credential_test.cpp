@@ -1,0 +1,112 @@
+// The daemon's own requests, and checks that the kernel makes with outdated permissions.
+#include <numeric>
+
+#include <gmock/gmock.h>
+
+#include "cluster/kernel_handle.h"
+#include "cluster/key_commands.h"
+#include "cluster/mount_name_fixture.h"
+#include "cluster/run_as.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+const Credentials kUser{.uid = 1001, .gid = 2001};
+
+class MountCredentialTest : public MountNameTest {
+ protected:
+  void remount_a_with_root_squash() {
+    const fs::path key = issue_key(*cluster, "squashed.key", {"--root-squash"});
+    mount_a.emplace(*cluster, "a", Arguments{"--config", write_config_for_key(*cluster, key)});
+  }
+};
+
+TEST_F(MountCredentialTest, WorkingDirectoryFollowsARenameThatSquashedRootCannotLookUp) {
+  remount_a_with_root_squash();
+  create_directories({"home/run"});
+  run_in_directory(a / "home/run", [&] {
+    fs::permissions(b / "home", fs::perms::owner_all);
+    fs::rename(b / "home/run", b / "home/renamed");
+    ASSERT_EQ(try_stat("."), 0);
+    EXPECT_EQ(get_working_directory(), a / "home/renamed");
+  });
+}
+
+TEST_F(MountCredentialTest, DirectoryHandleOpensBelowARootThatSquashedRootCannotList) {
+  remount_a_with_root_squash();
+  create_directories({"public", "project/job"});
+  ASSERT_EQ(get_errno(chmod(b.c_str(), 0711)), 0);
+
+  EXPECT_EQ(get_errno(KernelHandle(b / "project/job").open_on(a / "public").get()), 0);
+}
+
+TEST_F(MountCredentialTest, EachOfThousandsOfGroupsCounts) {
+  Credentials member = kUser;
+  member.supplementary_groups.resize(3000);
+  std::iota(member.supplementary_groups.begin(), member.supplementary_groups.end(), 10'000);
+  create_directories({"shared"});
+  ASSERT_EQ(get_errno(chown((b / "shared").c_str(), 0, 12'999)), 0);
+  ASSERT_EQ(get_errno(chmod((b / "shared").c_str(), 0770)), 0);
+  run_as(member, [&] {
+    EXPECT_EQ(try_open(a / "shared/file", O_CREAT), 0);
+    EXPECT_EQ(get_errno(chown((a / "shared/file").c_str(), -1, 12'998)), 0);
+  });
+}
+
+TEST_F(MountCredentialTest, NewOwnerCanChangeTheModeOfAFrequentlyUsedDirectory) {
+  create_directories({"job"});
+  for (int count = 0; count < 500; ++count) ASSERT_EQ(try_stat(a / "job"), 0);
+  ASSERT_EQ(get_errno(chown((b / "job").c_str(), kUser.uid, kUser.gid)), 0);
+
+  run_as(kUser, [&] { EXPECT_EQ(get_errno(chmod((a / "job").c_str(), 0700)), 0); });
+}
+
+TEST_F(MountCredentialTest, FchmodSetsSetgidOnlyForAMemberOfThePresentGroup) {
+  create_directories({"job"});
+  ASSERT_EQ(get_errno(chown((b / "job").c_str(), kUser.uid, 0)), 0);
+  const FileDescriptor job = open_file(a / "job", O_RDONLY);
+  for (const gid_t group : {gid_t{0}, kUser.gid}) {
+    ASSERT_EQ(get_errno(chown((b / "job").c_str(), -1, group)), 0);
+    run_as(kUser, [&] { EXPECT_EQ(get_errno(fchmod(job.get(), 02775)), 0); });
+    EXPECT_EQ(get_stat(b / "job").st_mode & ALLPERMS, group == kUser.gid ? 02775 : 0775);
+  }
+}
+
+TEST_F(MountCredentialTest, PreviousOwnerCannotLinkAProtectedFileThroughADescriptor) {
+  if (read_text_file("/proc/sys/fs/protected_hardlinks") != "1\n")
+    GTEST_SKIP() << "fs.protected_hardlinks is off";
+  fs::permissions(b, fs::perms::all);
+  run_as(kUser, [&] { write_text_file(a / "file", ""); });
+  const FileDescriptor file = open_file(a / "file", O_RDONLY);
+  ASSERT_EQ(get_errno(chown((b / "file").c_str(), 0, 0)), 0);
+  ASSERT_EQ(get_errno(chmod((b / "file").c_str(), 0644)), 0);
+  run_as(kUser, [&] { EXPECT_EQ(try_link(file, a / "link"), EPERM); });
+
+  ASSERT_EQ(get_errno(chmod((b / "file").c_str(), 04666)), 0);
+  run_as(kUser, [&] { EXPECT_EQ(try_link(file, a / "link"), EPERM); });
+}
+
+// The lookup of the new name can overtake the FORGET of the inode with the old mode.
+TEST_F(MountCredentialTest, RenameAndChmodOfADirectoryCauseNoLockTimeout) {
+  create_directories({"busy"});
+  std::array<std::jthread, 6> loads;
+  for (auto& load : loads) load = start_loop([&] { EXPECT_EQ(try_stat(a / "busy"), 0); });
+  run_concurrently(4, [&](int index) {
+    for (int round = 0; round < 100; ++round) {
+      const fs::path job = fmt::format("{}/{}", index, round);
+      const fs::path renamed = job.string() + "-renamed";
+      fs::create_directories(a / job);
+      fs::permissions(b / job, fs::perms::owner_all);
+      fs::rename(b / job, b / renamed);
+      ASSERT_EQ(try_stat(a / job), ENOENT);
+      const auto start = std::chrono::steady_clock::now();
+      ASSERT_EQ(get_errno(mkdir((a / renamed).c_str(), S_IRWXU)), EEXIST);
+      ASSERT_LT(std::chrono::steady_clock::now() - start, std::chrono::seconds(6));
+    }
+  });
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
