@@ -196,7 +196,7 @@ Reply Upcall::make_mutation_reply(const Result<Attributes>& attributes) const {
 void Upcall::send_reply(Reply reply) const {
   MountState& state = get_state();
   // A caller whose reply waits in a queue sleeps, and so would count as having applied it.
-  if (state.sizes.take_tracked_reply(get_thread()) || header_.opcode == FUSE_SETATTR ||
+  if (state.sizes.is_reply_tracked(get_thread()) || header_.opcode == FUSE_SETATTR ||
       state.link_counts.has_removals()) {
     write_reply(get_request(), reply);
   } else {

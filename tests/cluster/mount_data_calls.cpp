@@ -1,11 +1,11 @@
 #include "cluster/mount_data_calls.h"
 
 #include <linux/aio_abi.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include <gtest/gtest.h>
 
@@ -29,7 +29,7 @@ FileDescriptor open_cached_reader(const fs::path& path) {
 
 std::vector<std::int64_t> run_async_io(std::uint16_t opcode, const FileDescriptor& file,
                                        std::span<const char> buffer,
-                                       const std::vector<off_t>& offsets) {
+                                       const std::vector<off_t>& offsets, int flags) {
   aio_context_t context = 0;
   EXPECT_EQ(get_errno(syscall(SYS_io_setup, offsets.size(), &context)), 0);
   long submitted_count = 0;
@@ -39,6 +39,7 @@ std::vector<std::int64_t> run_async_io(std::uint16_t opcode, const FileDescripto
     request.aio_fildes = file.get();
     request.aio_buf = reinterpret_cast<std::uintptr_t>(buffer.data());
     request.aio_nbytes = buffer.size();
+    request.aio_rw_flags = flags;
     request.aio_offset = offset;
     const iocb* pointer = &request;
     if (syscall(SYS_io_submit, context, 1, &pointer) == 1) ++submitted_count;
@@ -59,10 +60,8 @@ std::jthread start_loop(std::function<void()> function) {
   });
 }
 
-bool has_direct_mmap(const fs::path& directory) {
-  const FileDescriptor file = open_file(directory / "probe", O_CREAT | O_RDWR | O_APPEND);
-  void* mapping = mmap(nullptr, 1, PROT_READ, MAP_SHARED, file.get(), 0);
-  return mapping != MAP_FAILED && munmap(mapping, 1) == 0;
+bool has_direct_mmap() {
+  return strverscmp(read_content("/proc/sys/kernel/osrelease").c_str(), "6.6") >= 0;
 }
 
 }  // namespace tetherfs::cluster_test

@@ -19,16 +19,18 @@ void set_old_modification_time(const std::filesystem::path& path);
 [[nodiscard]] FileDescriptor open_cached_reader(const std::filesystem::path& path);
 
 // Submits one AIO request for `buffer` per offset, and returns their results: a byte count or a
-// negative errno value. `opcode` is IOCB_CMD_PREAD or IOCB_CMD_PWRITE.
+// negative errno value. `opcode` is IOCB_CMD_PREAD or IOCB_CMD_PWRITE, and `flags` are those of
+// pwritev2(2).
 [[nodiscard]] std::vector<std::int64_t> run_async_io(std::uint16_t opcode,
                                                      const FileDescriptor& file,
                                                      std::span<const char> buffer,
-                                                     const std::vector<off_t>& offsets = {0});
+                                                     const std::vector<off_t>& offsets = {0},
+                                                     int flags = 0);
 
 // Repeats `function` until the result is destroyed.
 [[nodiscard]] std::jthread start_loop(std::function<void()> function);
 
-// Returns whether the kernel permits MAP_SHARED with direct I/O. Creates a file in `directory`.
-[[nodiscard]] bool has_direct_mmap(const std::filesystem::path& directory);
+// Returns whether the kernel permits MAP_SHARED with direct I/O.
+[[nodiscard]] bool has_direct_mmap();
 
 }  // namespace tetherfs::cluster_test

@@ -10,7 +10,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
-#include "cluster/mount_calls.h"
+#include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
 #include "cluster/shared_mapping.h"
@@ -21,10 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 using testing::Contains;
 using testing::IsEmpty;
-
-bool has_direct_mmap() {
-  return strverscmp(read_text_file("/proc/sys/kernel/osrelease").c_str(), "6.6") >= 0;
-}
 
 // The parameter is the size of the data: inline, or several chunks.
 class MountFileTest : public MountTest, public testing::WithParamInterface<std::size_t> {
@@ -52,29 +48,38 @@ INSTANTIATE_TEST_SUITE_P(Sizes, MountFileTest, kAllSizes);
 INSTANTIATE_TEST_SUITE_P(Sizes, MountOrphanFileTest, kAllSizes);
 
 TEST_P(MountFileTest, ReopenSeesAppendsOverwritesAndTruncation) {
-  write_text_file(a / "f", first);
-  const FileDescriptor old_reader = open_file(b / "f", O_RDONLY);
-  EXPECT_TRUE(compare_bytes(read_content(old_reader), first));
-  EXPECT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), second), 0);
-  EXPECT_TRUE(compare_bytes(read_content(b / "f"), first + second));
-  EXPECT_EQ(try_write(open_file(a / "f", O_RDWR), second), 0);
-  EXPECT_TRUE(compare_bytes(read_content(b / "f"), second + second));
-  write_text_file(a / "f", first);
-  EXPECT_TRUE(compare_bytes(read_content(b / "f"), first));
+  for (const bool is_cached : {false, true}) {
+    const auto open_reader = [&] {
+      if (is_cached) set_old_modification_time(a / "f");
+      return open_file(b / "f", O_RDONLY);
+    };
+    write_text_file(a / "f", first);
+    const FileDescriptor old_reader = open_reader();
+    EXPECT_TRUE(compare_bytes(read_content(old_reader), first));
+    EXPECT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), second), 0);
+    EXPECT_TRUE(compare_bytes(read_content(open_reader()), first + second));
+    EXPECT_EQ(try_write(open_file(a / "f", O_RDWR), second), 0);
+    EXPECT_TRUE(compare_bytes(read_content(open_reader()), second + second));
+    write_text_file(a / "f", first);
+    EXPECT_TRUE(compare_bytes(read_content(open_reader()), first));
+  }
 }
 
 TEST_P(MountFileTest, OpenReaderSeesTheWritesOfItsOwnMountAndTheGrowthOfAnother) {
-  const FileDescriptor writer = create_open_file(a / "f");
-  const FileDescriptor reader = open_file(a / "f", O_RDONLY);
-  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
-  EXPECT_TRUE(compare_bytes(read_content(reader), first));
-  ASSERT_EQ(lseek(writer.get(), 0, SEEK_SET), 0);
-  EXPECT_EQ(try_write(writer, second), 0);
-  EXPECT_TRUE(compare_bytes(read_content(reader), second));
-  EXPECT_EQ(try_write(appender, "local"), 0);
-  EXPECT_TRUE(compare_bytes(read_content(reader), second + "local"));
-  EXPECT_EQ(try_write(open_file(b / "f", O_WRONLY | O_APPEND), "remote"), 0);
-  EXPECT_TRUE(compare_bytes(read_content(reader), second + "localremote"));
+  for (const bool is_cached : {false, true}) {
+    const FileDescriptor writer = create_open_file(a / "f");
+    const FileDescriptor reader =
+        is_cached ? open_cached_reader(a / "f") : open_file(a / "f", O_RDONLY);
+    const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+    EXPECT_TRUE(compare_bytes(read_content(reader), first));
+    ASSERT_EQ(lseek(writer.get(), 0, SEEK_SET), 0);
+    EXPECT_EQ(try_write(writer, second), 0);
+    EXPECT_TRUE(compare_bytes(read_content(reader), second));
+    EXPECT_EQ(try_write(appender, "local"), 0);
+    EXPECT_TRUE(compare_bytes(read_content(reader), second + "local"));
+    EXPECT_EQ(try_write(open_file(b / "f", O_WRONLY | O_APPEND), "remote"), 0);
+    EXPECT_TRUE(compare_bytes(read_content(reader), second + "localremote"));
+  }
 }
 
 TEST_P(MountFileTest, OutputIsCompleteWhenMarkerAppears) {

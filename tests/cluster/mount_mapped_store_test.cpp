@@ -171,6 +171,7 @@ TEST_F(MountMappedStoreTest, ReadAheadOnAWriteOnlyDescriptorIsServed) {
 }
 
 TEST_F(MountMappedStoreTest, BlockedEvictionsDelayNoOtherFile) {
+  if (!has_direct_mmap()) GTEST_SKIP() << "O_RDWR descriptors use the page cache";
   constexpr int kBlockedFileCount = 12;
   std::vector<FileDescriptor> files;
   for (int index = 0; index <= kBlockedFileCount; ++index) {
@@ -181,7 +182,6 @@ TEST_F(MountMappedStoreTest, BlockedEvictionsDelayNoOtherFile) {
   const auto extend_file = [&](int index) {
     EXPECT_EQ(pwrite(files[index].get(), "x", 1, kMebibyte), 1);
   };
-  if (!has_direct_mmap(a)) GTEST_SKIP() << "O_RDWR descriptors use the page cache";
   const SharedMapping mapping(files.back(), kMaxInlineBytes + 100);
   ASSERT_TRUE(compare_bytes(mapping.get_bytes(),
                             make_random_bytes(kMaxInlineBytes + 100, kBlockedFileCount)));

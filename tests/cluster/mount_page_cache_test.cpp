@@ -52,7 +52,7 @@ bool has_uninterruptible_thread(pid_t process) {
 
 class MountPageCacheTest : public MountTest {
  protected:
-  // Writes lines on the mount `a`, while three readers and a caller of stat use `reader_mount`.
+  // Writes lines on the mount `a`, while five readers and a caller of stat use `reader_mount`.
   void check_followers(const fs::path& reader_mount, int write_flags) const {
     std::vector<std::string> lines;
     std::string expected;
@@ -60,17 +60,18 @@ class MountPageCacheTest : public MountTest {
       expected += lines.emplace_back(fmt::format("{:x>{}}\n", index, index * 37 % 300));
     }
     const FileDescriptor writer = open_file(a / "log", O_CREAT | write_flags);
-    const std::array readers{open_file(reader_mount / "log", O_RDONLY),
-                             open_file(reader_mount / "log", O_RDONLY),
-                             open_cached_reader(reader_mount / "log")};
+    const std::array readers{
+        open_file(reader_mount / "log", O_RDONLY), open_file(reader_mount / "log", O_RDONLY),
+        open_cached_reader(reader_mount / "log"), open_cached_reader(reader_mount / "log"),
+        open_cached_reader(reader_mount / "log")};
     const std::jthread poller([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) EXPECT_EQ(try_stat(reader_mount / "log"), 0);
     });
     const std::jthread appender([&] {
       for (const std::string& line : lines) EXPECT_EQ(try_write(writer, line), 0);
     });
-    run_concurrently(3, [&](int index) {
-      const std::size_t read_bytes = index == 0 ? 16 : 65536;
+    run_concurrently(5, [&](int index) {
+      const std::size_t read_bytes = index % 4 == 0 ? 16 : 65536;
       EXPECT_TRUE(
           compare_bytes(follow_file(readers[index], read_bytes, expected.size()), expected));
     });
@@ -254,7 +255,12 @@ TEST_F(MountPageCacheTest, ReaderSeesNoPaddingDuringATruncation) {
   const auto read_repeatedly = [&](const std::stop_token& stop) {
     while (!stop.stop_requested()) ASSERT_THAT(read_content(a / "f"), testing::AnyOf("a", "ab"));
   };
-  const std::array readers{std::jthread(read_repeatedly), std::jthread(read_repeatedly)};
+  const FileDescriptor cached_reader = open_cached_reader(a / "f");
+  const auto read_pages = [&] {
+    ASSERT_THAT(read_content(cached_reader), testing::AnyOf("a", "ab"));
+  };
+  const std::array readers{std::jthread(read_repeatedly), std::jthread(read_repeatedly),
+                           start_loop(read_pages), start_loop(read_pages)};
   for (int round = 0; round < 400; ++round) {
     const FileDescriptor writer = open_file((round < 100 ? a : b) / "f", O_WRONLY);
     ASSERT_EQ(get_errno(ftruncate(writer.get(), 1)), 0);

@@ -4,7 +4,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "cluster/mount_calls.h"
+#include "cluster/cluster_access.h"
+#include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 
 namespace tetherfs::cluster_test {
@@ -66,6 +67,20 @@ TEST_F(MountSqliteWalTest, IndexPassesToAnotherMountAfterItsLastUserAndTheBuffer
   ASSERT_TRUE(wait_until([&] { return try_lock_index(remote_user) == 0; }));
   EXPECT_EQ(read_content(b / "db-wal"), "frame");
   EXPECT_EQ(read_content(database_reader), "new");
+}
+
+TEST_F(MountSqliteWalTest, AnotherMountIsRefusedWhileTheDirectoryIsRenamed) {
+  fs::create_directory(a / "job");
+  write_text_file(a / "job/db", "");
+  const FileDescriptor user = open_file(a / "job/db-shm", O_RDWR | O_CREAT);
+  const FileDescriptor remote_user = open_file(b / "job/db-shm", O_RDWR);
+  ASSERT_EQ(try_lock_index(user), 0);
+  const auto client = create_client(*cluster);
+  const std::jthread renamer = start_loop([&] {
+    ASSERT_TRUE(client->rename(kRootId, "job", kRootId, "moved"));
+    ASSERT_TRUE(client->rename(kRootId, "moved", kRootId, "job"));
+  });
+  for (int round = 0; round < 200; ++round) ASSERT_EQ(try_lock_index(remote_user), EAGAIN);
 }
 
 TEST_F(MountSqliteWalTest, SameLockOnAnotherFileIsShared) {

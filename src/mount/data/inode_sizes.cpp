@@ -19,8 +19,10 @@ namespace {
 // no size from a reply. Their handlers must not wait longer for a thread that may need either.
 constexpr std::chrono::seconds kResizeTimeout{2};
 constexpr std::chrono::microseconds kRetryInterval{200};
-// Each further attempt needs a truncation by another client during the one before.
-constexpr int kMaxReadAttempts = 1000;
+// Each further attempt needs a truncation by another client, or a discarded reply. A local
+// truncation or fallocate discards all of them while it waits for the page of the READ, which then
+// has to fail.
+constexpr int kMaxReadAttempts = 200;
 // Per inode and list. The least recent thread is forgotten.
 constexpr std::size_t kMaxThreadCount = 256;
 const Context kDaemonContext{.timeout = std::nullopt};
@@ -280,10 +282,8 @@ Task<Result<std::string>> InodeSizes::read_pages(fuse_ino_t node, ObjectId file,
     if (!current) co_return current.error();
     const Step step = co_await lower_size(inode, current->size, thread);
     if (step == Step::kUnreachable) break;
-    if (step == Step::kDone) {
-      ++attempt;
-      continue;
-    }
+    if (!inode->is_truncating) ++attempt;
+    if (step == Step::kDone) continue;
     guard.reset();
     co_await runtime::sleep_for(loop_, kRetryInterval);
     guard = co_await inode->mutex.lock();
@@ -308,17 +308,22 @@ InodeSizes::InodePointer InodeSizes::get_inode(fuse_ino_t node, std::uint64_t in
   return inode;
 }
 
+void InodeSizes::track_reply(pid_t thread) {
+  if (tracked_threads_.empty()) loop_.defer_until_idle([this] { tracked_threads_.clear(); });
+  tracked_threads_.insert(thread);
+}
+
 void InodeSizes::add_installer(Inode& inode, pid_t thread) {
   if (!can_observe(thread)) return;
   add_thread(inode.installers, thread);
   ++inode.added_installer_count;
-  tracked_replies_.insert(thread);
+  track_reply(thread);
 }
 
 void InodeSizes::set_lock_holder(Inode& inode, pid_t thread, LockedCall call) {
   inode.lock_holder = thread;
   inode.locked_call = call;
-  if (can_observe(thread)) tracked_replies_.insert(thread);
+  if (can_observe(thread)) track_reply(thread);
 }
 
 bool InodeSizes::has_installers(const Inode& inode) const {

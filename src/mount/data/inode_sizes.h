@@ -75,7 +75,9 @@ class InodeSizes {
   void record_return(fuse_ino_t node, pid_t thread);
   // Call for each reply. If true, the reply must not wait in a queue: a sleeping `thread` counts as
   // having applied it.
-  [[nodiscard]] bool take_tracked_reply(pid_t thread) { return tracked_replies_.erase(thread) > 0; }
+  [[nodiscard]] bool is_reply_tracked(pid_t thread) const {
+    return tracked_threads_.contains(thread);
+  }
 
  private:
   struct Inode;
@@ -86,6 +88,7 @@ class InodeSizes {
   // A new inode has the size of its first reply.
   InodePointer get_inode(fuse_ino_t node, std::uint64_t initial_size = 0);
   [[nodiscard]] bool can_observe(pid_t thread) const { return has_own_proc_ && thread != 0; }
+  void track_reply(pid_t thread);
   void add_installer(Inode& inode, pid_t thread);
   void set_lock_holder(Inode& inode, pid_t thread, LockedCall call);
   [[nodiscard]] bool has_installers(const Inode& inode) const;
@@ -108,7 +111,7 @@ class InodeSizes {
   InodeControl& control_;
   const bool has_own_proc_ = has_own_proc_file_system();
   absl::flat_hash_map<fuse_ino_t, InodePointer> inodes_;
-  absl::flat_hash_set<pid_t> tracked_replies_;
+  absl::flat_hash_set<pid_t> tracked_threads_;
 };
 
 }  // namespace tetherfs::mount

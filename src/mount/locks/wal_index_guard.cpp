@@ -14,6 +14,7 @@ constexpr std::uint64_t kUserLockByte = 128;  // UNIX_SHM_DMS in SQLite.
 constexpr std::string_view kIndexSuffix = "-shm";
 // The tokens of other flock owners are descriptors, which start at 1.
 constexpr LockOwner kMountOwner{0, LockKind::kFlock};
+constexpr int kMaxSearchAttempts = 1000;
 const Context kRootContext{.timeout = std::nullopt};
 
 }  // namespace
@@ -25,7 +26,15 @@ bool WalIndexGuard::is_user_lock(const LockRange& range) {
 
 Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
                                              std::uint64_t descriptor, OnLockConflict on_conflict) {
-  const auto database_files = co_await find_database_files(std::move(context), file);
+  Result<std::vector<ObjectId>> database_files = Error::kWouldBlock;
+  for (int attempt = 0;
+       database_files.has_error(Error::kWouldBlock) && attempt < kMaxSearchAttempts; ++attempt) {
+    // The caller may be below a directory that it may not search, and root may be squashed.
+    database_files = co_await find_database_files(context, file);
+    if (database_files.has_error(Error::kAccessDenied)) {
+      database_files = co_await find_database_files(kRootContext, file);
+    }
+  }
   if (!database_files) co_return database_files.error();
   if (database_files->empty()) co_return {};
   indexes_[file].database_files = *database_files;
@@ -70,20 +79,30 @@ Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descri
 
 Task<Result<std::vector<ObjectId>>> WalIndexGuard::find_database_files(Context context,
                                                                        ObjectId file) {
-  Result<std::string> path =
+  const Result<std::string> path =
       (co_await client_.resolve_paths(context, {client_.get_handle(file)})).front();
   std::vector<ObjectId> database_files;
   if (path.has_error(Error::kStale) || (path && !path->ends_with(kIndexSuffix))) {
     co_return database_files;
   }
   if (!path) co_return path.error();
-  path->resize(path->size() - kIndexSuffix.size());
+  const std::size_t name_offset = path->rfind('/') + 1;
+  std::string name = path->substr(name_offset);
+  const auto directory = co_await client_.lookup_directory(context, path->substr(0, name_offset));
+  Result<Attributes> index;
+  if (directory) {
+    index = co_await client_.lookup(context, *directory, name);
+  } else {
+    index = directory.error();
+  }
+  if (index.has_error(Error::kNotFound) || index.has_error(Error::kNotDirectory) ||
+      index.has_error(Error::kStale) || (index && index->id != file)) {
+    co_return Error::kWouldBlock;
+  }
+  if (!index) co_return index.error();
+  name.resize(name.size() - kIndexSuffix.size());
   for (const char* suffix : {"", "-wal"}) {
-    // The caller may be below a directory that it may not search, and root may be squashed.
-    auto database_file = co_await client_.lookup_path(context, *path + suffix);
-    if (database_file.has_error(Error::kAccessDenied)) {
-      database_file = co_await client_.lookup_path(kRootContext, *path + suffix);
-    }
+    const auto database_file = co_await client_.lookup(context, *directory, name + suffix);
     if (database_file.has_error(Error::kNotFound)) break;
     if (!database_file) co_return database_file.error();
     database_files.push_back(database_file->id);

@@ -34,7 +34,8 @@ class WalIndexGuard {
     std::set<std::uint64_t> descriptors;   // That have asked for the lock.
   };
 
-  // The result is empty if `file` is no WAL index.
+  // The result is empty if `file` is no WAL index. Fails with Error::kWouldBlock if `file` or an
+  // ancestor is renamed meanwhile.
   Task<Result<std::vector<ObjectId>>> find_database_files(Context context, ObjectId file);
 
   runtime::EventLoop& loop_;

@@ -74,7 +74,10 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
   const auto status = co_await get_open_file(upcall, file.fh)
                           .write(get_write_context(upcall, file.fh), upcall.get_thread(), offset,
                                  std::move(data), file);
-  upcall.get_state().truncation_filter.record_write(node, upcall.get_thread(), !status);
+  // A write-back may name a thread that has since begun another call.
+  if (!file.writepage) {
+    upcall.get_state().truncation_filter.record_write(node, upcall.get_thread(), !status);
+  }
   if (!status) co_return status.error();
   co_return WriteReply{byte_count};
 }

@@ -34,16 +34,23 @@ class FollowRound final : public Round {
   void set_up(MountCaller& caller) override {
     path_ = create_top_directory(caller) + "/log";
     caller.create_file({caller.get_top(), path_});
+    cached_readers_ = open_cached_readers(caller, path_);
   }
 
   void run() override {
     const std::size_t reader_count = kReadersPerMount * get_mount_count();
     std::vector<Follower> followers(1 + reader_count);  // By worker.
+    std::vector<CachedReader> cached_readers = std::move(cached_readers_);
+    for (CachedReader& reader : cached_readers) followers.push_back({std::move(reader.file)});
     run_writers_and_readers(
-        1, [this](const Worker& worker) { append_lines(worker.caller); }, reader_count,
+        1, [this](const Worker& worker) { append_lines(worker.caller); },
+        reader_count + cached_readers.size(),
         [&](const Worker& worker) {
           if (worker.index <= get_mount_count()) {
             check_size(worker.caller);
+          } else if (worker.index > reader_count) {
+            read_next_bytes(*cached_readers[worker.index - reader_count - 1].caller,
+                            followers[worker.index]);
           } else {
             read_next_bytes(worker.caller, followers[worker.index]);
           }
@@ -89,6 +96,7 @@ class FollowRound final : public Round {
   }
 
   std::string path_;
+  std::vector<CachedReader> cached_readers_;  // Until run.
   std::string content_;
   std::vector<std::size_t> sizes_ = {0};  // By line count.
   VersionBounds line_count_;

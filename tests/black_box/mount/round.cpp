@@ -108,6 +108,27 @@ void Round::run_writers_and_readers(std::size_t writer_count, const WorkerFuncti
   });
 }
 
+std::vector<Round::CachedReader> Round::open_cached_readers(MountCaller& caller,
+                                                            const std::string& path) {
+  const OpenObject file = *caller.open({caller.get_top(), path}, O_WRONLY);
+  const auto resize_file = [&](off_t size) {
+    caller.make_call({fmt::format("ftruncate to {}", size), {path}, true}, {},
+                     [&] { return ftruncate(file.descriptor.get(), size); });
+  };
+  resize_file(1 << 20);
+  const std::array<timespec, 2> old_times{};
+  caller.make_call({"futimens", {path}, true}, {},
+                   [&] { return futimens(file.descriptor.get(), old_times.data()); });
+  std::vector<CachedReader> readers;
+  for (std::size_t index = 0; index < get_mount_count(); ++index) {
+    auto reader = std::make_unique<MountCaller>(log_, index);
+    OpenObject cached_file = *reader->open({reader->get_top(), path}, O_RDONLY);
+    readers.push_back({std::move(reader), std::move(cached_file)});
+  }
+  resize_file(0);
+  return readers;
+}
+
 void Round::check_version(VersionBounds& bounds, int minimum, int version,
                           const std::string& path) {
   const int maximum = bounds.get_maximum();

@@ -95,6 +95,14 @@ class Round {
   void run_writers_and_readers(std::size_t writer_count, const WorkerFunction& write,
                                std::size_t reader_count, const WorkerFunction& read);
 
+  struct CachedReader {
+    std::unique_ptr<MountCaller> caller;
+    OpenObject file;
+  };
+  // Opens the empty file `path` on each mount. It is large and old meanwhile, so these descriptors
+  // read through the page cache.
+  std::vector<CachedReader> open_cached_readers(MountCaller& caller, const std::string& path);
+
   // Checks the `version` that a read of `path` has just returned. `minimum` is that of `bounds`
   // before the read.
   void check_version(VersionBounds& bounds, int minimum, int version, const std::string& path);

@@ -41,21 +41,28 @@ class TruncateRound final : public Round {
   void set_up(MountCaller& caller) override {
     path_ = create_top_directory(caller) + "/log";
     caller.create_file({caller.get_top(), path_});
+    cached_readers_ = open_cached_readers(caller, path_);
   }
 
   void run() override {
     const std::size_t reader_count = kReadersPerMount * get_mount_count();
     std::vector<OpenObject> files(1 + reader_count);  // By worker.
+    std::vector<CachedReader> cached_readers = std::move(cached_readers_);
     run_writers_and_readers(
-        1, [this](const Worker& worker) { change_sizes(worker); }, reader_count,
+        1, [this](const Worker& worker) { change_sizes(worker); },
+        reader_count + cached_readers.size(),
         [&](const Worker& worker) {
-          OpenObject& file = files[worker.index];
-          if (!file.descriptor.is_open()) file = open_file(worker.caller, O_RDONLY);
+          CachedReader* cached = worker.index > reader_count
+                                     ? &cached_readers[worker.index - reader_count - 1]
+                                     : nullptr;
+          MountCaller& caller = cached != nullptr ? *cached->caller : worker.caller;
+          OpenObject& file = cached != nullptr ? cached->file : files[worker.index];
+          if (!file.descriptor.is_open()) file = open_file(caller, O_RDONLY);
           if (worker.random.draw_one_in(3)) {
-            check_size(worker.caller, file, /*uses_lseek=*/worker.random.draw_one_in(2));
+            check_size(caller, file, /*uses_lseek=*/worker.random.draw_one_in(2));
           } else {
             const std::size_t size = sizes_[acknowledged_version_];
-            check_read(worker.caller, file, worker.random.draw_below(size + 1));
+            check_read(caller, file, worker.random.draw_below(size + 1));
           }
           delay_.wait_for_next_poll();
         });
@@ -124,6 +131,7 @@ class TruncateRound final : public Round {
   }
 
   std::string path_;
+  std::vector<CachedReader> cached_readers_;  // Until run.
   std::string content_;
   std::vector<std::size_t> sizes_ = {0};  // By version.
   std::atomic<std::size_t> started_version_ = 0;

@@ -1,0 +1,176 @@
+#include <linux/aio_abi.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/random.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+
+#include <gmock/gmock.h>
+
+#include "base/limits.h"
+#include "cluster/known_issue.h"
+#include "cluster/mount_data_calls.h"
+#include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+class KnownIssueMountDataTest : public MountTest {
+ protected:
+  // Opens "f" on the mount `b` while it has "a". The mount `a` then appends "b".
+  [[nodiscard]] FileDescriptor open_before_append() const {
+    write_text_file(a / "f", "a");
+    FileDescriptor file = open_file(b / "f", O_RDWR);
+    EXPECT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+    return file;
+  }
+};
+
+TEST_F(KnownIssueMountDataTest, CallsWithoutAnUpcallStopAtAnOldSize) {
+  const FileDescriptor file = open_before_append();
+  int available_count = 0;
+  ASSERT_EQ(get_errno(ioctl(file.get(), FIONREAD, &available_count)), 0);
+  const FileDescriptor copy = open_file(b / "copy", O_CREAT | O_WRONLY);
+  const ssize_t copied_count = copy_file_range(file.get(), nullptr, copy.get(), nullptr, 2, 0);
+  expect_known_issue(available_count == 1 && copied_count == 1,
+                     "FIONREAD and copy_file_range miss a remote append");
+}
+
+TEST_F(KnownIssueMountDataTest, AsyncReadEndsBeforeARemoteAppend) {
+  if (!has_direct_mmap()) GTEST_SKIP() << "O_RDWR descriptors use the page cache";
+  std::vector<char> buffer(1);
+  const auto results = run_async_io(IOCB_CMD_PREAD, open_before_append(), buffer, {1});
+  expect_known_issue(results.at(0) == 0, "an AIO read misses a remote append");
+}
+
+TEST_F(KnownIssueMountDataTest, AsyncAppendFlagOverwritesARemoteAppend) {
+  ASSERT_THAT(
+      run_async_io(IOCB_CMD_PWRITE, open_before_append(), std::string("c"), {0}, RWF_APPEND),
+      ElementsAre(1));
+  expect_known_issue(read_content(a / "f") == "ac",
+                     "an AIO write with RWF_APPEND overwrites a remote append");
+}
+
+TEST_F(KnownIssueMountDataTest, AsyncReadIntoAMappingIsLostWhenTheFileIsMappedAgain) {
+  const std::string expected(4 * kMebibyte, 'x');
+  write_text_file(a / "input", expected);
+  write_text_file(a / "output", std::string(expected.size(), '.'));
+  const SharedMapping mapping(open_file(a / "output", O_RDWR), expected.size());
+  const std::jthread opener = start_loop([&] {
+    const SharedMapping other_mapping(open_file(a / "output", O_RDWR), 1);
+    usleep(1000);
+  });
+  ASSERT_THAT(run_async_io(IOCB_CMD_PREAD, open_file(a / "input", O_RDONLY), mapping.get_bytes()),
+              ElementsAre(expected.size()));
+  expect_known_race(mapping.get_bytes().find('.') != std::string_view::npos,
+                    "an AIO read into a shared mapping leaves old bytes");
+}
+
+// Also requires that every call ends, and that no stored byte is damaged.
+TEST_F(KnownIssueMountDataTest, PageReadFailsWhileTwoMountsResizeTheFile) {
+  constexpr off_t kMinSize = 100;
+  write_text_file(a / "f", std::string(kMinSize, 'x'));
+  const std::array readers{open_cached_reader(a / "f"), open_cached_reader(b / "f")};
+  std::atomic<bool> has_failed = false;
+  const auto record_result = [&](long result, int expected_error) {
+    if (result >= 0) return;
+    EXPECT_EQ(errno, expected_error);
+    has_failed = true;
+  };
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  run_concurrently(2, [&](int index) {
+    const FileDescriptor file = open_file((index == 0 ? a : b) / "f", O_RDWR);
+    const std::jthread reader = start_loop([&] {
+      std::string data(30'000, '.');
+      record_result(pread(readers.at(index).get(), data.data(), data.size(), 0), EIO);
+    });
+    const std::jthread writer = start_loop([&] {
+      // A store by the kernel gives EFAULT instead of SIGBUS.
+      record_result(getrandom(SharedMapping(file, kMinSize).get_address(), 1, 0), EFAULT);
+    });
+    while (std::chrono::steady_clock::now() < deadline) {
+      ASSERT_EQ(get_errno(fallocate(file.get(), FALLOC_FL_ZERO_RANGE, kMinSize, 20'000)), 0);
+      ASSERT_EQ(get_errno(ftruncate(file.get(), 10'000)), 0);
+      ASSERT_EQ(get_errno(ftruncate(file.get(), kMinSize)), 0);
+    }
+  });
+  EXPECT_EQ(read_content(a / "f").substr(1), std::string(kMinSize - 1, 'x'));
+  expect_known_race(has_failed, "a cached read or a page fault fails during concurrent resizes");
+}
+
+TEST_F(KnownIssueMountDataTest, SyncfsStoresNothing) {
+  const FileDescriptor file = open_file(a / "f", O_CREAT | O_WRONLY | O_CLOEXEC);
+  for (const int server : {1, 2, 3}) cluster->kill_server(server);
+  EXPECT_EQ(try_write(file, "data"), 0);
+  const int error = get_errno(syncfs(file.get()));
+  mount_a->kill_daemon();
+  cluster->start();
+  expect_known_issue(error == 0 && read_content(b / "f").empty(),
+                     "syncfs returns 0 before the writes are stored");
+}
+
+TEST_F(KnownIssueMountDataTest, ProgramOfAnotherMountCanBeOpenedForWriting) {
+  fs::copy_file("/bin/sleep", a / "sleep");
+  const Process program({b / "sleep", "200"});
+  ASSERT_TRUE(wait_until([&] { return try_open(b / "sleep", O_WRONLY) == ETXTBSY; }));
+  expect_known_issue(try_open(a / "sleep", O_WRONLY) == 0, "ETXTBSY protects only one mount");
+}
+
+TEST_F(KnownIssueMountDataTest, KilledProcessWithAModifiedMappingWaitsForServers) {
+  write_text_file(a / "f", "a");
+  const SharedMapping mapping(open_file(a / "f", O_RDWR), 1);
+  mapping.store("b");
+  for (const int server : {1, 2, 3}) cluster->pause_server(server);
+  const pid_t child = fork();
+  if (child == 0) {
+    mapping.store("c");
+    kill(getpid(), SIGKILL);
+  }
+  const bool has_exited =
+      wait_until([&] { return waitpid(child, nullptr, WNOHANG) != 0; }, std::chrono::seconds(3));
+  for (const int server : {1, 2, 3}) cluster->resume_server(server);
+  ASSERT_GT(child, 0);
+  waitpid(child, nullptr, 0);
+  expect_known_issue(!has_exited, "SIGKILL does not end a process with a modified mapping");
+}
+
+TEST_F(KnownIssueMountDataTest, LocksOnDirectoriesAndFifosExcludeOneMount) {
+  ASSERT_EQ(get_errno(mkfifo((a / "fifo").c_str(), 0644)), 0);
+  for (const char* name : {".", "fifo"}) {
+    const FileDescriptor holder = open_file(a / name, O_RDONLY | O_NONBLOCK);
+    ASSERT_EQ(get_errno(flock(holder.get(), LOCK_EX)), 0);
+    expect_known_issue(
+        flock(open_file(b / name, O_RDONLY | O_NONBLOCK).get(), LOCK_EX | LOCK_NB) == 0,
+        "two mounts hold an exclusive lock on one directory or FIFO");
+  }
+}
+
+TEST_F(KnownIssueMountDataTest, StoreOfTheMappedValueIsNotWritten) {
+  write_text_file(a / "f", "xy");
+  const SharedMapping mapping(open_file(a / "f", O_RDWR), 2);
+  ASSERT_EQ(mapping.get_bytes(), "xy");
+  ASSERT_EQ(try_write(open_file(b / "f", O_WRONLY), "b"), 0);
+  mapping.store("xz");
+  ASSERT_EQ(mapping.sync(), 0);
+  expect_known_issue(read_content(b / "f") == "bz", "a store of the mapped value is not written");
+}
+
+TEST_F(KnownIssueMountDataTest, TwoMountsAcquireOneMutexInAMapping) {
+  write_text_file(a / "lock.mdb", "0");
+  const SharedMapping first(open_file(a / "lock.mdb", O_RDWR), 1);
+  const SharedMapping second(open_file(b / "lock.mdb", O_RDWR), 1);
+  ASSERT_EQ(std::exchange(*first.get_address(), '1'), '0');
+  expect_known_issue(std::exchange(*second.get_address(), '1') == '0',
+                     "mappings on two mounts are not coherent");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
