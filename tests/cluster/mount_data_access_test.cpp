@@ -1,5 +1,7 @@
 #include <unistd.h>
 
+#include <csignal>
+
 #include <gmock/gmock.h>
 
 #include "cluster/cluster_access.h"
@@ -44,6 +46,46 @@ TEST_F(MountDataAccessTest, TruncationSucceedsWhileItsNameIsReplaced) {
     ASSERT_EQ(get_errno(truncate((b / "f").c_str(), 1)), 0);
     ASSERT_EQ(try_open(b / "f", O_WRONLY | O_TRUNC), 0);
   }
+}
+
+class MountUnnamedCallerTest : public MountTest {
+ protected:
+  MountUnnamedCallerTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+TEST_F(MountUnnamedCallerTest, GroupMemberOpensWithTruncation) {
+  constexpr gid_t kGroup = 3000;
+  write_text_file(a / "f", "data");
+  ASSERT_EQ(get_errno(chown((a / "f").c_str(), 1, kGroup)), 0);
+  ASSERT_EQ(get_errno(chmod((a / "f").c_str(), 0660)), 0);
+  run_as({.uid = 1000, .gid = 1000, .supplementary_groups = {kGroup}}, [&] {
+    // The group is inferred from cached attributes, and a new cluster grants none.
+    EXPECT_TRUE(wait_until([&] { return try_open(b / "f", O_WRONLY | O_TRUNC) == 0; }));
+  });
+  EXPECT_EQ(read_content(a / "f"), "");
+}
+
+class MountRefusedWriteBackTest : public MountTest {
+ protected:
+  MountRefusedWriteBackTest() : MountTest({"--lock-lease-seconds", "2"}) {}
+};
+
+TEST_F(MountRefusedWriteBackTest, CloseReportsTheLossAndReleasesLocks) {
+  const auto lock_file = [](const FileDescriptor& file) {
+    return get_errno(lockf(file.get(), F_LOCK, 0));
+  };
+  write_text_file(a / "f", "a");
+  FileDescriptor file = open_file(a / "f", O_RDWR);
+  ASSERT_EQ(lock_file(file), 0);
+  const SharedMapping mapping(file, 1);
+  mapping.store("b");
+  kill(mount_a->get_pid(), SIGSTOP);
+  EXPECT_EQ(lock_file(open_file(b / "f", O_RDWR)), 0);
+  kill(mount_a->get_pid(), SIGCONT);
+  mapping.store("c");
+  EXPECT_EQ(get_errno(close(file.release())), EIO);
+  EXPECT_EQ(lock_file(open_file(a / "f", O_RDWR)), 0);
+  EXPECT_EQ(try_rename(a / "f", a / "published"), EIO);
 }
 
 }  // namespace

@@ -59,9 +59,10 @@ TEST_F(MountInodeSizeTest, StatSeesARemoteAppendDuringLocalAllocations) {
   write_text_file(a / "f", "x");
   const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
   const FileDescriptor file = open_file(b / "f", O_RDWR);
-  const std::jthread allocator = start_loop([&] { EXPECT_EQ(fallocate(file.get(), 0, 0, 1), 0); });
-  for (off_t size = 2; size < 100; ++size) {
+  for (off_t size = 2; size < 200; ++size) {
     ASSERT_EQ(try_write(appender, "x"), 0);
+    const std::jthread allocator([&] { EXPECT_EQ(fallocate(file.get(), 0, 0, size), 0); });
+    usleep(size);
     ASSERT_EQ(get_file_size(file), size);
   }
 }

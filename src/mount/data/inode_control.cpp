@@ -26,8 +26,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::microseconds kPollInterval{100};
-constexpr std::chrono::milliseconds kAcquireInterval{10};
-constexpr int kMaxAcquireAttempts = 1000;
 
 // Returns the directory of the calling thread in /proc. The reference lasts as long as the thread.
 const fs::path& get_proc_directory() {
@@ -45,17 +43,22 @@ bool has_text(const fs::path& path, std::initializer_list<const char*> candidate
       candidates, [&](const char* text) { return line.find(text) != std::string::npos; });
 }
 
-void wait_for_thread(pid_t thread, InodeControl::PageWait page_wait) {
-  while (true) {
-    const ThreadProgress progress(thread);
-    while (!progress.has_progressed()) std::this_thread::sleep_for(kPollInterval);
-    if (page_wait == InodeControl::PageWait::kIsProgress) return;
-    if (has_text(fmt::format("/proc/{}/wchan", thread),
-                 {"folio_wait", "wait_on_page", "__lock_page"})) {
-      std::this_thread::sleep_for(kPollInterval);
-    } else {
-      page_wait = InodeControl::PageWait::kIsProgress;  // Such a wait may just have ended.
-    }
+void poll_progress(const std::vector<pid_t>& threads) {
+  for (const ThreadProgress& thread : std::vector<ThreadProgress>(threads.begin(), threads.end())) {
+    while (!thread.has_progressed()) std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+bool is_waiting_for_page(pid_t thread) {
+  return has_text(fmt::format("/proc/{}/wchan", thread),
+                  {"folio_wait", "wait_on_page", "__lock_page"});
+}
+
+void poll_page_waits(pid_t thread) {
+  for (bool is_waiting = true; is_waiting;) {
+    is_waiting = is_waiting_for_page(thread);
+    if (is_waiting) std::this_thread::sleep_for(kPollInterval);
+    poll_progress({thread});  // Such a wait may just have ended.
   }
 }
 
@@ -131,7 +134,7 @@ Task<int> InodeControl::lower_size(fuse_ino_t node, std::uint64_t size, pid_t ca
   };
   int error = 0;
   for (const bool uses_caller : {false, true}) {
-    const SyscallThreadPool::Handle thread = co_await acquire_thread();
+    const SyscallThreadPool::Handle thread = co_await threads_.acquire();
     if (!thread) co_return EBUSY;
     Task<int> open_inode =
         uses_caller ? thread->run(open_through_caller) : refresher_.open_node(*thread, node);
@@ -175,7 +178,10 @@ Task<bool> InodeControl::wait_for_threads(std::vector<pid_t> threads, PageWait p
     timeout.start_at(deadline, [progressed] { progressed.set_value(false); });
   }
   const auto wait_for_each = [threads = std::move(threads), page_wait] {
-    for (const pid_t thread : threads) wait_for_thread(thread, page_wait);
+    poll_progress(threads);
+    if (page_wait == PageWait::kIsNoProgress) {
+      for (const pid_t thread : threads) poll_page_waits(thread);
+    }
     return 0;
   };
   // A thread sleeps until a deferred callback has written its reply.
@@ -183,15 +189,6 @@ Task<bool> InodeControl::wait_for_threads(std::vector<pid_t> threads, PageWait p
     std::ignore = workers_.start(wait_for_each, [progressed] { progressed.set_value(true); });
   });
   co_return co_await progressed.get_future();
-}
-
-Task<SyscallThreadPool::Handle> InodeControl::acquire_thread() {
-  SyscallThreadPool::Handle thread = threads_.try_acquire();
-  for (int attempt = 0; !thread && attempt < kMaxAcquireAttempts; ++attempt) {
-    co_await runtime::sleep_for(loop_, kAcquireInterval);
-    thread = threads_.try_acquire();
-  }
-  co_return std::move(thread);
 }
 
 // Once it has set the size, `thread` may wait for the page of a held READ, so another thread reads

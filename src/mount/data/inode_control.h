@@ -60,7 +60,6 @@ class InodeControl {
 
   Task<void> run_raise(fuse_ino_t node, std::uint64_t size, FifoMutex::Guard guard,
                        runtime::Promise<bool> raised);
-  Task<SyscallThreadPool::Handle> acquire_thread();
   Task<int> refresh_size(SyscallThread& thread, int file, fuse_ino_t node, std::uint64_t size);
   Task<void> run_refresh(SyscallThread& thread, int file, std::uint64_t size);
   Task<void> run_write_back(fuse_ino_t node);

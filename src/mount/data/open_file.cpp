@@ -119,6 +119,9 @@ Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offse
 
 // No upcall follows a munmap(2), and it does not wait for pages that are already written back. So
 // each write-back is committed, whatever has caused it.
+//
+// The client records a loss and reports it in FLUSH and FSYNC. After an error here, close(2) would
+// send no FLUSH, and so would release no lock.
 Task<Result<void>> OpenFile::write_back_pages(std::uint64_t offset, std::string data) {
   // An eviction writes one page at a time, which would take a commit per page.
   const bool is_single_page =
@@ -129,14 +132,15 @@ Task<Result<void>> OpenFile::write_back_pages(std::uint64_t offset, std::string 
     inode_control_.start_write_back(node_);
   }
   std::string baseline = page_cache_.exchange_baseline(node_, offset, data);
-  auto status =
+  const auto buffered =
       co_await file_->write_changes(get_context(), offset, std::move(baseline), std::move(data));
-  if (!status) co_return status;
+  // The stores may be those of a descriptor that ignores an earlier loss.
+  if (!buffered) client_.record_lost_write(id_, buffered.error());
   const std::uint64_t number = ++write_back_count_;
   const FifoMutex::Guard guard = co_await commit_mutex_.lock();
   if (committed_write_back_count_ >= number) co_return {};
   const std::uint64_t buffered_count = write_back_count_;
-  status = co_await file_->flush(get_context());
+  const auto status = co_await client_.drain_writes(get_context(), id_);
   if (status) committed_write_back_count_ = buffered_count;
   co_return status;
 }

@@ -17,7 +17,7 @@ class OpenFile {
  public:
   struct Services {
     runtime::EventLoop& loop;
-    Client& client;
+    client::ExtendedClient& client;
     PageCache& page_cache;
     InodeControl& inode_control;
     InodeSizes& sizes;
@@ -66,7 +66,7 @@ class OpenFile {
                            fuse_file_info request);
   void confirm_version();
 
-  Client& client_;
+  client::ExtendedClient& client_;
   PageCache& page_cache_;
   InodeControl& inode_control_;
   InodeSizes& sizes_;

@@ -106,10 +106,11 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
     co_return co_await client.clear_privilege_bits(context, object);
   // Via::kDescriptor would skip the write permission that truncate(2) requires.
   if (changes.size && !has_descriptor) {
+    const Context permitted_context = upcall.get_permitted_context(object, kAccessWrite);
     auto file = co_await client.set_attributes(context, object, changes, Via::kHandle);
-    if (!file.has_error(Error::kStale)) co_return file;
-    // The file has lost its last name since the lookup.
-    file = co_await client.check_access(context, object, kAccessWrite);
+    if (!file.has_error(Error::kStale) && !file.has_error(Error::kAccessDenied)) co_return file;
+    // The file has lost its last name since the lookup, or the caller's groups are unknown.
+    file = co_await client.check_access(permitted_context, object, kAccessWrite);
     if (!file) co_return file;
   }
   co_return co_await client.set_attributes(context, object, changes, Via::kDescriptor);
