@@ -189,7 +189,7 @@ void GroupStore::scan_row(RowKey row, std::string_view first_column, CellVisitor
     const RowPage& page = acquire_page(row, column, cell_count);
     if (!page.visit_cells(column, visitor) || page.cache_state.is_whole_row) return;
     cell_count += page.get_cell_count();
-    end_column = shard_.cache_.find_range_end({cache_namespace_, row}, column);
+    end_column = shard_.cache_.find_next_column({cache_namespace_, row}, column);
     if (!end_column) return;
   }
 }
@@ -223,7 +223,7 @@ bool GroupStore::prefetch_cells(RowKey row, std::string_view column, std::size_t
     if (cell_count == 0 || page->cache_state.is_whole_row) return true;
     cell_count -= std::min(cell_count, page->get_cell_count() - page->search_column(column).index);
     if (cell_count == 0) return true;
-    end_column = shard_.cache_.find_range_end(key, column);
+    end_column = shard_.cache_.find_next_column(key, column);
     if (!end_column) return true;
     column = *end_column;
   }

@@ -17,6 +17,31 @@ std::optional<std::string_view> PageIndex::find_range_end(std::string_view colum
   return next_range->first.get_column();
 }
 
+std::optional<std::string> PageIndex::find_next_column(std::string_view column) {
+  constexpr int kMinGapPageCount = 8;
+  const auto first_range = ranges_.upper_bound(Probe(column));
+  std::optional<std::string_view> next_column;
+  int page_count = 0;
+  for (auto range = first_range; range != ranges_.end(); ++range, ++page_count) {
+    std::string_view first_column = range->first.get_column();
+    if (is_in_gap(first_column)) {
+      if (!gap_end_) break;
+      first_column = *gap_end_;
+      range = std::prev(ranges_.upper_bound(Probe(first_column)));
+    }
+    if (range->second == nullptr || !range->second->is_empty()) {
+      next_column = first_column;
+      break;
+    }
+  }
+  std::optional<std::string> result(next_column);
+  if (page_count >= kMinGapPageCount) {
+    gap_begin_ = first_range->first.get_column();
+    gap_end_ = result;
+  }
+  return result;
+}
+
 void PageIndex::set_range(std::string_view first_column, RowPage* page) {
   last_end_prefix_ = 0;
   if (first_column.empty()) first_page_ = page;

@@ -31,6 +31,13 @@ class PageIndex {
   }
   // Returns nothing if the range that contains `column` extends to the end of the row.
   [[nodiscard]] std::optional<std::string_view> find_range_end(std::string_view column) const;
+  // As find_range_end, but also skips the following pages that have no cell. A repetition does not
+  // visit them again.
+  [[nodiscard]] std::optional<std::string> find_next_column(std::string_view column);
+  // Call before `column` gets a cell.
+  void record_insertion(std::string_view column) {
+    if (is_in_gap(column)) gap_begin_ = std::string(column) + '\0';
+  }
 
   // Gives `page` the columns from `first_column` to the next range. Null makes them uncached.
   void set_range(std::string_view first_column, RowPage* page);
@@ -65,10 +72,16 @@ class PageIndex {
   };
 
   RowPage* search_page(const Probe& probe);
+  [[nodiscard]] bool is_in_gap(std::string_view column) const {
+    return gap_begin_ && *gap_begin_ <= column && (!gap_end_ || column < *gap_end_);
+  }
 
   CachedRowKey row_;
   RowPage* first_page_ = nullptr;  // That of the first range, which has the row's record.
   absl::btree_map<Boundary, RowPage*, ColumnOrder> ranges_;
+  // The row has no cell in this range of columns. Without an end, it extends to the end of the row.
+  std::optional<std::string> gap_begin_;
+  std::optional<std::string> gap_end_;
 
   // The result of the last search, and the prefixes of its range's boundaries.
   RowPage* last_page_ = nullptr;

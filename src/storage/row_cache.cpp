@@ -84,6 +84,11 @@ std::optional<std::string> RowCache::find_range_end(CachedRowKey row, std::strin
   return std::optional<std::string>(index->find_range_end(column));
 }
 
+std::optional<std::string> RowCache::find_next_column(CachedRowKey row, std::string_view column) {
+  PageIndex* index = find_row(row).index;
+  return index == nullptr ? std::nullopt : index->find_next_column(column);
+}
+
 void RowCache::insert_pages(CachedRowKey row, PageRun run) {
   std::size_t byte_count = 0;
   for (const RowPage::Pointer& page : run.pages) byte_count += count_memory_bytes(*page);
@@ -213,6 +218,8 @@ RowPage& RowCache::make_writable(RowPage& page, ChangeSet& changes) {
 
 void RowCache::put_cell(RowPage& page, RowPage::SearchResult position, std::string_view column,
                         std::string_view value, ChangeSet& changes) {
+  if (!page.cache_state.is_whole_row)
+    find_row(page.cache_state.row).index->record_insertion(column);
   const bool is_stored =
       position.is_match && page.get_state(position.index) != CellState::kInserted;
   const CellState state = is_stored ? CellState::kUpdated : CellState::kInserted;

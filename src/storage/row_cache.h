@@ -47,6 +47,9 @@ class RowCache {
   // extends to the end of the row.
   [[nodiscard]] std::optional<std::string> find_range_end(CachedRowKey row,
                                                           std::string_view column);
+  // As PageIndex::find_next_column.
+  [[nodiscard]] std::optional<std::string> find_next_column(CachedRowKey row,
+                                                            std::string_view column);
   void prefetch_rows(CacheNamespace name_space, std::span<const RowKey> rows) const {
     rows_.prefetch_rows(name_space, rows);
   }
