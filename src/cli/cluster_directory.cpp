@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <random>
 #include <string_view>
@@ -47,6 +48,17 @@ FormatOptions apply_defaults(const FormatOptions& options, std::uint32_t server_
       .lost_server_seconds =
           options.lost_server_seconds.value_or(control::kDefaultLostServerSeconds),
   };
+}
+
+// With twice this many, a new cluster does not serve within a minute.
+void validate_partition_count(const FormatOptions& options, std::uint32_t shard_count) {
+  constexpr std::uint64_t kMaxReplicasPerShard = 8192;
+  const std::uint64_t max_count = kMaxReplicasPerShard * shard_count * *options.server_count /
+                                  std::min(*options.replica_count, *options.server_count);
+  if (*options.partition_count <= max_count) return;
+  throw SetupError(fmt::format(
+      "--partitions is {}; expected at most {}, because a core can run replicas of {} partitions",
+      *options.partition_count, max_count, kMaxReplicasPerShard));
 }
 
 proto::FileSystemParameters generate_parameters(const FormatOptions& options) {
@@ -110,6 +122,7 @@ void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, Format
   if (is_formatted())
     throw SetupError(fmt::format("{}: the cluster is already formatted", path_.string()));
   options = apply_defaults(options, servers.size(), shard_count.value_or(kAssumedShardCount));
+  validate_partition_count(options, shard_count.value_or(kAssumedShardCount));
   proto::ClusterMap map = control::make_initial_map(
       servers, *options.replica_count, *options.partition_count, generate_parameters(options));
   map.mutable_policy()->set_lost_server_seconds(*options.lost_server_seconds);

@@ -193,6 +193,13 @@ TEST(ClusterCommandTest, RefusesANanTimeoutAndAFailureDomainThatIsNotUtf8) {
               has_failure(1, "UTF-8"));
 }
 
+TEST(ClusterCommandTest, RefusesMorePartitionsThanTheCoresCanRun) {
+  const TemporaryDirectory scratch;
+  EXPECT_THAT(run_tetherfs({"cluster", "format", scratch.get_path() / "new", "--address",
+                            "127.0.0.1:1", "--cores", "1", "--partitions", "32768"}),
+              has_failure(1, "expected at most 8192"));
+}
+
 TEST(ClusterCommandTest, InterruptedFormatIsRedone) {
   const TestCluster cluster(1);
   cluster.stop();
