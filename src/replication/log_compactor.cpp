@@ -1,12 +1,23 @@
 #include "replication/log_compactor.h"
 
 #include <algorithm>
+#include <chrono>
 
 namespace tetherfs::replication {
+namespace {
+
+// Replaces ReplicationOptions::max_compaction_delay while the log uses the disk's reserve.
+constexpr runtime::Duration kMaxFullDiskDelay = std::chrono::seconds(1);
+
+}  // namespace
 
 void LogCompactor::request_compaction(LogIndex index) {
   // The target stays fixed until it is reached, or the store might never catch up with it.
-  if (!needs_tick()) target_index_ = std::min(index, replica_.store.get_applied_position().index);
+  if (needs_tick()) return;
+  target_index_ = std::min(index, replica_.store.get_applied_position().index);
+  // Without a leader, the remaining entries would retain the later segments of all groups.
+  if (!needs_tick() && index > target_index_)
+    replica_.shard.log.request_relocation(replica_.group, target_index_);
 }
 
 void LogCompactor::enforce_retention() {
@@ -49,10 +60,9 @@ void LogCompactor::tick() {
   }
   if (is_needed_by_live_member(target_index_)) {
     if (!postponed_since_) postponed_since_ = now;
-    if (now - std::max(*postponed_since_, catch_up_end_time_) <
-        replica_.shard.options.max_compaction_delay) {
-      return;
-    }
+    runtime::Duration max_delay = replica_.shard.options.max_compaction_delay;
+    if (replica_.shard.log.is_disk_full()) max_delay = std::min(max_delay, kMaxFullDiskDelay);
+    if (now - std::max(*postponed_since_, catch_up_end_time_) < max_delay) return;
   }
   postponed_since_.reset();
   replica_.shard.log_batch.compact_log(

@@ -13,7 +13,7 @@ namespace tetherfs::runtime {
 // descriptors for its files. Clients get three quarters. Beyond that, the connections of servers
 // and admins displace those of clients. Thread-safe.
 struct ConnectionBudget {
-  const std::size_t max_connections = std::numeric_limits<std::uint32_t>::max();
+  std::atomic<std::size_t> max_connections = std::numeric_limits<std::uint32_t>::max();
   std::atomic<std::size_t> connection_count = 0;
 
   [[nodiscard]] std::size_t get_client_limit() const { return max_connections * 3 / 4; }

@@ -7,6 +7,12 @@
 
 namespace tetherfs::runtime {
 
+[[nodiscard]] inline std::size_t get_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
 // Raises the process's soft limit on descriptors, usually 1,024, to its hard limit. Each connection
 // needs a descriptor. Returns the resulting limit.
 inline std::size_t raise_descriptor_limit() {
@@ -14,13 +20,15 @@ inline std::size_t raise_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
+  return get_descriptor_limit();
 }
 
 [[nodiscard]] inline bool is_descriptor_shortage(std::error_code error) {
   return error == std::errc::too_many_files_open ||
          error == std::errc::too_many_files_open_in_system;
 }
+
+// Returns true after a short sleep if `error` is such a shortage. The caller then tries again.
+[[nodiscard]] bool pause_if_descriptor_shortage(std::error_code error);
 
 }  // namespace tetherfs::runtime

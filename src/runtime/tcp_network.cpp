@@ -126,9 +126,18 @@ void TcpNetwork::adopt_socket(FileDescriptor descriptor, std::unique_ptr<TlsSess
 bool TcpNetwork::enforce_budget(const ConnectionPermit& permit) {
   if (permit.get_decision() == Decision::kAdmit) return true;
   log_shortage(fmt::format("refusing connections: {} of at most {} are open",
-                           budget_->connection_count.load(), budget_->max_connections));
+                           budget_->connection_count.load(), budget_->max_connections.load()));
   if (permit.get_decision() == Decision::kDisplaceClient) displace_client(this);
   return permit.get_decision() != Decision::kClose;
+}
+
+void TcpNetwork::set_max_connections(std::size_t max_connections) {
+  if (budget_->max_connections.exchange(max_connections) <= max_connections) return;
+  loop_.post([this] {
+    for (std::size_t count = budget_->connection_count; count > budget_->get_client_limit();
+         --count)
+      displace_client(this);
+  });
 }
 
 void TcpNetwork::displace_client(const TcpNetwork* first_network) {

@@ -53,6 +53,10 @@ class TcpNetwork final : public Network {
 
   [[nodiscard]] const std::shared_ptr<TlsContext>& get_tls_context() const { return tls_context_; }
 
+  // Changes the limit of the ConnectionBudget, and closes the clients' connections that exceed it
+  // in any network of that budget. Thread-safe.
+  void set_max_connections(std::size_t max_connections);
+
  private:
   class TcpConnection;
 

@@ -188,6 +188,10 @@ class Threads {
             .get_disk_space = [&reserve] { return reserve.get_space(); }};
   }
 
+  void follow_descriptor_limit() {
+    shards_.front().network.set_max_connections(get_max_connections(shards_.size()));
+  }
+
   void start_shards() {
     for (std::size_t index = 0; index < shards_.size(); ++index) {
       shards_[index].loop.start(fmt::format("shard-{}", index));
@@ -265,7 +269,8 @@ void run_daemon(const ServerConfig& config) {
   const std::unique_ptr<runtime::Disk> disk = reserve.wrap_disk(directory.get_disk());
   storage::RocksDbOptions store_options = config.rocksdb;
   store_options.max_open_files = descriptors.max_store_files;
-  store_options.make_room = [&reserve] { return reserve.make_room(); };
+  ServerOptions options = config.options;
+  reserve.configure_storage(options.log, store_options);
   const std::unique_ptr<storage::KeyValueStore> store =
       storage::open_rocksdb_store(directory.get_store_path(), store_options);
   Threads threads(config, descriptors);
@@ -277,8 +282,7 @@ void run_daemon(const ServerConfig& config) {
   runtime.backup = directory.get_backup();
   runtime.restart_server = [&config] { restart_process(config); };
   runtime.on_map_stored = std::bind_front(update_backup, std::cref(config));
-  const Server server(std::move(runtime), config.server, directory.get_cluster_map(),
-                      config.options);
+  const Server server(std::move(runtime), config.server, directory.get_cluster_map(), options);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
   directory.record_start(*disk);
   update_backup(config, directory.get_cluster_map());
@@ -288,13 +292,14 @@ void run_daemon(const ServerConfig& config) {
                to_underlying(config.server), format_config_id(to_underlying(config.file_system)),
                config.listen_address, config.shard_count);
 
-  reserve.set_waiting(true);
+  reserve.set_phase(DiskReserve::Phase::kServing);
   int signal_number = 0;
   while ((signal_number = sigtimedwait(&termination_signals, nullptr, &kSpaceCheckInterval)) < 0) {
     reserve.refresh();
+    threads.follow_descriptor_limit();
     directory.refresh_witness();
   }
-  reserve.set_waiting(false);
+  reserve.set_phase(DiskReserve::Phase::kStopping);
   spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));
 }
 

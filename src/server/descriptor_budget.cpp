@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "runtime/descriptor_limit.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::server {
@@ -14,10 +15,14 @@ constexpr std::size_t kFixedDescriptorCount = 128;
 // For a shard's two event loops and their name lookups.
 constexpr std::size_t kDescriptorsPerShard = 8;
 
+std::size_t count_fixed_descriptors(std::size_t shard_count) {
+  return kFixedDescriptorCount + kDescriptorsPerShard * shard_count;
+}
+
 }  // namespace
 
 DescriptorBudget divide_descriptors(std::size_t descriptor_limit, std::size_t shard_count) {
-  const std::size_t fixed_count = kFixedDescriptorCount + kDescriptorsPerShard * shard_count;
+  const std::size_t fixed_count = count_fixed_descriptors(shard_count);
   if (descriptor_limit < 2 * fixed_count) {
     throw SetupError(
         fmt::format("the descriptor limit (RLIMIT_NOFILE) is {}; expected at least {} for {} cores",
@@ -33,6 +38,12 @@ DescriptorBudget divide_descriptors(std::size_t descriptor_limit, std::size_t sh
           .max_connections = descriptor_limit - fixed_count - store_count -
                              listener.max_pending_connections - listener.max_handshakes,
           .listener = listener};
+}
+
+std::size_t get_max_connections(std::size_t shard_count) {
+  const std::size_t limit =
+      std::max(runtime::get_descriptor_limit(), 2 * count_fixed_descriptors(shard_count));
+  return divide_descriptors(limit, shard_count).max_connections;
 }
 
 }  // namespace tetherfs::server

@@ -17,4 +17,8 @@ struct DescriptorBudget {
 [[nodiscard]] DescriptorBudget divide_descriptors(std::size_t descriptor_limit,
                                                   std::size_t shard_count);
 
+// Returns DescriptorBudget::max_connections for the current limit of the process, which another
+// process can change. A limit that is too low counts as the lowest valid one.
+[[nodiscard]] std::size_t get_max_connections(std::size_t shard_count);
+
 }  // namespace tetherfs::server

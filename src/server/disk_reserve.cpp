@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdlib>
 #include <fstream>
 #include <optional>
 #include <string>
@@ -28,6 +29,8 @@ constexpr std::uint64_t kBallastStepBytes = kMebibyte;
 // Empty files, each of which holds an inode.
 constexpr int kBallastInodeCount = 24;
 constexpr std::chrono::milliseconds kRetryDelay(100);
+// Reclaiming ends when the available bytes are this multiple of those kept for compactions.
+constexpr std::uint64_t kReclaimFactor = 8;
 
 // The bytes or the inodes of a disk.
 struct Supply {
@@ -44,13 +47,15 @@ struct DiskUsage {
   Supply inodes;
 };
 
-std::optional<DiskUsage> measure_disk(const std::filesystem::path& directory) {
+std::optional<DiskUsage> measure_disk(const std::filesystem::path& directory,
+                                      std::uint64_t compaction_bytes) {
   struct statvfs status{};
   if (::statvfs(directory.c_str(), &status) != 0) return std::nullopt;
   const std::uint64_t total_bytes = status.f_blocks * status.f_frsize;
+  const std::uint64_t free_bytes = status.f_bavail * status.f_frsize;
   // A file system that has no limit on inodes reports 0 of them.
   const std::uint64_t free_inodes = status.f_files == 0 ? UINT64_MAX : status.f_favail;
-  return DiskUsage{.bytes = {total_bytes, status.f_bavail * status.f_frsize,
+  return DiskUsage{.bytes = {total_bytes, free_bytes - std::min(free_bytes, compaction_bytes),
                              std::clamp(total_bytes / 32, 16 * kMebibyte, 1024 * kMebibyte)},
                    .inodes = {status.f_files, free_inodes,
                               std::clamp<std::uint64_t>(status.f_files / 32, 128, 8192)}};
@@ -72,9 +77,13 @@ runtime::FileDescriptor try_create_file(const std::filesystem::path& path) {
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
 }
 
+std::uint64_t get_full_ballast_bytes(const DiskUsage& usage) {
+  return std::min(usage.bytes.reserve / 2, 64 * kMebibyte);
+}
+
 // After a failure, the next call tries again.
 void restore_ballast(const std::filesystem::path& directory, const DiskUsage& usage) {
-  const std::uint64_t ballast_bytes = std::min(usage.bytes.reserve / 2, 64 * kMebibyte);
+  const std::uint64_t ballast_bytes = get_full_ballast_bytes(usage);
   const std::filesystem::path ballast = directory / kBallastFileName;
   if (get_file_size(ballast) < ballast_bytes && usage.bytes.has_room(ballast_bytes)) {
     const runtime::FileDescriptor file = try_create_file(ballast);
@@ -122,12 +131,14 @@ DiskReserve::DiskReserve(std::filesystem::path directory)
 }
 
 void DiskReserve::refresh() {
-  const std::optional<DiskUsage> usage = measure_disk(directory_);
+  const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_);
   if (!usage) return;
   const auto& [bytes, inodes] = *usage;
   total_bytes_ = bytes.total;
   lacks_inodes_ = !inodes.has_room(1);
   available_bytes_ = lacks_inodes_ ? 0 : bytes.free - std::min(bytes.free, bytes.reserve);
+  is_reclaiming_ = available_bytes_ <=
+                   kMaxChunkBytes + (is_reclaiming_ ? kReclaimFactor * compaction_bytes_ : 0);
   const bool is_full = bytes.is_half_of_reserve_used() || inodes.is_half_of_reserve_used();
   if (is_full_.exchange(is_full) != is_full) {
     spdlog::warn("{}: the disk {} full: {} bytes and {} inodes are free", directory_.string(),
@@ -135,6 +146,24 @@ void DiskReserve::refresh() {
   }
   const std::scoped_lock lock(ballast_mutex_);
   restore_ballast(directory_, *usage);
+  remaining_bytes_ = bytes.free + get_file_size(directory_ / kBallastFileName);
+}
+
+// The log frees its space about a second after a write. Refusing writes instead could deadlock,
+// because a new leader must append before it commits.
+void DiskReserve::throttle_write(std::uint64_t byte_count) {
+  using Clock = std::chrono::steady_clock;
+  constexpr std::chrono::milliseconds kMaxBurstDuration(250);
+  // While metadata may grow, each byte needs as much again in the store, and again for its
+  // compaction.
+  const std::chrono::duration<double> min_time_to_fill(is_full_ ? 4 : 12);
+  const std::uint64_t remaining_bytes =
+      std::max({remaining_bytes_.load(), byte_count, kBallastStepBytes});
+  const Clock::time_point end_time =
+      std::max(throttle_time_.load(), Clock::now()) +
+      std::chrono::ceil<Clock::duration>(min_time_to_fill * byte_count / remaining_bytes);
+  throttle_time_ = end_time;
+  std::this_thread::sleep_until(end_time - kMaxBurstDuration);
 }
 
 proto::Space DiskReserve::get_space() const {
@@ -149,34 +178,63 @@ proto::Space DiskReserve::get_space() const {
 
 // The chunk's file exists already, so its inode is counted.
 bool DiskReserve::has_room_for_chunk(std::uint64_t byte_count) const {
-  const std::optional<DiskUsage> usage = measure_disk(directory_);
+  const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_);
   return !usage || (usage->bytes.has_room(byte_count) && usage->inodes.has_room(0));
 }
 
-bool DiskReserve::make_room() {
+void DiskReserve::configure_storage(storage::LogOptions& log, storage::RocksDbOptions& store) {
+  log.get_available_bytes = [this] { return is_reclaiming_ ? 0 : available_bytes_.load(); };
+  store.is_disk_full = [this] { return is_reclaiming_.load(); };
+  store.reserve_bytes = [this](std::uint64_t byte_count) { compaction_bytes_ = byte_count; };
+  store.measure_free_bytes = [this] { return measure_room_for_store(); };
+  store.make_room = [this] {
+    make_room_for_store();
+    return true;
+  };
+}
+
+std::uint64_t DiskReserve::measure_room_for_store() const {
+  const std::optional<DiskUsage> usage = measure_disk(directory_, /*compaction_bytes=*/0);
+  if (!usage) return UINT64_MAX;
+  const std::uint64_t byte_count = usage->bytes.free + get_file_size(directory_ / kBallastFileName);
+  return byte_count - std::min(byte_count, get_full_ballast_bytes(*usage) / 2);
+}
+
+void DiskReserve::make_room_for_store() {
+  while (phase_ == Phase::kServing && measure_room_for_store() == 0)
+    std::this_thread::sleep_for(kRetryDelay);
+  make_room();
+}
+
+void DiskReserve::make_room() {
   {
     const std::scoped_lock lock(ballast_mutex_);
-    const std::optional<DiskUsage> usage = measure_disk(directory_);
+    const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_);
     const bool is_released = usage && usage->inodes.free == 0 ? release_ballast_inode(directory_)
                                                               : release_ballast_bytes(directory_);
     const bool was_used_up = std::exchange(is_ballast_used_up_, !is_released);
-    if (is_released) return true;
+    if (is_released) return;
     if (!was_used_up) {
       spdlog::error("{}: the ballast is used up; changes wait until the disk has space and inodes",
                     directory_.string());
     }
   }
-  std::this_thread::sleep_for(kRetryDelay);
-  return may_wait_;
+  const Phase phase = phase_;
+  if (phase == Phase::kServing) return std::this_thread::sleep_for(kRetryDelay);
+  spdlog::critical("{}: stopping the process: No space left on device", directory_.string());
+  spdlog::default_logger()->flush();
+  std::_Exit(phase == Phase::kStopping ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
 std::unique_ptr<runtime::Disk> DiskReserve::wrap_disk(runtime::Disk& disk) {
-  const auto retry_when_full = [this](std::uint64_t /*byte_count*/, DiskOperation operation) {
+  const auto retry_when_full = [this](std::uint64_t byte_count, DiskOperation operation) {
+    throttle_write(byte_count);
     while (true) {
       try {
         return operation();
       } catch (const std::system_error& error) {
-        if (error.code() != std::errc::no_space_on_device || !make_room()) throw;
+        if (error.code() != std::errc::no_space_on_device) throw;
+        make_room();
       }
     }
   };

@@ -10,7 +10,7 @@
 
 namespace tetherfs::server {
 
-// Safe to repeat after a failure. A sync is not, so it is never guarded.
+// Safe to repeat after a failure.
 using DiskOperation = absl::FunctionRef<void()>;
 // Runs an operation that may allocate disk space. `byte_count` is the file data that it writes.
 using AllocationGuard = std::function<void(std::uint64_t byte_count, DiskOperation)>;

@@ -37,6 +37,8 @@ class LogSegment {
 
   [[nodiscard]] const proto::WalCheckpoint& get_checkpoint() const { return checkpoint_; }
 
+  [[nodiscard]] std::uint64_t get_file_bytes() const { return file_bytes_; }
+
   // The frames that have been replayed or appended.
   [[nodiscard]] ByteRange get_frames() const { return frames_; }
 

@@ -19,12 +19,14 @@
 #include "base/check.h"
 #include "base/damage.h"
 #include "storage/retrying_env.h"
+#include "storage/space_reclaimer.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::storage {
 namespace {
 
-// Passes errors to the server's log. RocksDB's own log file asserts that no write has failed.
+// Passes errors to the debug log; a fatal one also fails a call. RocksDB's own log file asserts
+// that no write has failed.
 class ErrorLogger final : public rocksdb::Logger {
  public:
   ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
@@ -33,7 +35,7 @@ class ErrorLogger final : public rocksdb::Logger {
   void Logv(const char* format, va_list arguments) override {
     std::array<char, kKibibyte> message{};
     std::vsnprintf(message.data(), message.size(), format, arguments);
-    spdlog::warn("store: {}", message.data());
+    spdlog::debug("store: {}", message.data());
   }
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
 };
@@ -59,6 +61,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   database.allow_fallocate = false;  // Otherwise an empty database occupies megabytes.
   database.env = &env;
   database.info_log = std::make_shared<ErrorLogger>();
+  database.disable_auto_compactions = true;  // Until SpaceReclaimer has measured the disk.
   database.max_open_files = options.max_open_files;
   database.write_buffer_size = options.memtable_bytes;
   database.max_write_buffer_number = kMaxMemtableCount;
@@ -175,7 +178,15 @@ class RocksDbSnapshot final : public KeyValueReader {
 // family, a batch never spans memtables, and memtables are committed in order.
 class RocksDbStore final : public KeyValueStore {
  public:
-  explicit RocksDbStore(std::shared_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+  RocksDbStore(std::shared_ptr<rocksdb::DB> database, std::shared_ptr<SpaceReclaimer> reclaimer)
+      : database_(std::move(database)), reclaimer_(std::move(reclaimer)) {
+    reclaimer_->start_thread(*database_, [this](const rocksdb::Status& status) {
+      check_status(*database_, status, "compaction");
+    });
+  }
+  RocksDbStore(const RocksDbStore&) = delete;
+  RocksDbStore& operator=(const RocksDbStore&) = delete;
+  ~RocksDbStore() override { reclaimer_->stop_thread(); }
 
   std::optional<std::string> get(std::string_view key) const override {
     return read_value(*database_, nullptr, key);
@@ -212,13 +223,16 @@ class RocksDbStore final : public KeyValueStore {
 
  private:
   std::shared_ptr<rocksdb::DB> database_;
+  std::shared_ptr<SpaceReclaimer> reclaimer_;
 };
 
 }  // namespace
 
 std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& directory,
                                                   const RocksDbOptions& options) {
-  const std::shared_ptr<rocksdb::Env> env = make_retrying_env(options.make_room);
+  const auto reclaimer = std::make_shared<SpaceReclaimer>(options);
+  const std::shared_ptr<rocksdb::Env> env =
+      make_retrying_env(options.make_room, [reclaimer] { reclaimer->cancel_compaction_if_full(); });
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status =
       rocksdb::DB::Open(make_database_options(options, *env), directory.string(), &database);
@@ -229,7 +243,8 @@ std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& d
     throw SetupError(cause);
   }
   const auto close_database = [env](rocksdb::DB* open_database) { delete open_database; };
-  return std::make_unique<RocksDbStore>(std::shared_ptr<rocksdb::DB>(database, close_database));
+  return std::make_unique<RocksDbStore>(std::shared_ptr<rocksdb::DB>(database, close_database),
+                                        reclaimer);
 }
 
 }  // namespace tetherfs::storage

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -18,8 +19,15 @@ struct RocksDbOptions {
   // Up to kMaxMemtableCount memtables exist at once.
   std::size_t memtable_bytes = 64 * kMebibyte;
   int max_open_files = -1;  // -1 means no limit.
-  // Called when the disk is full. If it returns true, the failed operation is tried again.
+  // Any thread may call the following.
+  // Called after ENOSPC. If it returns true, the failed operation is tried again.
   std::function<bool()> make_room = [] { return false; };
+  // While this holds, the store frees the space of deleted values promptly.
+  std::function<bool()> is_disk_full = [] { return false; };
+  // Called periodically with the free space that a compaction may need.
+  std::function<void(std::uint64_t)> reserve_bytes = [](std::uint64_t /*byte_count*/) {};
+  // Returns the bytes that the store can write without waiting.
+  std::function<std::uint64_t()> measure_free_bytes = [] { return UINT64_MAX; };
 };
 
 // Opens or creates the database in `directory`, whose parent must exist. Throws SetupError if

@@ -33,6 +33,13 @@ constexpr std::size_t kMaxRetainedBudgetCount = 8;
 // Commits wait behind a read, so it stops here even if other groups filled most of those bytes.
 constexpr std::uint64_t kMaxScannedBytes = kMebibyte;
 
+// Most of the log's bytes may reach the store, and need as much again for their compaction.
+constexpr std::uint64_t kAvailableBytesPerBudgetByte = 4;
+constexpr std::size_t kMinShortenedSegmentBytes = 256 * kKibibyte;
+
+// A group's copies must share a frame, since the first discards the later originals.
+constexpr std::size_t kMaxRelocatedBytes = 512 * kMebibyte;
+
 std::string make_name(std::string_view prefix, SegmentNumber number) {
   return fmt::format("{}{:012}", prefix, number);
 }
@@ -52,7 +59,8 @@ SegmentedLog::SegmentedLog(runtime::Disk& disk, const LogOptions& options,
     : disk_(disk),
       segment_bytes_(options.segment_bytes),
       budget_segment_count_(std::max<std::size_t>(1, options.budget_bytes / options.segment_bytes)),
-      random_seed_(random_seed) {
+      random_seed_(random_seed),
+      get_available_bytes_(options.get_available_bytes) {
   // The previous process may have ended between a rename and its sync.
   disk_.sync_directory();
   open_files();
@@ -68,7 +76,7 @@ void SegmentedLog::open_files() {
     SegmentNumber number = 0;
     if (name.starts_with(kSparePrefix)) {
       hit_probe<"storage.spare_segment_recovered">();
-      spare_names_.insert(name);
+      spare_bytes_by_name_[name] = disk_.open_for_reading(name)->get_size();
     } else if (name.starts_with(kSegmentPrefix) &&
                absl::SimpleAtoi(name.substr(kSegmentPrefix.size()), &number)) {
       const LogSegment& segment = segments_.try_emplace(number, disk_, name).first->second;
@@ -129,6 +137,12 @@ std::map<GroupId, RecoveredLog> SegmentedLog::read_all_logs() const {
 }
 
 LogRead SegmentedLog::start_read(GroupId group, LogIndex first_index, LogIndex last_index) {
+  LogRead read = plan_read(group, first_index, last_index);
+  if (!read.runs.empty()) first_read_segment_ = read.runs.front().segment;
+  return read;
+}
+
+LogRead SegmentedLog::plan_read(GroupId group, LogIndex first_index, LogIndex last_index) const {
   const auto found = catalog_.get_groups().find(group);
   if (found == catalog_.get_groups().end()) return {};
   const LogCatalog::Group& log = found->second;
@@ -139,7 +153,6 @@ LogRead SegmentedLog::start_read(GroupId group, LogIndex first_index, LogIndex l
   std::uint64_t scanned_bytes = 0;
   auto run =
       std::prev(std::ranges::upper_bound(log.runs, first_index, {}, &LogCatalog::Run::first_index));
-  first_read_segment_ = run->segment;
   for (; first_index <= last_index && scanned_bytes < kMaxScannedBytes; ++run) {
     read.runs.push_back(
         {run->segment, run->frames, first_index, std::min(last_index, log.get_last_index(run))});
@@ -170,8 +183,39 @@ std::vector<LogEntry> LogRead::read_entries(std::size_t max_bytes) const {
   return entries;
 }
 
+LogBatch SegmentedLog::copy_old_entries(const std::map<GroupId, LogIndex>& base_indexes) {
+  LogBatch batch;
+  if (relocation_debt_bytes_ > 0) return batch;
+  for (const auto& [id, base_index] : base_indexes) {
+    const auto found = catalog_.get_groups().find(id);
+    if (found == catalog_.get_groups().end() || batch.get_byte_count() >= segment_bytes_) continue;
+    const LogCatalog::Group& group = found->second;
+    if (group.base.index < base_index || group.runs.empty() ||
+        group.runs.front().segment + budget_segment_count_ > get_newest_number()) {
+      continue;
+    }
+    for (LogIndex index = group.base.index + 1; index <= group.last_index;) {
+      for (const LogEntry& entry : plan_read(id, index, group.last_index).read_entries(SIZE_MAX)) {
+        batch.append_entry(id, index++, entry.term, entry.kind, entry.payload);
+      }
+      relocation_debt_bytes_ = 2 * batch.get_byte_count();
+      if (batch.get_byte_count() > kMaxRelocatedBytes) return {};
+    }
+    hit_probe<"storage.entries_relocated">();
+  }
+  return batch;
+}
+
+std::size_t SegmentedLog::get_segment_bytes() const {
+  const std::uint64_t budget_bytes = get_available_bytes_() / kAvailableBytesPerBudgetByte;
+  return std::min(segment_bytes_,
+                  std::max(budget_bytes / budget_segment_count_, kMinShortenedSegmentBytes));
+}
+
 void SegmentedLog::append_records(std::string_view encoded_records) {
-  if (get_newest_segment().get_frames().end >= segment_bytes_) add_segment();
+  relocation_debt_bytes_ -= std::min(relocation_debt_bytes_, encoded_records.size());
+  const std::size_t segment_bytes = get_segment_bytes();
+  if (get_newest_segment().get_frames().end >= segment_bytes) add_segment();
   LogSegment& segment = get_newest_segment();
 
   // The catalog goes first, so that an invalid record stops this process and not every later one.
@@ -181,7 +225,7 @@ void SegmentedLog::append_records(std::string_view encoded_records) {
   const auto violated_rule = catalog_.apply_records(parsed_records_, get_newest_number(),
                                                     segment.get_next_frame(encoded_records));
   if (violated_rule) abort_process(*violated_rule);
-  segment.append_frame(encoded_records, segment_bytes_);
+  segment.append_frame(encoded_records, segment_bytes);
 }
 
 std::uint64_t SegmentedLog::get_end_position() const {
@@ -204,9 +248,10 @@ void SegmentedLog::add_segment() {
   }
   catalog_.save_checkpoint(checkpoint);
 
-  const std::string spare_name = spare_names_.empty()
-                                     ? make_name(kSparePrefix, number)
-                                     : spare_names_.extract(spare_names_.begin()).value();
+  const std::string spare_name =
+      spare_bytes_by_name_.empty()
+          ? make_name(kSparePrefix, number)
+          : spare_bytes_by_name_.extract(spare_bytes_by_name_.begin()).key();
   const std::string name = make_name(kSegmentPrefix, number);
   const std::uint64_t salt = XXH3_64bits_withSeed(&number, sizeof number, random_seed_);
   LogSegment::format_file(disk_, spare_name, salt, checkpoint);
@@ -216,14 +261,26 @@ void SegmentedLog::add_segment() {
 }
 
 void SegmentedLog::release_segments() {
-  for (int count = 0; count < kMaxReleasesPerCommit && segments_.size() > 1; ++count) {
+  const bool needs_space = get_available_bytes_() / kAvailableBytesPerBudgetByte <
+                           budget_segment_count_ * segment_bytes_;
+  // Short files are recycled even then, or another program could take their space.
+  const std::uint64_t max_spare_bytes = needs_space ? 2 * get_segment_bytes() : UINT64_MAX;
+  std::erase_if(spare_bytes_by_name_, [&](const auto& spare) {
+    if (spare.second > max_spare_bytes) disk_.remove_file(spare.first);
+    return spare.second > max_spare_bytes;
+  });
+  for (int count = 0; (needs_space || count < kMaxReleasesPerCommit) && segments_.size() > 1;
+       ++count) {
     const SegmentNumber number = segments_.begin()->first;
     if (number == first_read_segment_ || !catalog_.find_entries_up_to(number).empty()) return;
 
-    segments_.erase(number);
+    const std::uint64_t file_bytes = segments_.extract(number).mapped().get_file_bytes();
     const std::string name = make_name(kSegmentPrefix, number);
-    if (spare_names_.size() < budget_segment_count_ + kExtraFileCount) {
-      disk_.rename_file(name, *spare_names_.insert(make_name(kSparePrefix, number)).first);
+    if (file_bytes <= max_spare_bytes &&
+        (is_disk_full() || spare_bytes_by_name_.size() < budget_segment_count_ + kExtraFileCount)) {
+      const std::string spare_name = make_name(kSparePrefix, number);
+      disk_.rename_file(name, spare_name);
+      spare_bytes_by_name_[spare_name] = file_bytes;
     } else {
       disk_.remove_file(name);
     }
@@ -233,6 +290,8 @@ void SegmentedLog::release_segments() {
 }
 
 std::vector<CompactionRequest> SegmentedLog::get_compaction_requests() const {
+  // Compaction also flushes the deletions that free the store's space.
+  if (is_disk_full()) return catalog_.find_entries_up_to(get_newest_number());
   if (segments_.size() <= budget_segment_count_) return {};
   hit_probe<"storage.log_budget_exceeded">();
   return catalog_.find_entries_up_to(get_newest_number() - budget_segment_count_);

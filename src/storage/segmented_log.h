@@ -2,9 +2,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -57,16 +57,25 @@ class SegmentedLog {
   // As in LogSegment.
   void write_sync_marker();
 
+  // Returns records that append all entries of some groups again: see
+  // WriteAheadLog::request_relocation. Over time it returns at most half of the bytes that are
+  // appended.
+  [[nodiscard]] LogBatch copy_old_entries(const std::map<GroupId, LogIndex>& base_indexes);
+
   // Turns segments without live entries into spare files. Every frame must have been synced.
   void release_segments();
 
   [[nodiscard]] std::vector<CompactionRequest> get_compaction_requests() const;
   [[nodiscard]] bool can_retain_entries() const;
+  [[nodiscard]] bool is_disk_full() const { return get_available_bytes_() == 0; }
 
  private:
   void open_files();
   void replay_segments();
   void add_segment();
+  [[nodiscard]] LogRead plan_read(GroupId group, LogIndex first_index, LogIndex last_index) const;
+  // Returns LogOptions::segment_bytes, or less if the disk is short of space.
+  [[nodiscard]] std::size_t get_segment_bytes() const;
 
   [[nodiscard]] SegmentNumber get_newest_number() const { return segments_.rbegin()->first; }
   [[nodiscard]] LogSegment& get_newest_segment() { return segments_.rbegin()->second; }
@@ -75,8 +84,10 @@ class SegmentedLog {
   const std::size_t segment_bytes_;
   const std::size_t budget_segment_count_;
   const std::uint64_t random_seed_;
+  std::function<std::uint64_t()> get_available_bytes_;
+  std::uint64_t relocation_debt_bytes_ = 0;  // To be appended before the next relocation.
   std::map<SegmentNumber, LogSegment> segments_;
-  std::set<std::string> spare_names_;
+  std::map<std::string, std::uint64_t> spare_bytes_by_name_;
   std::optional<SegmentNumber> first_read_segment_;
   LogCatalog catalog_;
   proto::WalRecords parsed_records_;  // Reused, so that an append allocates nothing per record.

@@ -107,6 +107,12 @@ std::vector<CompactionRequest> WriteAheadLog::get_compaction_requests() const {
   return compaction_requests_;
 }
 
+// An idle log does not grow, so the request waits for the next commit.
+void WriteAheadLog::request_relocation(GroupId group, LogIndex base_index) {
+  const std::scoped_lock lock(mutex_);
+  next_commit_.relocations[group] = base_index;
+}
+
 void WriteAheadLog::write_commit() {
   if (const runtime::Duration interval = commit_interval_; interval > runtime::Duration()) {
     executor_.sleep_until_phase(interval / kSyncsPerInterval, interval / kIntervalPerSyncOffset);
@@ -120,6 +126,10 @@ void WriteAheadLog::write_commit() {
     return continue_committing();
   }
   empty_commit_count_ = 0;
+  // The copies come first, because the other records may replace or discard those entries.
+  const LogBatch copies = log_->copy_old_entries(std::exchange(current_commit_.relocations, {}));
+  unsynced_bytes_ += copies.get_byte_count();
+  current_commit_.records.insert(0, copies.get_encoded_records());
   if (!current_commit_.records.empty()) log_->append_records(current_commit_.records);
   if (is_planted(PlantedBug::kAcknowledgeBeforeSync)) notify_waiters();
   executor_.post([this] { sync_commit(); });
@@ -139,6 +149,7 @@ void WriteAheadLog::sync_commit() {
   log_->release_segments();
   std::vector<CompactionRequest> requests = log_->get_compaction_requests();
   can_retain_entries_ = log_->can_retain_entries();
+  is_disk_full_ = log_->is_disk_full();
   {
     const std::scoped_lock lock(mutex_);
     compaction_requests_.swap(requests);

@@ -31,6 +31,9 @@ struct LogOptions {
   std::size_t budget_bytes = 256 * kMebibyte;
   // is_backlogged holds while this many bytes wait for a sync.
   std::size_t backlog_bytes = 64 * kMebibyte;
+  // Returns the bytes that are free above the disk's reserve, without blocking. The budget is at
+  // most a quarter of them. With none, get_compaction_requests reports every entry.
+  std::function<std::uint64_t()> get_available_bytes = [] { return UINT64_MAX; };
 };
 
 // The Raft logs and hard states of all groups of a server, with group commit. Every method is
@@ -96,6 +99,12 @@ class WriteAheadLog {
   [[nodiscard]] std::vector<CompactionRequest> get_compaction_requests() const;
   // True while the log is small enough that these requests may be postponed.
   [[nodiscard]] bool can_retain_entries() const { return can_retain_entries_; }
+  // True if the log was using the disk's reserve at its last commit.
+  [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
+  // For a group that cannot compact beyond `base_index`. Once it is compacted that far, and while
+  // its entries keep the log above its budget, copies them to the newest segment. May do nothing,
+  // so repeat the call with each compaction request.
+  void request_relocation(GroupId group, LogIndex base_index);
 
  private:
   struct Waiter {
@@ -107,6 +116,7 @@ class WriteAheadLog {
   struct Commit {
     std::string records;
     std::vector<Waiter> waiters;
+    std::map<GroupId, LogIndex> relocations;  // The arguments of request_relocation.
   };
 
   struct ReadRequest {
@@ -132,6 +142,7 @@ class WriteAheadLog {
   std::atomic<std::uint64_t> sync_count_ = 0;
   std::atomic<runtime::Duration> commit_interval_{};
   std::atomic<bool> can_retain_entries_ = true;
+  std::atomic<bool> is_disk_full_ = false;
 
   mutable std::mutex mutex_;  // Guards the next four members.
   std::map<GroupId, RecoveredLog> recovered_logs_;

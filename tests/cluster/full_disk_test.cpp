@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include <gmock/gmock.h>
 
@@ -15,6 +16,7 @@
 #include "cluster/cluster_access.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
+#include "cluster/random_bytes.h"
 #include "runtime/posix_disk.h"
 
 namespace tetherfs::cluster_test {
@@ -122,6 +124,49 @@ TEST_F(FullDiskTest, ReadsAndDeletionsWorkAfterAnotherProgramFillsTheDisk) {
   EXPECT_TRUE(wait_until([&] { return try_write_file(a / "new", "content") == 0; }));
   EXPECT_TRUE(read_text_file(b / "0") == make_content(0, kFileBytes));
   cluster->wait_until_replicated();
+}
+
+TEST_F(FullDiskTest, SpaceReturnsAfterInlineFilesAreDeleted) {
+  const auto client = create_client(*cluster);
+  const std::uintmax_t initial_bytes = fs::space(a).available;
+  int file_count = 0;
+  // A compaction can make the disk full for a moment, so one refusal does not end the loop.
+  for (int refusal_count = 0; refusal_count < 10;) {
+    const auto result =
+        client->create_file(kRootId, std::to_string(file_count),
+                            {.content = make_random_bytes(kMaxInlineBytes, file_count)});
+    ASSERT_TRUE(result || result.has_error(Error::kNoSpace)) << describe_result(result);
+    if (result) {
+      ++file_count;
+      refusal_count = 0;
+    } else {
+      ++refusal_count;
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    }
+  }
+  EXPECT_GT(file_count * kMaxInlineBytes, initial_bytes / 3);
+  for (int index = 0; index < file_count; ++index)
+    get_value(client->unlink(kRootId, std::to_string(index)));
+  EXPECT_TRUE(wait_until([&] { return fs::space(a).available > initial_bytes / 2; }))
+      << run_command({"du", "-k", disk_}).output;
+  EXPECT_TRUE(wait_until([&] { return try_write_file(a / "new", "content") == 0; }));
+}
+
+TEST_F(FullDiskTest, LogStaysWithinTheReserve) {
+  const auto client = create_client(*cluster, kAnyServer, std::chrono::seconds(30));
+  get_value(client->create_file(kRootId, "file"));
+  fill_disk();
+  fs::resize_file(disk_ / "filler", fs::file_size(disk_ / "filler") - 7 * kMebibyte);
+  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == ENOSPC; }));
+  // A refused create is a log entry too. These exceed the free space and the ballast.
+  for (int index = 0; index < 450; ++index) {
+    const auto result =
+        client->create_file(kRootId, "new", {.content = make_content(0, kMaxInlineBytes)});
+    ASSERT_TRUE(result ? client->unlink(kRootId, "new").has_value()
+                       : result.has_error(Error::kNoSpace))
+        << index;
+  }
+  EXPECT_EQ(describe_result(client->unlink(kRootId, "file")), "success");
 }
 
 TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {

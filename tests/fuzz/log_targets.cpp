@@ -22,8 +22,8 @@ namespace {
 using Image = simulation::SimulatedDisk::Image;
 using Logs = std::map<GroupId, storage::RecoveredLog>;
 
-constexpr storage::LogOptions kOptions{.segment_bytes = 6 * kSectorBytes,
-                                       .budget_bytes = 12 * kSectorBytes};
+const storage::LogOptions kOptions{.segment_bytes = 6 * kSectorBytes,
+                                   .budget_bytes = 12 * kSectorBytes};
 
 // Adds one valid record to `batch`, and applies it to `logs`.
 void add_record(Input& input, Logs& logs, storage::LogBatch& batch) {

@@ -27,7 +27,7 @@ constexpr GroupId kOtherGroup{2};
 constexpr std::uint64_t kSectorBytes = 512;
 constexpr std::uint64_t kFirstFrameOffset = 2 * kSectorBytes;
 constexpr LogIndex kFramesPerSegment = 6;
-constexpr LogOptions kOptions{
+const LogOptions kOptions{
     .segment_bytes = 4 * kKibibyte, .budget_bytes = 8 * kKibibyte, .backlog_bytes = kKibibyte};
 
 LogEntry make_entry(LogIndex index, Term term = 1) {

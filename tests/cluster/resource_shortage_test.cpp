@@ -1,0 +1,64 @@
+// A running server whose syncs find the disk full, or whose descriptor limit is lowered.
+#include <sys/resource.h>
+
+#include <deque>
+#include <filesystem>
+#include <string>
+
+#include <gtest/gtest.h>
+
+#include "base/limits.h"
+#include "cluster/build_paths.h"
+#include "cluster/cluster_access.h"
+#include "cluster/raw_connection.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+class NoSpaceSyncTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(NoSpaceSyncTest, ServerKeepsServing) {
+  const TestCluster cluster(1);
+  cluster.stop();
+  const std::filesystem::path trigger = cluster.get_scratch_directory() / "trigger";
+  Arguments command = make_server_command(cluster, 1);
+  command.insert(command.begin(),
+                 {"env", make_preload_variable("no_space_sync"),
+                  "NO_SPACE_SYNC_TRIGGER=" + trigger.string(), "NO_SPACE_SYNC_PATH=" + GetParam()});
+  const Process server(command);
+  const auto client = create_client(cluster, kAnyServer, std::chrono::seconds(30));
+  const ObjectId file = get_value(client->create_file(kRootId, "file")).attributes.id;
+
+  write_text_file(trigger, "");
+  const std::string data(kMebibyte, 'x');
+  get_value(client->write(file, 0, data));  // A refused chunk goes to another group.
+  EXPECT_FALSE(std::filesystem::exists(trigger));
+  EXPECT_TRUE(get_value(create_client(cluster)->read(file, 0, data.size())).data == data);
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, NoSpaceSyncTest, testing::Values("/wal-", "/chunks/"));
+
+TEST(LoweredDescriptorLimitTest, ServerClosesConnectionsAndKeepsServing) {
+  constexpr rlim_t kLimit = 300;
+  const TestCluster cluster(1);
+  cluster.stop();
+  set_config_value(cluster, 1, "wal_mebibytes", "1");  // The log and the store create files.
+  cluster.start();
+  std::deque<RawConnection> connections;
+  const auto key = load_client_key(cluster);
+  while (connections.size() < kLimit)
+    ASSERT_EQ(connections.emplace_back(cluster, key).send_hello(), "");
+  const auto client = create_client(cluster, kAnyServer, std::chrono::seconds(30));
+  get_value(client->create_file(kRootId, "first"));
+
+  const rlimit limit{kLimit, kLimit};
+  ASSERT_EQ(prlimit(cluster.get_pid(1), RLIMIT_NOFILE, &limit, nullptr), 0);
+  for (int index = 0; index < 100; ++index) {
+    get_value(client->create_file(kRootId, std::to_string(index),
+                                  {.content = std::string(kMaxInlineBytes, 'x')}));
+  }
+  cluster.wait_until_replicated();
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
