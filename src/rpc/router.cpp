@@ -116,7 +116,11 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
     std::optional<Attempt> attempt = start_attempt(route, request, deadline);
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;
-      if (result) learn_from_response(route, attempt->server, *result);
+      if (result) {
+        observe_time(Timestamp(runtime::Duration(result->time())),
+                     loop_.get_monotonic_time() - now);
+        learn_from_response(route, attempt->server, *result);
+      }
       if (attempt->server) update_relay(route, *attempt->server, result);
       if (attempt->server && route.may_bypass_link) {
         route.round.has_failed_link |= record_link_state(*attempt->server, result.has_value());
@@ -261,7 +265,6 @@ std::optional<Endpoint> Router::find_untried_endpoint(const Route& route, Server
 
 void Router::learn_from_response(const Route& route, std::optional<ServerId> server,
                                  const proto::Response& response) {
-  observe_time(Timestamp(runtime::Duration(response.time())));
   if (server && !response.has_cluster_map()) observe_map_version(*server, response.map_version());
   for (const std::uint32_t silent : response.silent_servers())
     pool_.suspect_server(ServerId{silent});
@@ -294,14 +297,16 @@ void Router::set_local_handler(runtime::TaskScope& scope, LocalHandler handler) 
   local_handler_ = std::move(handler);
 }
 
-void Router::observe_time(Timestamp time) {
+void Router::observe_time(Timestamp time, runtime::Duration max_age) {
   // Servers ignore a time that is far ahead, so keeping it would hide every later one from them.
   constexpr std::chrono::minutes kMaxLead(1);
   if (time > causal_time_ || (time > Timestamp() && time < causal_time_ - kMaxLead))
     causal_time_ = time;
   if (time <= observed_time_) return;
+  // A response that was delayed, as by a pause of this process, must not set the estimate back.
+  const Timestamp estimate = std::max(estimate_server_time().value_or(time), time);
   observed_time_ = time;
-  observed_at_ = loop_.get_monotonic_time();
+  observed_at_ = loop_.get_monotonic_time() - std::min(estimate - time, max_age);
 }
 
 std::optional<Timestamp> Router::estimate_server_time() const {

@@ -128,7 +128,8 @@ class Router final : public Caller {
 
   // Raises the observed time to `time`. The Router does so with each Response.time, and raises each
   // Request.observed_time to the highest time that no later one has shown to be a minute ahead.
-  void observe_time(Timestamp time);
+  // `time` was read from a server's clock at most `max_age` ago.
+  void observe_time(Timestamp time, runtime::Duration max_age = {});
   [[nodiscard]] Timestamp get_observed_time() const { return observed_time_; }
   // Returns the observed time plus the monotonic time since it rose, or nothing before the first
   // observation. A later observation may lower the estimate.

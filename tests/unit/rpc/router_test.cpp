@@ -375,6 +375,19 @@ TEST_F(RouterTest, CarriesTheHighestObservedTime) {
   EXPECT_EQ(router->estimate_server_time(), Timestamp::max());
 }
 
+TEST_F(RouterTest, DelayedResponseDoesNotSetTheEstimateOfServerTimeBack) {
+  router->observe_time(Timestamp(100s));
+  get_handler(1).response.set_time(runtime::Duration(100s + 1ms).count());
+  get_handler(1).delay = 1s;
+  ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_GE(router->estimate_server_time(), Timestamp(101s));
+
+  get_handler(1).response.set_time(runtime::Duration(100s + 2ms).count());
+  get_handler(1).delay = 0s;
+  ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_LT(router->estimate_server_time(), Timestamp(100s + 10ms));
+}
+
 TEST_F(RouterTest, StopsCarryingTheTimeOfAWrongClock) {
   router->observe_time(Timestamp(2h));
   get_handler(1).response.set_time(500);
