@@ -76,6 +76,8 @@ std::string_view get_name(DefectKind kind) {
       return "missing_chunk";
     case DefectKind::kChunkMismatch:
       return "chunk_mismatch";
+    case DefectKind::kAliasedDirectory:
+      return "aliased_directory";
   }
   abort_process("invalid DefectKind");
 }

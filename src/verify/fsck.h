@@ -32,6 +32,7 @@ enum class DefectKind : std::uint8_t {
   kWrongChunkUse,            // A file's count of a chunk's bytes disagrees with its extents.
   kMissingChunk,             // An extent references a chunk that its group does not list.
   kChunkMismatch,            // A referenced chunk is listed with another owner or length.
+  kAliasedDirectory,         // Several entries name a directory, or any names the root.
 };
 
 // Returns the name used in reports, such as "dangling_entry".

@@ -95,6 +95,14 @@ class FsckDefectTest : public testing::Test {
   std::uint64_t attempt_count_ = 0;
 };
 
+// A forced recovery leaves this if it loses the removal of an entry by a directory move.
+TEST_F(FsckDefectTest, FindsACycleThatIsReachableFromTheRoot) {
+  ASSERT_TRUE(client_->rename(kRootId, "first", second_, "first"));
+  commit_step({first_, Step::SetEntry{"second", EntryTarget{second_, ObjectType::kDirectory}}});
+  expect_defects(
+      {{"link_mismatch", second_}, {"aliased_directory", second_}, {"aliased_directory", second_}});
+}
+
 // Every entry agrees with its link, so only the walk to the root can find this.
 TEST_F(FsckDefectTest, FindsACycle) {
   for (const auto& [name, directory, new_parent] :

@@ -147,6 +147,14 @@ class DefectFinder {
     const bool has_name = attributes.link_count > 0;
     check_count(DefectKind::kWrongLinkCount, "number of parent links", records_.links.size(),
                 has_name && id_ != kRootId ? 1 : 0);
+    // Every cycle that can be entered from the root contains such a directory.
+    if (records_.naming_entries.size() > (id_ == kRootId ? 0 : 1)) {
+      for (const auto& [name, type] : records_.naming_entries) {
+        add_defect(
+            DefectKind::kAliasedDirectory,
+            "has several paths, which may form a cycle; one is the entry " + format_name(name));
+      }
+    }
     if (has_name) {
       check_count(DefectKind::kWrongLinkCount, "link count", attributes.link_count,
                   2 + records_.subdirectory_count);

@@ -110,7 +110,9 @@ TEST_F(FsckTest, FindsWrongLinkCountOfFileAndDirectory) {
 
 TEST_F(FsckTest, FindsDirectoryWithTwoNames) {
   partitions_.add_name(kRootId, "second", inner_);
-  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kWrongLinkCount, inner_)));
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kWrongLinkCount, inner_),
+                                          Pair(DefectKind::kAliasedDirectory, inner_),
+                                          Pair(DefectKind::kAliasedDirectory, inner_)));
 }
 
 TEST_F(FsckTest, FindsWrongDirectorySize) {
