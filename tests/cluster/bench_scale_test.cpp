@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/bench_process.h"
+#include "cluster/build_paths.h"
 #include "cluster/test_cluster.h"
 
 namespace tetherfs::cluster_test {
@@ -72,14 +73,31 @@ TEST(HandleStormTest, DetectsAFailoverThatItDidNotCause) {
   EXPECT_EQ(report.at("path_lookups"), 0);
 }
 
-TEST(HandleStormTest, WarnsWithoutAFailoverOrARecycledNumber) {
-  const auto report =
-      run_workload(TestCluster(), {"handle-storm", "--seconds=0.1", "--fault-command=echo text"});
+TEST(HandleStormTest, FailsWithoutAFailoverAndWarnsWithoutARecycledNumber) {
+  const CommandResult result = run_bench(
+      TestCluster(), {"handle-storm", "--threads=2", "--seconds=0.1", "--fault-command=echo text"},
+      [] {});
 
+  ASSERT_EQ(result.exit_status, 1) << result;
+  const auto report = nlohmann::json::parse(result.output);
+  EXPECT_EQ(report.at("violations"), 1);
   EXPECT_EQ(report.at("failover"), false);
   EXPECT_EQ(report.at("numbers_recycled"), 0);
-  EXPECT_THAT(report.at("warnings").dump(), HasSubstr("no failover happened"));
+  EXPECT_THAT(result.error_output, HasSubstr("no failover happened"));
   EXPECT_THAT(report.at("warnings").dump(), HasSubstr("--object-number-bits"));
+}
+
+TEST(HandleStormTest, FailsIfServersLookUpAPathDuringTheStorm) {
+  const TestCluster cluster;
+  const std::string fault_option =
+      fmt::format("--fault-command={} fs cat --config {} /absent || true", kTetherfsBinary,
+                  cluster.get_client_config().string());
+
+  const CommandResult result =
+      run_bench(cluster, {"handle-storm", "--threads=2", "--seconds=0.1", fault_option}, [] {});
+
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.error_output, HasSubstr("path lookups during the storm"));
 }
 
 TEST(HandleStormTest, RefusesMoreFilesThanNumbers) {

@@ -95,7 +95,9 @@ class HandleStormWorkload final : public Workload {
                       handle_count - lookup_count, handle_count));
     }
     if (count_path_lookups(usage) > 0) {
-      measurement.add_warning("the servers looked up paths during the storm, for it or for others");
+      measurement.add_violation(fmt::format(
+          "the servers made {} path lookups during the storm, for it or for other clients",
+          count_path_lookups(usage)));
     }
   }
 
@@ -122,7 +124,7 @@ class HandleStormWorkload final : public Workload {
     measurement.add_figure("failed_servers", std::uint64_t{meter.get_failed_servers().size()});
     measurement.add_figure("partitions_failed_over", failover_count);
     if (failover_count == 0) {
-      measurement.add_warning(
+      measurement.add_violation(
           "no failover happened: make a server that leads a partition fail, with --fault-command "
           "or during the run");
     }

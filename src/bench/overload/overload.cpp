@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "bench/checks.h"
 #include "bench/measurement.h"
 #include "runtime/task_scope.h"
@@ -71,6 +73,22 @@ class OverloadClient final : public WorkloadClient {
       co_await runtime::sleep_for(library_.get_loop(), kMaxNormalLatency);
   }
 
+  // No call may be in progress.
+  Task<void> check_final_state(Backend& backend) const {
+    absl::flat_hash_set<std::string> missing_names(created_names_.begin(), created_names_.end());
+    const Listing listing = expect_listing(directory_, co_await backend.list_directory(directory_));
+    for (const auto& page : listing.pages) {
+      for (const DirectoryEntry& entry : page) {
+        if (missing_names.erase(entry.name) > 0 || uncertain_names_.contains(entry.name)) continue;
+        throw Violation(directory_.path, "lists {}, which was deleted or not created", entry.name);
+      }
+    }
+    if (!missing_names.empty()) {
+      throw Violation(directory_.path, "lacks {}, which was not deleted", *missing_names.begin());
+    }
+    co_await create_and_delete_file(backend, {&directory_, "last"});
+  }
+
   Statistics statistics;
   std::uint64_t phase_success_count = 0;  // Calls that succeeded before `phase_end_`.
   std::uint64_t timeout_count = 0;
@@ -113,11 +131,15 @@ class OverloadClient final : public WorkloadClient {
     if (!created_names_.empty()) {
       std::string name = std::move(created_names_.back());
       created_names_.pop_back();
-      co_return co_await client.unlink(std::move(context), directory_.id, std::move(name));
+      const auto status = co_await client.unlink(std::move(context), directory_.id, name);
+      if (status.has_error(Error::kOutcomeUnknown)) uncertain_names_.insert(name);
+      if (status.has_error(Error::kUnavailable)) created_names_.push_back(std::move(name));
+      co_return status;
     }
     std::string name = std::to_string(++name_count_);
     const auto file =
         co_await client.create_file(std::move(context), directory_.id, name, {.exclusive = true});
+    if (file.has_error(Error::kOutcomeUnknown)) uncertain_names_.insert(name);
     if (!file) co_return file.error();
     created_names_.push_back(std::move(name));
     co_return {};
@@ -130,6 +152,7 @@ class OverloadClient final : public WorkloadClient {
   Duration phase_end_{};
   std::uint64_t name_count_ = 0;
   std::vector<std::string> created_names_;
+  absl::flat_hash_set<std::string> uncertain_names_;  // A call on each had an unknown outcome.
 };
 
 class OverloadWorkload final : public Workload {
@@ -176,6 +199,15 @@ class OverloadWorkload final : public Workload {
     measurement.add_figure("goodput_share", compute_goodput(overload) / std::max(1.0, capacity));
     measurement.add_figure("recovery_s", Seconds(last_slow_start - overload.end).count());
     measurement.add_figure("timeouts", timeout_count);
+    if (measurement.get_operation_count("mutation") == 0)
+      measurement.add_violation("every call timed out");
+  }
+
+  void verify(Measurement& measurement) override {
+    measurement.run_checks("final_state", clients_.size(),
+                           [&](Backend& backend, std::size_t index) {
+                             return clients_[index]->check_final_state(backend);
+                           });
   }
 
  private:
