@@ -99,9 +99,8 @@ History select_significant_operations(const History& history, const CheckOptions
   History selected;
   for (const Operation& operation : history) {
     const bool is_unavailable = operation.result.has_error(Error::kUnavailable);
-    const bool is_unknown = operation.result.has_error(Error::kOutcomeUnknown) ||
-                            is_interrupted_lock_change(operation) ||
-                            (is_unavailable && options.unavailable_is_unknown);
+    const bool is_unknown =
+        operation.result.has_error(Error::kOutcomeUnknown) || is_interrupted_lock_change(operation);
     if (is_unknown ? !is_mutation(operation.call) : is_unavailable) continue;
     if (may_be_blocked_by_expired_attempt(history, operation, possible_grants)) continue;
     selected.push_back(operation);

@@ -15,8 +15,6 @@ struct CheckOptions {
   bool allow_no_space = false;
   // Lets a client's locks expire at any time, provided that its later writes fail.
   bool allow_lock_expiry = false;
-  // Lets a mutation that returned Error::kUnavailable take effect, like Error::kOutcomeUnknown.
-  bool unavailable_is_unknown = false;
   // Bounds the time and memory of the search. A step evaluates one operation in one state.
   std::uint64_t max_step_count = 20'000'000;
 };

@@ -27,6 +27,7 @@ function(add_planted_scenario_test bug scenario promise faults)
 endfunction()
 
 add_black_box_test(short_run cluster --duration-seconds 30)
+add_black_box_test(cut_link cluster --faults cut-link,cut-link-one-way --duration-seconds 12)
 add_black_box_test(hot_path cluster --promises hot-path --hot-path-clients 160 --servers 3
                    --faults kill,pause,isolate,discard-replies --duration-seconds 6)
 

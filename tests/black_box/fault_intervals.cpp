@@ -118,6 +118,17 @@ bool FaultIntervals::was_clock_far_off(WallTime start, WallTime end) const {
   });
 }
 
+bool FaultIntervals::may_have_expired_session(WallTime start) const {
+  // A leader expires no session in the first 15 minutes of its term.
+  constexpr std::chrono::minutes kMinTermAge{14};
+  const WallTime now = get_wall_time();
+  start -= std::chrono::minutes(1);
+  const bool may_have_old_term = !has_overlapping_interval(
+      now - kMinTermAge, start,
+      [](const FaultInterval& interval) { return interval.ends_all_terms; });
+  return may_have_old_term && was_clock_far_off(start, now);
+}
+
 bool FaultIntervals::was_mount_killed(std::size_t index, WallTime start, WallTime end) const {
   return has_overlapping_interval(
       start, end, [&](const FaultInterval& interval) { return interval.killed_mount == index; });

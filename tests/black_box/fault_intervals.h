@@ -25,6 +25,7 @@ struct FaultInterval {
   std::vector<int> isolated_servers;
   std::optional<std::size_t> killed_mount;
   bool affects_servers = true;
+  bool ends_all_terms = false;  // No server runs.
 };
 
 // The faults of one run. Thread-safe.
@@ -58,6 +59,7 @@ class FaultIntervals final : public FaultLog {
   [[nodiscard]] bool was_clock_far_off(WallTime start, WallTime end) const override;
   [[nodiscard]] bool was_mount_killed(std::size_t index, WallTime start,
                                       WallTime end) const override;
+  [[nodiscard]] bool may_have_expired_session(WallTime start) const override;
 
  private:
   template <typename Predicate>

@@ -13,12 +13,15 @@
 namespace tetherfs::black_box {
 namespace {
 
+constexpr std::chrono::seconds kSlowCallDuration{10};
+
 bool needs_server(Resource resource) {
   return resource == Resource::kServer || resource == Resource::kAllServers;
 }
 
 bool are_compatible(const FaultKind& left, const FaultKind& right) {
   if (left.loses_data && right.loses_data) return false;
+  if (left.resource == Resource::kCluster || right.resource == Resource::kCluster) return false;
   // Faults on single servers get different targets.
   if (left.resource == right.resource)
     return left.resource == Resource::kNone || left.resource == Resource::kServer;
@@ -41,6 +44,12 @@ void run_fault(const FaultKind& kind, Fault fault, std::chrono::milliseconds del
 }  // namespace
 
 void FaultScheduler::run_round() {
+  // Otherwise a later fault could end a call that would hang for ever.
+  if (testbed_.pending_calls.has_call_older_than(kSlowCallDuration)) {
+    spdlog::warn("suspending the faults until a slow call returns");
+    testbed_.admin.wait_until_healthy();
+    testbed_.pending_calls.wait_for_current_calls("in a healthy cluster");
+  }
   const std::vector<const FaultKind*> kinds = draw_kinds();
   if (std::ranges::any_of(kinds, &FaultKind::loses_data) && std::exchange(may_lack_data_, true)) {
     testbed_.admin.wait_until_healthy();

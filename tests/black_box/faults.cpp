@@ -6,7 +6,10 @@
 #include <string>
 #include <thread>
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+
+#include "black_box/progress_check.h"
 
 namespace tetherfs::black_box {
 namespace {
@@ -22,7 +25,11 @@ void start_server(Fault& fault, int server) {
 
 void kill_and_restart(Fault& fault, const Servers& servers) {
   fault.testbed.servers.kill_servers(servers);
-  sleep_for(fault.duration);
+  {
+    const FaultIntervals::Scope outage(fault.testbed.intervals,
+                                       {.ends_all_terms = servers == fault.servers});
+    sleep_for(fault.duration);
+  }
   for (const int server : servers) {
     start_server(fault, server);
     sleep_for(fault.draw_integer(0, 100) * 1ms);
@@ -196,6 +203,28 @@ void block_random_links(Fault& fault) {
   block_links(fault, links);
 }
 
+// Every group keeps a connected majority, so the cut lasts until the clients have made progress.
+void require_progress_during_cut(Fault& fault, const Links& links) {
+  Testbed& testbed = fault.testbed;
+  testbed.admin.wait_until_healthy();
+  testbed.servers.block_links(links);
+  sleep_for(fault.duration);
+  const std::string condition = fmt::format("while only the links {} are cut", links);
+  check_progress(testbed.servers.get_cluster().get_client_config(), testbed.admin, condition);
+  spdlog::info("a new client has made progress {}", condition);
+  testbed.pending_calls.wait_for_current_calls(condition);
+  testbed.servers.unblock_links(links);
+}
+
+void cut_link(Fault& fault) {
+  require_progress_during_cut(fault, list_two_way_links({fault.get_target()}, {fault.servers[1]}));
+}
+
+void cut_link_one_way(Fault& fault) {
+  const Links links = list_two_way_links({fault.get_target()}, {fault.servers[1]});
+  require_progress_during_cut(fault, {links[fault.draw_integer(0, 1)]});
+}
+
 // The target executes requests whose clients then retry them elsewhere.
 void discard_replies(Fault& fault) {
   block_links(fault, {{fault.get_target(), LocalServers::kClients}});
@@ -287,15 +316,23 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"cut-off-host", Resource::kMount, cut_off_host},
     {"block-host-inbound", Resource::kMount, block_host_inbound},
     {"delay-host-inbound", Resource::kMount, delay_host_inbound},
+    {"cut-link", Resource::kCluster, cut_link},
+    {"cut-link-one-way", Resource::kCluster, cut_link_one_way},
 });
 
 }  // namespace
 
-Testbed::Testbed(const Options& test_options, FaultIntervals& fault_intervals)
+Testbed::Testbed(const Options& test_options, FaultIntervals& fault_intervals,
+                 const PendingCalls& workload_calls)
     : options(test_options),
       intervals(fault_intervals),
+      pending_calls(workload_calls),
       servers(options),
       admin(options.tetherfs_binary, servers.get_cluster().get_admin_config()) {
+  {
+    const FaultIntervals::Scope before_start(
+        intervals, {.start = WallTime(), .affects_servers = false, .ends_all_terms = true});
+  }
   admin.wait_until_healthy();
   for (int index = 0; index < options.mount_count; ++index) {
     mounts.emplace_back(options, servers.get_cluster(), servers.add_client_host(), index);

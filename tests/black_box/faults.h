@@ -18,13 +18,15 @@ namespace tetherfs::black_box {
 
 // A healthy local cluster with its mounts.
 struct Testbed {
-  Testbed(const Options& test_options, FaultIntervals& fault_intervals);
+  Testbed(const Options& test_options, FaultIntervals& fault_intervals,
+          const PendingCalls& workload_calls);
 
   // Throws ViolationError if a server or a mount daemon has crashed.
   void require_running() const;
 
   const Options& options;
   FaultIntervals& intervals;
+  const PendingCalls& pending_calls;
   LocalServers servers;
   AdminClient admin;
   std::deque<LocalMount> mounts;
@@ -52,6 +54,7 @@ enum class Resource : std::uint8_t {
   kAllServers,
   kClock,
   kMount,
+  kCluster,  // No other fault may be in effect.
 };
 
 struct FaultKind {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
@@ -39,6 +40,12 @@ struct Options {
   std::vector<std::filesystem::path> mountpoints;
   std::filesystem::path fault_file;
   std::filesystem::path tetherfs_binary = cluster_test::kTetherfsBinary;
+
+  // Returns the time in which a call must return unless a fault blocks it. It may wait for the
+  // holders of a lock, or for the collection of orphans if no object number is free.
+  [[nodiscard]] std::chrono::seconds get_call_timeout() const {
+    return std::chrono::seconds(20 + 3 * std::max(lock_lease_seconds, orphan_grace_seconds));
+  }
 
   // Returns the time after which the whole run is aborted as stalled.
   [[nodiscard]] std::chrono::seconds get_timeout() const {

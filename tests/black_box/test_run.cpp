@@ -14,22 +14,13 @@
 #include <spdlog/spdlog.h>
 
 #include "black_box/fault_scheduler.h"
-#include "tetherfs/blocking_client.h"
+#include "black_box/progress_check.h"
 
 namespace tetherfs::black_box {
 namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
-
-template <typename T>
-T require_progress(Result<T> result, std::string_view operation) {
-  if (!result) {
-    throw ViolationError("availability", fmt::format("{} failed in a healthy cluster: {}",
-                                                     operation, get_message(result.error())));
-  }
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
 
 }  // namespace
 
@@ -44,7 +35,7 @@ bool TestRun::execute() {
 }
 
 void TestRun::test_local_cluster() {
-  Testbed testbed(options_, intervals_);
+  Testbed testbed(options_, intervals_, pending_calls_);
   FaultScheduler scheduler(testbed);
   Target target{.client_config = testbed.servers.get_cluster().get_client_config(),
                 .admin = testbed.admin,
@@ -88,6 +79,7 @@ void TestRun::test_target(const Target& target) {
                         .directory_name = fmt::format("{}-{}", prefix, name),
                         .seed = options_.seed,
                         .faults = intervals_,
+                        .pending_calls = pending_calls_,
                         .admin = target.admin,
                         .stop = stop.get_token(),
                         .object_number_bits = options_.object_number_bits,
@@ -103,13 +95,14 @@ void TestRun::test_target(const Target& target) {
     if (has_expected_violation()) return;
     spdlog::info("the faults have ended");
     target.admin.wait_until_healthy();
+    pending_calls_.wait_for_current_calls("in a healthy cluster");
   });
   stop.request_stop();
   // The workloads might wait for a crashed or unavailable server until the timeout.
   if (!has_recovered || has_expected_violation()) exit_with_report();
   workloads.clear();
   spdlog::info("the workloads have ended");
-  run_step([&] { check_progress(target, prefix); });
+  run_step([&] { check_progress(target.client_config, target.admin, "in a healthy cluster"); });
   run_step([&] { target.admin.wait_until_healthy(); });
   run_step([&] { target.admin.run_fsck(); });
   run_step(target.require_running);
@@ -124,20 +117,6 @@ void TestRun::run_workload(const std::string& name, const WorkloadContext& conte
     for (const auto& [key, count] : report.counts)
       report_.counts[fmt::format("{}.{}", name, key)] = count;
   });
-}
-
-// Every partition must accept a change that involves the partition of the root.
-void TestRun::check_progress(const Target& target, const std::string& directory_name) const {
-  BlockingClient client(target.client_config, {.timeout = 30s});
-  const nlohmann::json status = target.admin.get_status();
-  for (const nlohmann::json& group : status.at("groups")) {
-    if (group.at("kind") != "partition") continue;
-    const auto partition = group.at("id").get<std::uint32_t>();
-    require_progress(client.create_directory(kRootId, directory_name, {.partition = partition}),
-                     fmt::format("create_directory in partition {}", partition));
-    require_progress(client.remove_directory(kRootId, directory_name),
-                     fmt::format("remove_directory in partition {}", partition));
-  }
 }
 
 bool TestRun::run_step(const std::function<void()>& step) {

@@ -39,7 +39,6 @@ class TestRun {
   void test_existing_cluster();
   void test_target(const Target& target);
   void run_workload(const std::string& name, const WorkloadContext& context);
-  void check_progress(const Target& target, const std::string& directory_name) const;
   // Records an exception of `step` as a violation, and returns whether there was none.
   bool run_step(const std::function<void()>& step);
   void add_violation(Violation violation);
@@ -52,6 +51,7 @@ class TestRun {
 
   const Options& options_;
   FaultIntervals intervals_;
+  PendingCalls pending_calls_{options_.get_call_timeout()};
   mutable std::mutex mutex_;  // Guards `report_`.
   WorkloadReport report_;
 };

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/limits.h"
+#include "black_box/pending_calls.h"
 
 namespace tetherfs::black_box {
 
@@ -43,9 +44,7 @@ class FaultLog {
 
   // Whether a wrong clock may have expired the session of a mutation that was sent at `start`. A
   // client stamps its requests with the time that it last got from a server.
-  [[nodiscard]] bool may_have_expired_session(WallTime start) const {
-    return was_clock_far_off(start - std::chrono::minutes(1), get_wall_time());
-  }
+  [[nodiscard]] virtual bool may_have_expired_session(WallTime start) const = 0;
 };
 
 struct WorkloadContext {
@@ -64,6 +63,7 @@ struct WorkloadContext {
   std::string directory_name;  // Unused in the root directory. The workload stays below it.
   std::uint64_t seed = 0;
   const FaultLog& faults;
+  PendingCalls& pending_calls;
   const AdminClient& admin;
   // Requested once every fault has ended and every server and mount daemon is running.
   std::stop_token stop;

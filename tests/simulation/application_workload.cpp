@@ -20,22 +20,45 @@ using namespace std::chrono_literals;
 using verify::format_id;
 
 constexpr std::uint32_t kCounterBytes = 20;
+constexpr Duration kProbeInterval = 100ms;
 
 }  // namespace
 
 template <typename T>
-bool ApplicationWorkload::check_status(std::string_view call_name, const Result<T>& result) {
+bool ApplicationWorkload::check_status(Session session, std::string_view call_name,
+                                       const Result<T>& result) {
   if (result) return true;
   const Error error = result.error();
   ++counters_[fmt::format("application.error.{}", get_message(error))];
   if (error == Error::kLockLost) hit_probe<"simulator.application_lost_lock">();
-  // The results of an expired lease, orphan grace period or session.
-  const bool is_expiry =
-      error == Error::kLockLost || error == Error::kStale || error == Error::kOutcomeUnknown;
-  if (!is_expiry || is_success_required_) {
-    report_violation(fmt::format("{} failed: {}", call_name, get_message(error)));
+  const std::shared_ptr<ContactProbe> probe = share_contact_probe(session);
+  if (is_success_required_ || !is_permitted_expiry(error, *probe)) {
+    report_violation(fmt::format("{} failed after at most {} ms without contact: {}", call_name,
+                                 probe->get_max_gap() / 1ms, get_message(error)));
   }
   return false;
+}
+
+bool ApplicationWorkload::is_permitted_expiry(Error error, const ContactProbe& probe) const {
+  if (error == Error::kLockLost) return probe.get_max_gap() >= configuration_.get_lock_lease();
+  if (error == Error::kStale) return probe.get_max_gap() >= configuration_.get_orphan_grace();
+  return error == Error::kOutcomeUnknown &&
+         probe.get_age() + max_clock_offset_ - min_clock_offset_ >=
+             configuration_.server.metadata.session_timeout;
+}
+
+void ApplicationWorkload::record_server_clock_offset(Duration offset) {
+  min_clock_offset_ = std::min(min_clock_offset_, offset);
+  max_clock_offset_ = std::max(max_clock_offset_, offset);
+}
+
+// The concurrent scenarios of a client share its lock lease and open files, and so their expiry.
+std::shared_ptr<ContactProbe> ApplicationWorkload::share_contact_probe(Session session) {
+  std::weak_ptr<ContactProbe>& entry = contact_probes_[&session.client];
+  std::shared_ptr<ContactProbe> probe = entry.lock();
+  if (!probe)
+    entry = probe = std::make_shared<ContactProbe>(session, counter_file_.id, kProbeInterval);
+  return probe;
 }
 
 void ApplicationWorkload::start(ObjectId directory, const Attributes& counter_file) {
@@ -45,6 +68,7 @@ void ApplicationWorkload::start(ObjectId directory, const Attributes& counter_fi
 
 Task<void> ApplicationWorkload::run_scenario(Session session) {
   if (!directory_) co_return;
+  const std::shared_ptr<ContactProbe> probe = share_contact_probe(session);
   switch (random_.generate_below(6)) {
     case 0:
       co_return co_await update_published_file(session);
@@ -68,18 +92,20 @@ Task<void> ApplicationWorkload::publish_file(Session session) {
   Client& client = session.client;
   const std::string name = fmt::format("temporary-{}", ++name_count_);
   const Result<CreateResult> created = co_await client.create_file(context_, *directory_, name, {});
-  if (created.has_error(Error::kNoSpace) || !check_status("create_file", created)) co_return;
+  if (created.has_error(Error::kNoSpace) || !check_status(session, "create_file", created))
+    co_return;
   const ObjectId id = created->attributes.id;
   std::unique_ptr<File> file = client.open_file(created->attributes, std::nullopt);
   bool is_complete = true;
   for (int count = random_.generate_between(1, 4); is_complete && count > 0; --count) {
-    is_complete =
-        check_status("a change", co_await change_file(session, id, *file, files_[id].content));
+    is_complete = check_status(session, "a change",
+                               co_await change_file(session, id, *file, files_[id].content));
   }
   if (random_.generate_bool(0.5)) file.reset();
-  if (is_complete && check_status("rename", co_await client.rename(
-                                                context_, *directory_, name, *directory_,
-                                                choose_published_name(), RenameMode::kReplace))) {
+  if (is_complete &&
+      check_status(session, "rename",
+                   co_await client.rename(context_, *directory_, name, *directory_,
+                                          choose_published_name(), RenameMode::kReplace))) {
     ++counters_["application.publications"];
   } else {
     std::ignore = co_await client.unlink(context_, *directory_, name);
@@ -95,14 +121,15 @@ Task<void> ApplicationWorkload::update_published_file(Session session) {
   ++tracked.version;
   const std::unique_ptr<File> file = session.client.open_file(*attributes, std::nullopt);
   for (int count = random_.generate_between(1, 4); count > 0; --count) {
-    if (!check_status("a change", co_await change_file(session, id, *file, tracked.content)))
+    if (!check_status(session, "a change",
+                      co_await change_file(session, id, *file, tracked.content)))
       co_return;
   }
   // The writer sees its own buffered writes, unless they are lost, which the flush then reports.
   const std::uint64_t size = tracked.content.get_size();
   const Result<std::string> data = co_await file->read(context_, 0, size + 1);
-  if (!check_status("flush", co_await file->flush(context_))) co_return;
-  if (check_status("read", data) && *data != tracked.content.read(0, size)) {
+  if (!check_status(session, "flush", co_await file->flush(context_))) co_return;
+  if (check_status(session, "read", data) && *data != tracked.content.read(0, size)) {
     report_violation(fmt::format("the writer of {} does not read its own writes", format_id(id)));
   }
   ++tracked.version;
@@ -120,20 +147,23 @@ Task<void> ApplicationWorkload::read_published_file(Session session) {
   if (random_.generate_bool(0.15)) {
     co_await runtime::sleep_for(session.loop, 200ms);
     const auto current = co_await session.client.get_attributes(context_, id, Via::kDescriptor);
-    is_old_orphan = check_status("get_attributes", current) && current->link_count == 0;
+    is_old_orphan = check_status(session, "get_attributes", current) && current->link_count == 0;
     if (is_old_orphan)
       co_await runtime::sleep_for(session.loop, 2 * configuration_.get_orphan_grace());
   }
-  if (!co_await compare_content(id, *file, version)) co_return;
+  if (!co_await compare_content(session, id, *file, version)) co_return;
   if (version == 0) hit_probe<"simulator.read_after_rename">();
   if (version > 0) hit_probe<"simulator.read_after_flush">();
   if (is_old_orphan) hit_probe<"simulator.read_of_orphan_after_grace">();
 }
 
 Task<Result<Attributes>> ApplicationWorkload::lookup_published_file(Session session) {
+  const runtime::MonotonicTime start_time = session.loop.get_monotonic_time();
   const auto attributes =
       co_await session.client.lookup(context_, *directory_, choose_published_name());
-  if (!attributes.has_error(Error::kNotFound)) check_status("lookup", attributes);
+  // The client cannot report the file as open while the reply is in flight.
+  share_contact_probe(session)->record_gap(session.loop.get_monotonic_time() - start_time);
+  if (!attributes.has_error(Error::kNotFound)) check_status(session, "lookup", attributes);
   co_return attributes;
 }
 
@@ -181,13 +211,14 @@ Task<Result<void>> ApplicationWorkload::set_modification_time(Session session, O
   co_return {};
 }
 
-Task<bool> ApplicationWorkload::compare_content(ObjectId id, File& file, std::uint64_t version) {
+Task<bool> ApplicationWorkload::compare_content(Session session, ObjectId id, File& file,
+                                                std::uint64_t version) {
   const TrackedFile& tracked = files_.at(id);
   const std::uint64_t size = tracked.content.get_size();
   const auto length = static_cast<std::uint32_t>(size / random_.generate_between(1, 4) + 1);
   for (std::uint64_t offset = 0; offset <= size; offset += length) {
     const Result<std::string> data = co_await file.read(context_, offset, length);
-    if (!check_status("read", data) || tracked.version != version) co_return false;
+    if (!check_status(session, "read", data) || tracked.version != version) co_return false;
     if (*data == tracked.content.read(offset, length)) continue;
     report_violation(fmt::format("file {} of size {} gave {} wrong bytes at offset {}, length {}",
                                  format_id(id), size, data->size(), offset, length));
@@ -197,25 +228,28 @@ Task<bool> ApplicationWorkload::compare_content(ObjectId id, File& file, std::ui
 
 Task<void> ApplicationWorkload::increment_counter(Session session, Duration hold_time) {
   if (!directory_) co_return;
+  const std::shared_ptr<ContactProbe> probe = share_contact_probe(session);
   Client& client = session.client;
   const ObjectId id = counter_file_.id;
   const std::unique_ptr<File> file = client.open_file(counter_file_, std::nullopt);
   // Caches a value that taking the lock must drop.
-  check_status("read", co_await file->read(context_, 0, kCounterBytes));
+  check_status(session, "read", co_await file->read(context_, 0, kCounterBytes));
   const LockOwner owner{.token = ++lock_count_};
-  if (!check_status("lock", co_await client.set_lock(context_, id, owner, {LockMode::kExclusive},
-                                                     OnLockConflict::kWait))) {
+  if (!check_status(session, "lock",
+                    co_await client.set_lock(context_, id, owner, {LockMode::kExclusive},
+                                             OnLockConflict::kWait))) {
     co_return;
   }
   co_await increment_locked_counter(session, *file, hold_time);
-  check_status("unlock", co_await client.set_lock(context_, id, owner, {}, OnLockConflict::kFail));
+  check_status(session, "unlock",
+               co_await client.set_lock(context_, id, owner, {}, OnLockConflict::kFail));
 }
 
 Task<void> ApplicationWorkload::increment_locked_counter(Session session, File& file,
                                                          Duration hold_time) {
   const std::uint64_t min_value = *acknowledged_values_.rbegin();
   const Result<std::string> text = co_await file.read(context_, 0, kCounterBytes);
-  if (!check_status("read", text)) co_return;
+  if (!check_status(session, "read", text)) co_return;
   std::uint64_t value = 0;
   if ((!text->empty() && !absl::SimpleAtoi(*text, &value)) || value < min_value) {
     report_violation(fmt::format("the counter reads {} under its lock after {} was acknowledged",
@@ -229,9 +263,9 @@ Task<void> ApplicationWorkload::increment_locked_counter(Session session, File& 
   if (random_.generate_bool(0.5)) {
     const auto written =
         co_await session.client.write(context_, counter_file_.id, 0, next_text, Via::kDescriptor);
-    if (!check_status("write", written)) co_return;
-  } else if (!check_status("write", co_await file.write(context_, 0, next_text)) ||
-             !check_status("flush", co_await file.flush(context_))) {
+    if (!check_status(session, "write", written)) co_return;
+  } else if (!check_status(session, "write", co_await file.write(context_, 0, next_text)) ||
+             !check_status(session, "flush", co_await file.flush(context_))) {
     co_return;
   }
   hit_probe<"simulator.counter_incremented">();

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 
 #include "simulation/configuration.h"
+#include "simulation/contact_probe.h"
 #include "simulation/outcome.h"
 #include "simulation/workload.h"
 #include "verify/model/content.h"
@@ -37,6 +39,7 @@ class ApplicationWorkload {
   // begun to write it.
   [[nodiscard]] bool is_lock_holder(const Client& client) const { return lock_holder_ == &client; }
 
+  void record_server_clock_offset(Duration offset);
   // From now on an error is a violation.
   void require_success() { is_success_required_ = true; }
   // Throws SeedFailure if a scenario has found a violation.
@@ -59,12 +62,15 @@ class ApplicationWorkload {
                                  verify::Content& content);
   Task<Result<void>> set_modification_time(Session session, ObjectId id);
   // Returns whether `file` was read and compared: not if its version is no longer `version`.
-  Task<bool> compare_content(ObjectId id, File& file, std::uint64_t version);
+  Task<bool> compare_content(Session session, ObjectId id, File& file, std::uint64_t version);
   Task<void> increment_locked_counter(Session session, File& file, Duration hold_time);
 
   // Returns whether `result` has a value.
   template <typename T>
-  bool check_status(std::string_view call_name, const Result<T>& result);
+  bool check_status(Session session, std::string_view call_name, const Result<T>& result);
+  // Returns whether the lease, grace period or session whose end `error` reports may have ended.
+  [[nodiscard]] bool is_permitted_expiry(Error error, const ContactProbe& probe) const;
+  [[nodiscard]] std::shared_ptr<ContactProbe> share_contact_probe(Session session);
   void report_violation(std::string message);
   [[nodiscard]] std::string choose_published_name();
   [[nodiscard]] std::string generate_data();
@@ -82,6 +88,9 @@ class ApplicationWorkload {
   std::set<std::uint64_t> acknowledged_values_{0};
   const Client* lock_holder_ = nullptr;
 
+  std::map<const Client*, std::weak_ptr<ContactProbe>> contact_probes_;
+  Duration min_clock_offset_{};
+  Duration max_clock_offset_{};
   bool is_success_required_ = false;
   std::optional<std::string> violation_;
 };

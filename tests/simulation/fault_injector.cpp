@@ -170,7 +170,9 @@ void FaultInjector::slow_down_disk(ServerNode& target) {
 }
 
 void FaultInjector::jump_server_clock(ServerNode& target) {
-  target.set_wall_offset(generate_clock_offset());
+  const Duration offset = generate_clock_offset();
+  applications_.record_server_clock_offset(offset);
+  target.set_wall_offset(offset);
 }
 
 // Clients still reach the server, so a deposed leader gets the chance to serve a stale read.

@@ -35,14 +35,13 @@ class LivenessPhase {
     testbed_.faults.heal_all_faults();
     testbed_.membership.end_faults();
     testbed_.workload.disable_timeouts();
-    update_servers_until("the pending operations finish", [&] {
-      return testbed_.are_clients_idle() && !testbed_.has_background_tasks();
-    });
+    wait_for_pending_operations();
     simulation_.get_network().reset_silenced_connections();
     simulation_.run_for(kSettleTime);
     wait_for_full_replication();
     run_new_operations();
     run_new_applications();
+    run_operations_during_link_cut();
     wait_for_report("fsck finds no defect", [](const auto& /*report*/) { return true; });
     for (const ServerNode& node : testbed_.cluster.get_nodes()) {
       if (!node.list_chunk_files().empty()) hit_probe<"simulator.leak_check_has_chunk_files">();
@@ -64,8 +63,8 @@ class LivenessPhase {
  private:
   [[noreturn]] void fail_step(std::string_view step, std::string_view details = {}) {
     throw SeedFailure(Outcome::kNoProgress,
-                      fmt::format("timeout while waiting until {}\n{}{}", step, details,
-                                  testbed_.cluster.format_replicas()));
+                      fmt::format("timeout while waiting until {}\n{}{}{}", step, cut_description_,
+                                  details, testbed_.cluster.format_replicas()));
   }
 
   void wait_until(std::string_view step, absl::FunctionRef<bool()> is_done) {
@@ -88,6 +87,12 @@ class LivenessPhase {
       return is_done();
     });
     if (!is_in_time) fail_step(step);
+  }
+
+  void wait_for_pending_operations() {
+    update_servers_until("the pending operations finish", [&] {
+      return testbed_.are_clients_idle() && !testbed_.has_background_tasks();
+    });
   }
 
   void wait_for_full_replication() {
@@ -184,6 +189,41 @@ class LivenessPhase {
     }
     wait_until("the applications finish", [&] { return !testbed_.has_background_tasks(); });
     applications.check_results();
+  }
+
+  // Every group keeps a connected majority, so the cut may delay operations only at its start.
+  void run_operations_during_link_cut() {
+    const auto& members = testbed_.cluster.get_newest_map().servers();
+    std::vector<proto::ServerInfo> servers(members.begin(), members.end());
+    testbed_.random.shuffle_elements(servers);
+    const auto ends = std::span(servers).first(2);
+    const auto others = std::span(servers).subspan(2);
+    // A pinned client depends on the links of its server.
+    for (ClientNode& client : testbed_.clients) {
+      while (client.get_pinned_server() != ServerId{} &&
+             std::ranges::count(others, to_underlying(client.get_pinned_server()),
+                                &proto::ServerInfo::id) == 0) {
+        client.restart();
+      }
+    }
+    testbed_.queue_scenarios(5);
+    simulation_.run_for(testbed_.random.generate_duration({0ms, 20ms}));
+
+    SimulatedNetwork& network = simulation_.get_network();
+    const bool is_two_way = testbed_.random.generate_bool(0.5);
+    cut_description_ = fmt::format("the link {} {} {} is cut\n", ends[0].address(),
+                                   is_two_way ? "<->" : "->", ends[1].address());
+    spdlog::info(cut_description_);
+    network.block_direction(ends[0].address(), ends[1].address());
+    if (is_two_way) network.block_direction(ends[1].address(), ends[0].address());
+    wait_for_pending_operations();
+    simulation_.run_for(kSettleTime);
+    run_new_operations();
+    run_new_applications();
+
+    cut_description_.clear();
+    network.heal_partitions();
+    wait_for_full_replication();
   }
 
   // Afterwards the history describes the whole tree.
@@ -318,6 +358,7 @@ class LivenessPhase {
 
   Testbed& testbed_;
   Simulation& simulation_;
+  std::string cut_description_;  // Empty unless a link is cut.
   const Context context_{.timeout = std::nullopt};
 };
 

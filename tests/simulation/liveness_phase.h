@@ -7,7 +7,8 @@ namespace tetherfs::simulation {
 // Ends all faults, then requires, each within a bound of virtual time, that
 //  1. the pending operations finish, every move finishes, every group is fully replicated, and
 //     new operations never stall and get definite results;
-//  2. the applications get no error, and a lock outlives several lease periods;
+//  2. the applications get no error, and a lock outlives several lease periods; they and new
+//     operations also succeed while the link between two servers is cut;
 //  3. the whole tree and every handle can be read, which puts the final state into the history;
 //  4. fsck finds no defect and no intent, and the replicas converge to equal digests;
 //  5. removing the tree frees every object;

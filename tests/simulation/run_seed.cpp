@@ -78,9 +78,7 @@ std::optional<SeedFailure> check_history(const verify::History& history, Testbed
   const verify::CheckResult result = verify::check_history(
       history, {.allow_no_space = configuration.cluster_map.parameters().object_number_bits() <
                                   kDefaultObjectNumberBits,
-                .allow_lock_expiry = true,
-                // A duplicate of a refused request may still be executed.
-                .unavailable_is_unknown = configuration.network.duplication_probability > 0});
+                .allow_lock_expiry = true});
   testbed.counters["check.history_steps"] += result.step_count;
   if (result.verdict == verify::Verdict::kLinearizable) return std::nullopt;
   const bool is_violation = result.verdict == verify::Verdict::kViolation;

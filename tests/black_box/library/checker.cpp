@@ -92,6 +92,8 @@ Task<std::vector<ObjectId>> Checker::create_directories(Directory parent, std::s
 Task<Attributes> Checker::create_file(ObjectId directory, std::string name,
                                       std::string content) const {
   const CreateOptions options{.content = std::move(content), .exclusive = false};
+  const PendingCalls::Scope pending_call(get_context().pending_calls,
+                                         fmt::format("create_file({})", name));
   while (true) {
     const WallTime start = get_wall_time();
     const auto created = co_await get_client(choose_routing_client())

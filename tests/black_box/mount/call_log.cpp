@@ -6,7 +6,6 @@
 #include <utility>
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 namespace tetherfs::black_box::mount {
 namespace {
@@ -36,11 +35,7 @@ bool are_conflicting(const CallDescription& first, const CallDescription& second
 }  // namespace
 
 CallLog::CallLog(WorkloadState& state, std::string round_name, std::string_view promise)
-    : state_(state), round_name_(std::move(round_name)), promise_(promise) {
-  state_.get_call_monitor().add_log(*this);
-}
-
-CallLog::~CallLog() { state_.get_call_monitor().remove_log(*this); }
+    : state_(state), round_name_(std::move(round_name)), promise_(promise) {}
 
 void CallLog::set_promise(std::string_view promise) {
   const std::scoped_lock lock(mutex_);
@@ -79,17 +74,6 @@ void CallLog::report_violation(std::string_view promise, std::string_view messag
   const std::scoped_lock lock(mutex_);
   state_.report_violation({std::string(promise), fmt::format("In round {}: {}\n{}", round_name_,
                                                              message, format_history(path))});
-}
-
-void CallLog::warn_of_slow_calls(WallTime start_limit) {
-  const std::scoped_lock lock(mutex_);
-  for (const Call& call : calls_) {
-    if (call.start >= start_limit) return;
-    if (call.returned_at != kNotReturned) continue;
-    spdlog::warn("{}({}) on mount {} has been in progress for {} s", call.description.name,
-                 fmt::join(call.description.paths, ", "), call.mount,
-                 (get_wall_time() - call.start) / std::chrono::seconds(1));
-  }
 }
 
 std::string CallLog::format_history(std::string_view path) const {

@@ -25,7 +25,6 @@ class CallLog {
  public:
   // A violation names `promise` unless it has another. set_promise replaces it.
   CallLog(WorkloadState& state, std::string round_name, std::string_view promise);
-  ~CallLog();
 
   [[nodiscard]] WorkloadState& get_state() const { return state_; }
   void set_promise(std::string_view promise);
@@ -40,9 +39,6 @@ class CallLog {
   [[noreturn]] void report_violation(std::string_view message, std::string_view path);
   [[noreturn]] void report_violation(std::string_view promise, std::string_view message,
                                      std::string_view path);
-
-  // Logs a warning for each call in progress that started before `start_limit`.
-  void warn_of_slow_calls(WallTime start_limit);
 
   // Adds the calls to the workload's counts. A call is a conflict if it overlaps one of another
   // mount on a related path, and either is a mutation. No call may be in progress.

@@ -29,7 +29,7 @@ namespace {
 using runtime::FileDescriptor;
 using SteadyClock = std::chrono::steady_clock;
 
-// Bounds the wait for a daemon's replacement, and for the end of a transient error.
+// Bounds the wait for a daemon's replacement.
 constexpr std::chrono::minutes kRetryTimeout{5};
 constexpr std::chrono::milliseconds kRetryInterval{10};
 
@@ -132,7 +132,9 @@ bool MountCaller::was_killed() const {
 
 int MountCaller::make_call(const CallDescription& description, AllowedErrors allowed,
                            const std::function<long()>& system_call) {
-  const auto deadline = SteadyClock::now() + kRetryTimeout;
+  const std::string call_text = fmt::format("{}({}) on mount {}", description.name,
+                                            fmt::join(description.paths, ", "), mount_index_);
+  const PendingCalls::Scope pending_call(log_.get_state().get_context().pending_calls, call_text);
   while (true) {
     log_.get_state().throw_if_aborted();
     last_call_ = log_.record_invocation(mount_index_, description);
@@ -142,9 +144,8 @@ int MountCaller::make_call(const CallDescription& description, AllowedErrors all
     log_.record_return(last_call_, is_unknown ? "unknown outcome" : result, is_unknown);
     if (is_unknown) throw OutcomeUnknown();
     if (error == 0 || std::ranges::count(allowed, error) > 0) return error;
-    if (!is_transient(description, error) || SteadyClock::now() > deadline) {
-      log_.report_violation(fmt::format("{}({}) on mount {} failed with {}", description.name,
-                                        fmt::join(description.paths, ", "), mount_index_, result),
+    if (!is_transient(description, error)) {
+      log_.report_violation(fmt::format("{} failed with {}", call_text, result),
                             description.paths.back());
     }
     log_.get_state().add_count("retries_after_" + result);

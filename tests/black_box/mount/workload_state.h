@@ -9,7 +9,6 @@
 #include <absl/container/flat_hash_set.h>
 #include <asio/thread_pool.hpp>
 
-#include "black_box/mount/call_monitor.h"
 #include "black_box/workload.h"
 #include "tetherfs/client_thread.h"
 
@@ -24,7 +23,6 @@ class WorkloadState {
   WorkloadState(const WorkloadContext& context, asio::thread_pool& launcher);
 
   [[nodiscard]] const WorkloadContext& get_context() const { return context_; }
-  [[nodiscard]] CallMonitor& get_call_monitor() { return call_monitor_; }
   // Returns a thread that has no descriptor on a mount, and so may start processes.
   [[nodiscard]] asio::thread_pool& get_launcher() const { return launcher_; }
   // Returns the library client on the host of mount `host_index`.
@@ -44,7 +42,6 @@ class WorkloadState {
  private:
   const WorkloadContext& context_;
   asio::thread_pool& launcher_;
-  CallMonitor call_monitor_;
   std::deque<ClientThread> clients_;
   std::atomic<std::uint64_t> round_count_ = 0;
   std::atomic<bool> is_aborted_ = false;

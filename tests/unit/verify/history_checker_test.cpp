@@ -192,10 +192,9 @@ TEST_F(HistoryCheckerTest, LearnsIdOfUnknownCreateFromALaterReadAndKeepsIt) {
   expect_violation_after([&] { add_found_name("b", kSecond); });
 }
 
-TEST_F(HistoryCheckerTest, UnavailableMutationHasNoEffectUnlessTheOptionSaysSo) {
+TEST_F(HistoryCheckerTest, UnavailableMutationHasNoEffect) {
   add_call(calls::CreateFile{kRootId, "a", {}}, Error::kUnavailable);
   expect_violation_after([&] { add_found_name("a", kFirst); });
-  EXPECT_EQ(check_calls({.unavailable_is_unknown = true}).verdict, Verdict::kLinearizable);
 }
 
 TEST_F(HistoryCheckerTest, AcceptsNoSpaceOnlyWithTheOption) {

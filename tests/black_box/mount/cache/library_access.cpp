@@ -140,6 +140,8 @@ class LibraryAccess final : public PathAccess {
 
   void run_mutation(const char* name, const Path& path, uid_t user, auto operation,
                     const auto&... arguments) {
+    const PendingCalls::Scope pending_call(get_context().pending_calls,
+                                           fmt::format("{}({})", name, path));
     while (true) {
       const WallTime start = get_wall_time();
       const auto result = run_call({name, {path}, true}, user, operation, arguments...);

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/task_scope.h"
+#include "runtime/timer.h"
+#include "simulation/workload.h"
+
+namespace tetherfs::simulation {
+
+// Bounds from above how long a client was unable to reach the leader of a partition, by sending it
+// queries that no cache answers.
+class ContactProbe {
+ public:
+  // `file` is in that partition.
+  ContactProbe(Session session, ObjectId file, Duration interval) : session_(session) {
+    scope_.spawn(send_queries(file, interval));
+  }
+
+  // For a reply that was delayed while the queries were answered.
+  void record_gap(Duration gap) { max_gap_ = std::max(max_gap_, gap); }
+
+  [[nodiscard]] Duration get_age() const { return get_time() - start_time_; }
+  [[nodiscard]] Duration get_max_gap() const {
+    return std::max(max_gap_, get_time() - contact_time_);
+  }
+
+ private:
+  [[nodiscard]] runtime::MonotonicTime get_time() const {
+    return session_.loop.get_monotonic_time();
+  }
+
+  Task<void> send_queries(ObjectId file, Duration interval) {
+    const Context context{.timeout = std::nullopt};
+    while (true) {
+      co_await runtime::sleep_for(session_.loop, interval);
+      const runtime::MonotonicTime send_time = get_time();
+      if (!co_await session_.client.test_lock(context, file, {}, {LockMode::kShared})) continue;
+      max_gap_ = get_max_gap();
+      contact_time_ = send_time;
+    }
+  }
+
+  Session session_;
+  runtime::MonotonicTime start_time_ = get_time();
+  runtime::MonotonicTime contact_time_ = start_time_;  // When the last answered query was sent.
+  Duration max_gap_{};
+  runtime::TaskScope scope_;
+};
+
+}  // namespace tetherfs::simulation
