@@ -1,4 +1,5 @@
 #include <linux/aio_abi.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <gmock/gmock.h>
@@ -31,6 +32,9 @@ TEST_P(MountAsyncIoTest, FailedWriteKeepsARemoteAppend) {
   write_text_file(a / "f", "first");
   const FileDescriptor file = open_file(b / "f", O_WRONLY | O_APPEND);
   ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "second"), 0);
+  if (GetParam() == PidNamespace::kShared && geteuid() == 0) {
+    ASSERT_EQ(get_errno(fgetxattr(file.get(), "security.capability", nullptr, 0)), EOPNOTSUPP);
+  }
   void* unreadable = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   EXPECT_THAT(run_async_io(IOCB_CMD_PWRITE, file, {static_cast<const char*>(unreadable), 1}),
               ElementsAre(-EFAULT));

@@ -1,6 +1,7 @@
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/mount.h>
+#include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -137,6 +138,33 @@ TEST_F(MountInodeSizeTest, CachedReadsGetNoZerosDuringAppendsAndTruncations) {
     });
     ASSERT_EQ(get_errno(ftruncate(appenders.at(round % 2).get(), kMinSize)), 0);
   }
+}
+
+TEST_F(MountInodeSizeTest, PageFaultsSucceedWhileTwoMountsTruncateTheFile) {
+  if (!has_direct_mmap()) GTEST_SKIP() << "O_RDWR descriptors use the page cache";
+  write_text_file(a / "f", "x");
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(4);
+  run_concurrently(2, [&](int index) {
+    const FileDescriptor file = open_file((index == 0 ? a : b) / "f", O_RDWR);
+    // A store by the kernel gives EFAULT instead of SIGBUS.
+    const std::jthread writer =
+        start_loop([&] { EXPECT_EQ(getrandom(SharedMapping(file, 1).get_address(), 1, 0), 1); });
+    for (off_t round = 0; std::chrono::steady_clock::now() < deadline; ++round) {
+      ASSERT_EQ(get_errno(ftruncate(file.get(), 3000 - (round % 3 * 1000) - index)), 0);
+    }
+  });
+}
+
+TEST_F(MountInodeSizeTest, CachedReaderSeesALocalAppendAfterARemoteTruncation) {
+  write_text_file(a / "f", std::string(20'000, 'x'));
+  const FileDescriptor reader = open_cached_reader(a / "f");
+  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+  char byte = 0;
+  ASSERT_EQ(pread(reader.get(), &byte, 1, 0), 1);
+  std::filesystem::resize_file(b / "f", 0);
+  ASSERT_EQ(try_write(appender, "y"), 0);
+  ASSERT_EQ(pread(reader.get(), &byte, 1, 0), 1);
+  EXPECT_EQ(byte, 'y');
 }
 
 TEST_F(MountInodeSizeTest, LockLowersTheSizeAfterARemoteTruncation) {

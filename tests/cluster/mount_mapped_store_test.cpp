@@ -146,16 +146,18 @@ TEST_F(MountMappedStoreTest, ReadIntoAMappingSurvivesOpensOfTheMappedFile) {
         const std::array<iovec, 2> parts{{{buffer, 5000}, {buffer + 5000, length - 5000}}};
         return preadv(file, parts.data(), parts.size(), 1);
       }};
-  for (const auto& read_input : reads) {
+  for (std::size_t round = 0; round < 2 * reads.size(); ++round) {
+    const auto& read_input = reads.at(round / 2);
+    const fs::path input_path = (round % 2 == 0 ? a : b) / "input";
     const SharedMapping mapping(create_sparse_file(std::ssize(expected)), expected.size());
     {
       const std::jthread opener = start_loop([&] {
         const SharedMapping other_mapping(open_file(a / "f", O_RDWR), 1);
         usleep(1000);
       });
-      ASSERT_EQ(read_input(open_file(a / "input", O_RDONLY).get(), mapping.get_address(),
-                           expected.size()),
-                expected.size());
+      ASSERT_EQ(
+          read_input(open_file(input_path, O_RDONLY).get(), mapping.get_address(), expected.size()),
+          expected.size());
     }
     ASSERT_EQ(mapping.sync(), 0);
     EXPECT_TRUE(compare_bytes(read_content(b / "f"), expected));
@@ -199,6 +201,40 @@ TEST_F(MountMappedStoreTest, BlockedEvictionsDelayNoOtherFile) {
   });
   EXPECT_TRUE(wait_until([&] { return is_extended.load(); }, std::chrono::seconds(30)));
   for (const int server : {1, 2, 3}) cluster->resume_server(server);
+}
+
+TEST_F(MountMappedStoreTest, BlockedPageFaultDelaysNoFileThatItsThreadHasLinked) {
+  write_text_file(a / "input", "x");
+  const SharedMapping mapping(open_file(a / "input", O_RDWR), 1);
+  const FileDescriptor file = open_file(a / "f", O_CREAT | O_WRONLY);
+  std::atomic<pid_t> reader_id = 0;
+  const std::jthread reader([&] {
+    fs::create_hard_link(a / "f", a / "link");
+    EXPECT_EQ(try_write(open_file(b / "input", O_WRONLY), "y"), 0);  // Recalls the cached bytes.
+    for (const int server : {1, 2, 3}) cluster->pause_server(server);
+    reader_id = gettid();
+    EXPECT_EQ(mapping.get_bytes(), "y");
+  });
+  EXPECT_TRUE(wait_until([&] {
+    return read_content("/proc/" + std::to_string(reader_id) + "/status").find("State:\tD") !=
+           std::string::npos;
+  }));
+  std::atomic<bool> is_written = false;
+  const std::jthread writer([&] { is_written = try_write(file, "x") == 0; });
+  EXPECT_TRUE(wait_until([&] { return is_written.load(); }, std::chrono::seconds(30)));
+  for (const int server : {1, 2, 3}) cluster->resume_server(server);
+}
+
+TEST_F(MountMappedStoreTest, EvictingManyFilesStartsFewThreads) {
+  constexpr int kFileCount = 400;
+  fs::create_directories(a / "old/nested");
+  std::vector<FileDescriptor> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_EQ(try_open(a / std::to_string(index), O_CREAT | O_RDWR), 0);
+    files.push_back(open_file(a / std::to_string(index), O_RDWR));
+  }
+  ASSERT_EQ(try_rename(a / "old", a / "new"), 0);
+  EXPECT_LT(list_names("/proc/" + std::to_string(mount_a->get_pid()) + "/task").size(), kFileCount);
 }
 
 }  // namespace

@@ -54,14 +54,6 @@ bool is_waiting_for_page(pid_t thread) {
                   {"folio_wait", "wait_on_page", "__lock_page"});
 }
 
-void poll_page_waits(pid_t thread) {
-  for (bool is_waiting = true; is_waiting;) {
-    is_waiting = is_waiting_for_page(thread);
-    if (is_waiting) std::this_thread::sleep_for(kPollInterval);
-    poll_progress({thread});  // Such a wait may just have ended.
-  }
-}
-
 // FUSE_NOTIFY_STORE is the only notification that raises a size. The kernel does that before it
 // copies the data, so an unreadable last byte raises the size and changes no page.
 void store_unreadable_byte(fuse_session& session, fuse_ino_t node, std::uint64_t offset) {
@@ -169,26 +161,27 @@ void InodeControl::start_write_back(fuse_ino_t node) {
   if (write_back_nodes_.insert(node).second) scope_.spawn(run_write_back(node));
 }
 
-Task<bool> InodeControl::wait_for_threads(std::vector<pid_t> threads, PageWait page_wait,
-                                          runtime::MonotonicTime deadline) {
-  if (threads.empty()) co_return true;
-  const runtime::Promise<bool> progressed(loop_);
-  runtime::Timer timeout(loop_);
-  if (deadline != runtime::kNoDeadline) {
-    timeout.start_at(deadline, [progressed] { progressed.set_value(false); });
-  }
-  const auto wait_for_each = [threads = std::move(threads), page_wait] {
+Task<void> InodeControl::wait_for_threads(std::vector<pid_t> threads) {
+  if (threads.empty()) co_return;
+  // A thread sleeps until a deferred callback has written its reply.
+  const runtime::Promise<bool> replied(loop_);
+  loop_.defer_until_idle([replied] { replied.set_value(true); });
+  co_await replied.get_future();
+  const auto poll_threads = [threads = std::move(threads)] {
     poll_progress(threads);
-    if (page_wait == PageWait::kIsNoProgress) {
-      for (const pid_t thread : threads) poll_page_waits(thread);
-    }
     return 0;
   };
-  // A thread sleeps until a deferred callback has written its reply.
-  loop_.defer_until_idle([this, wait_for_each, progressed] {
-    std::ignore = workers_.start(wait_for_each, [progressed] { progressed.set_value(true); });
-  });
-  co_return co_await progressed.get_future();
+  co_await workers_.start(poll_threads);
+}
+
+Task<bool> InodeControl::has_page_wait(std::vector<pid_t> threads) {
+  if (threads.empty()) co_return false;
+  const auto check_threads = [threads = std::move(threads)] {
+    if (std::ranges::any_of(threads, is_waiting_for_page)) return EAGAIN;
+    poll_progress(threads);  // Such a wait may just have ended.
+    return 0;
+  };
+  co_return co_await workers_.start(check_threads) != 0;
 }
 
 // Once it has set the size, `thread` may wait for the page of a held READ, so another thread reads

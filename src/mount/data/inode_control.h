@@ -19,9 +19,6 @@ namespace tetherfs::mount {
 // The daemon's means of acting on the kernel's inode of a file, and of observing its callers.
 class InodeControl {
  public:
-  // Whether a thread that waits for a page counts as having progressed.
-  enum class PageWait : std::uint8_t { kIsProgress, kIsNoProgress };
-
   InodeControl(runtime::EventLoop& loop, fuse_session& session, WorkerPool& workers,
                SyscallThreadPool& threads, PermissionRefresher& refresher)
       : loop_(loop),
@@ -51,9 +48,10 @@ class InodeControl {
   void start_write_back(fuse_ino_t node);
 
   // Waits until each of `threads` has left the kernel code that follows its latest reply: until it
-  // sleeps, or has used far more CPU time than that takes. Returns false at `deadline`.
-  Task<bool> wait_for_threads(std::vector<pid_t> threads, PageWait page_wait,
-                              runtime::MonotonicTime deadline = runtime::kNoDeadline);
+  // sleeps, or has used far more CPU time than that takes.
+  Task<void> wait_for_threads(std::vector<pid_t> threads);
+  // Call afterwards. Returns whether one of them may instead have slept on a page, of any file.
+  Task<bool> has_page_wait(std::vector<pid_t> threads);
 
  private:
   struct Refresh;

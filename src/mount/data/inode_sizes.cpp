@@ -18,6 +18,8 @@ namespace {
 // During a truncation the kernel writes back no page, and during that or an fallocate it accepts
 // no size from a reply. Their handlers must not wait longer for a thread that may need either.
 constexpr std::chrono::seconds kResizeTimeout{2};
+// A wait that lasts this long while an inode has no READ or WRITE of pages is for another file.
+constexpr int kMaxIdlePollCount = 50;
 constexpr std::chrono::microseconds kRetryInterval{200};
 // Each further attempt needs a truncation by another client, or a discarded reply. A local
 // truncation or fallocate discards all of them while it waits for the page of the READ, which then
@@ -64,10 +66,10 @@ struct InodeSizes::Inode {
 
   // Returns whether `data` may fill the pages of a READ. Cuts it to the size.
   bool try_fill_pages(std::uint64_t offset, std::uint32_t length, std::string& data,
-                      bool is_size_stable) {
+                      bool may_end_at_size) {
     if (data.size() == length && offset + length <= min_size) return true;
     const std::uint64_t byte_count = std::clamp(size, offset, offset + length) - offset;
-    if (!is_size_stable || !is_exact() || data.size() < byte_count) return false;
+    if (!may_end_at_size || data.size() < byte_count) return false;
     data.resize(byte_count);
     padding_end_offset = std::max(padding_end_offset, offset + length);
     return true;
@@ -265,7 +267,8 @@ Task<Result<std::string>> InodeSizes::read_pages(fuse_ino_t node, ObjectId file,
   const InodePointer inode = get_inode(node);
   record_reader(node, thread);
   auto data = co_await read();
-  if (!data || inode->try_fill_pages(offset, length, *data, !inode->mutex.is_locked())) {
+  if (!data || inode->try_fill_pages(offset, length, *data,
+                                     inode->is_exact() && !inode->mutex.is_locked())) {
     co_return data;
   }
   const auto range = inode->held_reads.emplace(inode->held_reads.end(), offset, offset + length);
@@ -275,7 +278,10 @@ Task<Result<std::string>> InodeSizes::read_pages(fuse_ino_t node, ObjectId file,
   for (int attempt = 0; attempt < kMaxReadAttempts;) {
     co_await raise_size(inode, inode->size, guard);
     data = co_await read();
-    if (!data || inode->try_fill_pages(offset, length, *data, /*is_size_stable=*/true)) {
+    // Zeros after the end are right for a mapping, which an error would give SIGBUS.
+    const bool may_end_at_size = inode->is_exact() || (attempt >= kMaxReadAttempts / 2 &&
+                                                       !page_cache_.has_cached_descriptor(node));
+    if (!data || inode->try_fill_pages(offset, length, *data, may_end_at_size)) {
       co_return data;
     }
     const auto current = co_await client_.get_attributes(kDaemonContext, file, Via::kDescriptor);
@@ -333,16 +339,21 @@ bool InodeSizes::has_installers(const Inode& inode) const {
 Task<void> InodeSizes::wait_for_installers(InodePointer inode, runtime::MonotonicTime deadline) {
   if (!co_await control_.wait_for_dropped_pages(inode->node, deadline)) co_return;
   const std::uint64_t initial_count = inode->added_installer_count;
-  const bool has_progressed = co_await control_.wait_for_threads(
-      inode->installers, InodeControl::PageWait::kIsNoProgress, deadline);
-  if (has_progressed && inode->added_installer_count == initial_count) inode->installers.clear();
+  for (int idle_count = 0; idle_count < kMaxIdlePollCount;) {
+    co_await control_.wait_for_threads(inode->installers);
+    if (!co_await control_.has_page_wait(inode->installers)) break;
+    if (loop_.get_monotonic_time() >= deadline) co_return;
+    co_await runtime::sleep_for(loop_, kRetryInterval);
+    idle_count = page_cache_.has_page_upcalls(inode->node) ? 0 : idle_count + 1;
+  }
+  if (inode->added_installer_count == initial_count) inode->installers.clear();
 }
 
 // A writer may sleep before it raises the size, in the next WRITE of the same write(2).
 Task<void> InodeSizes::wait_for_lock_holder(InodePointer inode) {
   if (inode->locked_call != LockedCall::kNone && can_observe(inode->lock_holder)) {
     const std::vector threads{inode->lock_holder};
-    co_await control_.wait_for_threads(threads, InodeControl::PageWait::kIsProgress);
+    co_await control_.wait_for_threads(threads);
     if (inode->locked_call == LockedCall::kSetAttributes) inode->confirm_locked_call();
   }
   inode->locked_call = LockedCall::kNone;
@@ -383,7 +394,7 @@ Task<bool> InodeSizes::raise_size(InodePointer inode, std::uint64_t size, FifoMu
       const std::uint64_t length = inode->padding_end_offset - offset;
       if (!co_await evict_pages(inode, offset, length, deadline)) co_return false;
     }
-    co_await control_.wait_for_threads(inode->readers, InodeControl::PageWait::kIsProgress);
+    co_await control_.wait_for_threads(inode->readers);
     inode->padding_end_offset = 0;
   }
   inode->set_size(std::max(inode->size, size));  // A cached write does not take the mutex.

@@ -18,6 +18,7 @@
 #include <fmt/core.h>
 
 #include "base/ids.h"
+#include "runtime/file_descriptor.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -53,6 +54,20 @@ std::vector<AddressRange> list_buffers(pid_t thread, const SystemCall& call) {
   const AddressRange vector{address, buffers.size() * sizeof(iovec)};
   if (transfer_bytes(process_vm_readv, thread, vector, buffers.data()) != 0) buffers.clear();
   return buffers;
+}
+
+// Much faster than list_shared_mappings. A buffer is one object, so its first page decides.
+bool are_buffers_private(pid_t thread, const std::vector<AddressRange>& buffers) {
+  constexpr std::uint64_t kPresentBit = std::uint64_t{1} << 63;
+  constexpr std::uint64_t kFilePageBit = std::uint64_t{1} << 61;
+  const runtime::FileDescriptor pages(
+      open(fmt::format("/proc/{}/pagemap", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  return std::ranges::all_of(buffers, [&](const AddressRange& buffer) {
+    std::uint64_t entry = 0;
+    const auto offset = static_cast<off_t>(buffer.address / getpagesize() * sizeof entry);
+    return pread(pages.get(), &entry, sizeof entry, offset) > 0 &&
+           (entry & (kPresentBit | kFilePageBit)) == kPresentBit;
+  });
 }
 
 // Returns the writable shared mappings that begin below `end_address`.
@@ -120,6 +135,7 @@ int apply_append_flags(pid_t thread, const SystemCall& call, ObjectId file, int 
 int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file, std::uint64_t offset,
                           std::string_view data) {
   const std::vector<AddressRange> buffers = list_buffers(thread, call);
+  if (are_buffers_private(thread, buffers)) return 0;
   std::uintptr_t end_address = 0;
   for (const auto& [address, length] : buffers)
     end_address = std::max(end_address, address + length);

@@ -52,7 +52,7 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
   // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
   keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.get_versions().has_version(file) &&
                  (uses_direct_io_ || !is_writable_);
-  page_cache_.add_descriptor(node, can_modify_pages_, keeps_pages_);
+  page_cache_.add_descriptor(node, can_modify_pages_, uses_direct_io_, keeps_pages_);
   file_ = client_.open_file(
       file, ExternalCache{.evict = [services, id = id_] { return services.page_cache.evict(id); },
                           .is_writable = can_modify_pages_,
@@ -62,7 +62,7 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
 
 OpenFile::~OpenFile() {
   if (has_written_) page_cache_.get_versions().clear_version(id_);
-  page_cache_.remove_descriptor(node_, can_modify_pages_);
+  page_cache_.remove_descriptor(node_, can_modify_pages_, uses_direct_io_);
 }
 
 void OpenFile::set_cache_flags(fuse_file_info& reply) const {
@@ -110,6 +110,7 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
 
 Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offset,
                                                std::uint32_t length) {
+  const auto page_upcall = page_cache_.track_page_upcall(node_);
   page_cache_.start_read(node_);
   const auto read_range = [=, this] { return file_->read(get_context(), offset, length); };
   auto data = co_await sizes_.read_pages(node_, id_, offset, length, thread, read_range);
@@ -123,6 +124,7 @@ Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offse
 // The client records a loss and reports it in FLUSH and FSYNC. After an error here, close(2) would
 // send no FLUSH, and so would release no lock.
 Task<Result<void>> OpenFile::write_back_pages(std::uint64_t offset, std::string data) {
+  const auto page_upcall = page_cache_.track_page_upcall(node_);
   // An eviction writes one page at a time, which would take a commit per page.
   const bool is_single_page =
       std::cmp_less_equal(data.size(), getpagesize()) && !commit_mutex_.is_locked();
@@ -169,6 +171,11 @@ Task<Result<void>> OpenFile::write_directly(Context context, pid_t thread, std::
                                     : store(std::move(context), offset, std::move(data), request));
   // Other descriptors must not keep reading the old bytes from the page cache.
   co_await page_cache_.evict(id_, offset, length);
+  if (status && (request.flags & O_APPEND) != 0 && page_cache_.may_have_pages(node_)) {
+    // After another client's truncation, the data may lie below `offset`.
+    const auto file = co_await client_.get_attributes(get_context(), id_, Via::kDescriptor);
+    if (!file || file->size != offset + length) co_await page_cache_.evict(id_);
+  }
   if (status) co_await sizes_.prepare_direct_write(node_, offset + length, thread);
   co_return status;
 }

@@ -24,20 +24,23 @@ std::size_t get_max_baseline_bytes() {
 
 }  // namespace
 
-void PageCache::add_descriptor(fuse_ino_t node, bool can_modify_pages, bool keeps_pages) {
+void PageCache::add_descriptor(fuse_ino_t node, bool can_modify_pages, bool uses_direct_io,
+                               bool keeps_pages) {
   std::shared_ptr<OpenNode>& open_node = open_nodes_[node];
   if (!open_node) open_node = std::make_shared<OpenNode>(OpenNode{FifoMutex(loop_)});
   ++open_node->descriptor_count;
   if (can_modify_pages) ++open_node->writer_count;
+  if (!uses_direct_io) ++open_node->cached_descriptor_count;
   if (keeps_pages) start_read(node);
 }
 
-void PageCache::remove_descriptor(fuse_ino_t node, bool can_modify_pages) {
+void PageCache::remove_descriptor(fuse_ino_t node, bool can_modify_pages, bool uses_direct_io) {
   OpenNode& open_node = *open_nodes_.at(node);
   if (can_modify_pages && --open_node.writer_count == 0) {
     baseline_bytes_ -= open_node.baselines.get_byte_count();
     open_node.baselines.finish_eviction(open_node.baselines.start_eviction());
   }
+  if (!uses_direct_io) --open_node.cached_descriptor_count;
   if (--open_node.descriptor_count == 0) open_nodes_.erase(node);
 }
 
@@ -102,6 +105,16 @@ bool PageCache::may_be_modified(fuse_ino_t node) const {
 
 bool PageCache::may_be_modified(fuse_ino_t node, std::uint64_t offset, std::uint64_t length) const {
   return may_be_modified(node) && (length > 1 || find_node(node)->baselines.contains(offset));
+}
+
+bool PageCache::has_page_upcalls(fuse_ino_t node) const {
+  const auto open_node = find_node(node);
+  return open_node && open_node->page_upcall_count > 0;
+}
+
+bool PageCache::has_cached_descriptor(fuse_ino_t node) const {
+  const auto open_node = find_node(node);
+  return open_node && open_node->cached_descriptor_count > 0;
 }
 
 runtime::Future<int> PageCache::start_eviction(fuse_ino_t node, std::uint64_t offset,

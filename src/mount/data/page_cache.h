@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "mount/data/fifo_mutex.h"
@@ -33,8 +34,9 @@ class PageCache {
 
   // Descriptors. Each can fill pages, a write-only one through posix_fadvise(2).
 
-  void add_descriptor(fuse_ino_t node, bool can_modify_pages, bool keeps_pages);
-  void remove_descriptor(fuse_ino_t node, bool can_modify_pages);
+  void add_descriptor(fuse_ino_t node, bool can_modify_pages, bool uses_direct_io,
+                      bool keeps_pages);
+  void remove_descriptor(fuse_ino_t node, bool can_modify_pages, bool uses_direct_io);
   [[nodiscard]] std::vector<fuse_ino_t> list_open_nodes(ObjectId file) const;
 
   // Returns whether a descriptor that `thread` opens with `flags` can do without direct I/O.
@@ -52,6 +54,12 @@ class PageCache {
   void start_read(fuse_ino_t node);
   void finish_read(fuse_ino_t node, std::uint64_t offset, std::size_t length,
                    std::string_view data);
+  // Keep the result during each READ or WRITE for which the kernel locks pages.
+  [[nodiscard]] auto track_page_upcall(fuse_ino_t node) {
+    const std::shared_ptr<OpenNode> open_node = open_nodes_.at(node);
+    ++open_node->page_upcall_count;
+    return absl::Cleanup([open_node] { --open_node->page_upcall_count; });
+  }
   // Call when the kernel writes pages back. Returns the bytes that `data` replaced in them.
   std::string exchange_baseline(fuse_ino_t node, std::uint64_t offset, std::string_view data);
   // Call for a write(2) through the page cache.
@@ -62,7 +70,8 @@ class PageCache {
   [[nodiscard]] bool may_be_modified(fuse_ino_t node) const;
   [[nodiscard]] bool may_be_modified(fuse_ino_t node, std::uint64_t offset,
                                      std::uint64_t length) const;
-  [[nodiscard]] bool may_have_modified_pages() const { return baseline_bytes_ > 0; }
+  [[nodiscard]] bool has_page_upcalls(fuse_ino_t node) const;
+  [[nodiscard]] bool has_cached_descriptor(fuse_ino_t node) const;
 
   // Eviction makes the kernel write back and drop the pages of a range. A `length` of 0 extends to
   // the end. It waits for the READ and WRITE upcalls on those pages, and with a modified page for a
@@ -85,6 +94,8 @@ class PageCache {
     std::uint64_t finished_eviction_number = 0;
     std::uint64_t descriptor_count = 0;
     std::uint64_t writer_count = 0;
+    std::uint64_t cached_descriptor_count = 0;
+    std::uint64_t page_upcall_count = 0;
     bool may_have_pages = false;
     PageBaselines baselines{static_cast<std::size_t>(getpagesize())};  // Only with writers.
   };

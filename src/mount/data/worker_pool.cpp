@@ -1,5 +1,6 @@
 #include "mount/data/worker_pool.h"
 
+#include <algorithm>
 #include <system_error>
 #include <utility>
 
@@ -7,15 +8,17 @@
 #include <spdlog/spdlog.h>
 
 namespace tetherfs::mount {
+namespace {
+
+constexpr std::size_t kUsualThreadCount = 8;
+constexpr std::chrono::milliseconds kStallTimeout{20};
+
+}  // namespace
 
 runtime::Future<int> WorkerPool::start(Function function, runtime::Callback on_finished) {
-  if (running_count_++ > added_threads_.size()) {
-    try {
-      added_threads_.emplace_back([this] { pool_.attach(); });
-    } catch (const std::system_error& error) {
-      spdlog::warn("cannot start a worker thread, so its task is queued: {}", error.what());
-    }
-  }
+  ++running_count_;
+  add_threads(kUsualThreadCount);
+  if (!is_watching_) watch_for_stall();
   const runtime::Promise<int> promise(loop_);
   asio::post(pool_, [this, promise, function = std::move(function),
                      on_finished = std::move(on_finished)]() mutable {
@@ -23,6 +26,7 @@ runtime::Future<int> WorkerPool::start(Function function, runtime::Callback on_f
         [this, promise, result = function(), on_finished = std::move(on_finished)]() mutable {
           if (on_finished) on_finished();
           --running_count_;
+          ++returned_count_;
           promise.set_value(result);
           function_returned_.notify_all();
         });
@@ -32,6 +36,27 @@ runtime::Future<int> WorkerPool::start(Function function, runtime::Callback on_f
 
 Task<void> WorkerPool::wait_until_idle() {
   while (running_count_ > 0) co_await function_returned_.wait();
+}
+
+void WorkerPool::add_threads(std::size_t max_thread_count) {
+  try {
+    while (1 + added_threads_.size() < std::min(running_count_, max_thread_count)) {
+      added_threads_.emplace_back([this] { pool_.attach(); });
+    }
+  } catch (const std::system_error& error) {
+    if (failure_log_.try_acquire(loop_.get_monotonic_time())) {
+      spdlog::warn("cannot start a worker thread, so its task is queued: {}", error.what());
+    }
+  }
+}
+
+void WorkerPool::watch_for_stall() {
+  is_watching_ = running_count_ > 1 + added_threads_.size();
+  if (!is_watching_) return;
+  stall_timer_.start_after(kStallTimeout, [this, initial_count = returned_count_] {
+    if (returned_count_ == initial_count) add_threads(2 * (1 + added_threads_.size()));
+    watch_for_stall();
+  });
 }
 
 }  // namespace tetherfs::mount

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <thread>
 #include <vector>
 
@@ -8,12 +9,14 @@
 #include <asio/thread_pool.hpp>
 
 #include "runtime/future.h"
+#include "runtime/log_throttle.h"
 #include "runtime/notifier.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::mount {
 
-// Runs functions that may block until an upcall is answered. Each gets a thread of its own, so one
-// that waits for an unavailable file delays no other.
+// Runs functions that may block until an upcall is answered. It adds threads while all are blocked,
+// so functions that wait for unavailable files do not stop the others.
 class WorkerPool {
  public:
   using Function = absl::AnyInvocable<int()>;
@@ -29,8 +32,15 @@ class WorkerPool {
   Task<void> wait_until_idle();
 
  private:
+  void add_threads(std::size_t max_thread_count);
+  void watch_for_stall();
+
   runtime::EventLoop& loop_;
   std::size_t running_count_ = 0;
+  std::uint64_t returned_count_ = 0;
+  bool is_watching_ = false;
+  runtime::Timer stall_timer_{loop_};
+  runtime::LogThrottle failure_log_;
   runtime::Notifier function_returned_{loop_};
   asio::thread_pool pool_{1};
   std::vector<std::jthread> added_threads_;

@@ -1,3 +1,5 @@
+#include <sys/syscall.h>
+
 #include "base/limits.h"
 #include "mount/cache/system_call.h"
 #include "mount/kernel_types.h"
@@ -126,7 +128,13 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
   const ObjectId object = state.nodes.get_object(node);
   if (thread != 0 || changes.size) {
     const bool is_requested = state.truncation_filter.take_capability_read(node, thread);
-    if (changes.size && has_descriptor && !is_requested) co_return Error::kNotPermitted;
+    if (changes.size && has_descriptor) {
+      // The read may belong to an earlier call, such as a chown(2) that the kernel refused.
+      const SystemCall call = co_await wait_for_system_call(upcall);
+      if (!is_requested || call.number == SYS_io_submit || call.number == SYS_io_uring_enter) {
+        co_return Error::kNotPermitted;
+      }
+    }
   }
   // The write-back of an earlier store through a mapping would replace the time.
   if (changes.modification_time && !changes.size && state.page_cache.may_be_modified(node)) {

@@ -53,7 +53,6 @@ Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::
   if (read_part.size > state.sizes.get_size(node)) {
     std::ignore = co_await state.sizes.synchronize(node, read_part, upcall.get_thread());
   }
-  if (!state.page_cache.may_have_modified_pages()) co_return DataReply{std::move(*data)};
   co_return co_await fill_mapped_buffer(upcall, read_part.id, offset, std::move(*data));
 }
 
