@@ -4,9 +4,8 @@
 #include <optional>
 #include <utility>
 
-#include <spdlog/spdlog.h>
-
 #include "base/check.h"
+#include "base/logger.h"
 #include "base/probe.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
@@ -102,8 +101,8 @@ void Channel::on_frame(std::string_view frame) {
                            envelope.has_hello_reply() ||
                            (envelope.has_notification() && pool_.notification_handler_);
   if (!is_parsed || !is_established_ || !is_expected) {
-    spdlog::warn("closing the connection to server {}: malformed message",
-                 to_underlying(endpoint_.server));
+    get_logger().warn("closing the connection to server {}: malformed message",
+                      to_underlying(endpoint_.server));
     return on_close();
   }
   if (window_) {
@@ -142,8 +141,8 @@ void Channel::complete_handshake(const proto::HelloReply& reply) {
 
 void Channel::handle_refusal(const std::string& refusal) {
   if (refusal != refusal_) {
-    spdlog::error("cannot use server {} at {}: {}", to_underlying(endpoint_.server),
-                  server_.address, refusal);
+    get_logger().error("cannot use server {} at {}: {}", to_underlying(endpoint_.server),
+                       server_.address, refusal);
   }
   while (has_calls()) finish_call(take_any_call(), Error::kIncompatible);
   refusal_ = refusal;
@@ -153,8 +152,8 @@ void Channel::handle_refusal(const std::string& refusal) {
 // Calls fail as if the server were down, so they go to other replicas and are retried.
 void Channel::handle_full_server(const std::string& refusal) {
   if (server_.capacity_log.try_acquire(loop_.get_monotonic_time())) {
-    spdlog::error("server {} at {} refused a connection: {}", to_underlying(endpoint_.server),
-                  server_.address, refusal);
+    get_logger().error("server {} at {} refused a connection: {}", to_underlying(endpoint_.server),
+                       server_.address, refusal);
   }
   refusal_.clear();
   close_connection();
@@ -191,8 +190,8 @@ runtime::Duration Channel::get_silence_timeout() const {
 void Channel::check_connection() {
   const runtime::Duration silence = monitor_.get_silence();
   if (silence >= get_silence_timeout() && !is_unresponsive_) {
-    spdlog::debug("server {} shard {} is unresponsive", to_underlying(endpoint_.server),
-                  endpoint_.shard);
+    get_logger().debug("server {} shard {} is unresponsive", to_underlying(endpoint_.server),
+                       endpoint_.shard);
     is_unresponsive_ = true;
     server_.is_unresponsive = true;
     if (pool_.options_.backs_off_timeouts) {

@@ -4,8 +4,7 @@
 #include <tuple>
 #include <utility>
 
-#include <spdlog/spdlog.h>
-
+#include "base/logger.h"
 #include "protocol/cluster_map.h"
 #include "protocol/map_update.h"
 #include "rpc/router.h"
@@ -74,7 +73,7 @@ Result<void> Router::adopt_cluster_map(proto::Response& response) {
   const bool has_groups = !cluster_map_->partitions().empty();
   if (has_groups && !response.has_cluster_map()) return {};
   if (map.servers().empty() || map.partitions().empty()) {
-    spdlog::error("a server returned a cluster map without servers or partitions");
+    get_logger().error("a server returned a cluster map without servers or partitions");
     return Error::kIncompatible;
   }
   if (has_groups && map.version() <= cluster_map_->version()) return {};

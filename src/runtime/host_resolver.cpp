@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include <spdlog/spdlog.h>
+#include "base/logger.h"
 
 namespace tetherfs::runtime {
 namespace {
@@ -72,7 +72,7 @@ void HostResolver::finish_lookup(Entry& entry, LookupResult result) {
       entry.results = std::move(result.socket_addresses);
     }
   } else if (result.error != entry.error) {
-    spdlog::warn("cannot resolve {}: {}", entry.address.host, result.error);
+    get_logger().warn("cannot resolve {}: {}", entry.address.host, result.error);
   }
   entry.error = std::move(result.error);
   for (const std::weak_ptr<Handler>& waiter : std::exchange(entry.waiters, {})) {

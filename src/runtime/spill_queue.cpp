@@ -8,7 +8,7 @@
 #include <span>
 #include <system_error>
 
-#include <spdlog/spdlog.h>
+#include "base/logger.h"
 
 namespace tetherfs::runtime {
 namespace {
@@ -39,8 +39,8 @@ bool transfer_all(Transfer transfer, const FileDescriptor& file, std::span<Byte>
 }
 
 void log_failure(std::string_view action, const std::filesystem::path& directory) {
-  spdlog::warn("cannot {} a temporary file in {}: {}", action, directory.string(),
-               std::generic_category().message(errno));
+  get_logger().warn("cannot {} a temporary file in {}: {}", action, directory.string(),
+                    std::generic_category().message(errno));
 }
 
 }  // namespace

@@ -9,9 +9,8 @@
 #include <tuple>
 #include <utility>
 
-#include <spdlog/spdlog.h>
-
 #include "base/check.h"
+#include "base/logger.h"
 #include "runtime/tcp_format.h"
 #include "runtime/tcp_socket.h"
 
@@ -157,7 +156,7 @@ bool TcpStream::deliver_frames() {
     if (const std::optional<std::string_view> frame = input_.take_frame()) {
       handler_->on_frame(*frame);
     } else if (input_.has_oversized_frame()) {
-      spdlog::warn("closing a connection: a frame exceeds {} bytes", kMaxFrameBytes);
+      get_logger().warn("closing a connection: a frame exceeds {} bytes", kMaxFrameBytes);
       fail("oversized frame");
     } else if (session_->get_state() == TlsSession::State::kFailed) {
       fail("the TLS session failed");
@@ -254,7 +253,7 @@ void TcpStream::fail_if_revoked() {
 
 void TcpStream::fail(std::string_view cause) {
   if (state_ == State::kClosed) return;
-  spdlog::debug("connection closed: {}", cause);
+  get_logger().debug("connection closed: {}", cause);
   state_ = State::kClosed;
   set_socket({});
   schedule_receive();

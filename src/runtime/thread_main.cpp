@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <exception>
 
-#include <spdlog/spdlog.h>
+#include "base/logger.h"
 
 namespace tetherfs::runtime {
 
@@ -18,7 +18,7 @@ void run_or_exit(absl::FunctionRef<void()> function) {
   try {
     function();
   } catch (const std::exception& exception) {
-    spdlog::critical("stopping the process: {}", exception.what());
+    get_logger().critical("stopping the process: {}", exception.what());
     spdlog::default_logger()->flush();
     // Other threads are running, so static destructors must not.
     std::_Exit(EXIT_FAILURE);

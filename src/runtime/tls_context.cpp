@@ -6,9 +6,8 @@
 #include <exception>
 #include <utility>
 
-#include <spdlog/spdlog.h>
-
 #include "base/check.h"
+#include "base/logger.h"
 #include "runtime/openssl.h"
 #include "runtime/tls_session.h"
 
@@ -76,14 +75,15 @@ void TlsContext::reload_key() {
     const Key key = load_key_file(key_path_, file_system_);
     const KeyDescription& subject = key.certificate.get_subject();
     if (subject.principal != principal_) {
-      return spdlog::error("keeping the previous key: {}: expected {}, got {}", key_path_.string(),
-                           describe_principal(principal_), describe_principal(subject.principal));
+      return get_logger().error("keeping the previous key: {}: expected {}, got {}",
+                                key_path_.string(), describe_principal(principal_),
+                                describe_principal(subject.principal));
     }
     adopt_key(key);
-    spdlog::info("new connections use key {} from {}", format_key_id(subject.id),
-                 key_path_.string());
+    get_logger().info("new connections use key {} from {}", format_key_id(subject.id),
+                      key_path_.string());
   } catch (const std::exception& error) {
-    spdlog::error("keeping the previous key: {}", error.what());
+    get_logger().error("keeping the previous key: {}", error.what());
   }
 }
 

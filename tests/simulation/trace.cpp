@@ -43,7 +43,8 @@ class Trace::Sink final : public spdlog::sinks::base_sink<spdlog::details::null_
 
 Trace::Trace(const Scheduler& scheduler, bool is_verbose)
     : scheduler_(scheduler), is_verbose_(is_verbose) {
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<Sink>(*this)));
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("trace", std::make_shared<Sink>(*this)));
   spdlog::set_level(is_verbose ? spdlog::level::trace : spdlog::level::info);
   current_trace = this;
   for (const int signal_number : kFatalSignals) std::signal(signal_number, print_tail_and_exit);
