@@ -1,0 +1,13 @@
+# A create on a dangling entry never returned
+
+Found by an independent tester (a model).
+
+**Symptom.** After a forced recovery, `open` with `O_CREAT` sent 500 mutations a second without end.
+
+**Cause.** It repeated for as long as the existing object was stale.
+
+**Fix.** It continues with a lookup, which fails if the same object is stale twice.
+
+**Test.** `StaleEntryTest.CreateOnADanglingEntryFails`.
+
+**Cost.** None.

@@ -1,0 +1,26 @@
+# A killed process changed the files of its rerun
+
+Found by an independent tester (a model).
+
+**Symptom.** A job was killed and reaped, and its rerun on another mount published its output. The killed job's buffered
+writes, `O_TRUNC` or `rename` were applied afterwards.
+
+**Cause.** A fatal signal cancelled the upcall within 50 ms. The buffer was still committed without a condition, and TCP
+still delivered a request that had been sent.
+
+**Fix.** Waiting without a limit would make processes unkillable in an outage. Instead, the upcall gets another second,
+or 2.5 s for a `close`. After that:
+
+The writes of a cancelled `close` are committed only if the file's size and modification time are unchanged, and
+otherwise count as lost. The change time alone would have discarded them after a mere rename.
+
+Each transmission of a mutation expires after 2 s on the server's clock, and the daemon releases the process only when
+all unanswered ones have expired.
+
+A server that has already accepted the mutation does not cancel it. If it waits for a lock or another server there, it
+can still be applied after the process has been reaped.
+
+**Test.** `MountKilledCallerTest`, `CancelledMutationThatArrivesLateIsNotApplied`.
+
+**Cost.** In an outage, a killed process takes 1 to 4.5 s to exit. A request that is in transit for over 2 s is sent
+again. If the cancelled commit was applied, the writes after it are discarded needlessly.
