@@ -160,11 +160,12 @@ class Client {
                                           Via via) = 0;
 
   // Advisory locks. They survive any server failure, and expire if the client cannot renew its
-  // lease. Writes to the file and requests for its locks then fail with Error::kLockLost
-  // until every owner in this client has unlocked what it held.
+  // lease. Reads, writes, renames and links of the file and requests for its locks then fail with
+  // Error::kLockLost until every owner in this client has unlocked what it held.
 
   // Gives `range` its mode as F_SETLK does, or fails with Error::kWouldBlock. Stores the file's
   // buffered writes before it weakens a lock, and drops its cached bytes once it has taken one.
+  // Before it weakens an exclusive lock, it also stores every file that was written under the lock.
   // Unlocking bytes that `owner` does not hold sends no request.
   //
   // A request for a lock that fails or whose Task is destroyed leaves `owner` with no more than it

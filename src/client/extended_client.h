@@ -2,6 +2,8 @@
 
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "tetherfs/client.h"
 
@@ -28,6 +30,8 @@ struct ChunkFingerprint {
   std::uint64_t hash = 0;
 };
 
+using HeldLock = std::pair<ObjectId, LockOwner>;
+
 // Adds the operations that only the mount needs. They are not part of the public API.
 class ExtendedClient : public Client {
  public:
@@ -40,6 +44,18 @@ class ExtendedClient : public Client {
   virtual void record_lost_write(ObjectId file, Error error) = 0;
   // Returns how often accepted writes to any file were lost.
   [[nodiscard]] virtual std::uint64_t get_lost_write_count() const = 0;
+
+  // For a writer that is killed before its buffered writes to `file` are stored. Until the next
+  // write, they count as lost if another client changes the file's content first.
+  virtual void abandon_writes(ObjectId file) = 0;
+  // Returns when no server accepts a delayed request of an already cancelled mutation any longer.
+  virtual Task<void> wait_for_cancelled_mutations() = 0;
+
+  [[nodiscard]] virtual bool holds_lock(const HeldLock& lock) const = 0;
+  // Returns the locks that have expired or may have.
+  [[nodiscard]] virtual std::vector<HeldLock> list_unconfirmed_locks() const = 0;
+  // Fails with Error::kLockLost if this client's locks on `file` have expired.
+  virtual Task<Result<void>> confirm_locks(Context context, ObjectId file) = 0;
 
   // Client::remove_directory and Client::rename with a condition.
   virtual Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) = 0;

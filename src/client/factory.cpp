@@ -135,7 +135,8 @@ class ClusterClient final : public ExtendedClient {
                                  std::uint32_t length, Via via) override {
     const Call call = start_call(context);
     if (const auto drained = co_await files_.drain(call, file); !drained) co_return drained.error();
-    co_return co_await content_.read(call, file, offset, length, via);
+    co_return co_await files_.get_lock_leases().run_fenced(
+        file, call.deadline, content_.read(call, file, offset, length, via));
   }
   Task<Result<FileContent>> read_file(Context context, ObjectId directory,
                                       std::string name) override {
@@ -242,6 +243,19 @@ class ClusterClient final : public ExtendedClient {
   }
   [[nodiscard]] std::uint64_t get_lost_write_count() const override {
     return files_.get_failure_count();
+  }
+  void abandon_writes(ObjectId file) override { files_.abandon_writes(file); }
+  Task<void> wait_for_cancelled_mutations() override {
+    return session_.wait_for_cancelled_mutations();
+  }
+  [[nodiscard]] bool holds_lock(const HeldLock& lock) const override {
+    return locks_.holds_lock(lock);
+  }
+  [[nodiscard]] std::vector<HeldLock> list_unconfirmed_locks() const override {
+    return locks_.list_unconfirmed_locks();
+  }
+  Task<Result<void>> confirm_locks(Context context, ObjectId file) override {
+    return files_.get_lock_leases().confirm_lease(file, start_call(context).deadline);
   }
   Task<void> close_cache() override { return session_.close_cache(); }
   [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }

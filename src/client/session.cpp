@@ -85,6 +85,12 @@ Task<Result<void>> Session::load_cluster_map(runtime::MonotonicTime deadline) {
   co_return co_await router_.refresh_cluster_map(deadline);
 }
 
+void Session::adopt_cluster_map(rpc::SharedClusterMap map) {
+  if (!has_cluster_map() || map->version() > router_.get_cluster_map()->version()) {
+    router_.set_cluster_map(std::move(map));
+  }
+}
+
 bool Session::is_feature_active(protocol::Feature feature) const {
   return protocol::is_feature_active(*router_.get_cluster_map(), feature);
 }

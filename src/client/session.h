@@ -33,7 +33,8 @@ struct Call {
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.
-using ChunkClientDecorator = std::function<std::unique_ptr<rpc::ChunkClient>(rpc::ChunkClient&)>;
+using ChunkClientDecorator =
+    std::function<std::unique_ptr<rpc::ChunkClient>(rpc::ClusterChunkClient&)>;
 
 // One client's identity and connections. It sends single requests. A failover only empties part of
 // its cache, and nothing has to be rebuilt.
@@ -59,11 +60,19 @@ class Session {
   // Await it for each query that the cache answers. It rarely suspends, so that a caller that polls
   // the cache lets the event loop receive recalls.
   Task<void> record_hit();
+  Task<void> wait_for_cancelled_mutations() {
+    co_await runtime::sleep_for(loop_,
+                                {});  // A cancellation may be pending in a deferred callback.
+    const runtime::MonotonicTime now = loop_.get_monotonic_time();
+    co_await runtime::sleep_for(loop_, std::max(pool_.get_mutation_expiry_time(), now) - now);
+  }
   Task<void> close_cache() { return leases_.close_sessions(); }
   [[nodiscard]] ClientCounters get_counters() const;
 
   // Fetches the placement map unless the session has one. Concurrent callers share one fetch.
   Task<Result<void>> load_cluster_map(runtime::MonotonicTime deadline);
+  // Uses the map of another session, if it is newer.
+  void adopt_cluster_map(rpc::SharedClusterMap map);
   // Each requires a successful load_cluster_map.
   [[nodiscard]] runtime::Duration get_lock_lease_period() const;
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const;

@@ -34,6 +34,8 @@ constexpr const char* kDevicePath = "/dev/fuse";
 // because those of one unavailable file must not block all others.
 constexpr unsigned kMaxBackgroundUpcalls = 65535;
 constexpr std::chrono::seconds kShutdownTimeout{30};
+// Leaves time for the second drain if one file is unavailable.
+constexpr std::chrono::seconds kFirstDrainTimeout{25};
 constexpr std::chrono::seconds kUnlockTimeout{10};
 
 fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
@@ -92,21 +94,21 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
   const std::uint64_t lost_write_count = state.client.get_lost_write_count();
   // The kernel's modified pages arrive as upcalls, so those are answered during the first drain.
   state.is_draining = true;
-  auto drained = co_await state.client.drain_writes({.timeout = kShutdownTimeout}, std::nullopt);
+  const auto first_drain =
+      co_await state.client.drain_writes({.timeout = kFirstDrainTimeout}, std::nullopt);
   state.is_stopping = true;
   state.upcalls.cancel_all();
   state.reconnector.stop();
-  if (drained) {
-    // Stores the writes that were accepted during the first drain.
-    const auto timeout =
-        std::chrono::ceil<std::chrono::milliseconds>(deadline - loop.get_monotonic_time());
-    drained = co_await state.client.drain_writes({.timeout = timeout}, std::nullopt);
+  // Stores the writes that were accepted during the first drain.
+  const auto timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(deadline - loop.get_monotonic_time());
+  const auto second_drain = co_await state.client.drain_writes({.timeout = timeout}, std::nullopt);
+  const bool is_drained = first_drain && second_drain;
+  if (!is_drained) {
+    spdlog::error("writes may be lost: the cluster did not store them within {} s",
+                  (first_drain ? kShutdownTimeout : kFirstDrainTimeout).count());
   }
-  if (!drained) {
-    spdlog::error("discarding buffered writes: the cluster did not store them within {} s",
-                  kShutdownTimeout.count());
-  }
-  are_writes_stored = drained && state.client.get_lost_write_count() == lost_write_count;
+  are_writes_stored = is_drained && state.client.get_lost_write_count() == lost_write_count;
   // Only now, so that no write of a process that believes it holds a lock follows the unlock.
   if (!co_await state.client.release_all_locks({.timeout = kUnlockTimeout})) {
     spdlog::error(
@@ -153,7 +155,7 @@ bool Mount::serve(const client::ClientConfig& config) {
   runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
   const auto client =
-      client::create_client(loop, network, config, {}, [&](rpc::ChunkClient& local_client) {
+      client::create_client(loop, network, config, {}, [&](rpc::ClusterChunkClient& local_client) {
         return std::make_unique<client::ThreadedChunkClient>(loop, config, local_client);
       });
   MountState state{loop, *client, *session_, path_};

@@ -63,11 +63,20 @@ void keep_extra_link(const Upcall& upcall, Reply& reply) {
   }
 }
 
+bool is_fenced_by_locks(std::uint32_t opcode) {
+  return opcode == FUSE_RENAME || opcode == FUSE_RENAME2 || opcode == FUSE_LINK ||
+         opcode == FUSE_UNLINK || opcode == FUSE_RMDIR;
+}
+
 Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result) {
   MountState& state = upcall.get_state();
   NodeTable& nodes = state.nodes;
   if (upcall.get_header().opcode == FUSE_GETATTR && has_saved_state(upcall)) {
     co_await discard_state_of_earlier_call(upcall);
+  }
+  if (is_fenced_by_locks(upcall.get_header().opcode)) {
+    const auto confirmed = co_await state.lock_holders.confirm_locks(upcall.get_thread());
+    if (!confirmed) co_return result.set_value(confirmed.error());
   }
   Reply reply = co_await handler;
   // The reply may be sent in a deferred callback. A FORGET before that must not erase the node.
@@ -105,6 +114,18 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
   result.set_value(std::move(reply));
 }
 
+// For a handler in `scope` whose caller has a fatal signal.
+Task<void> finish_or_revoke(const Upcall& upcall, runtime::TaskScope& scope, PendingReply& reply) {
+  MountState& state = upcall.get_state();
+  const bool is_flush = upcall.get_header().opcode == FUSE_FLUSH;
+  co_await reply.ready.wait(state.killed_callers.get_deadline(upcall.get_thread(), is_flush));
+  if (reply.value) co_return;
+  scope.cancel_all();
+  std::optional<ObjectId> flushed_file;
+  if (is_flush) flushed_file = state.nodes.get_object(upcall.get_header().node);
+  co_await state.killed_callers.revoke_changes(upcall.get_thread(), flushed_file);
+}
+
 // A handler that finds its answer in the cache never suspends, and neither does this.
 Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on) {
   fuse_req_t request = upcall.get_request();
@@ -115,15 +136,19 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
   PendingReply reply{client::Notifier(state.loop)};
   runtime::TaskScope scope;
   scope.spawn(run_handler(upcall, std::move(handler), reply));
-  while (!reply.value) {
+  for (bool is_signalled = false; !reply.value && !is_signalled;) {
     const SignalWatcher watcher(state.loop, request, cancel_on, [&] {
-      scope.cancel_all();
-      reply.set_value(InterruptedReply{});
+      is_signalled = true;
+      reply.ready.notify_all();
     });
     co_await reply.ready.wait();
   }
+  if (!reply.value && cancel_on == CancelOn::kFatalSignal) {
+    co_await finish_or_revoke(upcall, scope, reply);
+  }
+  scope.cancel_all();
   std::move(answer_at_shutdown).Cancel();
-  upcall.send_reply(std::move(*reply.value));
+  upcall.send_reply(std::move(reply.value).value_or(InterruptedReply{}));
 }
 
 }  // namespace

@@ -22,6 +22,8 @@
 #include "mount/node_table.h"
 #include "mount/permission_refresher.h"
 #include "mount/prefetch/operand_prefetcher.h"
+#include "mount/threads/killed_callers.h"
+#include "mount/threads/lock_holders.h"
 #include "mount/threads/operand_tracker.h"
 #include "mount/threads/syscall_thread.h"
 #include "mount/threads/thread_map.h"
@@ -58,6 +60,8 @@ struct MountState {
   absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};
   KernelLocks locks{loop, client, descriptors, syscall_threads};
   WalIndexGuard wal_indexes{loop, client, page_cache};
+  LockHolders lock_holders{client, workers};
+  KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};
   OperandTracker operands{};
   OperandPrefetcher prefetcher{client};
@@ -90,7 +94,7 @@ class Upcall {
 
   // Runs `handler(upcall, arguments...)`, which returns a Task<Reply>, and sends that reply.
   // Returns at the Task's first suspension. If the calling process is killed, the Task is
-  // cancelled.
+  // cancelled as KilledCallers describes.
   template <typename Handler, typename... Arguments>
   static void serve(fuse_req_t request, Handler handler, Arguments... arguments) {
     const Upcall upcall(request);

@@ -53,6 +53,7 @@ class Channel final : private runtime::ConnectionHandler {
   // Returns a sent or waiting call, which the caller must unregister.
   [[nodiscard]] PendingCall& take_any_call();
   void fail_call(PendingCall& call);
+  void record_unanswered_call(const PendingCall& call);
 
   void on_frame(std::string_view frame) override;
   void on_partial_frame() override { monitor_.record_input(); }

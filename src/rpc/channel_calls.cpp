@@ -1,4 +1,5 @@
 // The parts of Channel that queue, send and finish its calls.
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -21,6 +22,8 @@ constexpr std::size_t kLargeRequestBytes = 256 * kKibibyte;
 constexpr runtime::Duration kSaturationDuration = std::chrono::seconds(1);
 // For Request.follows_response.
 constexpr runtime::Duration kMaxThinkTime = std::chrono::microseconds(300);
+// For Request.expiry_milliseconds. TCP may deliver a request long after its caller was killed.
+constexpr runtime::Duration kMutationLifetime = std::chrono::seconds(2);
 
 // Other clients wait for these, or a lease depends on them.
 bool is_urgent(const proto::Request& request) {
@@ -40,6 +43,7 @@ struct Channel::PendingCall {
   runtime::Promise<Result<proto::Response>> result;
   runtime::Timer deadline_timer;
   std::optional<MonotonicTime> transmit_time;
+  MonotonicTime expiry_time = MonotonicTime::min();
 };
 
 Channel::~Channel() {
@@ -66,7 +70,9 @@ Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTi
                    .result = runtime::Promise<Result<proto::Response>>(loop_),
                    .deadline_timer = runtime::Timer(loop_)};
   const absl::Cleanup unregister_on_cancel = [this, &call] {
-    if (call.is_registered) unregister_call(call);
+    if (!call.is_registered) return;
+    record_unanswered_call(call);
+    unregister_call(call);
   };
   monitor_.start(now);
   submit_call(call);
@@ -112,6 +118,10 @@ void Channel::send_call(PendingCall& call, MonotonicTime now) {
 void Channel::transmit(PendingCall& call, MonotonicTime now) {
   call.request.set_call_id(call.call_id);
   call.request.set_deadline_milliseconds(server_clock_.encode_deadline(call.deadline));
+  if (call.request.has_mutation() && !pool_.identity_.endpoint) {
+    call.expiry_time = now + kMutationLifetime;
+    call.request.set_expiry_milliseconds(server_clock_.encode_deadline(call.expiry_time));
+  }
   if (!send_request(*connection_, call.request)) return finish_call(call, Error::kInvalidArgument);
   call.transmit_time = now;
   if (std::cmp_greater_equal(call.request.GetCachedSize(), kLargeRequestBytes)) {
@@ -136,7 +146,12 @@ void Channel::unregister_call(PendingCall& call) {
   call.deadline_timer.cancel();
 }
 
+void Channel::record_unanswered_call(const PendingCall& call) {
+  pool_.mutation_expiry_time_ = std::max(pool_.mutation_expiry_time_, call.expiry_time);
+}
+
 void Channel::fail_call(PendingCall& call) {
+  record_unanswered_call(call);
   finish_call(call, call.transmit_time ? Error::kInterrupted : Error::kUnavailable);
 }
 

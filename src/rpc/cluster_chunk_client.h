@@ -51,6 +51,9 @@ class ClusterChunkClient final : public ChunkClient {
   Task<Result<proto::Response>> call_replica(ServerId server, proto::Request& request,
                                              runtime::MonotonicTime deadline);
 
+  [[nodiscard]] const SharedClusterMap& get_cluster_map() const {
+    return router_.get_cluster_map();
+  }
   // Returns for how long every call to `server` has failed as unavailable.
   [[nodiscard]] runtime::Duration get_unavailable_duration(ServerId server) const;
 

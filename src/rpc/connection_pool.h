@@ -109,6 +109,12 @@ class ConnectionPool {
   Task<Result<proto::Response>> call(Endpoint endpoint, proto::Request& request,
                                      runtime::MonotonicTime deadline);
 
+  // Returns the time until which a server may still accept a client's mutation whose call has
+  // failed or was cancelled.
+  [[nodiscard]] runtime::MonotonicTime get_mutation_expiry_time() const {
+    return mutation_expiry_time_;
+  }
+
   // Sends `payload`, of at most kMaxPeerBatchBytes, one way and connects if necessary. Only for a
   // server's pool. Returns false if `payload` was dropped at once, because the reconnect delay has
   // not passed or the queue is full. Otherwise it may still be lost, duplicated or reordered.
@@ -176,6 +182,7 @@ class ConnectionPool {
   // takes it modulo its shard count.
   ShardIndex shared_shard_ = 0;
   runtime::MonotonicTime response_time_ = runtime::MonotonicTime::min();  // Of the latest response.
+  runtime::MonotonicTime mutation_expiry_time_ = runtime::MonotonicTime::min();
   bool is_key_revoked_ = false;
   EndpointHandler connect_handler_;
   EndpointHandler close_handler_;

@@ -184,7 +184,10 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   }
   LoadMonitor& load = server_.load_monitor_;
   if (!sender_) load.record_client_request(request, frame_time_);
-  if (load.should_refuse(request, server_.get_active_request_count(), frame_time_)) {
+  // A forwarded request has the expiry on another server's clock.
+  const bool is_expired = !sender_ && request.expiry_milliseconds() != 0 &&
+                          encode_clock(frame_time_) > request.expiry_milliseconds();
+  if (is_expired || load.should_refuse(request, server_.get_active_request_count(), frame_time_)) {
     return send_error(call_id, Error::kOverloaded);
   }
   if (!sender_) request.clear_forwarding_server();

@@ -35,16 +35,8 @@ class BufferedFile final : public File {
                                  std::uint32_t length) override {
     offset = std::min(offset, kMaxFileBytes);
     const Call call = start_call(context);
-    // Buffered bytes are stored before they are read, because only then do they have a time and an
-    // order relative to truncations.
-    if (!state_->buffer.has_overlap(offset, length)) {
-      const std::uint64_t buffered_end_offset =
-          std::min(state_->buffer.get_end_offset(), offset + length);
-      auto data = co_await reader_.read(call, offset, length, state_->cache_epoch);
-      if (!data || offset + data->size() >= buffered_end_offset) co_return data;
-    }
-    if (const auto drained = co_await files_.drain(call, id_); !drained) co_return drained.error();
-    co_return co_await reader_.read(call, offset, length, state_->cache_epoch);
+    co_return co_await files_.get_lock_leases().run_fenced(id_, call.deadline,
+                                                           read_range(call, offset, length));
   }
 
   Task<Result<void>> write(Context context, std::uint64_t offset, std::string data) override {
@@ -98,6 +90,20 @@ class BufferedFile final : public File {
 
   [[nodiscard]] WriteTarget get_write_target() const {
     return {.file = id_, .lease = files_.get_lock_leases().get_lease(id_)};
+  }
+
+  Task<Result<std::string>> read_range(const Call& call, std::uint64_t offset,
+                                       std::uint32_t length) {
+    // Buffered bytes are stored before they are read, because only then do they have a time and an
+    // order relative to truncations.
+    if (!state_->buffer.has_overlap(offset, length)) {
+      const std::uint64_t buffered_end_offset =
+          std::min(state_->buffer.get_end_offset(), offset + length);
+      auto data = co_await reader_.read(call, offset, length, state_->cache_epoch);
+      if (!data || offset + data->size() >= buffered_end_offset) co_return data;
+    }
+    if (const auto drained = co_await files_.drain(call, id_); !drained) co_return drained.error();
+    co_return co_await reader_.read(call, offset, length, state_->cache_epoch);
   }
 
   Result<void> report_failure() {

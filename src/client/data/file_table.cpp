@@ -5,8 +5,8 @@
 #include <vector>
 
 #include <absl/cleanup/cleanup.h>
-#include <spdlog/spdlog.h>
 
+#include "base/logger.h"
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"
 #include "runtime/when_all.h"
@@ -122,6 +122,7 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
     if (state->failure && state->failure_count != failure_count) co_return state->failure->error;
     const std::size_t byte_count =
         state->buffer.write(call.credentials, lease, offset, data, baseline);
+    state->write_sequence = ++sequence_;
     if (lease_pin) state->lease_pin = LockLeases::copy_pin(lease_pin);
     offset += byte_count;
     data.remove_prefix(byte_count);
@@ -149,11 +150,29 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
   co_return {};
 }
 
+Task<void> FileTable::drain_files_written_since(std::uint64_t sequence) const {
+  const Call call;
+  std::vector<Task<Result<void>>> drains;
+  for (const ObjectId file : unflushed_) {
+    const auto state = find(file);
+    if (state && state->write_sequence > sequence) drains.push_back(drain(call, file));
+  }
+  co_await runtime::when_all(session_.get_loop(), std::move(drains));
+}
+
+void FileTable::abandon_writes(ObjectId file) const {
+  const auto state = find(file);
+  if (state && session_.is_feature_active(protocol::Feature::kConditionalWrite)) {
+    state->buffer.require_unchanged_content(state->committed.attributes);
+  }
+}
+
 Task<Result<void>> FileTable::flush_for_publication(const Call& call, ObjectId file) {
   const auto drained = co_await evict_and_drain(call, file, EvictedCaches::kWritable);
   const auto state = find(file);
   if (state && state->failure) co_return state->failure->error;
-  co_return drained;
+  if (!drained) co_return drained;
+  co_return co_await lock_leases_.confirm_lease(file, call.deadline);
 }
 
 Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
@@ -234,8 +253,8 @@ void FileTable::record_commit(FileState& state, const Attributes& attributes,
 void FileTable::record_failure(ObjectId file, Error error) {
   const auto state = find(file);
   if (!state) return;
-  spdlog::warn("buffered writes to object {} were lost: {}", to_underlying(file),
-               get_message(error));
+  get_logger().warn("buffered writes to object {} were lost: {}", to_underlying(file),
+                    get_message(error));
   ++failure_count_;
   ++state->cache_epoch;
   state->failure = {.error = error, .sequence = ++state->failure_count};

@@ -35,6 +35,7 @@ struct FileState {
   WriteBuffer buffer;
   OpenReporter::Guard retention;
   bool is_writing_back = false;
+  std::uint64_t write_sequence = 0;     // FileTable::get_sequence after the last buffered write.
   LockLeases::Pin lease_pin;            // For the buffered writes.
   std::optional<WriteFailure> failure;  // Cleared when this client truncates the file to zero.
   std::uint64_t failure_count = 0;      // Includes cleared failures.
@@ -64,8 +65,8 @@ class FileTable {
 
   // Attributes
 
-  // Increases whenever attributes of a file arrive. Change times alone cannot order replies,
-  // because a forced recovery lowers them.
+  // Increases whenever attributes of a file arrive or a write is buffered. Change times alone
+  // cannot order replies, because a forced recovery lowers them.
   [[nodiscard]] std::uint64_t get_sequence() const { return sequence_; }
   // Call for all attributes that a query returns, with the result of get_sequence at its start.
   // Adds the effect of this client's writes that are buffered or that overtook the query, and drops
@@ -95,7 +96,12 @@ class FileTable {
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
   Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
-  // Stores the writes in external caches and buffers. Fails if any write to `file` was lost.
+  // For the files that were written after get_sequence returned `sequence`.
+  Task<void> drain_files_written_since(std::uint64_t sequence) const;
+  // See ExtendedClient::abandon_writes.
+  void abandon_writes(ObjectId file) const;
+  // Stores the writes in external caches and buffers. Fails if any write to `file` was lost, or its
+  // locks have expired.
   Task<Result<void>> flush_for_publication(const Call& call, ObjectId file);
   // Runs `mutation`, which changes `file` without buffering, after the writes that are buffered.
   Task<Result<Attributes>> mutate(const Call& call, ObjectId file,
@@ -121,7 +127,7 @@ class FileTable {
   Session& session_;
   ContentReader& content_;
   OpenReporter& open_reporter_;
-  LockLeases lock_leases_;
+  LockLeases lock_leases_{session_.get_loop()};
   BufferBudget budget_{Notifier(session_.get_loop())};
   absl::flat_hash_map<ObjectId, std::weak_ptr<FileState>> states_;
   absl::btree_set<ObjectId> unflushed_;

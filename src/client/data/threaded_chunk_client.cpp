@@ -18,16 +18,6 @@ constexpr std::size_t kMinThreadedBytes = 256 * kKibibyte;
 constexpr unsigned kCoresPerWorker = 4;
 constexpr unsigned kMaxWorkerCount = 4;
 
-// Runs on the loop of `session`.
-template <typename Value, typename Transfer>
-Task<Result<Value>> run_transfer(Session& session, runtime::MonotonicTime deadline,
-                                 Transfer transfer) {
-  if (const auto loaded = co_await session.load_cluster_map(deadline); !loaded) {
-    co_return loaded.error();
-  }
-  co_return co_await transfer(session.get_chunk_client());
-}
-
 }  // namespace
 
 struct ThreadedChunkClient::Worker {
@@ -46,7 +36,7 @@ struct ThreadedChunkClient::Worker {
 };
 
 ThreadedChunkClient::ThreadedChunkClient(runtime::EventLoop& loop, const ClientConfig& config,
-                                         rpc::ChunkClient& local_client)
+                                         rpc::ClusterChunkClient& local_client)
     : local_client_(local_client),
       workers_(
           std::clamp(std::thread::hardware_concurrency() / kCoresPerWorker, 1U, kMaxWorkerCount)) {
@@ -61,13 +51,13 @@ ThreadedChunkClient::~ThreadedChunkClient() {
 }
 
 template <typename Value, typename Transfer>
-Task<Result<Value>> ThreadedChunkClient::run_on_worker(runtime::MonotonicTime deadline,
-                                                       Transfer transfer) {
+Task<Result<Value>> ThreadedChunkClient::run_on_worker(Transfer transfer) {
   Worker& worker = **std::ranges::min_element(workers_, {}, &Worker::get_transfer_count);
   if (!std::exchange(worker.is_started, true)) worker.loop.start("tetherfs-chunks");
   return worker.transfers.run_task<Result<Value>>(
-      [&worker, deadline, transfer = std::move(transfer)]() mutable {
-        return run_transfer<Value>(worker.session, deadline, std::move(transfer));
+      [&worker, map = local_client_.get_cluster_map(), transfer = std::move(transfer)]() mutable {
+        worker.session.adopt_cluster_map(std::move(map));
+        return transfer(worker.session.get_chunk_client());
       });
 }
 
@@ -77,7 +67,7 @@ Task<Result<proto::ChunkReference>> ThreadedChunkClient::write_chunk(
     return local_client_.write_chunk(owner, std::move(data), deadline);
   }
   return run_on_worker<proto::ChunkReference>(
-      deadline, [=, data = std::move(data)](rpc::ChunkClient& chunks) mutable {
+      [=, data = std::move(data)](rpc::ChunkClient& chunks) mutable {
         return chunks.write_chunk(owner, std::move(data), deadline);
       });
 }
@@ -89,9 +79,8 @@ Task<Result<std::string>> ThreadedChunkClient::read_chunk(proto::ChunkReference 
   if (length < kMinThreadedBytes) {
     return local_client_.read_chunk(std::move(chunk), offset, length, deadline);
   }
-  return run_on_worker<std::string>(deadline, [=](rpc::ChunkClient& chunks) {
-    return chunks.read_chunk(chunk, offset, length, deadline);
-  });
+  return run_on_worker<std::string>(
+      [=](rpc::ChunkClient& chunks) { return chunks.read_chunk(chunk, offset, length, deadline); });
 }
 
 }  // namespace tetherfs::client

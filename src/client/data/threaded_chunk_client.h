@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "client/config.h"
-#include "rpc/chunk_client.h"
+#include "rpc/cluster_chunk_client.h"
 
 namespace tetherfs::client {
 
@@ -12,10 +12,10 @@ namespace tetherfs::client {
 // use several cores and do not delay the client's event loop. The threads start on demand.
 class ThreadedChunkClient final : public rpc::ChunkClient {
  public:
-  // `local_client` runs the small transfers on `loop`. Destroy this object after `loop` has
-  // finished.
+  // `local_client` runs the small transfers on `loop`, and supplies the cluster map. Destroy this
+  // object after `loop` has finished.
   ThreadedChunkClient(runtime::EventLoop& loop, const ClientConfig& config,
-                      rpc::ChunkClient& local_client);
+                      rpc::ClusterChunkClient& local_client);
   ~ThreadedChunkClient() override;
 
   Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, SharedBytes data,
@@ -29,9 +29,9 @@ class ThreadedChunkClient final : public rpc::ChunkClient {
 
   // Awaits `transfer(chunk_client)` on the least busy worker.
   template <typename Value, typename Transfer>
-  Task<Result<Value>> run_on_worker(runtime::MonotonicTime deadline, Transfer transfer);
+  Task<Result<Value>> run_on_worker(Transfer transfer);
 
-  rpc::ChunkClient& local_client_;
+  rpc::ClusterChunkClient& local_client_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

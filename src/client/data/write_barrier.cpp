@@ -128,7 +128,8 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
                                RenamedEntry& moved, bool may_expect_change_time) {
   moved.expected_change_time.reset();
   moved.expected_object.reset();
-  if (files.get_unflushed_files().empty()) co_return {};
+  if (files.get_unflushed_files().empty() && !files.get_lock_leases().has_unconfirmed_lease())
+    co_return {};
   const auto entry = co_await lookup_entry(session, call, moved.directory, moved.name);
   // No object has the id 0, so the rename expects that the entry is still absent.
   if (entry.has_error(Error::kNotFound)) {

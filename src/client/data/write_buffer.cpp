@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "client/data/change_merger.h"
+#include "client/operations/queries.h"
 
 namespace tetherfs::client {
 namespace {
@@ -57,6 +58,7 @@ Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
 std::size_t WriteBuffer::write(const Credentials& credentials, std::uint64_t lease,
                                std::uint64_t offset, std::string_view data,
                                std::string_view baseline) {
+  expected_file_.reset();
   // The baselines of a block are concatenated in the order of their offsets.
   const bool fits_baseline =
       baseline.empty() ? open_baseline_.empty()
@@ -105,6 +107,11 @@ Task<Result<std::optional<Attributes>>> WriteBuffer::drain_with_changes(
   co_return attached->result;
 }
 
+void WriteBuffer::require_unchanged_content(const Attributes& file) {
+  if (!expected_file_) expected_file_ = file;
+  progress_.notify_all();
+}
+
 Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
   while (sealed_blocks_.empty() || !sealed_blocks_.front().upload_status) co_await progress_.wait();
   const SealedBlock& first = sealed_blocks_.front();
@@ -112,7 +119,8 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
   const Result<void> upload_status = first.upload_status.value();
   Result<Attributes> attributes;
   if (upload_status) {
-    attributes = co_await commit_batch(batch);
+    attributes = co_await commit_or_restart(batch);
+    if (attributes && expected_file_) expected_file_ = *attributes;
   } else {
     attributes = upload_status.error();
   }
@@ -187,6 +195,47 @@ Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> 
     changes->may_be_applied = false;
   }
   co_return co_await commit_blocks(session_, call, target, batch);
+}
+
+Task<Result<Attributes>> WriteBuffer::commit_or_restart(std::span<WriteBlock* const> batch) {
+  // The kernel always waits for the write-back of a mapping.
+  const bool is_write_back = !sealed_blocks_.front().baseline.empty();
+  std::optional<Result<Attributes>> result;
+  runtime::TaskScope commit;
+  if (is_write_back || !expected_file_) commit.spawn(store_commit_result(batch, result));
+  while (!result) {
+    if (!is_write_back && expected_file_) {
+      commit.cancel_all();
+      co_return co_await commit_if_unchanged(batch, *expected_file_);
+    }
+    co_await progress_.wait();
+  }
+  co_return *result;
+}
+
+Task<void> WriteBuffer::store_commit_result(std::span<WriteBlock* const> batch,
+                                            std::optional<Result<Attributes>>& result) {
+  result = co_await commit_batch(batch);
+  progress_.notify_all();
+}
+
+Task<Result<Attributes>> WriteBuffer::commit_if_unchanged(std::span<WriteBlock* const> batch,
+                                                          Attributes expected) {
+  const Call call{.credentials = sealed_blocks_.front().credentials};
+  WriteTarget target{.file = file_,
+                     .lease = sealed_blocks_.front().lease,
+                     .expected_change_time = expected.change_time};
+  while (true) {
+    auto file = co_await commit_blocks(session_, call, target, batch);
+    if (!file.has_error(Error::kWouldBlock)) co_return file;
+    // A rename or chmod moves only the change time.
+    file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
+    if (!file) co_return file;
+    if (file->modification_time != expected.modification_time || file->size != expected.size) {
+      co_return Error::kOutcomeUnknown;  // The cancelled commit may have made the change.
+    }
+    target.expected_change_time = file->change_time;
+  }
 }
 
 void WriteBuffer::remove_blocks(std::size_t block_count) {

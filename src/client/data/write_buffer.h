@@ -55,6 +55,10 @@ class WriteBuffer {
   Task<Result<std::optional<Attributes>>> drain_with_changes(Call call,
                                                              proto::SetAttributesRequest changes);
 
+  // Until the next write, discards the buffered blocks instead of committing them if the file's
+  // content is no longer that of `file`. A commit in progress is cancelled and sent again.
+  void require_unchanged_content(const Attributes& file);
+
   // Commits the oldest blocks once they are uploaded, and waits without limit for servers. The
   // owner calls it, one call at a time, while the buffer is not empty.
   Task<Result<Attributes>> commit_next_batch();
@@ -80,6 +84,11 @@ class WriteBuffer {
   Task<void> upload(SealedBlock& sealed);
   [[nodiscard]] std::vector<WriteBlock*> select_batch();
   Task<Result<Attributes>> commit_batch(std::span<WriteBlock* const> batch);
+  Task<Result<Attributes>> commit_or_restart(std::span<WriteBlock* const> batch);
+  Task<void> store_commit_result(std::span<WriteBlock* const> batch,
+                                 std::optional<Result<Attributes>>& result);
+  Task<Result<Attributes>> commit_if_unchanged(std::span<WriteBlock* const> batch,
+                                               Attributes expected);
   void remove_blocks(std::size_t block_count);
 
   Session& session_;
@@ -99,6 +108,7 @@ class WriteBuffer {
   std::size_t byte_count_ = 0;
   std::uint64_t end_offset_ = 0;
   Timestamp last_write_time_;
+  std::optional<Attributes> expected_file_;  // See require_unchanged_content.
   Notifier progress_{session_.get_loop()};
   runtime::TaskScope uploads_;
 };

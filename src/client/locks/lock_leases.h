@@ -9,13 +9,15 @@
 #include <absl/container/node_hash_map.h>
 
 #include "base/ids.h"
+#include "client/notifier.h"
+#include "tetherfs/result.h"
 
 namespace tetherfs::client {
 
 // Takes the place of a lock lease that is known to have expired. No partition issues this number.
 inline constexpr std::uint64_t kExpiredLease = std::numeric_limits<std::uint64_t>::max();
 
-// The lock lease on which the writes to each locked file are conditional.
+// The lock lease on which the reads and writes of each locked file are conditional.
 class LockLeases {
  public:
   struct Unpinner {
@@ -25,6 +27,8 @@ class LockLeases {
   // there. It must not outlive the LockLeases.
   using Pin = std::unique_ptr<std::size_t, Unpinner>;
 
+  explicit LockLeases(runtime::EventLoop& loop) : loop_(loop) {}
+
   // Later writes and truncations of `file` fail with Error::kLockLost unless `lease` is still the
   // client's lock lease. Buffered writes keep the lease that they had. 0 removes the condition.
   void set_lease(ObjectId file, std::uint64_t lease) {
@@ -33,11 +37,30 @@ class LockLeases {
     } else {
       leases_[file] = lease;
     }
+    changed_.notify_all();
   }
 
   [[nodiscard]] std::uint64_t get_lease(ObjectId file) const {
     const auto entry = leases_.find(file);
     return entry != leases_.end() ? entry->second : 0;
+  }
+
+  // The leader of `partition` keeps `lease` at least until `expiry_time`.
+  void record_renewal(GroupId partition, std::uint64_t lease, runtime::MonotonicTime expiry_time);
+  // Returns whether `file` has no locks, or locks that cannot have expired yet.
+  [[nodiscard]] bool is_lease_confirmed(ObjectId file) const;
+  [[nodiscard]] bool has_unconfirmed_lease() const;
+  // Waits for a renewal unless is_lease_confirmed. Fails with Error::kLockLost after an expiry.
+  Task<Result<void>> confirm_lease(ObjectId file, runtime::MonotonicTime deadline);
+
+  // Returns the result of `read` if the locks on `file` have outlasted it.
+  template <typename T>
+  Task<Result<T>> run_fenced(ObjectId file, runtime::MonotonicTime deadline, Task<Result<T>> read) {
+    Result<T> result = co_await read;
+    if (!result || is_lease_confirmed(file)) co_return result;
+    if (const auto status = co_await confirm_lease(file, deadline); !status)
+      co_return status.error();
+    co_return result;
   }
 
   // Hold the result during a write, which may outlast its lock. It is null if `file` has no lease.
@@ -54,6 +77,14 @@ class LockLeases {
   }
 
  private:
+  struct Renewal {
+    std::uint64_t lease = 0;
+    runtime::MonotonicTime expiry_time = runtime::MonotonicTime::min();
+  };
+
+  runtime::EventLoop& loop_;
+  Notifier changed_{loop_};
+  absl::flat_hash_map<GroupId, Renewal> renewals_;
   absl::flat_hash_map<ObjectId, std::uint64_t> leases_;
   absl::node_hash_map<GroupId, std::size_t> pin_counts_;
 };

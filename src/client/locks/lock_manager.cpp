@@ -6,8 +6,8 @@
 #include <vector>
 
 #include <absl/cleanup/cleanup.h>
-#include <spdlog/spdlog.h>
 
+#include "base/logger.h"
 #include "base/probe.h"
 #include "client/run_concurrently.h"
 #include "runtime/timer.h"
@@ -120,6 +120,22 @@ Task<Result<void>> LockManager::release_all_locks(Call call) {
   co_return {};
 }
 
+bool LockManager::holds_lock(const HeldLock& lock) const {
+  const LockedFile* file = find_file(lock.first);
+  return file != nullptr && file->held_ranges.contains(lock.second);
+}
+
+std::vector<HeldLock> LockManager::list_unconfirmed_locks() const {
+  std::vector<HeldLock> locks;
+  for (const auto& [partition, files] : partitions_) {
+    for (const auto& [id, file] : files) {
+      if (files_.get_lock_leases().is_lease_confirmed(id)) continue;
+      for (const auto& [owner, ranges] : file.held_ranges) locks.emplace_back(id, owner);
+    }
+  }
+  return locks;
+}
+
 std::set<LockOwner> LockManager::LockedFile::get_owners() const {
   std::set<LockOwner> owners;
   for (const auto& [owner, ranges] : held_ranges) owners.insert(owner);
@@ -196,6 +212,11 @@ Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
 
   const Call call;
   if (mode < strongest.mode) std::ignore = co_await files_.synchronize(call, file.id);
+  // The lock may also guard other files, such as the journal of a database.
+  if (mode < strongest.mode && strongest.mode == LockMode::kExclusive) {
+    co_await files_.drain_files_written_since(file.start_sequence);
+  }
+  if (file.held_ranges.empty()) file.start_sequence = files_.get_sequence();
   const auto status = co_await store_range(file, change.owner, change.range);
   if (!status || mode <= weakest.mode) co_return change.result.set_value(status);
 
@@ -216,6 +237,12 @@ Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, L
   const bool is_unlock = range.mode == LockMode::kUnlocked;
   if (file.lease != kExpiredLease) {
     const auto lease = co_await send_range(file.id, owner, range);
+    if (lease.has_error(Error::kWouldBlock)) {
+      // The conflicting lock may have replaced this client's.
+      const auto held =
+          co_await files_.get_lock_leases().confirm_lease(file.id, runtime::kNoDeadline);
+      if (!held) co_return held;
+    }
     if (!lease && !(is_unlock && lease.error() == Error::kStale)) co_return lease.error();
     const bool is_same_lease = lease && (file.lease == 0 || file.lease == *lease);
     set_lease(file, is_same_lease ? *lease : kExpiredLease);
@@ -238,8 +265,17 @@ Task<Result<std::uint64_t>> LockManager::send_range(ObjectId file, LockOwner own
   encode_request(session_, file, owner, range, *mutation.mutable_set_file_lock());
   const Call call;
   while (true) {
+    const runtime::MonotonicTime send_time = session_.get_loop().get_monotonic_time();
     const auto reply = co_await session_.send_mutation(call, get_partition(file), mutation);
-    if (reply) co_return reply->lease();
+    if (reply) {
+      const runtime::MonotonicTime expiry_time = send_time + session_.get_lock_lease_period();
+      files_.get_lock_leases().record_renewal(get_partition(file), reply->lease(), expiry_time);
+      // A late reply, or the stored reply to a retry, may be about a lease that has expired.
+      if (range.mode != LockMode::kUnlocked &&
+          session_.get_loop().get_monotonic_time() >= expiry_time)
+        continue;
+      co_return reply->lease();
+    }
     if (reply.error() != Error::kOutcomeUnknown) co_return reply.error();
     hit_probe<"client.lock_request_sent_again">();
     co_await runtime::sleep_for(session_.get_loop(), kResendDelay);
@@ -269,7 +305,7 @@ void LockManager::record_range(LockedFile& file, LockOwner owner, const LockRang
 
 void LockManager::set_lease(LockedFile& file, std::uint64_t lease) {
   if (lease == kExpiredLease && file.lease != kExpiredLease) {
-    spdlog::warn("the locks on object {} have expired", to_underlying(file.id));
+    get_logger().warn("the locks on object {} have expired", to_underlying(file.id));
   }
   file.lease = lease;
   files_.get_lock_leases().set_lease(file.id, lease);
@@ -301,11 +337,16 @@ Task<void> LockManager::renew_lease(GroupId partition, runtime::MonotonicTime de
   if (newest_lease == 0 && !files_.get_lock_leases().is_lease_pinned(partition)) co_return;
   proto::Request request;
   request.mutable_renew_lease()->set_client(session_.get_client_id());
+  const runtime::MonotonicTime send_time = session_.get_loop().get_monotonic_time();
   const auto response = co_await session_.send_request(partition, std::move(request), deadline);
-  if (!response) co_return;
+  // A client whose key is refused cannot renew its lease.
+  if (!response && response.error() != Error::kIncompatible) co_return;
+  const std::uint64_t lease = response ? response->renew_lease().lease() : 0;
+  LockLeases& leases = files_.get_lock_leases();
+  leases.record_renewal(partition, lease, send_time + session_.get_lock_lease_period());
   for (auto& [id, file] : partitions_[partition]) {
-    if (file.lease != 0 && file.lease <= newest_lease &&
-        file.lease != response->renew_lease().lease()) {
+    if (file.lease != 0 && file.lease <= newest_lease && file.lease != lease &&
+        (response || !leases.is_lease_confirmed(id))) {
       hit_probe<"client.renewal_found_lease_expired">();
       set_lease(file, kExpiredLease);
     }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "client/data/file_table.h"
 #include "client/session.h"
@@ -24,12 +25,14 @@ class LockManager {
  public:
   LockManager(Session& session, FileTable& files) : session_(session), files_(files) {}
 
-  // Implement the methods of Client that have the same names.
+  // Implement the methods of ExtendedClient that have the same names.
   Task<Result<void>> set_lock(Call call, ObjectId file, LockOwner owner, LockRange range,
                               OnLockConflict on_conflict);
   Task<Result<std::optional<LockRange>>> test_lock(Call call, ObjectId file, LockOwner owner,
                                                    LockRange range);
   Task<Result<void>> release_all_locks(Call call);
+  [[nodiscard]] bool holds_lock(const HeldLock& lock) const;
+  [[nodiscard]] std::vector<HeldLock> list_unconfirmed_locks() const;
 
  private:
   struct Change {
@@ -52,6 +55,7 @@ class LockManager {
     std::map<LockOwner, protocol::LockRanges> held_ranges;  // None is empty.
     // The lease of `held_ranges`: 0 without any, and kExpiredLease once the partition has none.
     std::uint64_t lease = 0;
+    std::uint64_t start_sequence = 0;  // FileTable::get_sequence before the first of `held_ranges`.
     std::shared_ptr<Change> running_change;
     std::deque<std::shared_ptr<Change>> queued_changes;
 

@@ -27,13 +27,10 @@ Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& r
   if (!stream.can_continue(request.after_cookie)) {
     Client& client = upcall.get_client();
     const Context context = upcall.get_context();
-    std::vector<DirectoryEntry> dots;
-    if (request.after_cookie < kDotDotCookie) {
-      const auto parent = co_await client.get_parent(context, request.directory);
-      if (!parent) co_return parent.error();
-      dots = {{".", request.directory, ObjectType::kDirectory, kDotCookie},
-              {"..", *parent, ObjectType::kDirectory, kDotDotCookie}};
-    }
+    const auto parent = co_await client.get_parent(context, request.directory);
+    if (!parent) co_return parent.error();
+    std::vector<DirectoryEntry> dots{{".", request.directory, ObjectType::kDirectory, kDotCookie},
+                                     {"..", *parent, ObjectType::kDirectory, kDotDotCookie}};
     stream.restart(
         request.after_cookie,
         client.open_directory(context, request.directory, {.after_cookie = request.after_cookie}),

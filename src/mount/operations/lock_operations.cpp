@@ -47,13 +47,20 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
   co_return co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
 }
 
-Task<Reply> await_change(Task<Result<void>> change) { co_return make_empty_reply(co_await change); }
+Task<Reply> await_change(Upcall upcall, client::HeldLock lock, Task<Result<void>> change,
+                         LockMode mode) {
+  const auto status = co_await change;
+  if (status && mode != LockMode::kUnlocked) {
+    upcall.get_state().lock_holders.record_lock(lock, upcall.get_thread());
+  }
+  co_return make_empty_reply(status);
+}
 
 // Any signal ends a wait for a lock. The client reverts a grant that crosses with the signal.
-void serve_change(const Upcall& upcall, Task<Result<void>> change, LockMode mode,
-                  OnLockConflict on_conflict) {
+void serve_change(const Upcall& upcall, client::HeldLock lock, Task<Result<void>> change,
+                  LockMode mode, OnLockConflict on_conflict) {
   const bool may_wait = on_conflict == OnLockConflict::kWait && mode != LockMode::kUnlocked;
-  upcall.spawn(await_change(std::move(change)),
+  upcall.spawn(await_change(upcall, lock, std::move(change), mode),
                may_wait ? CancelOn::kAnySignal : CancelOn::kFatalSignal);
 }
 
@@ -70,9 +77,9 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     const Upcall upcall(request);
     const LockRange range = to_lock_range(*lock);
     const OnLockConflict on_conflict = waits != 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
-    serve_change(upcall,
-                 set_fcntl_lock(upcall, get_object(request, node), *file, range, on_conflict),
-                 range.mode, on_conflict);
+    const ObjectId id = get_object(request, node);
+    serve_change(upcall, {id, {file->lock_owner, LockKind::kFcntl}},
+                 set_fcntl_lock(upcall, id, *file, range, on_conflict), range.mode, on_conflict);
   };
   operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, int operation) {
     const Upcall upcall(request);
@@ -81,10 +88,10 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     if ((operation & LOCK_EX) != 0) mode = LockMode::kExclusive;
     const OnLockConflict on_conflict =
         (operation & LOCK_NB) == 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
-    serve_change(upcall,
-                 upcall.get_state().locks.set_flock_lock(get_object(request, node), file->fh, mode,
-                                                         on_conflict),
-                 mode, on_conflict);
+    const ObjectId id = get_object(request, node);
+    serve_change(upcall, {id, {file->fh, LockKind::kFlock}},
+                 upcall.get_state().locks.set_flock_lock(id, file->fh, mode, on_conflict), mode,
+                 on_conflict);
   };
 }
 

@@ -79,9 +79,9 @@ class LockedCounter {
   Task<bool> increment(std::size_t client_index, File& file) {
     const WallTime start = get_wall_time();
     const std::uint64_t min_value = acknowledged_value_;
-    const auto text = co_await transcript_.expect_success(checker_, client_index, "read",
-                                                          file.read(context_, 0, kCounterBytes));
-    if (!text) co_return false;
+    const auto text = co_await transcript_.record_call(client_index, "read",
+                                                       file.read(context_, 0, kCounterBytes));
+    if (!text) co_return record_failure(text.error(), start);
     std::uint64_t value = 0;
     if ((!text->empty() && !absl::SimpleAtoi(*text, &value)) || value < min_value) {
       transcript_.report_violation(checker_, fmt::format("expected at least {}", min_value));
@@ -89,14 +89,7 @@ class LockedCounter {
     ++value;
     const auto stored = co_await transcript_.record_call(
         client_index, fmt::format("write and flush of {}", value), store_value(file, value));
-    if (!stored) {
-      if (stored.error() != Error::kLockLost &&
-          !checker_.is_permitted_failure(stored.error(), start)) {
-        transcript_.report_violation(checker_, "only an expired lock may fail the write");
-      }
-      checker_.add_count("failed_increments");
-      co_return false;
-    }
+    if (!stored) co_return record_failure(stored.error(), start);
     // A holder may see its acknowledgement only after its lock has expired and others have written.
     if (!recent_values_.insert(value).second) {
       transcript_.report_violation(checker_, fmt::format("two holders have written {}", value));
@@ -105,6 +98,15 @@ class LockedCounter {
     acknowledged_value_ = *recent_values_.rbegin();
     checker_.add_count_since("increments", start);
     co_return true;
+  }
+
+  // Returns false.
+  bool record_failure(Error error, WallTime start) {
+    if (error != Error::kLockLost && !checker_.is_permitted_failure(error, start)) {
+      transcript_.report_violation(checker_, "only an expired lock may fail the read or the write");
+    }
+    checker_.add_count("failed_increments");
+    return false;
   }
 
   Task<Result<void>> store_value(File& file, std::uint64_t value) {

@@ -66,7 +66,9 @@ class LockRound final : public Round {
     MountCaller& caller = worker.caller;
     worker.random.sleep_up_to(20ms);
     if (caller.set_lock(file, kind_, true, {EIO}) != 0) return false;
-    const int value = parse_counter(*caller.read(file)) + 1;
+    const auto content = caller.read(file, {EIO});
+    if (!content) return false;
+    const int value = parse_counter(*content) + 1;
     worker.random.sleep_up_to(100ms);
     bounds_.begin_write();
     if (caller.write(file, format_counter(value), 0, {EIO}) != 0) return false;

@@ -215,6 +215,13 @@ TEST_F(BufferedFileTest, ManyChangesAreMergedIntoTheCurrentBytesAndRepeatedAfter
   EXPECT_EQ(mutations.back().write().expected_change_time(), 1);
 }
 
+TEST_F(BufferedFileTest, ReadShowsBufferedChangesOverTheCurrentBytes) {
+  feature_version = protocol::kMaxFeatureVersion;
+  ASSERT_TRUE(write(*file, 0, 600) && flush(*file));
+  ASSERT_TRUE(write_alternating_changes(600));
+  EXPECT_EQ(*simulation.run_task(file->read({}, 1, 4)), "xcxc");
+}
+
 TEST_F(BufferedFileTest, WriterWaitsWhileItsBufferIsFullAndCommitsKeepTheOrder) {
   write_errors[kFile] = Error::kOverloaded;
   std::uint64_t offset = 0;
@@ -487,6 +494,13 @@ TEST_F(BufferedFileTest, TruncationKeepsTheErrorOfAWriteThatIsLostMeanwhile) {
   simulation.run_for(5s);
   ASSERT_TRUE(truncated.value());
   EXPECT_TRUE(flush(*file).has_error(Error::kNoSpace));
+}
+
+TEST_F(BufferedFileTest, LostWriteIsLoggedToStandardError) {
+  write_errors[kFile] = Error::kNoSpace;
+  testing::internal::CaptureStderr();
+  EXPECT_FALSE(write(*file) && flush(*file));
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr("were lost"));
 }
 
 TEST_F(BufferedFileTest, UnreportedErrorReachesTheNextFileAndIsForgottenAfterRemoval) {

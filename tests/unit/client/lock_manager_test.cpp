@@ -143,6 +143,59 @@ TEST_F(LockManagerTest, FencesBufferedWritesOnceARenewalShowsTheExpiry) {
   EXPECT_TRUE(background_result && background_result->has_error(Error::kLockLost));
 }
 
+TEST_F(LockManagerTest, ExpiredLockFencesReadsAndPublicationBeforeTheNextRenewal) {
+  const std::unique_ptr<File> file = client->open_file({.id = kFile}, std::nullopt);
+  ASSERT_TRUE(set_lock({LockMode::kShared}));
+  client_process.pause();
+  simulation.run_for(2 * protocol::kDefaultLockLeasePeriod);
+  lease = 0;
+  client_process.resume();
+  EXPECT_TRUE(simulation.run_task(client->create_link({}, kFile, kRootId, "published"))
+                  .has_error(Error::kLockLost));
+  EXPECT_TRUE(simulation.run_task(file->read({}, 0, 1)).has_error(Error::kLockLost));
+  EXPECT_TRUE(simulation.run_task(client->read({}, kFile, 0, 1, Via::kDescriptor))
+                  .has_error(Error::kLockLost));
+  ASSERT_TRUE(set_lock({}));
+  EXPECT_TRUE(simulation.run_task(file->read({}, 0, 1)));
+}
+
+TEST_F(LockManagerTest, ConflictAfterAnExpiryIsReportedAsALostLock) {
+  ASSERT_TRUE(set_lock({LockMode::kExclusive}));
+  client_process.pause();
+  simulation.run_for(2 * protocol::kDefaultLockLeasePeriod);
+  lease = 0;
+  answer = [serve = answer](const proto::Request& request) {
+    return request.has_mutation() ? make_error(Error::kWouldBlock) : serve(request);
+  };
+  client_process.resume();
+  EXPECT_TRUE(set_lock({LockMode::kExclusive}).has_error(Error::kLockLost));
+}
+
+TEST_F(LockManagerTest, StoredGrantThatIsOlderThanTheLeaseIsRequestedAgain) {
+  answer = [serve = answer](const proto::Request& request) {
+    return request.mutation().id().sequence() > 1 ? make_error(Error::kWouldBlock) : serve(request);
+  };
+  is_available = false;
+  scope.spawn(store_result(client->set_lock({.timeout = std::nullopt}, kFile, {},
+                                            {LockMode::kExclusive}, OnLockConflict::kFail),
+                           background_result));
+  simulation.run_for(2 * protocol::kDefaultLockLeasePeriod);
+  is_available = true;
+  simulation.run_for(5s);
+  EXPECT_TRUE(background_result.value().has_error(Error::kWouldBlock));
+}
+
+TEST_F(LockManagerTest, UnlockFollowsTheWritesToOtherFilesUnderTheLock) {
+  ASSERT_TRUE(set_lock({LockMode::kExclusive}));
+  requests.clear();
+  const std::unique_ptr<File> journal = client->open_file({.id = ObjectId{2}}, std::nullopt);
+  ASSERT_TRUE(simulation.run_task(journal->write({}, 0, "data")));
+  ASSERT_TRUE(set_lock({}));
+  std::erase_if(requests, [](const proto::Request& request) { return !request.has_mutation(); });
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_TRUE(requests[0].mutation().has_write());
+}
+
 TEST_F(LockManagerTest, WriteBackThatIsRefusedAfterTheExpiryBlocksPublication) {
   const auto evict = []() -> Task<void> { co_return; };
   std::unique_ptr<File> file =

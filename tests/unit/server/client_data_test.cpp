@@ -144,6 +144,22 @@ TEST_F(ClientDataTest, ExtendedAttributeFollowsBufferedWrites) {
   EXPECT_EQ(run_task(reader_->read_file({}, kRootId, "file")).value().data, "data");
 }
 
+TEST_F(ClientDataTest, CancelledMutationThatArrivesLateIsNotApplied) {
+  for (int count = 0; count < 100; ++count) {  // Opens the connection to the leader.
+    ASSERT_TRUE(run_task(reader_->write({}, file_.id, 0, "data", Via::kHandle)));
+  }
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    simulation_.get_network().block_direction(reader_.get_process().get_address(),
+                                              SimulatedCluster::get_address(server));
+  }
+  ASSERT_FALSE(
+      simulation_.try_run_task(reader_->unlink({.timeout = std::nullopt}, kRootId, "file"), 10ms));
+  simulation_.run_for(2100ms);
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(5s);
+  EXPECT_TRUE(run_task(writer_->lookup({}, kRootId, "file")));
+}
+
 TEST_F(ClientDataTest, BackwardSeekInASmallDirectoryKeepsTheSnapshot) {
   for (int index = 0; index < 9; ++index) create_file(std::to_string(index));
   const auto entries = run_task(reader_->read_directory({}, kRootId, 0, 100)).value().entries;
@@ -154,6 +170,21 @@ TEST_F(ClientDataTest, BackwardSeekInASmallDirectoryKeepsTheSnapshot) {
   listing->seek_after(entries[1].cookie);
   EXPECT_THAT(run_task(listing->read_page()).value().entries,
               testing::ElementsAreArray(entries.begin() + 2, entries.end()));
+}
+
+TEST_F(ClientDataTest, CachedListingIsReadInPages) {
+  for (std::uint32_t index = 0; index < 2 * kMaxPageEntries; ++index)
+    create_file(std::to_string(index));
+  const auto count_hits_of_listing = [&] {
+    const std::uint64_t hit_count = reader_->get_counters().hit_count;
+    const auto listing = reader_->open_directory({}, kRootId, {});
+    while (!run_task(listing->read_page()).value().is_last) {
+    }
+    return reader_->get_counters().hit_count - hit_count;
+  };
+  simulation_.run_for(1min);
+  ASSERT_EQ(count_hits_of_listing(), 0);
+  EXPECT_EQ(count_hits_of_listing(), 3);
 }
 
 TEST_F(ClientDataTest, DotAndDotDotNeedSearchPermission) {

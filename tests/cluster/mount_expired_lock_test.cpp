@@ -1,0 +1,68 @@
+// Changes to names after a lock has expired.
+#include <sys/file.h>
+
+#include <csignal>
+#include <future>
+
+#include "cluster/known_issue.h"
+#include "cluster/mount_calls.h"
+#include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+class MountExpiredLockTest : public MountTest {
+ protected:
+  MountExpiredLockTest() : MountTest({"--lock-lease-seconds", "2"}) {}
+
+  void expire_lock_of_a(const std::string& name) const {
+    const FileDescriptor file = open_file(b / name, O_RDONLY);
+    kill(mount_a->get_pid(), SIGSTOP);
+    EXPECT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
+    kill(mount_a->get_pid(), SIGCONT);
+  }
+};
+
+TEST_F(MountExpiredLockTest, HolderAndItsChildrenChangeNoNamesUntilTheUnlock) {
+  write_text_file(a / "first", "output");
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  expire_lock_of_a("lock");
+  EXPECT_EQ(try_rename(a / "first", a / "second"), EIO);
+  EXPECT_NE(run_command({"rm", a / "first"}).exit_status, 0);
+  EXPECT_EQ(
+      std::async(std::launch::async, [&] { return try_rename(a / "first", a / "second"); }).get(),
+      0);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  EXPECT_EQ(try_rename(a / "second", a / "third"), 0);
+}
+
+using KnownIssueExpiredLockTest = MountExpiredLockTest;
+
+TEST_F(KnownIssueExpiredLockTest, ThreadThatSharesTheLockIsNotFenced) {
+  write_text_file(a / "out.tmp", "output");
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(std::async(std::launch::async, [&] { return flock(lock.get(), LOCK_EX); }).get(), 0);
+  expire_lock_of_a("lock");
+  expect_known_issue(try_rename(a / "out.tmp", a / "out") == 0,
+                     "a rename succeeds under an expired lock that another thread took");
+}
+
+using KnownIssueLostWriteTest = MountExpiredLockTest;
+
+TEST_F(KnownIssueLostWriteTest, AnotherMountPublishesAFileWithALostWrite) {
+  write_text_file(a / "out.tmp", "old");
+  const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
+  ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
+  const SharedMapping mapping(file, 3);
+  mapping.store("old");  // Maps the page while it can be read.
+  expire_lock_of_a("out.tmp");
+  mapping.store("new");
+  ASSERT_EQ(mapping.sync(), EIO);
+  expect_known_issue(try_rename(b / "out.tmp", b / "out") == 0 && read_content(b / "out") == "old",
+                     "another mount publishes a file whose write was lost");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
