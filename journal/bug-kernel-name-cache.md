@@ -22,8 +22,12 @@ Entry and attribute timeouts are deleted, with their two real-time threads. Ever
 call, so a thread's last lookup of an operand always belongs to it. Mending each guess was rejected: the `chmod` has no upcall in which
 to do so. The code is at commit 41a3df7, and [kernel-cache.md](kernel-cache.md) describes it.
 
+Callers in another PID namespace share one record of lookups, so a removed directory could still become the required target. The daemon
+drops that condition once a server confirms the removal.
+
 ## Tests
 
+`CallerWithoutAThreadIdReusesTheNameOfAnOpenDirectory`,
 `RmdirOfAFrequentlyUsedNameMarksNoOtherDirectoryAsDeleted` and `DirectoryTakesTheNameOfARemovedOneThatIsStillOpen`.
 
 ## Cost

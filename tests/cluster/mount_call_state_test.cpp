@@ -121,31 +121,18 @@ TEST_F(MountCallStateTest, UnlinkWithA32BitCallInAMovingDirectoryCausesNoDeadloc
 }
 #endif
 
-// The read of a status file can block if its process exits. A FIFO in its place always blocks.
+// The read of a status file can block if its process exits.
 TEST_F(MountCallStateTest, MountAnswersWhileTheStatusOfACallerCannotBeRead) {
   write_text_file(b / "file", "data");
   const FileDescriptor file = open_file(a / "file", O_RDWR);
-  const fs::path fifo = cluster->get_scratch_directory() / "status";
-  ASSERT_EQ(get_errno(mkfifo(fifo.c_str(), S_IRWXU)), 0);
-  std::future<int> file_result;
-  std::future<int> root_result;
-  run_concurrently(1, [&](int /*index*/) {
-    ASSERT_EQ(get_errno(fchmod(file.get(), S_IRWXU)), 0);
-    fs::permissions(b / "file", fs::perms::all);
-    FileDescriptor writer;
-    const auto cover = create_bind_mount(fifo, fmt::format("/proc/{}/status", gettid()));
-    file_result = std::async(std::launch::async, [&] { return try_fstat(file); });
-    // This open fails until the FIFO has a reader.
-    ASSERT_TRUE(wait_until([&] {
-      writer = open_file(fifo, O_WRONLY | O_NONBLOCK);
-      return writer.is_open();
-    }));
-    root_result = std::async(std::launch::async, try_stat, a);
-    EXPECT_EQ(root_result.wait_for(30s), std::future_status::ready);
-  });
-  ASSERT_TRUE(root_result.valid());
-  EXPECT_EQ(file_result.get(), 0);
-  EXPECT_EQ(root_result.get(), 0);
+  ASSERT_EQ(get_errno(fchmod(file.get(), S_IRWXU)), 0);
+  fs::permissions(b / "file", fs::perms::all);
+  std::future<int> result;
+  run_with_blocked_status_read([&] { EXPECT_EQ(try_fstat(file), 0); },
+                               [&] {
+                                 result = std::async(std::launch::async, try_stat, a);
+                                 EXPECT_EQ(result.wait_for(30s), std::future_status::ready);
+                               });
 }
 
 }  // namespace

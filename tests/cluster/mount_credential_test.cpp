@@ -88,24 +88,24 @@ TEST_F(MountCredentialTest, PreviousOwnerCannotLinkAProtectedFileThroughADescrip
   run_as(kUser, [&] { EXPECT_EQ(try_link(file, a / "link"), EPERM); });
 }
 
-// The lookup of the new name can overtake the FORGET of the inode with the old mode.
+// The kernel forgets the inode with the old mode while the lookup of the new name is held.
 TEST_F(MountCredentialTest, RenameAndChmodOfADirectoryCauseNoLockTimeout) {
-  create_directories({"busy"});
-  std::array<std::jthread, 6> loads;
-  for (auto& load : loads) load = start_loop([&] { EXPECT_EQ(try_stat(a / "busy"), 0); });
-  run_concurrently(4, [&](int index) {
-    for (int round = 0; round < 100; ++round) {
-      const fs::path job = fmt::format("{}/{}", index, round);
-      const fs::path renamed = job.string() + "-renamed";
-      fs::create_directories(a / job);
-      fs::permissions(b / job, fs::perms::owner_all);
-      fs::rename(b / job, b / renamed);
-      ASSERT_EQ(try_stat(a / job), ENOENT);
-      const auto start = std::chrono::steady_clock::now();
-      ASSERT_EQ(get_errno(mkdir((a / renamed).c_str(), S_IRWXU)), EEXIST);
-      ASSERT_LT(std::chrono::steady_clock::now() - start, std::chrono::seconds(6));
-    }
-  });
+  create_directories({"parent/old"});
+  fs::permissions(a / "parent/old", fs::perms::all);
+  fs::rename(b / "parent/old", b / "parent/new");
+  fs::permissions(b / "parent/new", fs::perms::owner_all);
+  std::chrono::steady_clock::time_point start;
+  run_with_blocked_status_read(
+      [&] { EXPECT_EQ(get_errno(mkdir((a / "parent/new").c_str(), S_IRWXU)), EEXIST); },
+      [&] {
+        // A remount evicts the unused dentries.
+        EXPECT_EQ(get_errno(mount(nullptr, a.c_str(), nullptr, MS_REMOUNT | MS_NOSUID | MS_NODEV,
+                                  nullptr)),
+                  0);
+        start = std::chrono::steady_clock::now();
+      });
+  // Three attempts would each wait at least 1 s for the lock of "parent".
+  EXPECT_LT(std::chrono::steady_clock::now() - start, std::chrono::seconds(3));
 }
 
 }  // namespace

@@ -62,6 +62,24 @@ class MountNameTest : public MountTest {
     call();
   }
 
+  // Runs `call`, whose upcall must read the status file of this thread. A FIFO in its place blocks
+  // that read until `change` has returned.
+  void run_with_blocked_status_read(const std::function<void()>& call,
+                                    const std::function<void()>& change) const {
+    const std::filesystem::path fifo = cluster->get_scratch_directory() / "status";
+    ASSERT_EQ(get_errno(mkfifo(fifo.c_str(), S_IRWXU)), 0);
+    std::jthread caller;
+    FileDescriptor writer;
+    const auto cover = create_bind_mount(fifo, fmt::format("/proc/{}/status", gettid()));
+    caller = std::jthread(call);
+    // This open fails until the FIFO has a reader.
+    ASSERT_TRUE(wait_until([&] {
+      writer = open_file(fifo, O_WRONLY | O_NONBLOCK);
+      return writer.is_open();
+    }));
+    change();
+  }
+
   // Moves a directory that is in use on mount a. mkdir(2) then looks up its new name under the lock
   // that the daemon needs to move the dentry, so the directory gets another inode.
   void move_to_second_inode(const std::filesystem::path& source,

@@ -92,6 +92,23 @@ TEST_F(MountRemovedObjectTest, RemovedParentOfAnOpenDirectoryCanBeOpened) {
   EXPECT_EQ(get_stat(make_relative_path(parent, ".")).st_ino, inode);
 }
 
+class MountRemovedDirectoryTest : public MountNameTest {
+ protected:
+  MountRemovedDirectoryTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+// The daemon cannot tell the lookups of the two threads apart.
+TEST_F(MountRemovedDirectoryTest, CallerWithoutAThreadIdReusesTheNameOfAnOpenDirectory) {
+  create_directories({"out", "busy"});
+  const std::jthread load = start_loop([&] { EXPECT_EQ(try_stat(a / "busy"), 0); });
+  for (int round = 0; round < 20; ++round) {
+    fs::create_directory(a / "out.tmp");
+    const FileDescriptor removed = open_file(a / "out", O_RDONLY);
+    fs::remove((round % 2 == 0 ? a : b) / "out");
+    ASSERT_EQ(try_rename(a / "out.tmp", a / "out"), 0) << "round " << round;
+  }
+}
+
 class MountRemovedFifoTest : public MountNameTest {
  protected:
   MountRemovedFifoTest() : MountNameTest({"--orphan-grace-seconds", "3"}) {}

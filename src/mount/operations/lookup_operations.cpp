@@ -156,6 +156,8 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
         state.operands.record_lookup(upcall.get_thread(), entry, object, is_repeated);
     if (!object) co_return object.error();
     if (needs_alias) {
+      // Starts the ThreadTracker's record of this entry, so that it keeps the node of the source.
+      std::ignore = find_rename_source(upcall, entry);
       const fuse_ino_t alias = state.nodes.add_alias(object->id);
       dentries.attach(alias, object->id, entry).is_private = true;
       co_return upcall.make_entry(*object, alias);

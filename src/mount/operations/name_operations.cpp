@@ -44,13 +44,19 @@ Task<Reply> create_symlink(Upcall upcall, ObjectId directory, std::string name,
 }
 
 // Returns `entry` with the condition under which it may be removed. See OperandTracker.
-client::EntryOperand start_removal(const Upcall& upcall, const NodeEntry& entry) {
+Task<client::EntryOperand> start_removal(const Upcall& upcall, const NodeEntry& entry) {
   MountState& state = upcall.get_state();
-  std::optional<ObjectId> cached_directory;
-  const auto node = state.nodes.get_directories().find_node(entry);
-  if (node) cached_directory = state.nodes.get_object(*node);
-  return {get_directory(upcall, entry), entry.name,
-          state.operands.start_removal(upcall.get_thread(), entry, cached_directory)};
+  const DentryTable& dentries = state.nodes.get_directories();
+  std::optional<ObjectId> directory;
+  if (const auto node = dentries.find_node(entry)) directory = state.nodes.get_object(*node);
+  directory = state.operands.start_removal(upcall.get_thread(), entry, directory);
+  if (directory && !dentries.find_hashed_node(entry)) {
+    // The kernel may mark a directory as deleted that already is.
+    const auto attributes = co_await state.client.get_attributes(
+        upcall.get_context_without_groups(), *directory, Via::kHandle);
+    if (attributes.has_error(Error::kStale)) directory.reset();
+  }
+  co_return client::EntryOperand{get_directory(upcall, entry), entry.name, directory};
 }
 
 Task<Error> to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error error) {
@@ -64,10 +70,11 @@ Task<Error> to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error
 Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
   client::ExtendedClient& client = upcall.get_client();
   const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), entry);
+  client::EntryOperand operand;
+  if (is_directory) operand = co_await start_removal(upcall, entry);
   Task<Result<void>> removal =
-      is_directory
-          ? client.remove_directory_entry(upcall.get_context(), start_removal(upcall, entry))
-          : client.unlink(upcall.get_context(), get_directory(upcall, entry), entry.name);
+      is_directory ? client.remove_directory_entry(upcall.get_context(), std::move(operand))
+                   : client.unlink(upcall.get_context(), get_directory(upcall, entry), entry.name);
   // After EINTR or ENOENT the kernel invalidates the entry.
   const absl::Cleanup suspect_entry = [&, &dentries = upcall.get_state().nodes.get_directories()] {
     if (is_directory) dentries.suspect_entry(entry);
@@ -94,7 +101,7 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
   if (!mode) co_return mode.error();
   const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), target);
   RenameOperand source_operand{source, {get_directory(upcall, source), source.name}};
-  RenameOperand target_operand{target, start_removal(upcall, target)};
+  RenameOperand target_operand{target, co_await start_removal(upcall, target)};
   if (*mode != RenameMode::kReplace) target_operand.operand.required_object.reset();
   const auto status =
       co_await rename_and_move_dentries(upcall, source_operand, target_operand, *mode);
