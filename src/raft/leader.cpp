@@ -166,6 +166,7 @@ void Node::tick_leader(Leader& leader) {
   }
   leader.releases_deferred_messages = true;
   for (auto& [member, progress] : leader.members) {
+    for (Progress::InflightAppend& append : progress.inflight_appends) ++append.age_ticks;
     if (!is_reachable(member)) continue;
     // While entries flow, appends and their acknowledgements carry the commit and applied indexes.
     const bool is_idle = !std::exchange(progress.has_reported_since_tick, false);

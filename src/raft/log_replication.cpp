@@ -89,6 +89,7 @@ bool Node::can_defer(const Leader& leader, const Progress& progress) const {
 }
 
 void Node::replicate(ServerId member, Progress& progress, Output& output) {
+  progress.is_learner = !is_voter(log_.get_membership(), member);
   if (progress.mode == Mode::kSnapshot) return;
   if (progress.next_index <= log_.get_base_index()) {
     progress.reset(Mode::kSnapshot, progress.next_index);
@@ -107,7 +108,8 @@ void Node::replicate(ServerId member, Progress& progress, Output& output) {
          has_window(progress, 0, 0)) {
     if (progress.next_index < log_.get_first_cached_index()) {
       if (!std::exchange(progress.is_fetching_entries, true)) {
-        output.fetches.push_back({member, progress.next_index, log_.get_first_cached_index() - 1});
+        output.fetches.push_back({member, progress.next_index, log_.get_first_cached_index() - 1,
+                                  get_window_bytes(progress)});
       }
       return;
     }
@@ -132,13 +134,26 @@ void Node::on_entries_fetched(const Output::Fetch& fetch, std::vector<proto::Raf
   }
 }
 
+// A learner also gets twice the growth of the log during its current round trip, so that one with a
+// slow disk or a distant link catches up.
+std::uint64_t Node::get_window_bytes(const Progress& progress) const {
+  if (!progress.is_learner) return options_.max_inflight_bytes;
+  std::uint64_t window_bytes = progress.learner_window_bytes;
+  if (!progress.inflight_appends.empty()) {
+    window_bytes +=
+        2 * log_.get_bytes_after(std::max(progress.inflight_appends.front().leader_last_index,
+                                          log_.get_first_cached_index() - 1));
+  }
+  return std::min(window_bytes, options_.max_inflight_bytes);
+}
+
 // True if another entry may be sent after `entry_count` entries of `byte_count` bytes.
 bool Node::has_window(const Progress& progress, std::uint64_t entry_count,
                       std::uint64_t byte_count) const {
   const std::uint64_t inflight_entries =
       progress.inflight_appends.empty() ? 0 : progress.next_index - 1 - progress.match_index;
   return inflight_entries + entry_count < options_.max_inflight_entries &&
-         progress.inflight_bytes + byte_count < options_.max_inflight_bytes;
+         progress.inflight_bytes + byte_count < get_window_bytes(progress);
 }
 
 // Sends one request with as many of the entries in [next_index, last_index] as the limits allow.
@@ -158,7 +173,7 @@ void Node::send_append(ServerId member, Progress& progress, LogIndex last_index,
     entry = get_entry(progress.next_index + entry_count++);
     byte_count += get_entry_bytes(entry);
   }
-  if (entry_count > 0) progress.record_sent(entry_count, byte_count);
+  if (entry_count > 0) progress.record_sent(entry_count, byte_count, log_.get_last_index());
   send(member, std::move(message));
 }
 

@@ -67,6 +67,7 @@ struct Output {
     ServerId member;
     LogIndex first_index;
     LogIndex last_index;
+    std::uint64_t max_bytes = 0;  // More could not be sent.
   };
 
   std::optional<Write> write;
@@ -309,6 +310,7 @@ class Node {
   void choose_spare_members(Leader& leader) const;
   [[nodiscard]] bool can_defer(const Leader& leader, const Progress& progress) const;
   void replicate(ServerId member, Progress& progress, Output& output);
+  [[nodiscard]] std::uint64_t get_window_bytes(const Progress& progress) const;
   [[nodiscard]] bool has_window(const Progress& progress, std::uint64_t entry_count,
                                 std::uint64_t byte_count) const;
   void send_append(ServerId member, Progress& progress, LogIndex last_index,

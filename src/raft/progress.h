@@ -5,11 +5,17 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/limits.h"
 
 namespace tetherfs::raft {
 
 // Numbers a leader's rounds of heartbeats that confirm read barriers.
 using ReadRound = std::uint64_t;
+
+// A learner has at most as many bytes in flight as it acknowledges before this many ticks, or the
+// minimum. A repair then queues less than a peer timeout in front of the heartbeats on a slow link.
+inline constexpr std::uint64_t kLearnerWindowTicks = 2;
+inline constexpr std::uint64_t kMinLearnerWindowBytes = 32 * kKibibyte;
 
 // The data that a chunk group's entries refer to, as far as one member holds it. The node only
 // carries it from the members to their leader.
@@ -29,13 +35,15 @@ struct Progress {
   struct InflightAppend {
     LogIndex last_index;
     std::uint64_t byte_count;
+    LogIndex leader_last_index;  // When it was sent.
+    std::uint64_t age_ticks = 0;
   };
 
   explicit Progress(LogIndex initial_next_index) : next_index(initial_next_index) {}
 
   // Switches to `new_mode` and forgets the appends in flight.
   void reset(Mode new_mode, LogIndex new_next_index);
-  void record_sent(std::uint64_t entry_count, std::uint64_t byte_count);
+  void record_sent(std::uint64_t entry_count, std::uint64_t byte_count, LogIndex leader_last_index);
   void record_accepted(LogIndex index);
 
   // A probe or snapshot chunk can be lost even if the member already has every entry.
@@ -48,6 +56,10 @@ struct Progress {
   LogIndex next_index;
   std::deque<InflightAppend> inflight_appends;
   std::uint64_t inflight_bytes = 0;
+  // Grows by the bytes of each append that is acknowledged before any tick, and shrinks by those
+  // of a late one.
+  std::uint64_t learner_window_bytes = kMinLearnerWindowBytes;
+  bool is_learner = false;
   // Ticks since the last probe or the last advance of match_index.
   std::uint32_t stalled_ticks = 0;
   bool is_probe_due = false;

@@ -443,9 +443,8 @@ void GroupReplica::set_tracked_peers(raft::ServerList peers) {
 Task<void> GroupReplica::fetch_entries(raft::Output::Fetch fetch) {
   hit_probe<"replication.entries_read_from_log">();
   ++shard_.counters.log_reads;
-  std::vector<storage::LogEntry> entries =
-      co_await shard_.log.read_entries(shard_.loop, group_, fetch.first_index, fetch.last_index,
-                                       shard_.options.raft.max_inflight_bytes);
+  std::vector<storage::LogEntry> entries = co_await shard_.log.read_entries(
+      shard_.loop, group_, fetch.first_index, fetch.last_index, fetch.max_bytes);
   node_.on_entries_fetched(fetch, decode_entries(group_, std::move(entries)));
   shard_.schedule_output(group_);
 }

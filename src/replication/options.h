@@ -60,7 +60,7 @@ struct ReplicationOptions {
   // files have inline content. See journal/follower-effects.md.
   bool sends_effects = false;
 
-  // Each transfer has one chunk in flight.
+  // Each transfer has one chunk in flight, which is smaller than this on a slow link.
   std::size_t snapshot_chunk_bytes = 512 * kKibibyte;
   // Both apply to a whole server, for sending and again for receiving.
   std::uint32_t max_concurrent_snapshots = 4;

@@ -71,10 +71,17 @@ std::optional<LogIndex> SnapshotSender::find_accepted_index() const {
   return is_accepted ? std::optional(reader_->get_position().index) : std::nullopt;
 }
 
+// A chunk that took more than two ticks has delayed the heartbeats behind it.
+std::size_t SnapshotSender::choose_chunk_bytes() const {
+  const std::size_t max_bytes = replica_.shard.options.snapshot_chunk_bytes;
+  const std::size_t last_bytes = message_.snapshot_chunk().data().size();
+  return std::clamp<std::size_t>(2 * last_bytes / std::max<std::uint64_t>(waited_ticks_, 1),
+                                 (max_bytes + 3) / 4, max_bytes);
+}
+
 Task<void> SnapshotSender::read_next_chunk() {
   runtime::EventLoop& loop = replica_.shard.loop;
-  storage::SnapshotChunk read =
-      co_await reader_->read_chunk(replica_.shard.options.snapshot_chunk_bytes);
+  storage::SnapshotChunk read = co_await reader_->read_chunk(choose_chunk_bytes());
   co_await runtime::sleep_for(
       loop, slot_->reserve_bandwidth(loop.get_monotonic_time(), read.data.size()));
   sent_bytes_ += read.data.size();

@@ -32,6 +32,7 @@ class SnapshotSender {
 
  private:
   void try_start();
+  [[nodiscard]] std::size_t choose_chunk_bytes() const;
   Task<void> read_next_chunk();
   void send_new_chunk();
 
