@@ -30,16 +30,15 @@ Replicas list_replicas(const ClusterHealth& health, const proto::GroupPlacement&
   return replicas;
 }
 
-// Adds the replicas that restored servers retain although `placement` does not list them. Any
-// server may lead the control group, and one of an earlier release could not list such a replica
-// again.
+// Any server may lead the control group, which has to list a retained survivor again.
+bool supports_retained_survivor(const ServerHealth& server) {
+  return server.error ||
+         server.status.feature_version() >= to_underlying(protocol::Feature::kRetainedSurvivor);
+}
+
+// Adds the replicas that restored servers retain although `placement` does not list them.
 void add_retained_replicas(const ClusterHealth& health, const proto::GroupPlacement& placement,
                            Replicas& replicas) {
-  const auto is_supported = [](const ServerHealth& server) {
-    return server.error ||
-           server.status.feature_version() >= to_underlying(protocol::Feature::kRetainedSurvivor);
-  };
-  if (!std::ranges::all_of(health.servers, is_supported)) return;
   for (const ServerHealth& server : health.servers) {
     const ServerId id{server.info.id()};
     if (!server.status.is_recovering() || protocol::has_replica_on(placement, id)) continue;
@@ -136,6 +135,8 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
     if (replicas.empty()) {
       plan.groups_without_replica.push_back(GroupId{group.placement.group()});
     } else if (!has_intact_majority(replicas, *replicas.at(choose_survivor(replicas)))) {
+      plan.needs_upgrade |= !protocol::has_replica_on(group.placement, choose_survivor(replicas)) &&
+                            !std::ranges::all_of(health.servers, supports_retained_survivor);
       plan.recoveries.push_back(
           make_recovery(group.placement, replicas, health.map->version(), epoch));
     }

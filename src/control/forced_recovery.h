@@ -27,6 +27,8 @@ struct ForcedRecoveryPlan {
   std::vector<GroupId> groups_without_replica;
   // Unavailable groups whose hosts all run, but have not yet opened and compared their logs.
   int undecided_group_count = 0;
+  // Some server lacks protocol::Feature::kRetainedSurvivor, which one of `recoveries` requires.
+  bool needs_upgrade = false;
 };
 
 // Plans a recovery for each group that cannot resume by itself, given that `lost_servers` never

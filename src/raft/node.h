@@ -132,6 +132,11 @@ class Node {
   //
   // PlantedBug::kVoteAfterDataLoss is implemented here.
   void start_recovery(std::uint64_t nonce);
+  // For a node that compares logs. The next Output has its hard state, to be stored with `id`.
+  void set_replica_id(ReplicaId id) {
+    replica_id_ = id;
+    is_hard_state_unwritten_ = true;
+  }
   // A membership of `epoch` is known to be committed. The comparison continues until a log has one,
   // because the members of an older membership may all have been removed.
   void set_committed_epoch(MembershipEpoch epoch) { committed_epoch_ = epoch; }

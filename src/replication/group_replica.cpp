@@ -62,7 +62,10 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
         state_machine_->load();
       }) {
   report_committed_membership();
-  if (shard.is_disk_old) node_.start_recovery(shard.loop.generate_random());
+  if (shard.is_disk_old) {
+    node_.start_recovery(shard.loop.generate_random());
+    node_.set_replica_id(replica_id_);  // The stored id may be that of a predecessor.
+  }
   state_machine_ = create_state_machine(*this);
   state_machine_->load();
   track_peers();
@@ -94,6 +97,8 @@ void GroupReplica::set_placement(ReplicaPlacement placement) {
   }
   update_election_priority();
   report_committed_membership();
+  const ReplicaId id = protocol::find_replica_id(placement_.group, shard_.server).value();
+  if (std::exchange(replica_id_, id) != id) node_.set_replica_id(id);
   // The link to a server stays up when only its replica of this group is deleted.
   for (const proto::ReplicaIdentity& replica : previous.group.replicas()) {
     const ServerId server{replica.server()};

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 #include <variant>
+#include <vector>
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -39,6 +40,12 @@ ReplicaManager::ReplicaManager(ReplicaHost& host, ReplicaOwner& owner,
 }
 
 void ReplicaManager::follow_cluster_map() {
+  // A forced recovery of the control group can lose groups, and later groups get their numbers.
+  std::vector<GroupId> lost_groups;
+  for (const auto& [group, state] : groups_) {
+    if (!is_in_map(group)) lost_groups.push_back(group);
+  }
+  for (const GroupId group : lost_groups) follow_placement(group);
   for (const proto::GroupPlacement* placement : protocol::list_groups(cluster_map_)) {
     const GroupId group{placement->group()};
     if (host_.is_on_shard(group)) follow_placement(group);
@@ -90,7 +97,8 @@ void ReplicaManager::follow_placement(GroupId group) {
   std::optional<ReplicaId> placed_id = find_placed_id(group);
   GroupState& state = groups_[group];
   if (state.is_changing) return;
-  if (!placed_id && retains_replicas_) placed_id = state.stored_id;
+  if (!placed_id && retains_replicas_ && is_in_map(group)) placed_id = state.stored_id;
+  if (placed_id && state.stored_id && can_inherit_data(group)) state.stored_id = placed_id;
   // An initial member has no predecessor, and its id is that of an empty hard state.
   if (placed_id == 0 && !state.stored_id) state.stored_id = 0;
 
@@ -103,7 +111,19 @@ void ReplicaManager::follow_placement(GroupId group) {
   }
 }
 
+// The predecessor of a rebuilt replica may have diverged.
+bool ReplicaManager::can_inherit_data(GroupId group) const {
+  const GroupReplica* replica = host_.find_replica(group);
+  return retains_replicas_ && (replica == nullptr || replica->is_comparing_logs()) &&
+         protocol::find_group(cluster_map_, group)->divergence().replica_count() == 0;
+}
+
+bool ReplicaManager::is_in_map(GroupId group) const {
+  return protocol::find_group(cluster_map_, group) != nullptr;
+}
+
 std::optional<ReplicaId> ReplicaManager::find_placed_id(GroupId group) const {
+  if (!is_in_map(group)) return std::nullopt;
   return protocol::find_replica_id(*protocol::find_group(cluster_map_, group),
                                    host_.get_context().server);
 }
@@ -127,6 +147,14 @@ ReplicaPlacement ReplicaManager::make_placement(GroupId group) const {
   return placement;
 }
 
+// Leaves no entry, and a hard state only if there is an `id`.
+Task<void> ReplicaManager::reset_log(GroupId group, std::optional<ReplicaId> id) {
+  storage::LogBatch batch;
+  batch.remove_group(group);
+  if (id) batch.set_hard_state(group, {.extra = encode_replica_id(*id)});
+  co_await write_log_batch(batch);
+}
+
 Task<void> ReplicaManager::replace_replica(GroupId group, std::optional<ReplicaId> successor) {
   ShardContext& shard = host_.get_context();
   GroupState& state = groups_.at(group);
@@ -136,13 +164,10 @@ Task<void> ReplicaManager::replace_replica(GroupId group, std::optional<ReplicaI
   }
   std::ignore = shard.log.take_recovered_log(group);
   // The files may be the last copies, so a successor keeps them.
-  if (!successor) owner_.release_files(group);
+  if (!successor && is_in_map(group)) owner_.release_files(group);
+  if (state.stored_id) co_await reset_log(group, state.stored_id);
   co_await storage::GroupStore::erase_group(shard.store, group, state.stored_id.has_value());
-
-  storage::LogBatch batch;
-  batch.remove_group(group);
-  if (successor) batch.set_hard_state(group, {.extra = encode_replica_id(*successor)});
-  co_await write_log_batch(batch);
+  co_await reset_log(group, successor);
 
   if (state.stored_id) {
     hit_probe<"replication.replica_deleted">();

@@ -33,13 +33,15 @@ class ReplicaOwner {
 //
 // 1. The server stores the map that no longer lists the replica. That is the commit point.
 // 2. The replica stops, and its requests in progress end.
-// 3. Its store is erased durably. Its files pass to its successor, or else to the ReplicaOwner.
-// 4. One log record removes its entries and hard state, or replaces them by those of its successor.
+// 3. Its entries and then its store are erased durably, so that it can be opened at any point. Its
+//    files pass to its successor, or else to the ReplicaOwner.
+// 4. One log record removes its hard state, or replaces it by that of its successor.
 //
 // After a crash, the stored map and the hard state disagree until step 4, so steps 3 and 4 repeat.
 //
 // An old disk *retains* the replicas that the map no longer lists. If all their successors have
-// lost their disks, a forced recovery resumes from one of them.
+// lost their disks, a forced recovery resumes from one of them. A successor on the same server
+// inherits the data instead, and recovers from there.
 class ReplicaManager {
  public:
   // Opens the replicas that `cluster_map`, the server's stored one, places on the shard of `host`.
@@ -50,6 +52,7 @@ class ReplicaManager {
   // Call after each update of the map, which must be durable and newer than the previous one.
   void follow_cluster_map();
 
+  [[nodiscard]] ServerId get_server() const { return host_.get_context().server; }
   // True if this shard has a replica of `group` that the map does not list.
   [[nodiscard]] bool has_unlisted_replica(GroupId group) const;
 
@@ -65,10 +68,13 @@ class ReplicaManager {
   };
 
   void follow_placement(GroupId group);
+  [[nodiscard]] bool can_inherit_data(GroupId group) const;
+  [[nodiscard]] bool is_in_map(GroupId group) const;
   [[nodiscard]] std::optional<ReplicaId> find_placed_id(GroupId group) const;
   [[nodiscard]] ReplicaPlacement make_placement(GroupId group) const;
   [[nodiscard]] bool has_recovering_replica();
   Task<void> write_log_batch(const storage::LogBatch& batch);
+  Task<void> reset_log(GroupId group, std::optional<ReplicaId> id);
   Task<void> replace_replica(GroupId group, std::optional<ReplicaId> successor);
 
   ReplicaHost& host_;

@@ -26,6 +26,7 @@
 #include "protocol/cluster_map.h"
 #include "runtime/descriptor_limit.h"
 #include "runtime/epoll_event_loop.h"
+#include "runtime/posix_disk.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
 #include "runtime/thread_executor.h"
@@ -33,6 +34,7 @@
 #include "server/data_directory.h"
 #include "server/descriptor_budget.h"
 #include "server/disk_reserve.h"
+#include "server/disk_state_file.h"
 #include "server/quarantine.h"
 #include "server/server.h"
 
@@ -112,8 +114,10 @@ void restart_on_damage(const ServerConfig& config) {
 // The directory of the config file may be read-only.
 void update_backup(const ServerConfig& config, const proto::ClusterMap& cluster_map) {
   try {
+    // An old disk may be an empty mount point, whose maps are no evidence against the real disk.
+    const bool is_old = is_disk_old(*runtime::open_posix_disk(config.data_directory));
     write_server_backup(get_backup_path(config.path), cluster_map, /*has_started=*/true,
-                        config.server);
+                        is_old ? ServerId{} : config.server);
   } catch (const std::system_error& error) {
     spdlog::warn("cannot update the backup of the cluster map: {}", error.what());
   }

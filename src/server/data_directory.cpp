@@ -93,9 +93,11 @@ std::optional<pid_t> find_data_directory_owner(const fs::path& path) {
 
 void mark_data_directory_old(const fs::path& path) {
   // A disk that is mounted here later would hide the mark.
-  if (!fs::exists(path / kIdentityFileName)) {
-    throw_error(path,
-                "the data directory is missing or has no identity file; mount its disk first");
+  proto::DataDirectoryIdentity identity;
+  if (!fs::is_directory(path) ||
+      !try_read_message_file(*runtime::open_posix_disk(path), kIdentityFileName, identity) ||
+      !identity.has_storage()) {
+    throw_error(path, "the data directory is missing or has never been used; mount its disk first");
   }
   if (const std::optional<pid_t> owner = find_data_directory_owner(path)) {
     throw_error(path, fmt::format("the data directory is in use by process {}", *owner));
@@ -147,6 +149,7 @@ DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSys
     discard_unusable_storage();
   }
   if (evidence_.empty()) evidence_ = find_restore_evidence();
+  if (!evidence_.empty()) quarantine_leftover_segments(path_, list_log_files());
 }
 
 std::uint64_t DataDirectory::read_min_log_position() const {
@@ -204,21 +207,19 @@ void DataDirectory::discard_unusable_storage() {
     cancel_quarantine(path_);
     throw_error(path_, evidence_ + ", and no other server has a copy");
   }
-  proto::DiskState state;
-  quarantine_storage(path_,
-                     !try_read_message_file(*disk_, kDiskStateFileName, state) || state.is_old());
+  quarantine_storage(path_, is_disk_old(*disk_));
 }
 
 std::string DataDirectory::find_restore_evidence() const {
   if (disk_->has_file(kOldMarkFileName)) return "an operator marked the data directory as old";
   if (!identity_.has_storage()) return {};
   if (!disk_->has_file(kDiskStateFileName)) return "the disk state is missing";
-  if (is_copied_or_restored(*disk_, identity_)) {
+  if (is_copied_or_restored(*disk_, identity_, list_log_files().back())) {
     return "the files of the data directory were copied or restored";
   }
   // A server stores each map before its backup. An operator may have copied that of another server.
-  const bool is_own_backup = backup_.server() == 0 || backup_.server() == identity_.server();
-  if (is_own_backup && backup_.cluster_map().version() > cluster_map_.version()) {
+  if (backup_.server() == identity_.server() &&
+      backup_.cluster_map().version() > cluster_map_.version()) {
     return fmt::format("the cluster map has version {}, but its backup has version {}",
                        cluster_map_.version(), backup_.cluster_map().version());
   }

@@ -35,7 +35,8 @@ void mark_data_directory_old(const std::filesystem::path& path);
 
 // Returns the path of the proto::ServerBackup of the server that `config_path` configures.
 [[nodiscard]] std::filesystem::path get_backup_path(std::filesystem::path config_path);
-// Keeps the trust policy and the last server id of the map that it replaces.
+// Keeps the trust policy and the last server id of the map that it replaces. If `server` is
+// set, an older map in its data directory becomes evidence.
 void write_server_backup(const std::filesystem::path& backup_path,
                          const proto::ClusterMap& cluster_map, bool has_started,
                          ServerId server = {});

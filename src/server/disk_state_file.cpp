@@ -17,6 +17,11 @@ constexpr runtime::Duration kWriteInterval = std::chrono::seconds(5);
 
 }  // namespace
 
+bool is_disk_old(runtime::Disk& disk) {
+  proto::DiskState state;
+  return !try_read_message_file(disk, kDiskStateFileName, state) || state.is_old();
+}
+
 DiskStateFile::DiskStateFile(const ServerRuntime& runtime)
     : runtime_(runtime), write_timer_(runtime.shards.front().loop) {
   std::string evidence = runtime.old_disk_evidence;
@@ -55,8 +60,12 @@ void DiskStateFile::record_shard_recovered() {
 
 proto::ServerState DiskStateFile::describe_versions(ServerId receiver) const {
   proto::ServerState state;
-  *state.mutable_sender_version() = boot_state_.version();
-  state.mutable_sender_version()->set_log_position(log_->get_durable_position());
+  // An old disk may be an empty mount point, whose version would make the real disk look rolled
+  // back.
+  if (!is_old_) {
+    *state.mutable_sender_version() = boot_state_.version();
+    state.mutable_sender_version()->set_log_position(log_->get_durable_position());
+  }
   const std::scoped_lock lock(mutex_);
   if (const auto seen = peer_versions_.find(to_underlying(receiver));
       seen != peer_versions_.end()) {

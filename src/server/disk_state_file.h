@@ -20,6 +20,9 @@ struct ServerRuntime;
 
 inline constexpr const char* kDiskStateFileName = "disk-state";
 
+// True unless `disk` has a DiskState that is not old.
+[[nodiscard]] bool is_disk_old(runtime::Disk& disk);
+
 // The durable proto::DiskState of a server. The disk counts as old from the first evidence until
 // every shard has recovered within one boot, so a crash in between repeats the recovery.
 class DiskStateFile final : public replication::DiskStateOwner {

@@ -1,5 +1,7 @@
 #include "server/quarantine.h"
 
+#include <algorithm>
+#include <functional>
 #include <memory>
 #include <string>
 #include <tuple>
@@ -8,6 +10,8 @@
 
 #include "runtime/posix_disk.h"
 #include "server/data_directory.h"
+#include "storage/log_segment.h"
+#include "tetherfs/result.h"
 
 namespace tetherfs::server {
 namespace {
@@ -15,6 +19,23 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kPendingDirectoryName = "damaged-pending";
+
+// An unreadable header is damage, which the start of the log reports.
+bool is_log_interrupted(runtime::Disk& disk, const std::string& name,
+                        const std::string& next_name) {
+  bool are_headers_valid = false;
+  try {
+    storage::LogSegment segment(disk, name);
+    const proto::WalCheckpoint next = storage::LogSegment(disk, next_name).get_checkpoint();
+    are_headers_valid = true;
+    if (next.segment_number() != segment.get_checkpoint().segment_number() + 1) return true;
+    segment.replay_sealed(next.previous_segment_end(),
+                          [](storage::ByteRange, proto::WalRecords&) {});
+    return false;
+  } catch (const SetupError&) {
+    return are_headers_valid;
+  }
+}
 
 }  // namespace
 
@@ -53,6 +74,22 @@ void quarantine_storage(const fs::path& data_directory, bool is_recovering) {
   fs::rename(pending_path, target);
   disk->sync_directory();
   spdlog::warn("moved the log and the store to {}", target.string());
+}
+
+void quarantine_leftover_segments(const fs::path& data_directory,
+                                  std::span<const std::string> log_names) {
+  const std::unique_ptr<runtime::Disk> disk = runtime::open_posix_disk(data_directory);
+  const auto last =
+      std::ranges::adjacent_find(log_names, std::bind_front(is_log_interrupted, std::ref(*disk)));
+  if (last == log_names.end()) return;
+  const fs::path target_path = data_directory / "damaged-segments";
+  const std::unique_ptr<runtime::Disk> target = runtime::open_posix_disk(target_path);
+  for (const std::string& name : std::span(last + 1, log_names.end())) {
+    fs::rename(data_directory / name, target_path / name);
+  }
+  target->sync_directory();
+  disk->sync_directory();
+  spdlog::warn("moved the log segments after {} to {}", *last, target_path.string());
 }
 
 }  // namespace tetherfs::server

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
+#include <string>
 
 namespace tetherfs::server {
 
@@ -14,5 +16,11 @@ void cancel_quarantine(const std::filesystem::path& data_directory);
 // Moves the log and the store to "damaged-1", which it replaces. If `is_recovering`, an existing
 // "damaged-1" has more data than they do, so they replace "damaged-2". A crash leaves the request.
 void quarantine_storage(const std::filesystem::path& data_directory, bool is_recovering);
+
+// A restore over the existing files leaves the log segments that are newer than the copy. Moves
+// those of `log_names`, in ascending order, that do not continue the first to "damaged-segments".
+// There must be no damage handler.
+void quarantine_leftover_segments(const std::filesystem::path& data_directory,
+                                  std::span<const std::string> log_names);
 
 }  // namespace tetherfs::server

@@ -34,6 +34,11 @@ constexpr std::size_t kMaxWitnessBytes = 128 * kKibibyte;
 constexpr std::size_t kMinAllocatedBytes = 192 * kKibibyte;
 constexpr std::size_t kWitnessAllocatedBytes = 256 * kKibibyte;
 
+// A sync of the witness commits the file system's journal, which can delay one of the log.
+constexpr std::uint32_t kRefreshesPerSync = 10;
+// A new segment is renamed after its header is written, and grows to this with its first frame.
+constexpr std::size_t kMinUsedSegmentBytes = 64 * kKibibyte;
+
 // The witness is a sequence of 64-bit fields: these, and then the positions. The stamp's change
 // time invalidates it after the start of a release that does not maintain it.
 enum WitnessField : std::uint8_t {
@@ -76,6 +81,11 @@ bool has_blocks_beyond_end(const struct statx& witness) {
   return witness.stx_blocks * S_BLKSIZE > kMinAllocatedBytes;
 }
 
+// A write sets both times.
+bool has_changed_since_write(const struct statx& status) {
+  return to_duration(status.stx_ctime) != to_duration(status.stx_mtime);
+}
+
 // Returns no field unless the witness belongs to the start that `identity` describes.
 std::vector<std::uint64_t> read_witness(runtime::Disk& disk,
                                         const proto::DataDirectoryIdentity& identity) {
@@ -103,26 +113,33 @@ void create_stamp(runtime::Disk& disk, proto::DataDirectoryIdentity& identity) {
   identity.clear_witness();
 }
 
-bool is_copied_or_restored(runtime::Disk& disk, const proto::DataDirectoryIdentity& identity) {
+bool is_copied_or_restored(runtime::Disk& disk, const proto::DataDirectoryIdentity& identity,
+                           const std::string& newest_log_name) {
   const struct statx stamp = read_status(disk.get_path(identity.stamp_name()));
   const struct statx witness = read_status(disk.get_path(kWitnessFileName));
   if (!is_same_file(stamp, identity.stamp())) return true;
-  if (identity.has_witness()) {
-    return !is_same_file(witness, identity.witness()) || !has_blocks_beyond_end(witness);
-  }
+  const bool has_changed_attributes =
+      to_duration(stamp.stx_ctime).count() != identity.stamp().change_time();
   if (const std::vector<std::uint64_t> fields = read_witness(disk, identity); !fields.empty()) {
     if (witness.stx_ino != fields[kInode] ||
         std::cmp_not_equal(to_duration(witness.stx_btime).count(), fields[kBirthTime])) {
       return true;
     }
     if (fields[kHasBlocksBeyondEnd] != 0) return !has_blocks_beyond_end(witness);
-    // An append sets both times.
-    if (fields.size() > kFirstPosition &&
-        to_duration(witness.stx_ctime) != to_duration(witness.stx_mtime)) {
-      return true;
-    }
+    return has_changed_attributes ||
+           (fields.size() > kFirstPosition && has_changed_since_write(witness));
   }
-  return to_duration(stamp.stx_ctime).count() != identity.stamp().change_time();
+
+  // An earlier release ran last. It recorded no positions, so the times of the log must serve.
+  if (identity.has_witness()
+          ? !is_same_file(witness, identity.witness()) || !has_blocks_beyond_end(witness)
+          : has_changed_attributes) {
+    return true;
+  }
+  const struct statx log = read_status(disk.get_path(newest_log_name));
+  return to_duration(log.stx_mtime) < to_duration(log.stx_btime) ||
+         (!has_changed_attributes && log.stx_size >= kMinUsedSegmentBytes &&
+          has_changed_since_write(log));
 }
 
 std::uint64_t read_witnessed_log_position(runtime::Disk& disk,
@@ -153,6 +170,7 @@ void WitnessWriter::append_position(std::uint64_t position) {
 
 void WitnessWriter::refresh_witness(runtime::Disk& disk) {
   append_position(0);
+  if (++refresh_count_ % kRefreshesPerSync == 0) fsync(file_.get());
   if (const std::scoped_lock lock(mutex_); file_bytes_ < kWitnessReplacementBytes) return;
   try {
     replace_witness(disk);
@@ -181,6 +199,7 @@ void WitnessWriter::replace_witness(runtime::Disk& disk) {
   file->sync();
   fsync(descriptor.get());  // For the blocks beyond the end.
   disk.rename_file(kNextWitnessFileName, kWitnessFileName);
+  fsync(descriptor.get());  // btrfs drops them when it replays a rename without this.
   {
     const std::scoped_lock lock(mutex_);
     std::swap(file_, descriptor);

@@ -15,6 +15,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
+#include <string>
 
 #include "protocol/cluster.pb.h"
 #include "runtime/disk.h"
@@ -26,16 +27,18 @@ namespace tetherfs::server {
 // the previous stamp.
 void create_stamp(runtime::Disk& disk, proto::DataDirectoryIdentity& identity);
 
-// True if the stamp or the witness was replaced or rewritten.
+// True if the stamp or the witness was replaced or rewritten. `newest_log_name` names the newest
+// log segment.
 [[nodiscard]] bool is_copied_or_restored(runtime::Disk& disk,
-                                         const proto::DataDirectoryIdentity& identity);
+                                         const proto::DataDirectoryIdentity& identity,
+                                         const std::string& newest_log_name);
 
 // Returns a position that the log has reached since the start that `identity` describes, or 0.
 [[nodiscard]] std::uint64_t read_witnessed_log_position(
     runtime::Disk& disk, const proto::DataDirectoryIdentity& identity);
 
-// Maintains the witness. It does not sync positions and ignores errors in writing them, because a
-// witness that is behind is no evidence.
+// Maintains the witness. It ignores errors in writing positions, because a witness that is behind
+// is no evidence.
 class WitnessWriter {
  public:
   // Replaces the witness by one for `stamp`, which the stored identity must describe.
@@ -43,14 +46,15 @@ class WitnessWriter {
   // Call after `position` is durable and before that is acknowledged. It is thread-safe, and may
   // precede start_witness.
   void append_position(std::uint64_t position);
-  // Call periodically. Repeats the last position, so that the witness differs from old copies even
-  // after a power loss, and replaces a witness that is large.
+  // Call periodically. Repeats the last position and sometimes syncs, so that the witness is longer
+  // than its copies even after a power loss. Replaces a witness that is large.
   void refresh_witness(runtime::Disk& disk);
 
  private:
   void replace_witness(runtime::Disk& disk);
 
   std::int64_t stamp_change_time_ = 0;
+  std::uint32_t refresh_count_ = 0;
   bool has_blocks_beyond_end_ = false;
 
   std::mutex mutex_;  // Guards the remaining members.

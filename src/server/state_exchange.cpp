@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr runtime::Duration kRequestTimeout = 1s;
 constexpr runtime::Duration kPollInterval = 10ms;
+constexpr runtime::Duration kRetryDelay = 50ms;
 constexpr runtime::Duration kExchangeInterval = 1s;
 // A server that shares a group with a restarted one reconnects to it within this time.
 constexpr runtime::Duration kMinStartDelay = 200ms;
@@ -72,7 +73,7 @@ Task<void> StateExchange::verify_start(const proto::ClusterMap& backup_map) {
 
 Task<void> StateExchange::exchange_until(proto::ServerInfo peer, runtime::MonotonicTime deadline) {
   while (!co_await exchange_state(peer) && loop_.get_monotonic_time() < deadline) {
-    co_await runtime::sleep_for(loop_, kPollInterval);
+    co_await runtime::sleep_for(loop_, kRetryDelay);
   }
 }
 
@@ -110,7 +111,10 @@ Task<bool> StateExchange::exchange_state(proto::ServerInfo peer) {
   called_peers_.erase(call);
   if (!response) co_return false;
   // A server refuses if it has an earlier release or has removed this one, but supplies its map.
-  if (!response->has_server_state()) co_return co_await fetch_newer_map(peer, kUnknownMapVersion);
+  if (!response->has_server_state()) {
+    std::ignore = co_await fetch_newer_map(peer, kUnknownMapVersion);
+    co_return false;
+  }
   disk_state_.compare_versions(response->server_state());
   co_return co_await fetch_newer_map(peer, response->map_version());
 }

@@ -41,7 +41,7 @@ class StateExchange {
   Task<void> exchange_after_connect(ServerId peer);
   Task<void> resume_replicas_when_verified(replication::ReplicaHost& replicas,
                                            const proto::ClusterMap& stored_map);
-  // These two return true if the Router's map is as new as that of `peer`.
+  // These two return true if they completed, so the Router's map is as new as that of `peer`.
   Task<bool> exchange_state(proto::ServerInfo peer);
   Task<bool> fetch_newer_map(const proto::ServerInfo& peer, std::uint64_t peer_map_version);
   void add_address(const proto::ServerInfo& peer);

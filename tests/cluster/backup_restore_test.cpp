@@ -1,13 +1,17 @@
 // Each restore and recovery of docs/operations.md ends in a cluster that serves.
+#include <chrono>
 #include <filesystem>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include <gmock/gmock.h>
 
+#include "base/limits.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
 #include "cluster/key_commands.h"
+#include "cluster/known_issue.h"
 #include "cluster/membership_fixture.h"
 #include "cluster/restore_fixture.h"
 
@@ -81,27 +85,204 @@ TEST(BackupRestoreTest, RestoredClusterKeepsLaterRevocationsAndServerIds) {
   }
 }
 
-// The empty servers supply a map in which they host groups of which only server 1 has a copy.
-TEST(BackupRestoreTest, GroupsThatMovedAfterTheBackupResumeFromIt) {
+// Only server 1 has a backup, and all its replicas have moved away since.
+class MovedBackupTest : public testing::Test {
+ protected:
+  MovedBackupTest() {
+    cluster_.wait_until_replicated();
+    cluster_.stop();
+    cluster_.back_up_data({1});
+    grow_cluster(cluster_, 4);
+    lose_server(1);
+  }
+
+  void wait_for_membership(int server, const char* membership) const {
+    ASSERT_TRUE(wait_until(
+        [&] { return get_status(cluster_)["servers"][server - 1]["membership"] == membership; }));
+  }
+
+  void lose_server(int server) const {
+    cluster_.kill_server(server);
+    cluster_.expect_success({"configure", "--lost-server-seconds=2"});
+    wait_for_membership(server, "lost");
+    cluster_.expect_success({"configure", "--lost-server-seconds=60"});
+    cluster_.wait_until_settled();
+  }
+
+  // The empty servers supply the newest map.
+  void start_from_backup() {
+    cluster_.stop();
+    cluster_.restore_data({1});
+    for (const int server : {2, 3, 4}) fs::remove_all(cluster_.get_data_path(server));
+    cluster_.start_servers({1, 2, 3, 4});
+  }
+
+  RestorableCluster cluster_{3, {"--partitions", "3"}};
+  SavedFiles files_{cluster_};
+};
+
+TEST_F(MovedBackupTest, GroupsResumeFromUnlistedReplicas) {
+  start_from_backup();
+  ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster_));
+  files_.expect_intact();
+}
+
+TEST_F(MovedBackupTest, GroupsThatMovedBackResumeFromTheirEarlierReplicas) {
+  cluster_.start_servers({1});
+  wait_for_membership(1, "active");
+  lose_server(2);
+  start_from_backup();
+  ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster_));
+  files_.expect_intact();
+}
+
+using KnownIssueBackupTest = MovedBackupTest;
+
+TEST_F(KnownIssueBackupTest, EmptyServersHideTheBackupOfARemovedServer) {
+  cluster_.expect_success({"remove-server", "1"});
+  start_from_backup();
+  const CommandResult plan = run_admin_command(cluster_, {"force-recovery"});
+  ASSERT_THAT(plan, has_failure(1, "add --accept-data-loss"));
+  expect_known_issue(
+      plan.output.find("partition 0: resumes from the EMPTY log") != std::string::npos,
+      "the plan omits the log of the restored server");
+}
+
+TEST(BackupRestoreTest, StartOnAnEmptyMountPointLeavesSingleReplicasIntact) {
+  RestorableCluster cluster(3, {"--partitions", "3", "--replicas", "1"});
+  const SavedFiles files(cluster);
+  cluster.kill_server(2);
+  fs::rename(cluster.get_data_path(2), cluster.get_copy_path(2));
+  fs::create_directory(cluster.get_data_path(2));
+  cluster.start_servers({2});
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+
+  cluster.kill_server(2);
+  fs::remove_all(cluster.get_data_path(2));
+  fs::rename(cluster.get_copy_path(2), cluster.get_data_path(2));
+  cluster.start();
+  files.expect_intact();
+}
+
+TEST(BackupRestoreTest, BackupThatIsCopiedOverNewerFilesIsKept) {
   RestorableCluster cluster(3, {"--partitions", "3"});
   const SavedFiles files(cluster);
-  cluster.wait_until_replicated();
   cluster.stop();
-  cluster.back_up_data({1});
-  grow_cluster(cluster, 4);
-  cluster.kill_server(1);
-  cluster.expect_success({"configure", "--lost-server-seconds=2"});
-  ASSERT_TRUE(
-      wait_until([&] { return get_status(cluster)["servers"][0]["membership"] == "lost"; }));
-  cluster.expect_success({"configure", "--lost-server-seconds=60"});
-  cluster.wait_until_settled();
+  cluster.back_up_data({1, 2, 3});
+  cluster.start();
+  const auto client = create_client(cluster);
+  const std::string content(kMaxInlineBytes, 'x');
+  for (int index = 0; const int server : {1, 2, 3}) {
+    while (!fs::exists(cluster.get_data_path(server) / "wal-000000000002")) {
+      get_value(client->create_file(kRootId, std::to_string(++index), {.content = content}));
+    }
+  }
 
   cluster.stop();
-  cluster.restore_data({1});
-  for (const int server : {2, 3, 4}) fs::remove_all(cluster.get_data_path(server));
-  cluster.start_servers({1, 2, 3, 4});
+  for (const int server : {1, 2, 3}) {
+    EXPECT_THAT(run_command({"cp", "-a", cluster.get_copy_path(server) / ".",
+                             cluster.get_data_path(server)}),
+                has_exit_status(0));
+  }
+  cluster.start_servers({1, 2, 3});
   ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster));
   files.expect_intact();
+}
+
+// The restore includes server.backup, so nothing records that there was a server 4.
+class ForgottenServerTest : public testing::Test {
+ protected:
+  ForgottenServerTest() {
+    cluster_.stop();
+    cluster_.back_up_data({1, 2, 3});
+    const std::string old_backup =
+        read_text_file(cluster_.get_server_directory(1) / "server.backup");
+    grow_cluster(cluster_, 4);
+    const auto client = create_client(cluster_);
+    for (const std::uint32_t partition : {6, 7}) {
+      lost_directories_.push_back(
+          create_top_directory(*client, std::to_string(partition), partition));
+    }
+    cluster_.wait_until_settled();
+
+    cluster_.stop();
+    cluster_.restore_data({1, 2, 3});
+    for (const int server : {1, 2, 3}) {
+      write_text_file(cluster_.get_server_directory(server) / "server.backup", old_backup);
+    }
+    cluster_.start_servers({1, 2, 3});
+    recover_cluster(cluster_);
+  }
+
+  // Adds the machine of server 4 again, and returns its new id.
+  [[nodiscard]] int add_server() const {
+    const CommandResult result =
+        run_admin_command(cluster_, {"add-server", "--json", "--address", get_address(cluster_, 4),
+                                     cluster_.get_scratch_directory() / "new"});
+    return nlohmann::json::parse(result.output).at("server");
+  }
+
+  RestorableCluster cluster_{3, {"--partitions", "6"}};
+  std::vector<ObjectId> lost_directories_;
+};
+
+TEST_F(ForgottenServerTest, ItsDiscardedPartitionsDoNotReturn) {
+  cluster_.start_servers({4});
+  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster_, 4).recovery_epoch() > 0; }));
+  ASSERT_GT(add_server(), 3);
+  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster_, 1).partitions_size() == 8; }));
+  cluster_.wait_until_settled();
+  const auto client = create_client(cluster_);
+  for (const ObjectId directory : lost_directories_) {
+    EXPECT_EQ(describe_result(client->get_attributes(directory)), get_message(Error::kStale));
+  }
+  cluster_.expect_success({"fsck"});
+}
+
+using KnownIssueRestoreTest = ForgottenServerTest;
+
+TEST_F(KnownIssueRestoreTest, ServerIdRepeatsIfEveryRecordOfItIsRestored) {
+  expect_known_issue(add_server() == 4, "add-server issues the id of a forgotten server");
+}
+
+TEST(KnownIssueForcedRecoveryTest, LostServersServeWhileNoOtherServerIsReachable) {
+  RestorableCluster cluster(3, {"--partitions", "3"});
+  cluster.kill_server(3);
+  get_value(create_client(cluster)->create_file(kRootId, "discarded"));
+  cluster.stop();
+  cluster.start_servers({3});
+  cluster.expect_success(
+      {"force-recovery", "--accept-data-loss", "--lost-server=1", "--lost-server=2"});
+  ASSERT_TRUE(create_client(cluster)->lookup(kRootId, "discarded").has_error(Error::kNotFound));
+
+  cluster.kill_server(3);
+  cluster.start_servers({1, 2});
+  expect_known_issue(create_client(cluster)->lookup(kRootId, "discarded").has_value(),
+                     "the lost servers serve the discarded history");
+}
+
+TEST(KnownIssueForcedRecoveryTest, RenameBetweenPartitionsStaysHalfApplied) {
+  RestorableCluster cluster(2, {"--partitions", "2", "--replicas", "1"});
+  const int source_server = find_leader(cluster, 1);
+  ASSERT_NE(source_server, find_leader(cluster, 0));
+  const ObjectId source = create_top_directory(*create_client(cluster), "source", 1);
+  get_value(create_client(cluster)->create_file(source, "old"));
+  cluster.stop();
+  cluster.back_up_data({source_server});
+  cluster.start();
+  ASSERT_THAT(
+      run_tetherfs({"fs", "mv", "--config", cluster.get_client_config(), "/source/old", "/new"}),
+      has_exit_status(0));
+  cluster.expect_success({"fsck"});  // Settles the transaction.
+
+  cluster.kill_server(source_server);
+  cluster.restore_data({source_server});
+  cluster.start_servers({source_server});
+  cluster.expect_success({"force-recovery", "--accept-data-loss"});
+  const auto client = create_client(cluster);
+  expect_known_issue(client->lookup(source, "old") && client->lookup(kRootId, "new") &&
+                         run_admin_command(cluster, {"fsck"}).exit_status == 1,
+                     "the file has both names, and fsck only reports that");
 }
 
 TEST(BackupRestoreTest, GroupOfTwoHealsAnEmptyDiskAfterAMoveAndARestart) {

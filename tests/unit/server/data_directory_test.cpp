@@ -137,6 +137,15 @@ TEST_F(DataDirectoryTest, FreshFormatIsEvidenceIfTheServerHasStartedBefore) {
   EXPECT_THAT(start_server(), HasSubstr("before the server's first start"));
 }
 
+// Release 0.1.0 has no witness.
+TEST_F(DataDirectoryTest, LogThatWasRestoredInPlaceIsEvidenceWithoutAWitness) {
+  start_server();
+  fs::remove(path_ / "witness");
+  ASSERT_EQ(open_directory().get_old_disk_evidence(), "");
+  fs::last_write_time(path_ / kLogName, fs::file_time_type::clock::now() - std::chrono::seconds(1));
+  EXPECT_THAT(start_server(), HasSubstr("copied or restored"));
+}
+
 TEST_F(DataDirectoryTest, RestoreThatSkipsTheWitnessLeavesTheLastLogPosition) {
   start_server();
   run_shell("cp -a data copy");
@@ -163,7 +172,8 @@ TEST_F(DataDirectoryTest, RestoreThatAvoidsTruncationIsEvidence) {
   }
 }
 
-TEST_F(DataDirectoryTest, EmptyMountPointCannotBeMarkedOld) {
+TEST_F(DataDirectoryTest, UnusedMountPointCannotBeMarkedOld) {
+  EXPECT_THROW(mark_data_directory_old(path_), SetupError);
   fs::remove_all(path_);
   fs::create_directory(path_);
   EXPECT_THROW(mark_data_directory_old(path_), SetupError);

@@ -82,8 +82,8 @@ class LostChunkTest : public testing::Test {
     EXPECT_TRUE(read_file(intact_file_));
   }
 
-  void expect_restoration_by_server_3() {
-    cluster_.restart_server(3);
+  void expect_restoration_by_server_3(const std::string& old_disk_evidence = {}) {
+    cluster_.restart_server(3, old_disk_evidence);
     cluster_.get_simulation().run_for(1min);
     std::size_t file_count = 0;
     for (const std::uint32_t server : cluster_.list_running_servers()) {
@@ -122,6 +122,13 @@ TEST_F(LostChunkTest, RemovedServerRestoresTheLastCopies) {
   replace_server_3();
   expect_restoration_by_server_3();
   EXPECT_EQ(count_chunk_files(3), 0);
+}
+
+TEST_F(LostChunkTest, CopyOfARemovedServerRestoresTheLastCopies) {
+  write_and_remove_chunks({1, 2});
+  cluster_.stop_server(3);
+  replace_server_3();
+  expect_restoration_by_server_3("copied");
 }
 
 TEST_F(LostChunkTest, LostServerRestoresTheLastCopies) {

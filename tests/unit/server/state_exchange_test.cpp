@@ -1,9 +1,14 @@
 // A rolled-back server learns of that from servers that its old map does not connect it to.
+#include <algorithm>
+#include <array>
 #include <chrono>
+#include <memory>
+#include <set>
 #include <string>
 
 #include <gtest/gtest.h>
 
+#include "control/forced_recovery.h"
 #include "protocol/cluster_map.h"
 #include "simulated_cluster.h"
 
@@ -75,6 +80,79 @@ TEST_P(StateExchangeTest, RollbackToBeforeTheReplacementOfAllPeersRecovers) {
 
   roll_back_server(cluster, 1, image);
   EXPECT_FALSE(is_recovering(cluster, 1));
+}
+
+// Returns the number of recovered groups.
+std::size_t force_recovery(SimulatedCluster& cluster, const std::set<std::uint32_t>& lost_servers) {
+  simulation::Simulation& simulation = cluster.get_simulation();
+  simulation::Process admin(simulation, "admin:2");
+  rpc::ConnectionPool pool(admin.get_loop(), admin.get_network(), {});
+  const control::ClusterHealth health = simulation.run_task(control::query_cluster_health(
+      admin.get_loop(), pool, std::make_shared<const proto::ClusterMap>(cluster.get_map()),
+      runtime::kNoDeadline));
+  const control::ForcedRecoveryPlan plan = control::plan_forced_recovery(health, lost_servers, 1);
+  for (const control::ForcedRecovery& recovery : plan.recoveries) {
+    proto::Request request;
+    request.set_group(to_underlying(recovery.group));
+    *request.mutable_force_recovery() = recovery.request;
+    const rpc::Endpoint survivor = pool.get_endpoint(recovery.survivor, recovery.group);
+    EXPECT_EQ(
+        simulation.run_task(pool.call(survivor, request, runtime::kNoDeadline)).value().error(), 0);
+  }
+  admin.crash();
+  simulation.run_for(20s);
+  return plan.recoveries.size();
+}
+
+// Only server 4, which the map of the lost servers lacks, can tell them of the recovery.
+TEST_P(StateExchangeTest, LostServersNeverServeWhileAnyOtherServerRuns) {
+  SimulatedCluster cluster(GetParam());
+  for (const std::uint32_t server : {1, 2}) cluster.stop_server(server);
+  cluster.get_simulation().run_for(2s);
+  ASSERT_EQ(force_recovery(cluster, {1, 2}), 7);
+  cluster.add_server();
+  cluster.get_simulation().run_for(20s);
+  cluster.stop_server(3);
+  cluster.get_simulation().run_for(2s);
+
+  for (const std::uint32_t server : {1, 2}) cluster.restart_server(server);
+  for (auto elapsed = 0ms; elapsed < 10s; elapsed += 5ms) {
+    for (const std::uint32_t server : {1, 2}) {
+      ASSERT_TRUE(
+          std::ranges::none_of(cluster.get_replicas(server), &proto::ReplicaStatus::is_serving));
+    }
+    cluster.get_simulation().run_for(5ms);
+  }
+  EXPECT_EQ(cluster.get_map_version(1), cluster.get_map_version(4));
+}
+
+TEST_P(StateExchangeTest, CopyOfADiscardedHistoryIsRebuilt) {
+  // The small log makes the store durable.
+  SimulatedCluster cluster(GetParam(), {.log = {.segment_bytes = 8192, .budget_bytes = 16384}});
+  const std::unique_ptr<Client> client = cluster.create_client();
+  const std::array old_images = {cluster.capture_image(1), cluster.capture_image(2)};
+  cluster.stop_server(3);
+  for (int index = 0; index < 500; ++index) {
+    ASSERT_TRUE(cluster.get_simulation().run_task(
+        client->create_file({}, kRootId, std::to_string(index), {})));
+  }
+  cluster.stop_server(2);
+  const MachineImage discarded_image = cluster.capture_image(2);
+  for (const std::uint32_t server : {1, 2}) cluster.restore_image(server, old_images[server - 1]);
+  for (const std::uint32_t server : {1, 2, 3}) cluster.restart_server(server, "restored");
+  cluster.get_simulation().run_for(5s);
+  ASSERT_EQ(force_recovery(cluster, {}), 7);
+
+  cluster.restore_image(2, discarded_image);
+  cluster.restart_server(2, "restored");
+  const auto compute_digest = [&](std::uint32_t server) {
+    return cluster.get_server(server).compute_store_digest(kRootPartition);
+  };
+  ASSERT_GT(cluster.get_replicas(2).front().applied_index(),
+            cluster.get_replicas(3).front().last_index());
+  cluster.get_simulation().run_for(60s);
+  EXPECT_FALSE(is_recovering(cluster, 2));
+  EXPECT_EQ(compute_digest(2), compute_digest(3));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StateExchangeTest, testing::Values(1, 2, 3));
