@@ -142,12 +142,16 @@ void sync_directory_at(const fs::path& directory) {
   call_or_throw("sync", directory, [&] { return ::fsync(descriptor.get()); });
 }
 
-// `directory` must be absolute. If it is a dangling symbolic link, its target is created.
+// `directory` must be absolute. A dangling symbolic link may lead to a disk that is not mounted
+// yet.
 void create_directory_durably(const fs::path& directory) {
   if (fs::exists(directory)) return;
   const fs::path parent = directory.parent_path();
-  if (fs::is_symlink(directory))
-    return create_directory_durably(parent / fs::read_symlink(directory));
+  if (fs::is_symlink(directory)) {
+    throw std::system_error(std::make_error_code(std::errc::no_such_file_or_directory),
+                            fmt::format("{} is a symbolic link; mount or create its target {}",
+                                        directory.native(), fs::read_symlink(directory).native()));
+  }
   create_directory_durably(parent);
   fs::create_directory(directory);
   sync_directory_at(parent);

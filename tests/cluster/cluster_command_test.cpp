@@ -173,12 +173,15 @@ TEST(ClusterCommandTest, StartOfACopyFailsWhileTheOriginalRuns) {
   EXPECT_THAT(run_start(copy), has_failure(1, "Address already in use"));
 }
 
-TEST(ClusterCommandTest, DanglingDataLinkCountsAsAnEmptyDisk) {
+TEST(ClusterCommandTest, DanglingDataLinkIsRefusedUntilItsTargetExists) {
   const TestCluster cluster;
   cluster.kill_server(2);
   const fs::path link = cluster.get_server_directory(2) / "data";
   fs::remove_all(link);
   fs::create_symlink("../disk", link);
+  EXPECT_THAT(run_tetherfs({"server", "--config", cluster.get_server_directory(2) / "server.toml"}),
+              has_failure(1, "mount or create its target ../disk"));
+  ASSERT_TRUE(fs::create_directory(cluster.get_directory() / "disk"));
   cluster.start();
   cluster.wait_until_replicated();
   EXPECT_TRUE(fs::exists(cluster.get_directory() / "disk/identity"));
