@@ -11,6 +11,8 @@ repetition revoked only the intermediate one.
 **Fix.** Before the file changes, the authority's directory records the ids to revoke under the id of the new key. The next rotation
 of that key inherits them. Revoking first was rejected: the holder would have no valid key for a moment, and clients would see errors.
 
-**Test.** `KeyRotationTest.RepeatedRotationRevokesTheKeysOfFailedAttempts`.
+A tester also read that rotating a symbolic link replaced the link, which left the revoked key in its target. The target is now replaced.
+
+**Tests.** `KeyRotationTest.RepeatedRotationRevokesTheKeysOfFailedAttempts`, `KeyRotationTest.ReplacesTheTargetOfASymbolicLink`.
 
 **Cost.** One more synced file per rotation.

@@ -130,8 +130,9 @@ void write_key_file(const fs::path& path, const Key& key) {
 }
 
 void write_private_file(const fs::path& path, std::string_view content) {
-  const std::unique_ptr<Disk> directory = open_posix_disk(fs::absolute(path).parent_path());
-  const std::string name = path.filename();
+  const fs::path target = fs::weakly_canonical(fs::absolute(path));
+  const std::unique_ptr<Disk> directory = open_posix_disk(target.parent_path());
+  const std::string name = target.filename();
   const std::string temporary_name = name + ".new";
   const std::string temporary_path = directory->get_path(temporary_name);
   fs::remove(temporary_path);  // It may have a wider mode.

@@ -30,7 +30,7 @@ struct Key {
 [[nodiscard]] Key load_key_file(const std::filesystem::path& path, FileSystemId file_system);
 
 // Creates or replaces the file at `path` atomically and durably, with mode 0600. A replaced file's
-// owner stays. Throws std::system_error.
+// owner stays, as does a symbolic link to it. Throws std::system_error.
 void write_key_file(const std::filesystem::path& path, const Key& key);
 void write_private_file(const std::filesystem::path& path, std::string_view content);
 

@@ -52,6 +52,15 @@ void add_publishers(ConcurrentLoad& load) {
   load.add_worker_per_server(publish);
 }
 
+TEST(KeyRotationTest, ReplacesTheTargetOfASymbolicLink) {
+  const TestCluster cluster(1);
+  const fs::path link = cluster.get_scratch_directory() / "link.key";
+  fs::create_symlink(cluster.get_directory() / "client.key", link);
+  require_key_command(cluster, {"rotate", "--revoke", link});
+  EXPECT_TRUE(fs::is_symlink(link));
+  EXPECT_THAT(get_root_handle(cluster.get_client_config(), 1), has_exit_status(0));
+}
+
 TEST(KeyRotationTest, RepeatedRotationRevokesTheKeysOfFailedAttempts) {
   const TestCluster cluster(1);
   const fs::path key = cluster.get_directory() / "client.key";
