@@ -41,6 +41,7 @@ class KindPlanner {
         group_size_(get_group_size(map)),
         base_bytes_(base_bytes),
         sizes_(topology),
+        incoming_bytes_(topology.get_id_limit()),
         incoming_counts_(topology.get_id_limit()),
         outgoing_counts_(topology.get_id_limit()) {}
 
@@ -62,7 +63,8 @@ class KindPlanner {
     for (const Placement& group : groups) leader_counts.add_load(group.servers(0), 1);
     std::vector<std::uint32_t> leaders;
     for (int index = groups.size(); index < group_count; ++index) {
-      leaders.push_back(find_best_server(topology_.get_ring(), {}, leader_counts));
+      leaders.push_back(
+          find_best_server(topology_.get_ring(), {}, leader_counts, /*byte_count=*/0));
       if (leaders.back() == kNoServer) return;
       leader_counts.add_load(leaders.back(), 1);
     }
@@ -73,7 +75,7 @@ class KindPlanner {
       ServerList members = {leader};
       while (members.size() < group_size_) {
         if (!topology_.has_spare_server(members)) return;
-        members.push_back(find_target(members));
+        members.push_back(find_target(members, /*byte_count=*/0));
         sizes_.add_load(members.back(), base_bytes_);
       }
       groups.Add(
@@ -109,6 +111,7 @@ class KindPlanner {
         has_dead_target(group))
       return;
     incoming_counts_[group.move().add_server()] += count;
+    incoming_bytes_[group.move().add_server()] += count * observe(group).stored_bytes;
     outgoing_counts_[get_sender(group)] += count;
   }
 
@@ -123,11 +126,26 @@ class KindPlanner {
     return state == proto::ServerInfo::LOST || state == proto::ServerInfo::REMOVING;
   }
 
+  // True if `server` can store `byte_count` bytes and then still a chunk.
+  [[nodiscard]] bool has_space(std::uint32_t server, std::uint64_t byte_count) const {
+    return observation_.get_server(server).available_bytes.value_or(UINT64_MAX) >
+           byte_count + kMaxChunkBytes;
+  }
+
+  [[nodiscard]] bool can_receive(std::uint32_t server, std::uint64_t byte_count) const {
+    return has_space(server, incoming_bytes_[server] + byte_count);
+  }
+
+  // The control group is small enough for the reserve of a full disk.
+  [[nodiscard]] static bool needs_space(const Placement& group) {
+    return GroupId{group.group()} != kControlGroup;
+  }
+
   [[nodiscard]] bool has_dead_target(const Placement& group) const {
     const std::uint32_t target = group.move().add_server();
     if (target == kNoServer) return false;
     const ServerObservation& server = observation_.get_server(target);
-    return is_leaving(target) ||
+    return is_leaving(target) || (needs_space(group) && !has_space(target, 0)) ||
            (!server.is_reachable && server.duration >= options_.move_target_timeout);
   }
 
@@ -167,8 +185,10 @@ class KindPlanner {
     if (others.size() < std::max<std::size_t>(group_size_, group.servers_size()) &&
         topology_.has_spare_server(others)) {
       // Waiting for the best target keeps the repair balanced.
-      const std::uint32_t target = find_target(others);
-      if (has_capacity(group, target, 1)) return start_move(group, source, target);
+      const std::uint64_t byte_count = observe(group).stored_bytes;
+      const std::uint32_t target = find_target(others, byte_count);
+      const bool has_room = !needs_space(group) || can_receive(target, byte_count);
+      if (has_room && has_capacity(group, target, 1)) return start_move(group, source, target);
       sizes_.add_load(target, get_weight(group));
     }
     if (can_cancel && has_dead_target(group)) {
@@ -190,7 +210,8 @@ class KindPlanner {
         const bool evens_loads =
             weight > 0 && sizes_.is_transfer_worthwhile(source, target, weight);
         if ((!evens_loads && old_excess == 0) || target == source ||
-            !topology_.can_join(target, others))
+            !topology_.can_join(target, others) ||
+            !can_receive(target, 2 * observe(group).stored_bytes))
           continue;
         const int excess = topology_.get_excess_span(others, target);
         if (excess > old_excess || (excess == old_excess && !evens_loads)) continue;
@@ -204,14 +225,17 @@ class KindPlanner {
     if (has_capacity(group, target, 0.5)) start_move(group, source, target);
   }
 
-  // Returns the candidate with the least excess span and then the least load, or kNoServer.
+  // Prefers space for `byte_count` bytes, then a low excess span, then a low load. May return
+  // kNoServer.
   [[nodiscard]] std::uint32_t find_best_server(ServerSpan candidates, ServerSpan members,
-                                               const LoadTable& loads) const {
+                                               const LoadTable& loads,
+                                               std::uint64_t byte_count) const {
     std::uint32_t best = kNoServer;
-    std::pair<int, double> best_cost;
+    std::tuple<bool, int, double> best_cost;
     for (const std::uint32_t server : candidates) {
       if (!topology_.can_join(server, members)) continue;
-      const std::pair cost(topology_.get_excess_span(members, server), loads.get_load(server));
+      const std::tuple cost(!can_receive(server, byte_count),
+                            topology_.get_excess_span(members, server), loads.get_load(server));
       if (best == kNoServer || cost < best_cost)
         std::tie(best, best_cost) = std::pair(server, cost);
     }
@@ -219,13 +243,14 @@ class KindPlanner {
   }
 
   // Requires Topology::has_spare_server.
-  [[nodiscard]] std::uint32_t find_target(ServerSpan members) const {
-    const std::uint32_t neighbor =
-        members.empty()
-            ? kNoServer
-            : find_best_server(topology_.get_neighbors(members.front()), members, sizes_);
-    return neighbor != kNoServer ? neighbor
-                                 : find_best_server(topology_.get_ring(), members, sizes_);
+  [[nodiscard]] std::uint32_t find_target(ServerSpan members, std::uint64_t byte_count) const {
+    const std::uint32_t neighbor = members.empty()
+                                       ? kNoServer
+                                       : find_best_server(topology_.get_neighbors(members.front()),
+                                                          members, sizes_, byte_count);
+    return neighbor != kNoServer && can_receive(neighbor, byte_count)
+               ? neighbor
+               : find_best_server(topology_.get_ring(), members, sizes_, byte_count);
   }
 
   // True if a move of `group` to `target` stays within the fraction `share` of the limits.
@@ -265,6 +290,7 @@ class KindPlanner {
   double base_bytes_;
   LoadTable sizes_;
   // By server id.
+  std::vector<std::uint64_t> incoming_bytes_;
   std::vector<int> incoming_counts_;
   std::vector<int> outgoing_counts_;
 };

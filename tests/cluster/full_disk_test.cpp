@@ -169,6 +169,32 @@ TEST_F(FullDiskTest, LogStaysWithinTheReserve) {
   EXPECT_EQ(describe_result(client->unlink(kRootId, "file")), "success");
 }
 
+TEST_F(FullDiskTest, ServerWithADamagedLogRecoversFromSnapshots) {
+  constexpr std::size_t kFileBytes = 3 * kMebibyte;
+  int file_count = 0;
+  while (try_write_file(a / std::to_string(file_count), make_content(file_count, kFileBytes)) == 0)
+    ++file_count;
+  const auto get_counter = [&](int server, const char* name) {
+    return get_status(*cluster)["servers"][server - 1]["counters"].value(name, 0);
+  };
+  ASSERT_TRUE(wait_until([&] {
+    return get_counter(1, "log_compactions") > 0 && get_counter(2, "log_compactions") > 0;
+  }));
+  cluster->kill_server(3);
+  const fs::path data_directory = cluster->get_server_directory(3) / "data";
+  for (const fs::path& path : fs::directory_iterator(data_directory)) {
+    if (path.filename().string().starts_with("wal-0")) write_text_file(path, "damage");
+  }
+  cluster->start();
+  EXPECT_TRUE(wait_until([&] { return get_counter(3, "snapshots_installed") > 0; }));
+  EXPECT_TRUE(fs::exists(data_directory / "damaged-1"));
+  for (int index = 0; index < file_count; ++index) {
+    EXPECT_TRUE(read_text_file(b / std::to_string(index)) == make_content(index, kFileBytes));
+    fs::remove(b / std::to_string(index));
+  }
+  cluster->wait_until_replicated();
+}
+
 TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {
   fs::create_directory(a / "staging");
   fs::create_directory(a / "unrelated");

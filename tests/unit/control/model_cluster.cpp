@@ -112,6 +112,10 @@ const ClusterObservation& ModelCluster::poll_servers(runtime::Duration elapsed) 
     ServerHealth& server = health.servers.emplace_back(ServerHealth{.info = info});
     if (stopped_servers_.contains(info.id())) server.error = Error::kUnavailable;
     server.status.set_start_id(start_counts_[info.id()] + 1);
+    if (available_bytes.contains(info.id())) {
+      server.status.mutable_disk_space()->set_total_bytes(UINT64_MAX);
+      server.status.mutable_disk_space()->set_available_bytes(available_bytes[info.id()]);
+    }
     server.status.set_feature_version(
         feature_versions.try_emplace(info.id(), protocol::kMaxFeatureVersion).first->second);
   }

@@ -53,6 +53,8 @@ class ModelCluster {
   std::map<std::uint32_t, double> request_rates;
   // By server. An absent value is the highest version.
   std::map<std::uint32_t, std::uint32_t> feature_versions;
+  // By server. An absent value is not reported.
+  std::map<std::uint32_t, std::uint64_t> available_bytes;
   // Since construction.
   int move_count = 0;
   int leader_change_count = 0;
