@@ -70,8 +70,9 @@ class RetiredGroup {
   // so has every replica on an active server.
   Task<std::optional<KeySet>> offer_to_group(std::span<const ChunkKey> keys) {
     const proto::ClusterMap& map = shard_.cluster_map;
-    const std::vector<ServerId> hosts =
-        protocol::list_hosts(map, *protocol::find_group(map, group_));
+    const proto::GroupPlacement* placement = protocol::find_group(map, group_);
+    if (placement == nullptr) co_return std::nullopt;  // A forced recovery has lost the group.
+    const std::vector<ServerId> hosts = protocol::list_hosts(map, *placement);
     KeySet needed_keys;
     std::size_t answer_count = 0;
     for (const ServerId host : hosts) {
