@@ -21,6 +21,7 @@ foreach(layer chunk metadata raft rpc storage)
 endforeach()
 set_source_files_properties(${PROJECT_SOURCE_DIR}/src/client/handle.cpp
                             ${PROJECT_SOURCE_DIR}/src/runtime/receive_buffer.cpp
+                            ${PROJECT_SOURCE_DIR}/src/runtime/tls_session.cpp
                             DIRECTORY ${PROJECT_SOURCE_DIR}/src
                             PROPERTIES COMPILE_OPTIONS ${coverage_option})
 
@@ -31,6 +32,7 @@ function(add_fuzz_test name target run_count)
   set_tests_properties(fuzz.${name} PROPERTIES LABELS fuzz TIMEOUT 600)
 endfunction()
 
+add_fuzz_test(tls_handshake tls_handshake 1000)
 add_fuzz_test(frames frames 500)
 add_fuzz_test(session session 3000)
 add_fuzz_test(handle handle 20000)

@@ -24,11 +24,15 @@ using Target = void (*)(Input&);
 Target selected_target = nullptr;
 
 void parse_arguments(int argument_count, char** arguments) {
-  const std::map<std::string, Target> targets = {
-      {"frames", fuzz_frames},         {"session", fuzz_session},
-      {"handle", fuzz_handle},         {"damaged_log", fuzz_damaged_log},
-      {"forged_log", fuzz_forged_log}, {"chunk_file", fuzz_chunk_file},
-      {"raft_node", fuzz_raft_node},   {"client_requests", fuzz_client_requests}};
+  const std::map<std::string, Target> targets = {{"frames", fuzz_frames},
+                                                 {"session", fuzz_session},
+                                                 {"handle", fuzz_handle},
+                                                 {"damaged_log", fuzz_damaged_log},
+                                                 {"forged_log", fuzz_forged_log},
+                                                 {"chunk_file", fuzz_chunk_file},
+                                                 {"raft_node", fuzz_raft_node},
+                                                 {"client_requests", fuzz_client_requests},
+                                                 {"tls_handshake", fuzz_tls_handshake}};
   CLI::App app("Fuzzes a decoder of TetherFS. -help=1 lists the options of libFuzzer.");
   app.allow_extras();
   app.set_help_flag("--help");

@@ -7,6 +7,7 @@ namespace tetherfs::fuzz {
 
 using Input = FuzzedDataProvider;
 
+void fuzz_tls_handshake(Input& input);
 void fuzz_frames(Input& input);
 void fuzz_session(Input& input);
 void fuzz_handle(Input& input);
