@@ -103,7 +103,7 @@ TEST_F(KnownIssueMountDataTest, PageReadFailsWhileTwoMountsResizeTheFile) {
     }
   });
   EXPECT_EQ(read_content(a / "f").substr(1), std::string(kMinSize - 1, 'x'));
-  expect_known_race(has_failed, "a cached read or a page fault fails during concurrent resizes");
+  expect_known_race(has_failed, "a system call that reads a page fails during concurrent resizes");
 }
 
 TEST_F(KnownIssueMountDataTest, SyncfsStoresNothing) {

@@ -141,14 +141,14 @@ TEST_F(MountInodeSizeTest, CachedReadsGetNoZerosDuringAppendsAndTruncations) {
 }
 
 TEST_F(MountInodeSizeTest, PageFaultsSucceedWhileTwoMountsTruncateTheFile) {
-  if (!has_direct_mmap()) GTEST_SKIP() << "O_RDWR descriptors use the page cache";
+  if (geteuid() != 0) GTEST_SKIP() << "reading the system call of a caller requires root";
   write_text_file(a / "f", "x");
+  const FileDescriptor cached_reader = open_cached_reader(a / "f");
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(4);
   run_concurrently(2, [&](int index) {
     const FileDescriptor file = open_file((index == 0 ? a : b) / "f", O_RDWR);
-    // A store by the kernel gives EFAULT instead of SIGBUS.
-    const std::jthread writer =
-        start_loop([&] { EXPECT_EQ(getrandom(SharedMapping(file, 1).get_address(), 1, 0), 1); });
+    const SharedMapping mapping(file, 1);
+    const std::jthread reader = start_loop([&] { EXPECT_EQ(mapping.get_bytes(), "x"); });
     for (off_t round = 0; std::chrono::steady_clock::now() < deadline; ++round) {
       ASSERT_EQ(get_errno(ftruncate(file.get(), 3000 - (round % 3 * 1000) - index)), 0);
     }

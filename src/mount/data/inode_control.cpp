@@ -26,6 +26,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::microseconds kPollInterval{100};
+constexpr std::chrono::seconds kInspectionTimeout{5};
 
 // Returns the directory of the calling thread in /proc. The reference lasts as long as the thread.
 const fs::path& get_proc_directory() {
@@ -176,12 +177,30 @@ Task<void> InodeControl::wait_for_threads(std::vector<pid_t> threads) {
 
 Task<bool> InodeControl::has_page_wait(std::vector<pid_t> threads) {
   if (threads.empty()) co_return false;
-  const auto check_threads = [threads = std::move(threads)] {
-    if (std::ranges::any_of(threads, is_waiting_for_page)) return EAGAIN;
-    poll_progress(threads);  // Such a wait may just have ended.
+  const auto is_waiting = [threads] { return std::ranges::any_of(threads, is_waiting_for_page); };
+  if (co_await inspect_threads(is_waiting)) co_return true;
+  co_await wait_for_threads(threads);  // Such a wait may just have ended.
+  co_return false;
+}
+
+Task<bool> InodeControl::is_in_page_fault(pid_t thread) {
+  return inspect_threads(
+      [thread] { return has_text(fmt::format("/proc/{}/syscall", thread), {"-1 "}); });
+}
+
+// Those files of /proc wait for an execve(2), whose close(2) may wait for the caller's upcall.
+// Returns false then.
+Task<bool> InodeControl::inspect_threads(std::function<bool()> predicate) {
+  const runtime::Promise<bool> result(loop_);
+  runtime::Timer timeout(loop_);
+  timeout.start_after(kInspectionTimeout, [result] { result.set_value(false); });
+  const auto is_true = std::make_shared<bool>(false);
+  const auto evaluate = [is_true, predicate = std::move(predicate)] {
+    *is_true = predicate();
     return 0;
   };
-  co_return co_await workers_.start(check_threads) != 0;
+  std::ignore = workers_.start(evaluate, [=] { result.set_value(*is_true); });
+  co_return co_await result.get_future();
 }
 
 // Once it has set the size, `thread` may wait for the page of a held READ, so another thread reads

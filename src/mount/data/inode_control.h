@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -52,6 +53,7 @@ class InodeControl {
   Task<void> wait_for_threads(std::vector<pid_t> threads);
   // Call afterwards. Returns whether one of them may instead have slept on a page, of any file.
   Task<bool> has_page_wait(std::vector<pid_t> threads);
+  Task<bool> is_in_page_fault(pid_t thread);
 
  private:
   struct Refresh;
@@ -60,6 +62,7 @@ class InodeControl {
                        runtime::Promise<bool> raised);
   Task<int> refresh_size(SyscallThread& thread, int file, fuse_ino_t node, std::uint64_t size);
   Task<void> run_refresh(SyscallThread& thread, int file, std::uint64_t size);
+  Task<bool> inspect_threads(std::function<bool()> predicate);
   Task<void> run_write_back(fuse_ino_t node);
 
   runtime::EventLoop& loop_;

@@ -276,12 +276,15 @@ Task<Result<std::string>> InodeSizes::read_pages(fuse_ino_t node, ObjectId file,
   inode->changed.notify_all();
   FifoMutex::Guard guard = co_await inode->mutex.lock();
   for (int attempt = 0; attempt < kMaxReadAttempts;) {
+    // Zeros after the end are right for a mapping, which an error would give SIGBUS.
+    bool is_for_mapping = attempt >= kMaxReadAttempts / 2;
+    if (is_for_mapping && page_cache_.has_cached_descriptor(node)) {
+      is_for_mapping = co_await control_.is_in_page_fault(thread);
+    }
     co_await raise_size(inode, inode->size, guard);
     data = co_await read();
-    // Zeros after the end are right for a mapping, which an error would give SIGBUS.
-    const bool may_end_at_size = inode->is_exact() || (attempt >= kMaxReadAttempts / 2 &&
-                                                       !page_cache_.has_cached_descriptor(node));
-    if (!data || inode->try_fill_pages(offset, length, *data, may_end_at_size)) {
+    if (!data ||
+        inode->try_fill_pages(offset, length, *data, inode->is_exact() || is_for_mapping)) {
       co_return data;
     }
     const auto current = co_await client_.get_attributes(kDaemonContext, file, Via::kDescriptor);
