@@ -3,6 +3,8 @@
 Sources read: `fs/fuse/{file,inode,dir}.c`, `fs/splice.c` and `mm/filemap.c` of Linux 6.12, and a later `fs/fuse/file.c`.
 Experiments ran on Linux 7.3 with `preempt=none` and three local servers, on a loaded machine.
 
+[Inode sizes](inode-sizes.md) has since replaced `SizeBounds` and the ordering of replies that are described here.
+
 ## Followers of an appended file read NUL bytes
 
 `FollowersOnAnotherMountReadExactlyTheAppendedBytes` failed for all three readers within the first 6 KB.
@@ -217,7 +219,9 @@ process shares the device, learns of the main thread's death through `PR_SET_PDE
 and fails them until the daemon is gone. Before Linux 6.9 it relies on the `abort` file, which was not tested. Without it,
 `DaemonThatIsKilledDuringAnEvictionExitsAndReleasesItsCallers` hung until `umount -f`.
 
-## Open: tests that no longer reach the page cache
+## Two leads from a review
 
-`ReopenSeesAppendsOverwritesAndTruncation` and `OpenReaderSeesTheWritesOfItsOwnMountAndTheGrowthOfAnother` use new files, which are now read
-with direct I/O. `check_followers` has one cached reader instead of three. They need variants with an old modification time.
+- An `open` could take the fingerprint of a newer version than its attributes, while an open reader refilled the evicted pages from
+  older cached extents. The fingerprint must now have the same change time. This was not reproduced, and has no test.
+- `fuse_reverse_inval_inode` also succeeds if pages remain. By `invalidate_complete_folio2`, that needs a failed allocation, or a page
+  that is modified while it is locked and unmapped. The daemon cannot detect either.

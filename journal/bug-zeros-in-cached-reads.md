@@ -1,0 +1,20 @@
+# A cached `read` returned zeros in place of appended bytes
+
+Found by the black-box test, and traced by an independent tester (a model).
+
+**Symptom.** Once in 900 to 17,000 reads, when two mounts appended to a file and truncated it.
+
+**Cause.** After a remote truncation, an append gave the kernel a size that the file never had, above a padded page. A
+thread that had lowered the size also zeroed a page late, after the file had grown again.
+
+**Fix.** [Size changes are serialized](inode-sizes.md). A lowering waits for the last writer and first evicts the new
+last page. Growth waits for every thread that may still drop pages. The reproduction then had no zeros in 341,823 reads.
+The split between cached and direct reads is unchanged.
+
+**Open.** By the source, [three windows](../docs/posix.md#files-that-grow-while-they-are-read) remain. None was
+reproduced.
+
+**Test.** `CachedReadsGetNoZerosDuringAppendsAndTruncations`. The black-box scenarios `truncate` and `follow`, and four
+cluster tests, have cached readers again.
+
+**Cost.** See [inode sizes](inode-sizes.md#cost).
