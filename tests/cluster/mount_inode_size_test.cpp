@@ -1,9 +1,10 @@
+#include <linux/aio_abi.h>
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/mount.h>
-#include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/uio.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -12,6 +13,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
+#include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -79,7 +81,9 @@ TEST_F(MountInodeSizeTest, StatSeesARemoteTruncationDuringLocalAllocations) {
   }
 }
 
-TEST_F(MountInodeSizeTest, DelayedCallerOfUtimensatDoesNotRestoreAnOldSize) {
+// Appends on the mount `a`, and returns whether a starved caller of futimens(3) lowers the size on
+// `b`.
+bool is_old_size_restored(const std::filesystem::path& a, const std::filesystem::path& b) {
   const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
   const FileDescriptor file = open_file(b / "f", O_RDWR);
   const int processor = sched_getcpu();
@@ -92,12 +96,38 @@ TEST_F(MountInodeSizeTest, DelayedCallerOfUtimensatDoesNotRestoreAnOldSize) {
   using Clock = std::chrono::steady_clock;
   const auto deadline = Clock::now() + std::chrono::seconds(4);
   for (off_t size = 1; Clock::now() < deadline; ++size) {
-    ASSERT_EQ(try_write(appender, "x"), 0);
-    ASSERT_EQ(get_file_size(file), size);
+    EXPECT_EQ(try_write(appender, "x"), 0);
+    if (get_file_size(file) != size) return true;
     for (const auto end = Clock::now() + std::chrono::milliseconds(10); Clock::now() < end;) {
-      ASSERT_EQ(get_kernel_size(file), size);
+      if (get_kernel_size(file) != size) return true;
     }
   }
+  return false;
+}
+
+TEST_F(MountInodeSizeTest, DelayedCallerOfUtimensatDoesNotRestoreAnOldSize) {
+  EXPECT_FALSE(is_old_size_restored(a, b));
+}
+
+class KnownIssueUnnamedCallerSizeTest : public MountTest {
+ protected:
+  KnownIssueUnnamedCallerSizeTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+TEST_F(KnownIssueUnnamedCallerSizeTest, UnnamedCallerOfUtimensatRestoresAnOldSize) {
+  expect_known_race(is_old_size_restored(a, b),
+                    "a caller in another PID namespace restores an old size");
+}
+
+TEST_F(KnownIssueUnnamedCallerSizeTest, UnnamedCallerTruncatesWithAnUnreadableBuffer) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_WRONLY | O_APPEND);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  ASSERT_EQ(get_errno(fgetxattr(file.get(), "security.capability", nullptr, 0)), EOPNOTSUPP);
+  const SharedMapping unreadable(FileDescriptor(memfd_create("empty", 0)), 1);
+  ASSERT_EQ(run_async_io(IOCB_CMD_PWRITE, file, unreadable.get_bytes()).at(0), -EFAULT);
+  expect_known_issue(read_content(a / "f") == "a",
+                     "a failed AIO write from another PID namespace erases a remote append");
 }
 
 TEST_F(MountInodeSizeTest, SeekInACoveredMountSeesARemoteTruncation) {
