@@ -1,7 +1,6 @@
 #include "runtime/tcp_network.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/logger.h"
 #include "runtime/descriptor_limit.h"
 #include "runtime/tcp_stream.h"
 #include "runtime/tls_session.h"
@@ -151,7 +150,8 @@ void TcpNetwork::displace_client(const TcpNetwork* first_network) {
 
 void TcpNetwork::log_shortage(std::string_view message) {
   if (!shortage_log_.try_acquire(loop_.get_monotonic_time())) return;
-  spdlog::error("{}; raise the hard descriptor limit (RLIMIT_NOFILE) of this process", message);
+  get_logger().error("{}; raise the hard descriptor limit (RLIMIT_NOFILE) of this process",
+                     message);
 }
 
 }  // namespace tetherfs::runtime

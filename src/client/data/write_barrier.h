@@ -8,8 +8,8 @@ namespace tetherfs::client {
 // Stores this client's writes to the files that the rename moves, or to all files if it moves a
 // directory that has subdirectories or is changing, and then renames. Fails if a write to a moved
 // file was lost, now or earlier. Starts again if another client has changed a moved entry
-// meanwhile, unless `target` has a required object. Sends only the rename if the client has no
-// unflushed file.
+// meanwhile, unless `target` has a required object. After repeated changes it flushes all files.
+// Sends only the rename if the client has no unflushed file.
 Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
                                     RenamedEntry source, RenamedEntry target, RenameMode mode);
 

@@ -115,9 +115,16 @@ bool MountCaller::try_connect(bool creates_top) {
 }
 
 bool MountCaller::may_have_been_silent(const OpenObject& file, std::chrono::seconds period) const {
+  // A client needs up to this long to replace a connection that a fault has silenced.
+  constexpr std::chrono::seconds kReconnectTime{2};
+  constexpr std::chrono::milliseconds kStep{10};
   const WallTime now = WallTime::clock::now();
-  return now - file.opened_at >= period &&
-         log_.get_state().get_context().faults.overlaps_fault(file.opened_at, now);
+  const FaultLog& faults = log_.get_state().get_context().faults;
+  for (WallTime time = file.opened_at, contact_time = time; time <= now; time += kStep) {
+    if (!faults.overlaps_fault(time - kReconnectTime, time)) contact_time = time;
+    if (time - contact_time >= period) return true;
+  }
+  return false;
 }
 
 bool MountCaller::is_transient(const CallDescription& description, int error) const {
