@@ -34,8 +34,8 @@ constexpr std::size_t kMaxWitnessBytes = 128 * kKibibyte;
 constexpr std::size_t kMinAllocatedBytes = 192 * kKibibyte;
 constexpr std::size_t kWitnessAllocatedBytes = 256 * kKibibyte;
 
-// A sync of the witness commits the file system's journal, which can delay one of the log.
-constexpr std::uint32_t kRefreshesPerSync = 10;
+// The witness starts with a hole. The sizes above exclude it.
+constexpr std::size_t kHoleBytes = 4 * kKibibyte;
 // A new segment is renamed after its header is written, and grows to this with its first frame.
 constexpr std::size_t kMinUsedSegmentBytes = 64 * kKibibyte;
 
@@ -46,6 +46,7 @@ enum WitnessField : std::uint8_t {
   kInode,
   kBirthTime,
   kHasBlocksBeyondEnd,
+  kHasHole,
   kFirstPosition,
 };
 constexpr std::size_t kFieldBytes = sizeof(std::uint64_t);
@@ -81,6 +82,10 @@ bool has_blocks_beyond_end(const struct statx& witness) {
   return witness.stx_blocks * S_BLKSIZE > kMinAllocatedBytes;
 }
 
+bool starts_with_hole(const fs::path& path) {
+  return lseek(runtime::open_path(path, O_RDONLY).get(), 0, SEEK_HOLE) == 0;
+}
+
 // A write sets both times.
 bool has_changed_since_write(const struct statx& status) {
   return to_duration(status.stx_ctime) != to_duration(status.stx_mtime);
@@ -91,7 +96,7 @@ std::vector<std::uint64_t> read_witness(runtime::Disk& disk,
                                         const proto::DataDirectoryIdentity& identity) {
   if (!disk.has_file(kWitnessFileName)) return {};
   std::string content(kMaxWitnessBytes, '\0');
-  content.resize(disk.open_for_reading(kWitnessFileName)->read_at(0, content));
+  content.resize(disk.open_for_reading(kWitnessFileName)->read_at(kHoleBytes, content));
   std::vector<std::uint64_t> fields;
   for (std::string_view rest = content; rest.size() >= kFieldBytes;
        rest.remove_prefix(kFieldBytes)) {
@@ -125,6 +130,7 @@ bool is_copied_or_restored(runtime::Disk& disk, const proto::DataDirectoryIdenti
         std::cmp_not_equal(to_duration(witness.stx_btime).count(), fields[kBirthTime])) {
       return true;
     }
+    if (fields[kHasHole] != 0 && !starts_with_hole(disk.get_path(kWitnessFileName))) return true;
     if (fields[kHasBlocksBeyondEnd] != 0) return !has_blocks_beyond_end(witness);
     return has_changed_attributes ||
            (fields.size() > kFirstPosition && has_changed_since_write(witness));
@@ -164,13 +170,12 @@ void WitnessWriter::append_position(std::uint64_t position) {
   std::string field;
   append_big_endian(field, position_);
   file_bytes_ = std::min(file_bytes_ + kFieldBytes, kMaxWitnessBytes);
-  std::ignore =
-      pwrite(file_.get(), field.data(), kFieldBytes, static_cast<off_t>(file_bytes_ - kFieldBytes));
+  std::ignore = pwrite(file_.get(), field.data(), kFieldBytes,
+                       static_cast<off_t>(kHoleBytes + file_bytes_ - kFieldBytes));
 }
 
 void WitnessWriter::refresh_witness(runtime::Disk& disk) {
   append_position(0);
-  if (++refresh_count_ % kRefreshesPerSync == 0) fsync(file_.get());
   if (const std::scoped_lock lock(mutex_); file_bytes_ < kWitnessReplacementBytes) return;
   try {
     replace_witness(disk);
@@ -185,7 +190,7 @@ void WitnessWriter::replace_witness(runtime::Disk& disk) {
   const std::unique_ptr<runtime::File> file = disk.open_file(kNextWitnessFileName);
   file->truncate(0);
   runtime::FileDescriptor descriptor = runtime::open_path(path, O_WRONLY);
-  fallocate(descriptor.get(), FALLOC_FL_KEEP_SIZE, 0, kWitnessAllocatedBytes);
+  fallocate(descriptor.get(), FALLOC_FL_KEEP_SIZE, kHoleBytes, kWitnessAllocatedBytes);
   const struct statx status = read_status(path);
   if (has_blocks_beyond_end_ && !has_blocks_beyond_end(status)) return;  // The disk is full.
   has_blocks_beyond_end_ = has_blocks_beyond_end(status);
@@ -195,7 +200,12 @@ void WitnessWriter::replace_witness(runtime::Disk& disk) {
   append_big_endian(header, status.stx_ino);
   append_big_endian(header, to_duration(status.stx_btime).count());
   append_big_endian(header, has_blocks_beyond_end_ ? 1 : 0);
-  file->write_at(0, header);
+  file->write_at(kHoleBytes, header);
+  // A file system may report a hole as data once it is cached, as it is after a backup.
+  std::string hole(kHoleBytes, '\0');
+  std::ignore = file->read_at(0, hole);
+  append_big_endian(header, starts_with_hole(path) ? 1 : 0);
+  file->write_at(kHoleBytes, header);
   file->sync();
   fsync(descriptor.get());  // For the blocks beyond the end.
   disk.rename_file(kNextWitnessFileName, kWitnessFileName);

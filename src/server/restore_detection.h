@@ -9,6 +9,7 @@
 //
 // - Skip it, which leaves a position beyond the end of the restored log.
 // - Truncate it, which frees the blocks that are allocated beyond its end. No tool copies those.
+// - Write it again in place, which fills the hole at its start.
 // - Replace it, or overwrite it with an earlier witness. Its header then names another inode.
 #pragma once
 
@@ -46,15 +47,14 @@ class WitnessWriter {
   // Call after `position` is durable and before that is acknowledged. It is thread-safe, and may
   // precede start_witness.
   void append_position(std::uint64_t position);
-  // Call periodically. Repeats the last position and sometimes syncs, so that the witness is longer
-  // than its copies even after a power loss. Replaces a witness that is large.
+  // Call periodically. Repeats the last position, so that the witness differs from its copies even
+  // if a power loss discards its end. Replaces a witness that is large.
   void refresh_witness(runtime::Disk& disk);
 
  private:
   void replace_witness(runtime::Disk& disk);
 
   std::int64_t stamp_change_time_ = 0;
-  std::uint32_t refresh_count_ = 0;
   bool has_blocks_beyond_end_ = false;
 
   std::mutex mutex_;  // Guards the remaining members.

@@ -172,6 +172,15 @@ TEST_F(DataDirectoryTest, RestoreThatAvoidsTruncationIsEvidence) {
   }
 }
 
+// After a power loss, the witness may be shorter than its copy.
+TEST_F(DataDirectoryTest, RestoreThatExtendsTheWitnessIsEvidence) {
+  start_server();
+  run_shell("{ cat data/witness && tail -c 8 data/witness; } > copy");
+  EXPECT_EQ(open_directory().get_old_disk_evidence(), "");
+  run_shell("dd if=copy of=data/witness conv=notrunc status=none");
+  EXPECT_THAT(start_server(), HasSubstr("copied or restored"));
+}
+
 TEST_F(DataDirectoryTest, UnusedMountPointCannotBeMarkedOld) {
   EXPECT_THROW(mark_data_directory_old(path_), SetupError);
   fs::remove_all(path_);
