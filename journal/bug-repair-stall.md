@@ -1,0 +1,33 @@
+# The repair of a failure domain stalled all clients
+
+Seen on 60 servers ([sixty-servers.md](sixty-servers.md)). An independent tester (a model) reproduced the symptoms with 20 servers on one
+machine, each behind a link of 50 Mbit/s. Whether the run on 60 servers had the same cause is not known.
+
+## Cause
+
+Each of a server's 4 incoming moves kept 2 MiB of log in flight. That queue took longer than the peer timeout of 225 ms, and each false timeout
+deposed the leaders of groups with two live replicas.
+
+## Fix
+
+A learner's window starts at 32 KiB. It grows with each append that is acknowledged before the next tick, and shrinks with each that takes two
+ticks. The learner also gets twice the log's growth per round trip, so it catches up with a slow disk too. A snapshot's chunks shrink to
+128 KiB if they are acknowledged late.
+
+Our runs had a load average near 70 on 32 cores.
+
+| Window | Runs | False peer timeouts | Lowest rate, of 3,000/s | Longest operation |
+| --- | --- | --- | --- | --- |
+| 2 MiB (the tester's runs) | 3 | 230 to 245 | 42 to 89/s | 4.9 to 12.6 s |
+| The bytes acknowledged in the last 3 ticks. A burst of late acknowledgements opened it | 1 | 9 | 279/s | 6.9 s |
+| By the age of each append. Chosen | 1 | 0 | 1,000/s | 3.5 s |
+
+## Open
+
+The repair still fills a slow link, so clients that offer a fixed rate fall behind for some seconds. Chunk files and the log of a restarted voter
+are not paced by the link.
+
+## Test and cost
+
+`LearnerWindowTest`. A learner whose round trip, with its sync, exceeds 25 ms gets little more than 32 KiB per round trip. The repair above took
+12 s. Its duration on a fast network was not measured.
