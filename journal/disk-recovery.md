@@ -43,6 +43,8 @@ which is one round trip each. `status` counts none of the server's replicas as i
 
 ## Evidence
 
+[bug-restore-detection.md](bug-restore-detection.md) has since replaced the tolerance and the touched witness below.
+
 | Candidate | Finding |
 | --- | --- |
 | Inode number and birth time of a file | `cp -a old/. data/` keeps both. |
@@ -130,6 +132,8 @@ The planted `vote-after-data-loss` needs three servers in particular states, whi
 seeds. Half of the disk losses now set that state up, and 21 of the first 100 seeds catch the bug.
 
 ## Remaining limits
+
+[bug-discarded-history.md](bug-discarded-history.md) has the later state of the last three.
 
 - The quarantined files are not read again, although one flipped byte leaves most of them intact. Chunk files that the surviving
   log does not list are deleted.
