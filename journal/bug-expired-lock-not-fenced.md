@@ -12,10 +12,10 @@ unlocked.
 that, a read, a publication of the file or a conflict waits for the next renewal, and fails if the lease is gone. A
 grant that took a whole period is requested again.
 
-A mount also refuses `rename`, `link`, `unlink` and `rmdir` to the thread that took the lock and to its descendants.
-Refusing them to the whole mount or user would let one idle holder stop all jobs. So other threads and a shell that ran
-`flock 9` are not fenced. Nor is a call that is delayed past the expiry after this check, which would need a condition
-across partitions.
+A mount also refuses `rename`, `link`, `unlink` and `rmdir` to the thread that took the lock and to its descendants or,
+if it has exited as `flock 9` does, to the processes that have the file open. Refusing them to the whole mount or user
+would let one idle holder stop all jobs. Other threads of the process, which may work on unrelated files, are not
+fenced. Nor is a call that is delayed past the expiry after this check, which would need a condition across partitions.
 
 **Test.** `ExpiredLockFencesReadsAndPublicationBeforeTheNextRenewal`, `ConflictAfterAnExpiryIsReportedAsALostLock`,
 `StoredGrantThatIsOlderThanTheLeaseIsRequestedAgain`, `MountExpiredLockTest`. `KnownIssueExpiredLockTest` shows the

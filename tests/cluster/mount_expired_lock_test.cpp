@@ -14,7 +14,7 @@ namespace {
 
 class MountExpiredLockTest : public MountTest {
  protected:
-  MountExpiredLockTest() : MountTest({"--lock-lease-seconds", "2"}) {}
+  MountExpiredLockTest() : MountTest({"--lock-lease-seconds", "3"}) {}
 
   void expire_lock_of_a(const std::string& name) const {
     const FileDescriptor file = open_file(b / name, O_RDONLY);
@@ -31,11 +31,17 @@ TEST_F(MountExpiredLockTest, HolderAndItsChildrenChangeNoNamesUntilTheUnlock) {
   expire_lock_of_a("lock");
   EXPECT_EQ(try_rename(a / "first", a / "second"), EIO);
   EXPECT_NE(run_command({"rm", a / "first"}).exit_status, 0);
-  EXPECT_EQ(
-      std::async(std::launch::async, [&] { return try_rename(a / "first", a / "second"); }).get(),
-      0);
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
-  EXPECT_EQ(try_rename(a / "second", a / "third"), 0);
+  EXPECT_EQ(try_rename(a / "first", a / "second"), 0);
+}
+
+TEST_F(MountExpiredLockTest, DescriptorHolderIsFencedIfTheLockingProcessHasExited) {
+  write_text_file(a / "out.tmp", "output");
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(fcntl(lock.get(), F_SETFD, 0)), 0);
+  ASSERT_EQ(run_command({"flock", std::to_string(lock.get())}).exit_status, 0);
+  expire_lock_of_a("lock");
+  EXPECT_EQ(try_rename(a / "out.tmp", a / "out"), EIO);
 }
 
 using KnownIssueExpiredLockTest = MountExpiredLockTest;
@@ -43,9 +49,10 @@ using KnownIssueExpiredLockTest = MountExpiredLockTest;
 TEST_F(KnownIssueExpiredLockTest, ThreadThatSharesTheLockIsNotFenced) {
   write_text_file(a / "out.tmp", "output");
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
-  ASSERT_EQ(std::async(std::launch::async, [&] { return flock(lock.get(), LOCK_EX); }).get(), 0);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
   expire_lock_of_a("lock");
-  expect_known_issue(try_rename(a / "out.tmp", a / "out") == 0,
+  auto error = std::async(std::launch::async, [&] { return try_rename(a / "out.tmp", a / "out"); });
+  expect_known_issue(error.get() == 0,
                      "a rename succeeds under an expired lock that another thread took");
 }
 

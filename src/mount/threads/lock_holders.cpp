@@ -1,27 +1,50 @@
 #include "mount/threads/lock_holders.h"
 
+#include <cstdint>
+#include <filesystem>
 #include <fstream>
 #include <limits>
 #include <string>
+#include <string_view>
+#include <system_error>
 
 #include <fmt/core.h>
+
+#include "base/ids.h"
 
 namespace tetherfs::mount {
 namespace {
 
-// Returns 0 if `thread` has no visible parent.
-pid_t read_parent(pid_t thread) {
-  std::ifstream status(fmt::format("/proc/{}/status", thread));
-  for (std::string key; status >> key && key != "PPid:";) {
-    status.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+// Returns the number after `expected_key` in a file of /proc, or 0.
+std::uint64_t read_field(const std::filesystem::path& path, std::string_view expected_key) {
+  std::ifstream file(path);
+  for (std::string key; file >> key && key != expected_key;) {
+    file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
   }
-  pid_t parent = 0;
-  status >> parent;
-  return parent;
+  std::uint64_t value = 0;
+  file >> value;
+  return value;
 }
 
-bool is_same_or_descendant(pid_t thread, pid_t ancestor) {
-  while (thread != 0 && thread != ancestor) thread = read_parent(thread);
+// Returns 0 if `thread` has exited or has no visible parent.
+pid_t read_parent(pid_t thread) {
+  return static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", thread), "PPid:"));
+}
+
+// Sends no upcall. Linux shows the inode number from 5.14 on.
+bool has_descriptor(pid_t thread, ObjectId file) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread), error);
+       !error && entry != end(entry); entry.increment(error)) {
+    if (read_field(entry->path(), "ino:") == to_underlying(file)) return true;
+  }
+  return false;
+}
+
+bool is_holder(pid_t thread, pid_t locking_thread, ObjectId file) {
+  // `flock 9` exits, and leaves the lock to the processes that share the descriptor.
+  if (read_parent(locking_thread) == 0) return has_descriptor(thread, file);
+  while (thread != 0 && thread != locking_thread) thread = read_parent(thread);
   return thread != 0;
 }
 
@@ -39,10 +62,10 @@ Task<Result<void>> LockHolders::confirm_locks(pid_t thread) {
   for (const client::HeldLock& lock : client_.list_unconfirmed_locks()) {
     const auto entry = threads_.find(lock);
     if (entry == threads_.end()) continue;
-    const auto is_holder = [thread, holder = entry->second] {
-      return is_same_or_descendant(thread, holder) ? 1 : 0;
+    const auto check_thread = [thread, locking_thread = entry->second, file = lock.first] {
+      return is_holder(thread, locking_thread, file) ? 1 : 0;
     };
-    if (co_await workers_.start(is_holder) == 0) continue;
+    if (co_await workers_.start(check_thread) == 0) continue;
     const auto status = co_await client_.confirm_locks({.timeout = std::nullopt}, lock.first);
     if (!status) co_return status;
   }

@@ -11,7 +11,8 @@
 namespace tetherfs::mount {
 
 // The thread that took each lock. A lock often guards names, so after its expiry that thread and
-// the processes that descend from it must not change any.
+// the processes that descend from it must not change any. If it has exited, that applies to the
+// processes that have the file open.
 class LockHolders {
  public:
   LockHolders(client::ExtendedClient& client, WorkerPool& workers)
