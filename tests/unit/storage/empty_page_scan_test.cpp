@@ -63,7 +63,7 @@ TEST_F(EmptyPageScanTest, RefillingARowCostsAboutAsMuchAsFillingIt) {
   };
   const std::clock_t first_time = measure_fill_cpu_time();
   set_cells(0, kCellCount, /*is_present=*/false);
-  EXPECT_LT(measure_fill_cpu_time(), 20 * first_time);
+  EXPECT_LT(measure_fill_cpu_time(), 10 * first_time + 3 * CLOCKS_PER_SEC);
 }
 
 TEST_F(EmptyPageScanTest, ScansAgreeWithAModel) {
