@@ -12,7 +12,9 @@ repetition revoked only the intermediate one.
 of that key inherits them. Revoking first was rejected: the holder would have no valid key for a moment, and clients would see errors.
 
 A tester also read that rotating a symbolic link replaced the link, which left the revoked key in its target. The target is now replaced.
+And a server that was added during the rotation of the authority got a key that older clients refuse. That is now refused, as its rotation is.
 
-**Tests.** `KeyRotationTest.RepeatedRotationRevokesTheKeysOfFailedAttempts`, `KeyRotationTest.ReplacesTheTargetOfASymbolicLink`.
+**Tests.** `KeyRotationTest.RepeatedRotationRevokesTheKeysOfFailedAttempts`, `KeyRotationTest.ReplacesTheTargetOfASymbolicLink`,
+`KeyRotationTest.AddingAServerIsRefusedWhileClientsWouldNotTrustIt`.
 
 **Cost.** One more synced file per rotation.

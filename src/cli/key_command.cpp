@@ -55,8 +55,6 @@ class KeyCommands {
   [[nodiscard]] runtime::KeyAuthority open_authority() const {
     return {config_.authority_directory, config_.file_system};
   }
-  [[nodiscard]] std::vector<Certificate> list_valid_keys() const;
-  void require_clients_to_trust_authority() const;
   void retire_authority(KeyId id) const;
 
   const KeyArguments& arguments_;
@@ -65,22 +63,6 @@ class KeyCommands {
 };
 
 Role get_role(const Certificate& key) { return key.get_subject().principal.role; }
-
-bool is_revoked(const Certificate& key, const std::set<KeyId>& revoked_keys) {
-  return revoked_keys.contains(key.get_id()) || revoked_keys.contains(key.get_issuer_id());
-}
-
-std::string describe_key(const Certificate& key) {
-  return fmt::format("{} ({})", format_key_id(key.get_id()),
-                     runtime::describe_principal(key.get_subject().principal));
-}
-
-std::vector<Certificate> KeyCommands::list_valid_keys() const {
-  std::vector<Certificate> keys = open_authority().list_certificates();
-  const std::set<KeyId> revoked_keys = cluster_.fetch_revoked_keys();
-  std::erase_if(keys, [&](const Certificate& key) { return is_revoked(key, revoked_keys); });
-  return keys;
-}
 
 void KeyCommands::issue_key() {
   const runtime::Principal principal{.role = arguments_.role,
@@ -146,7 +128,7 @@ void KeyCommands::retire_authority(KeyId id) const {
   if (id == signing_key.certificate.get_id()) {
     throw SetupError("this authority signs new keys; run `tetherfs key rotate-authority` first");
   }
-  for (const Certificate& key : list_valid_keys()) {
+  for (const Certificate& key : cluster_.list_valid_keys(authority)) {
     if (key.get_issuer_id() != id || key.get_id() == id) continue;
     throw SetupError(fmt::format("this authority signed key {}; rotate or revoke that first",
                                  describe_key(key)));
@@ -156,26 +138,14 @@ void KeyCommands::retire_authority(KeyId id) const {
   authority.set_signing_key(std::move(signing_key));
 }
 
-// A key file from before the current authority refuses every server whose key that has signed.
-void KeyCommands::require_clients_to_trust_authority() const {
-  const runtime::Key signing_key = open_authority().get_signing_key();
-  if (signing_key.authorities.size() == 1) return;
-  for (const Certificate& key : list_valid_keys()) {
-    const bool is_client = get_role(key) == Role::kClient || get_role(key) == Role::kAdmin;
-    if (!is_client || key.get_issuer_id() == signing_key.certificate.get_id()) continue;
-    throw SetupError(fmt::format(
-        "key {} predates the authority and would refuse this server; rotate and revoke it first",
-        describe_key(key)));
-  }
-}
-
 void KeyCommands::rotate_key() {
   const Certificate old_key =
       runtime::load_key_file(arguments_.key_path, config_.file_system).certificate;
   if (get_role(old_key) == Role::kAuthority) {
     throw SetupError("use `tetherfs key rotate-authority` for the key of an authority");
   }
-  if (get_role(old_key) == Role::kServer) require_clients_to_trust_authority();
+  if (get_role(old_key) == Role::kServer)
+    cluster_.require_clients_to_trust_authority(open_authority());
   const runtime::KeyDescription& subject = old_key.get_subject();
   const runtime::KeyAuthority authority = open_authority();
   // An earlier rotation of this file may have failed between the replacement and the revocation.

@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include "cli/membership.h"
+#include "cli/trust_policy_client.h"
 #include "protocol/cluster_map.h"
 #include "runtime/posix_disk.h"
 #include "server/data_directory.h"
@@ -71,6 +72,8 @@ ServerFiles join_cluster(const client::ClientConfig& admin_config, const proto::
   }
   // Whatever can fail locally does so before the cluster changes.
   const runtime::KeyAuthority authority(admin_config.authority_directory, admin_config.file_system);
+  TrustPolicyClient(admin_config, std::chrono::duration<double>(timeout_seconds))
+      .require_clients_to_trust_authority(authority);
   const fs::path pending_directory = fs::path(files.directory).concat(".tetherfs-pending");
   fs::remove_all(pending_directory);
   fs::create_directories(pending_directory);

@@ -17,6 +17,15 @@ constexpr std::chrono::milliseconds kPollInterval{100};
 
 }  // namespace
 
+bool is_revoked(const runtime::Certificate& key, const std::set<runtime::KeyId>& revoked_keys) {
+  return revoked_keys.contains(key.get_id()) || revoked_keys.contains(key.get_issuer_id());
+}
+
+std::string describe_key(const runtime::Certificate& key) {
+  return fmt::format("{} ({})", runtime::format_key_id(key.get_id()),
+                     runtime::describe_principal(key.get_subject().principal));
+}
+
 TrustPolicyClient::TrustPolicyClient(client::ClientConfig config,
                                      std::chrono::duration<double> timeout)
     : config_(std::move(config)), timeout_(std::chrono::ceil<runtime::Duration>(timeout)) {}
@@ -28,6 +37,28 @@ std::set<runtime::KeyId> TrustPolicyClient::fetch_revoked_keys() const {
   std::set<runtime::KeyId> keys;
   for (const std::uint64_t id : map.trust_policy().revoked_keys()) keys.insert(runtime::KeyId{id});
   return keys;
+}
+
+std::vector<runtime::Certificate> TrustPolicyClient::list_valid_keys(
+    const runtime::KeyAuthority& authority) const {
+  std::vector<runtime::Certificate> keys = authority.list_certificates();
+  const std::set<runtime::KeyId> revoked_keys = fetch_revoked_keys();
+  std::erase_if(keys, [&](const auto& key) { return is_revoked(key, revoked_keys); });
+  return keys;
+}
+
+void TrustPolicyClient::require_clients_to_trust_authority(
+    const runtime::KeyAuthority& authority) const {
+  const runtime::Key& signing_key = authority.get_signing_key();
+  if (signing_key.authorities.size() == 1) return;
+  for (const runtime::Certificate& key : list_valid_keys(authority)) {
+    const runtime::Role role = key.get_subject().principal.role;
+    const bool is_client = role == runtime::Role::kClient || role == runtime::Role::kAdmin;
+    if (!is_client || key.get_issuer_id() == signing_key.certificate.get_id()) continue;
+    throw SetupError(fmt::format(
+        "key {} predates the authority and would refuse this server; rotate and revoke it first",
+        describe_key(key)));
+  }
 }
 
 void TrustPolicyClient::add_authority(const runtime::Certificate& authority) const {

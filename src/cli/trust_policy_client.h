@@ -2,13 +2,19 @@
 
 #include <chrono>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "client/config.h"
 #include "protocol/cluster.pb.h"
 #include "runtime/certificate.h"
+#include "runtime/key_authority.h"
 
 namespace tetherfs::cli {
+
+[[nodiscard]] bool is_revoked(const runtime::Certificate& key,
+                              const std::set<runtime::KeyId>& revoked_keys);
+[[nodiscard]] std::string describe_key(const runtime::Certificate& key);
 
 // Reads and extends the trust policy in the control group. Every method throws a SetupError with
 // the cause.
@@ -17,6 +23,10 @@ class TrustPolicyClient {
   TrustPolicyClient(client::ClientConfig config, std::chrono::duration<double> timeout);
 
   [[nodiscard]] std::set<runtime::KeyId> fetch_revoked_keys() const;
+  [[nodiscard]] std::vector<runtime::Certificate> list_valid_keys(
+      const runtime::KeyAuthority& authority) const;
+  // Call before issuing a server's key, which a client key from an earlier authority would refuse.
+  void require_clients_to_trust_authority(const runtime::KeyAuthority& authority) const;
 
   // Both return once every server that answers enforces the change. They warn of the other servers,
   // which learn it when they next reach the control group.

@@ -61,6 +61,14 @@ TEST(KeyRotationTest, ReplacesTheTargetOfASymbolicLink) {
   EXPECT_THAT(get_root_handle(cluster.get_client_config(), 1), has_exit_status(0));
 }
 
+TEST(KeyRotationTest, AddingAServerIsRefusedWhileClientsWouldNotTrustIt) {
+  const TestCluster cluster(1);
+  require_key_command(cluster, {"rotate-authority"});
+  EXPECT_THAT(run_tetherfs({"cluster", "start", cluster.get_directory(), "--servers", "2"}),
+              has_failure(1, "predates the authority and would refuse"));
+  EXPECT_FALSE(fs::exists(cluster.get_server_directory(2)));
+}
+
 TEST(KeyRotationTest, RepeatedRotationRevokesTheKeysOfFailedAttempts) {
   const TestCluster cluster(1);
   const fs::path key = cluster.get_directory() / "client.key";
