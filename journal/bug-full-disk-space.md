@@ -35,5 +35,5 @@ All were on three servers that share 256 MiB.
 
 ## Cost
 
-Up to 1 GiB of each disk. With 1,150 MiB free, 7,063 files of 32 KiB fit where 11,795 did. On a nearly full disk changes are slower, and a
+Up to 1 GiB of each disk. With 1,150 MiB free, 6,562 to 7,592 files of 32 KiB fit where 11,795 did. On a nearly full disk changes are slower, and a
 replica that falls behind needs a snapshot sooner. Each frame of the log is copied once more in memory; that is not measured.

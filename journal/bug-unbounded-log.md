@@ -15,7 +15,7 @@ Releasing segments out of order was rejected: earlier releases take a gap for da
 copy the entries that are retained for an absent member.
 
 **Test.** `LogGrowthTest.EntryWithAnUnknownOutcomeRetainsNoOtherSegments`. The simulator copies entries in 122 of 200 seeds. The tester's
-case now peaks at 39 MiB: the log still grows between a compaction request and the store's sync.
+case now peaks at 39 to 41 MiB: the log still grows between a compaction request and the store's sync.
 
 **Cost.** Not measured. Commits wait while the entries are read and written, once per budget of other writes. A group with more than 512 MiB of
 unapplied entries is not copied.
