@@ -45,8 +45,9 @@ class ExtendedClient : public Client {
   // Returns how often accepted writes to any file were lost.
   [[nodiscard]] virtual std::uint64_t get_lost_write_count() const = 0;
 
-  // For a writer that is killed before its buffered writes to `file` are stored. Until the next
-  // write, they count as lost if another client changes the file's content first.
+  // For a writer that is killed before its buffered writes to `file` are stored. They, and the
+  // writes that are buffered behind them, count as lost if another client changes the file's
+  // content first.
   virtual void abandon_writes(ObjectId file) = 0;
   // Returns when no server accepts a delayed request of an already cancelled mutation any longer.
   virtual Task<void> wait_for_cancelled_mutations() = 0;

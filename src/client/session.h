@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "client/cache/cache_view.h"
 #include "client/cache/lease_client.h"
@@ -26,10 +27,19 @@
 
 namespace tetherfs::client {
 
+// Keeps the request id of a cancelled mutation for the next one, which must be for the same
+// partition. The partition executes at most one of the two, and answers with the reply of that one.
+struct RetainedRequestId {
+  std::optional<RequestSequencer::Reservation> reservation;  // Empty once `id` is answered.
+  std::uint64_t session_index = 0;
+  proto::RequestId id;
+};
+
 // A Context whose timeout has started. All requests of one operation share it.
 struct Call {
   Credentials credentials;
   runtime::MonotonicTime deadline = runtime::kNoDeadline;
+  RetainedRequestId* retained_id = nullptr;  // Only for one mutation at a time.
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.

@@ -58,7 +58,6 @@ Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
 std::size_t WriteBuffer::write(const Credentials& credentials, std::uint64_t lease,
                                std::uint64_t offset, std::string_view data,
                                std::string_view baseline) {
-  expected_file_.reset();
   // The baselines of a block are concatenated in the order of their offsets.
   const bool fits_baseline =
       baseline.empty() ? open_baseline_.empty()
@@ -108,6 +107,9 @@ Task<Result<std::optional<Attributes>>> WriteBuffer::drain_with_changes(
 }
 
 void WriteBuffer::require_unchanged_content(const Attributes& file) {
+  if (is_empty()) return;
+  seal();
+  conditional_block_count_ = removed_block_count_ + sealed_blocks_.size();
   if (!expected_file_) expected_file_ = file;
   progress_.notify_all();
 }
@@ -120,6 +122,7 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
   Result<Attributes> attributes;
   if (upload_status) {
     attributes = co_await commit_or_restart(batch);
+    commit_id_.reservation.reset();
     if (attributes && expected_file_) expected_file_ = *attributes;
   } else {
     attributes = upload_status.error();
@@ -176,14 +179,14 @@ std::vector<WriteBlock*> WriteBuffer::select_batch() {
 
 Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> batch) {
   const SealedBlock& first = sealed_blocks_.front();
-  const Call call{.credentials = first.credentials};
+  const Call call{.credentials = first.credentials, .retained_id = &commit_id_};
   const WriteTarget target{.file = file_, .lease = first.lease};
   if (!first.baseline.empty()) {
     co_return co_await commit_changes(session_, content_, call, target, first.block,
                                       first.baseline);
   }
   if (const auto changes = sealed_blocks_[batch.size() - 1].changes.lock()) {
-    const Call changing_call{.credentials = changes->credentials};
+    const Call changing_call{.credentials = changes->credentials, .retained_id = &commit_id_};
     WriteTarget changed_target = target;
     changed_target.attribute_changes = &changes->request;
     changes->may_be_applied = true;
@@ -221,7 +224,7 @@ Task<void> WriteBuffer::store_commit_result(std::span<WriteBlock* const> batch,
 
 Task<Result<Attributes>> WriteBuffer::commit_if_unchanged(std::span<WriteBlock* const> batch,
                                                           Attributes expected) {
-  const Call call{.credentials = sealed_blocks_.front().credentials};
+  const Call call{.credentials = sealed_blocks_.front().credentials, .retained_id = &commit_id_};
   WriteTarget target{.file = file_,
                      .lease = sealed_blocks_.front().lease,
                      .expected_change_time = expected.change_time};
@@ -232,7 +235,7 @@ Task<Result<Attributes>> WriteBuffer::commit_if_unchanged(std::span<WriteBlock* 
     file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
     if (!file) co_return file;
     if (file->modification_time != expected.modification_time || file->size != expected.size) {
-      co_return Error::kOutcomeUnknown;  // The cancelled commit may have made the change.
+      co_return Error::kOutcomeUnknown;
     }
     target.expected_change_time = file->change_time;
   }
@@ -247,6 +250,7 @@ void WriteBuffer::remove_blocks(std::size_t block_count) {
     sealed_blocks_.pop_front();
   }
   removed_block_count_ += block_count;
+  if (removed_block_count_ >= conditional_block_count_) expected_file_.reset();
   end_offset_ = open_block_.get_end_offset();
   for (const SealedBlock& sealed : sealed_blocks_) {
     const WriteBlock::Range& last = sealed.block.ranges.back();

@@ -55,8 +55,8 @@ class WriteBuffer {
   Task<Result<std::optional<Attributes>>> drain_with_changes(Call call,
                                                              proto::SetAttributesRequest changes);
 
-  // Until the next write, discards the buffered blocks instead of committing them if the file's
-  // content is no longer that of `file`. A commit in progress is cancelled and sent again.
+  // Makes the commit of the writes so far fail if another client has changed the content of `file`.
+  // A commit in progress is sent again with that condition, under the same request id.
   void require_unchanged_content(const Attributes& file);
 
   // Commits the oldest blocks once they are uploaded, and waits without limit for servers. The
@@ -108,7 +108,10 @@ class WriteBuffer {
   std::size_t byte_count_ = 0;
   std::uint64_t end_offset_ = 0;
   Timestamp last_write_time_;
-  std::optional<Attributes> expected_file_;  // See require_unchanged_content.
+  // See require_unchanged_content. Set until `removed_block_count_` is `conditional_block_count_`.
+  std::optional<Attributes> expected_file_;
+  std::uint64_t conditional_block_count_ = 0;
+  RetainedRequestId commit_id_;
   Notifier progress_{session_.get_loop()};
   runtime::TaskScope uploads_;
 };

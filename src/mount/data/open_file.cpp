@@ -108,6 +108,10 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   co_return co_await file_->flush(std::move(context));
 }
 
+void OpenFile::abandon_writes(pid_t thread) {
+  if (writers_.may_include_process(thread)) client_.abandon_writes(id_);
+}
+
 Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offset,
                                                std::uint32_t length) {
   const auto page_upcall = page_cache_.track_page_upcall(node_);

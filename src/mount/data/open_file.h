@@ -54,6 +54,9 @@ class OpenFile {
                            fuse_file_info request);
   // Runs for the close(2) of every duplicate of the descriptor.
   Task<Result<void>> close(Context context, pid_t thread);
+  // Call if the FLUSH of a killed `thread` is cancelled. Does nothing unless its process has
+  // written.
+  void abandon_writes(pid_t thread);
 
  private:
   Task<Result<std::string>> fill_pages(pid_t thread, std::uint64_t offset, std::uint32_t length);

@@ -15,9 +15,12 @@ class WriterSet {
   // Returns true only if there are writers, and all are running in processes other than that of
   // `thread`.
   [[nodiscard]] bool has_only_other_processes(pid_t thread) const;
+  // Returns false only if no thread of the process of `thread` has written.
+  [[nodiscard]] bool may_include_process(pid_t thread) const;
 
  private:
   std::vector<pid_t> threads_;
+  std::vector<pid_t> main_threads_;  // A subset of `threads_`.
 };
 
 }  // namespace tetherfs::mount

@@ -215,6 +215,16 @@ TEST_F(BufferedFileTest, ManyChangesAreMergedIntoTheCurrentBytesAndRepeatedAfter
   EXPECT_EQ(mutations.back().write().expected_change_time(), 1);
 }
 
+TEST_F(BufferedFileTest, AbandonedWritesStayConditionalAfterALaterWrite) {
+  feature_version = protocol::kMaxFeatureVersion;
+  ASSERT_TRUE(write(*file) && flush(*file) && write(*file));
+  client->abandon_writes(kFile);
+  ASSERT_TRUE(write(*file) && flush(*file));
+  EXPECT_TRUE(mutations.at(1).write().has_expected_change_time());
+  ASSERT_TRUE(write(*file) && flush(*file));
+  EXPECT_FALSE(mutations.back().write().has_expected_change_time());
+}
+
 TEST_F(BufferedFileTest, ReadShowsBufferedChangesOverTheCurrentBytes) {
   feature_version = protocol::kMaxFeatureVersion;
   ASSERT_TRUE(write(*file, 0, 600) && flush(*file));
