@@ -70,6 +70,17 @@ TEST_F(MountInodeSizeTest, StatSeesARemoteAppendDuringLocalAllocations) {
   }
 }
 
+TEST_F(MountInodeSizeTest, StatSeesARemoteAppendDuringContinuousAllocations) {
+  write_text_file(a / "f", "x");
+  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  const std::jthread allocator = start_loop([&] { EXPECT_EQ(fallocate(file.get(), 0, 0, 1), 0); });
+  for (off_t size = 2; size < 100; ++size) {
+    ASSERT_EQ(try_write(appender, "x"), 0);
+    ASSERT_EQ(get_file_size(file), size);
+  }
+}
+
 TEST_F(MountInodeSizeTest, StatSeesARemoteTruncationDuringLocalAllocations) {
   write_text_file(a / "f", std::string(30, 'x'));
   const FileDescriptor writer = open_file(a / "f", O_WRONLY);
