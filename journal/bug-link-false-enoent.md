@@ -13,6 +13,8 @@ inode that they looked up, although it may be outdated, or the servers may have 
 No reply to `SETATTR` or `LOOKUP` has 0 links. After an unlink or a replacing rename, `LinkCountGuard` asks whether the file still has a name. If so,
 the daemon gives the inode one more link before it replies. The next lookup or `stat` corrects the count.
 
+The guard closes its descriptors before that reply. At first it did not, and a tester (a model) got `EBUSY` from the next `umount`.
+
 | Rejected | Reason |
 | --- | --- |
 | A refresh after the reply | A `link` that waits for the inode's lock runs first |

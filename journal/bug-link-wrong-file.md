@@ -24,11 +24,15 @@ The same rule now covers a refused `rmdir` or `rename`. Its note could give a la
 The kernel refuses a `LINK` reply with another file type. Such a reply now carries a new alias of the old file. Nothing uses it, because
 every name is looked up again. The loop in `link_replacement` has no bound, but repeats only after another client's replacement has succeeded.
 
+A later tester (a model) found that `AT_SYMLINK_FOLLOW` could then link a symbolic link itself. Such a replacement gives `ESTALE` again.
+
 ## Tests
 
+`LinkThatFollowsSymlinksNeverLinksOne`,
 `LinkOfADescriptorAfterALostRaceLinksNoOtherFile`, `LinkSucceedsWhileItsSourceIsReplacedWithOtherFileTypes`.
 
 ## Cost
 
 The upcalls of `open(O_PATH)` and `linkat` equal those of `link`. So a caller that `/proc` does not show (another PID namespace, io_uring)
-gets `ESTALE` if its source is replaced twice during the call. `LinkSucceedsWhileItsSourceNameIsReplaced` accepts that for such a caller.
+gets `ESTALE` if its source is replaced twice during the call. `LinkSucceedsWhileItsSourceNameIsReplaced` accepts that for such a caller,
+and 180 of its 240 calls got it in one run.

@@ -19,7 +19,17 @@ mounts in the loser.
 - No dentry moves to a path that has another inode of one of its ancestors. A lookup below the second inode gets new inodes instead, and a
   reconnection keeps the ancestors that the dentry has. Comparing only the parents would miss a move between two subdirectories of the root.
 - After `EXDEV` the walk is repeated in an `open_tree` clone, which has no mounts inside. A covered root is opened through the caller's descriptors.
-- An inode keeps the name while the daemon's mount table shows a mount inside it. The other one gets the right parent and no name.
+- An inode keeps the name while a mount table shows a mount inside it. The other one gets the right parent and no name.
+
+## Second attempt
+
+Another tester (a model) broke the first rule. A local rename between the two inodes, or a remote move out of the root and back, still displaced the directory,
+and the reconnection then kept the wrong ancestor. The new inodes also granted one `flock` twice.
+
+- On a path with a duplicate inode, each `GETATTR` reads the node of `/proc/TID/root`. A displaced directory moves back below that, or else below the first inode
+  that it had, which may be the root of a bind mount. A caller that still reaches another inode of its root gets `ESTALE`.
+- An open directory is moved and not duplicated.
+- A lookup of the new name unhashed the old dentry, which detached its mounts. That is now refused too, and the tables of all mount namespaces count.
 
 ## Tests
 
@@ -27,4 +37,4 @@ mounts in the loser.
 
 ## Cost
 
-Directories in use below a second inode get second inodes too, with separate locks and `inotify` watches.
+Working directories below a second inode get second inodes too, with separate `inotify` watches. Before it unhashes a dentry, the daemon scans `/proc`. Not measured.

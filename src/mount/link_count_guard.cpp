@@ -52,6 +52,7 @@ Task<void> LinkCountGuard::prepare_removal(ObjectId file, pid_t caller) {
     };
     co_await thread->run(refresh);
   }
+  co_await thread->close_descriptors();
 }
 
 bool LinkCountGuard::needs_extra_link(ObjectId file, pid_t thread) const {

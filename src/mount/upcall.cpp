@@ -1,6 +1,7 @@
 #include "mount/upcall.h"
 
 #include <linux/fuse.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -79,6 +80,12 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
     if (!confirmed) co_return result.set_value(confirmed.error());
   }
   Reply reply = co_await handler;
+  // The handle of a removed FIFO is stale, and its open sends only a GETATTR.
+  if (const auto* object = std::get_if<Attributes>(&reply);
+      object != nullptr && object->type == ObjectType::kFifo && object->link_count == 0) {
+    const SystemCall call = co_await wait_for_system_call(upcall);
+    if (call.number == SYS_open_by_handle_at) reply = Error::kStale;
+  }
   // The reply may be sent in a deferred callback. A FORGET before that must not erase the node.
   auto* entry = std::get_if<fuse_entry_param>(&reply);
   if (entry != nullptr) nodes.add_reference(entry->ino);

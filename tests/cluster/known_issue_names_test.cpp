@@ -73,6 +73,18 @@ TEST_F(KnownIssueNameTest, HandleOfARemovedFileOpensAsAPath) {
                      "the handle opens with O_PATH");
 }
 
+TEST_F(KnownIssueNameTest, LinkFailsIfALocalUnlinkRemovesItsReplacedSource) {
+  for (const char* name : {"source", "replacement"}) write_text_file(b / name, "");
+  fs::create_hard_link(b / "source", b / "link");
+  int error = 0;
+  run_with_overtaking_change([&] { error = try_link(a / "source", a / "locked/target"); },
+                             [&] {
+                               fs::rename(b / "replacement", b / "source");
+                               fs::remove(a / "link");
+                             });
+  expect_known_race(error == ENOENT, "link gives ENOENT");
+}
+
 TEST_F(KnownIssueNameTest, RootHandleOpensOnAnotherFileSystem) {
   const TestCluster other_cluster(1);
   const TestMount other_mount(other_cluster, "other");

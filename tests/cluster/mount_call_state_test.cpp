@@ -50,6 +50,24 @@ TEST_F(MountCallStateTest, LinkSucceedsWhileItsSourceIsReplacedWithOtherFileType
   }
 }
 
+TEST_F(MountCallStateTest, LinkThatFollowsSymlinksNeverLinksOne) {
+  for (const char* name : {"source", "reference"}) write_text_file(b / name, "");
+  const auto client = create_client(*cluster);
+  std::vector<std::jthread> writers;
+  for (const std::string name : {"file-1", "file-2", "symlink"}) {
+    writers.push_back(start_loop([&, name] {
+      EXPECT_TRUE(name == "symlink" ? client->create_symlink(kRootId, name, "reference").has_value()
+                                    : client->create_file(kRootId, name).has_value());
+      EXPECT_TRUE(client->rename(kRootId, name, kRootId, "source"));
+    }));
+  }
+  for (int round = 0; round < 200; ++round) {
+    const fs::path target = a / std::to_string(round);
+    ASSERT_THAT(try_link(a / "source", target, AT_SYMLINK_FOLLOW), testing::AnyOf(0, ESTALE));
+    ASSERT_FALSE(fs::is_symlink(target)) << "round " << round;
+  }
+}
+
 TEST_F(MountCallStateTest, RenameComparesTheTypesOfOneInstant) {
   write_text_file(b / "x", "");
   create_directories({"y"});
@@ -133,6 +151,8 @@ TEST_F(MountCallStateTest, MountAnswersWhileTheStatusOfACallerCannotBeRead) {
                                  result = std::async(std::launch::async, try_stat, a);
                                  EXPECT_EQ(result.wait_for(30s), std::future_status::ready);
                                });
+  ASSERT_TRUE(result.valid());
+  EXPECT_EQ(result.get(), 0);
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Directories move that are the root of a process, contain a mount or lie below one.
+#include <sys/file.h>
+
 #include <barrier>
 
 #include <gmock/gmock.h>
@@ -34,6 +36,13 @@ TEST_F(MountContainerTest, PathStaysInsideARootThatGetsASecondInode) {
         EXPECT_EQ(try_stat(a / "running/job/work"), 0);
       },
       [&] {
+        EXPECT_EQ(try_rename(b / "running/job/work", b / "work"), 0);
+        EXPECT_EQ(try_stat(a / "work"), 0);
+        move_to_second_inode("running/job", "job");
+        EXPECT_EQ(try_rename(a / "work", a / "job/work"), 0);
+      },
+      [&] {
+        move_to_second_inode("job", "running/job");
         EXPECT_EQ(try_rename(b / "running/job/work", b / "running/job/done/work"), 0);
         move_to_second_inode("running/job", "queue/job");
         EXPECT_EQ(try_stat(a / "queue/job/done/work"), 0);
@@ -81,6 +90,27 @@ TEST_F(MountContainerTest, ParentFollowsAMoveInACoveredMount) {
   fs::rename(b / "queue/job", b / "running/job");
 
   expect_parent(job, "running");
+}
+
+TEST_F(MountContainerTest, LockOfADirectoryHoldsBelowASecondInode) {
+  create_directories({"queue/job/work", "running"});
+  const FileDescriptor work = open_file(a / "queue/job/work", O_RDONLY);
+  ASSERT_EQ(get_errno(flock(work.get(), LOCK_EX)), 0);
+  move_to_second_inode("queue/job", "running/job");
+
+  EXPECT_EQ(get_errno(flock(open_file(a / "running/job/work", O_RDONLY).get(), LOCK_EX | LOCK_NB)),
+            EAGAIN);
+}
+
+TEST_F(MountContainerTest, LookupOfANewNameDetachesNoMount) {
+  create_directories({"queue/job/scratch", "running"});
+  const fs::path volume = create_local_directory();
+  const auto scratch = create_bind_mount(volume, a / "queue/job/scratch");
+  const FileDescriptor job = open_file(a / "queue/job", O_PATH);
+  move_to_second_inode("queue/job", "running/job");
+
+  write_text_file(make_relative_path(job, "scratch/result"), "");
+  EXPECT_THAT(list_names(volume), testing::ElementsAre("result"));
 }
 
 TEST_F(MountContainerTest, HandleOfASecondInodeDetachesNoMount) {

@@ -38,6 +38,21 @@ class MountKernelCacheTest : public MountTest {
   }
 };
 
+TEST_F(MountKernelCacheTest, StatCostsTwoUpcallsPerComponentAndOneMore) {
+  const fs::path path = a / "1/2/3/4/5/6/7/8/file";
+  fs::create_directories(path.parent_path());
+  write_text_file(path, "");
+  const auto count_daemon_writes = [&] {
+    const std::string counters = read_text_file(fmt::format("/proc/{}/io", mount_a->get_pid()));
+    return std::stol(counters.substr(counters.find(' ', counters.find("syscw"))));
+  };
+  EXPECT_TRUE(wait_until([&] {
+    fill_kernel_cache(path);
+    const long write_count = count_daemon_writes();
+    return try_stat(path) == 0 && count_daemon_writes() - write_count <= 19;
+  }));
+}
+
 TEST_F(MountKernelCacheTest, CachedNamesAndAttributesFollowAnotherMountAtOnce) {
   for (int round = 0; round < kRoundCount; ++round) {
     const fs::path top = create_cached_path(round, "job/step");

@@ -89,13 +89,17 @@ TEST_P(MountOperandRaceTest, LinkSucceedsWhileItsSourceNameIsReplaced) {
       for (int count = 0; count < 10; ++count) ASSERT_EQ(get_errno(fstat(file.get(), &status)), 0);
     }
   });
+  int success_count = 0;
   for (int round = 0; round < 4 * kRoundCount; ++round) {
     const fs::path target = a / std::to_string(round);
+    const int error = get_errno(link((a / "source").c_str(), target.c_str()));
     // Without a thread id, the source may be a descriptor, whose replacement must not be linked.
-    ASSERT_THAT(get_errno(link((a / "source").c_str(), target.c_str())),
-                testing::AnyOf(0, pid_namespace == PidNamespace::kOwn ? ESTALE : 0))
+    ASSERT_THAT(error, testing::AnyOf(0, pid_namespace == PidNamespace::kOwn ? ESTALE : 0))
         << "round " << round;
+    ASSERT_EQ(try_stat(target), error == 0 ? 0 : ENOENT) << "round " << round;
+    if (error == 0) ++success_count;
   }
+  EXPECT_GT(success_count, 0);
 }
 
 TEST_P(MountOperandRaceTest, LinkOfADescriptorNeverLinksTheFileThatReplacedIt) {

@@ -80,6 +80,30 @@ TEST_F(MountRemovedObjectTest, HandleOfARemovedFileIsStaleAfterAnOpenHasRacedAnU
   }
 }
 
+TEST_F(MountRemovedObjectTest, RemovedFileThatNothingRetainsCannotBeReopened) {
+  write_text_file(b / "file", "");
+  const FileDescriptor file = open_file(a / "file", O_PATH);
+  fs::remove(b / "file");
+  EXPECT_EQ(try_open(fmt::format("/proc/self/fd/{}", file.get()), O_RDWR), ESTALE);
+}
+
+TEST_F(MountRemovedObjectTest, HandleOfARemovedFifoIsStale) {
+  ASSERT_EQ(get_errno(mkfifo((b / "fifo").c_str(), S_IRWXU)), 0);
+  KernelHandle handle(a / "fifo");
+  fs::remove(b / "fifo");
+  EXPECT_EQ(get_errno(handle.open_on(open_file(a, O_RDONLY), O_NONBLOCK).get()), ESTALE);
+}
+
+// The first MNT_EXPIRE of a mount without references gives EAGAIN, and each use resets that.
+TEST_F(MountRemovedObjectTest, MountIsNotBusyAfterTheUnlinkOfAHardLink) {
+  write_text_file(b / "file", "");
+  for (int round = 0; round < 30; ++round) {
+    fs::create_hard_link(b / "file", b / "link");
+    ASSERT_EQ(get_errno(unlink((a / "link").c_str())), 0);
+    ASSERT_EQ(get_errno(umount2(a.c_str(), MNT_EXPIRE)), EAGAIN) << "round " << round;
+  }
+}
+
 // rm(1) returns from a subdirectory in this way.
 TEST_F(MountRemovedObjectTest, RemovedParentOfAnOpenDirectoryCanBeOpened) {
   create_directories({"parent/child"});

@@ -17,7 +17,9 @@ bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
   if (state.is_stopping || upcall.find_walker() != nullptr) return false;
   const auto hit =
       client::CacheView(state.client.get_cache(), {}).find_attributes(state.nodes.get_object(node));
-  if (!hit || has_saved_state(upcall) || !is_path_confirmed_by_cache(state, node) ||
+  if (!hit || has_saved_state(upcall) ||
+      state.nodes.get_directories().has_duplicate_on_path(node) ||
+      !is_path_confirmed_by_cache(state, node) ||
       !state.permissions.record_reply(thread, node, to_stat(hit->value))) {
     return false;
   }

@@ -50,7 +50,7 @@ Task<Result<Attributes>> link_node(const Upcall& upcall, fuse_ino_t node, Object
 // Links the object that now has the name of `source`, which has lost its last name. Each further
 // attempt needs another replacement of that name.
 Task<Reply> link_replacement(const Upcall& upcall, OperandTracker::Lookup source,
-                             ObjectId directory, const std::string& name) {
+                             ObjectId directory, const std::string& name, bool may_follow_symlink) {
   Client& client = upcall.get_client();
   const Context context = upcall.get_context();
   for (ObjectId stale_object = source.object.id;;) {
@@ -59,6 +59,8 @@ Task<Reply> link_replacement(const Upcall& upcall, OperandTracker::Lookup source
     if (!object) co_return to_entry_error(object.error());
     if (object->id == stale_object) co_return Error::kNotFound;  // `directory` was removed.
     if (object->type == ObjectType::kDirectory) co_return Error::kNotPermitted;
+    // Only the kernel can resolve it.
+    if (may_follow_symlink && object->type == ObjectType::kSymlink) co_return Error::kStale;
     stale_object = object->id;
     const auto permitted = co_await check_link_permission(client, context, *object);
     if (permitted.has_error(Error::kStale)) continue;
@@ -86,7 +88,7 @@ Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std:
   const SystemCall call = co_await wait_for_system_call(upcall);
   const bool is_repetition = refused_object && call.signature != kUnknownSignature;
   if (source && (call.is_link_of_name() || is_repetition)) {
-    co_return co_await link_replacement(upcall, *source, directory, name);
+    co_return co_await link_replacement(upcall, *source, directory, name, !call.is_link_of_name());
   }
   operands.record_link_refusal(upcall.get_thread(), object);
   bind_saved_state(upcall, call);

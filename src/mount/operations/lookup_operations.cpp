@@ -93,7 +93,11 @@ std::optional<fuse_ino_t> find_node_to_move(const Upcall& upcall, const NodeEntr
   }
   const DentryTable::NodeList nodes = dentries.list_nodes(object);
   if (absl::c_linear_search(nodes, source)) return std::nullopt;
-  return dentries.find_movable_node(object, entry.parent);
+  const auto node = dentries.find_movable_node(object, entry.parent);
+  // An open directory may be locked, so it keeps one inode. check_path moves that back when needed.
+  if (!node && !nodes.empty() && upcall.get_state().descriptors.is_open(object))
+    return nodes.front();
+  return node;
 }
 
 Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& entry) {

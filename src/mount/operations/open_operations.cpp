@@ -28,12 +28,16 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
   return reply;
 }
 
-// An orphan is stale for open_by_handle_at(2), but not for a path whose lookup preceded the unlink.
-Task<bool> is_open_by_handle(const Upcall& upcall, ObjectId object) {
+// An orphan that is not open on this mount may be collected before the next report of open objects.
+// A file therefore opens only after a lookup in the same call. A directory has no data to lose, and
+// also opens as "..".
+Task<bool> is_orphan_refused(const Upcall& upcall, Attributes orphan) {
   const SystemCall call = co_await wait_for_system_call(upcall);
-  if (call.number) co_return call.number == SYS_open_by_handle_at;
-  co_return upcall.get_thread() != kUnknownThread &&
-      !upcall.get_state().threads.is_last_found_object(upcall.get_thread(), object);
+  if (call.number == SYS_open_by_handle_at) co_return true;
+  if (call.number && orphan.type == ObjectType::kDirectory) co_return false;
+  bind_saved_state(upcall, call);
+  co_return upcall.get_state().threads.record_open(upcall.get_thread(), orphan.id,
+                                                   /*is_orphan=*/true);
 }
 
 // The kernel applies O_TRUNC afterwards, with a SETATTR.
@@ -49,8 +53,10 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   }
   if (!object) co_return object.error();
   if (object->link_count == 0 && !state.descriptors.is_open(id)) {
-    const bool is_stale = co_await is_open_by_handle(upcall, id);
+    const bool is_stale = co_await is_orphan_refused(upcall, *object);
     if (is_stale) co_return Error::kStale;
+  } else {
+    std::ignore = state.threads.record_open(upcall.get_thread(), id, /*is_orphan=*/false);
   }
   if (object->type == ObjectType::kFile) {
     // Page faults and copy_file_range(2) use the kernel's size without an upcall. If it stays too

@@ -26,7 +26,8 @@ Task<SystemCall> wait_for_system_call(const Upcall& upcall) {
 
 bool has_saved_state(const Upcall& upcall) {
   return upcall.get_call().may_restart() || upcall.get_call().is_repeating_walk() ||
-         upcall.get_state().operands.has_refusal(upcall.get_thread());
+         upcall.get_state().operands.has_refusal(upcall.get_thread()) ||
+         upcall.get_state().threads.has_refusal(upcall.get_thread());
 }
 
 void bind_saved_state(const Upcall& upcall, const SystemCall& call) {
@@ -38,6 +39,7 @@ Task<void> discard_state_of_earlier_call(const Upcall& upcall) {
   const SystemCall call = co_await wait_for_system_call(upcall);
   if (call.signature == state.call_signatures[upcall.get_thread()]) co_return;
   upcall.get_call().finish_call();
+  state.threads.finish_call(upcall.get_thread());
   state.operands.finish_call(upcall.get_thread());
 }
 

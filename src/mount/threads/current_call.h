@@ -11,7 +11,7 @@ namespace tetherfs::mount {
 Task<SystemCall> wait_for_system_call(const Upcall& upcall);
 
 // Returns whether the thread has a pending restart in its CallState, or a refusal in the
-// OperandTracker.
+// OperandTracker or the ThreadTracker.
 [[nodiscard]] bool has_saved_state(const Upcall& upcall);
 // Call after saving such state for `call`.
 void bind_saved_state(const Upcall& upcall, const SystemCall& call);

@@ -45,6 +45,23 @@ int open_by_node_id(int directory, const InodeIdentity& inode) {
   return file >= 0 ? file : -errno;
 }
 
+fuse_ino_t read_root_node(pid_t thread, dev_t device) {
+  const std::string link = fmt::format("/proc/{}/root", thread);
+  std::array<std::uint32_t, 3> words{};
+  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + sizeof words> storage{};
+  auto* handle = reinterpret_cast<file_handle*>(storage.data());
+  handle->handle_bytes = sizeof words;
+  struct statx status{};
+  int mount_id = 0;
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0 ||
+      makedev(status.stx_dev_major, status.stx_dev_minor) != device ||
+      name_to_handle_at(AT_FDCWD, link.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW) != 0) {
+    return 0;
+  }
+  std::memcpy(words.data(), &storage[sizeof(file_handle)], sizeof words);
+  return fuse_ino_t{words[0]} << 32 | words[1];
+}
+
 int open_through_thread(pid_t thread, const InodeIdentity& inode) {
   runtime::FileDescriptor directory;
   for (const fs::path& link : list_proc_links(thread)) {

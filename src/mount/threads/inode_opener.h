@@ -24,4 +24,8 @@ struct InodeIdentity {
 // mount that is covered or lazily unmounted. The result may be an alias of `inode`.
 [[nodiscard]] int open_through_thread(pid_t thread, const InodeIdentity& inode);
 
+// Returns the node of the root directory of `thread`, or 0 unless /proc shows it on `device`. Sends
+// no upcall, so any thread may call it.
+[[nodiscard]] fuse_ino_t read_root_node(pid_t thread, dev_t device);
+
 }  // namespace tetherfs::mount

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <map>
 #include <ranges>
+#include <set>
 #include <sstream>
 
 #include <absl/strings/escaping.h>
@@ -23,10 +24,10 @@ struct MountRecord {
 };
 
 // Returns the mounts by their ids.
-std::map<int, MountRecord> read_mount_table(dev_t device) {
+std::map<int, MountRecord> read_mount_table(dev_t device, const std::filesystem::path& process) {
   const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
   std::map<int, MountRecord> mounts;
-  std::ifstream table("/proc/self/mountinfo");
+  std::ifstream table(process / "mountinfo");
   for (std::string line, number, root, mountpoint; std::getline(table, line);) {
     int id = 0;
     MountRecord mount;
@@ -39,25 +40,48 @@ std::map<int, MountRecord> read_mount_table(dev_t device) {
   return mounts;
 }
 
+bool shows_mount_below(const std::filesystem::path& process, dev_t device,
+                       const std::string& directory) {
+  const std::map<int, MountRecord> mounts = read_mount_table(device, process);
+  return std::ranges::any_of(std::views::values(mounts), [&](const MountRecord& mount) {
+    const auto parent = mounts.find(mount.parent_id);
+    if (parent == mounts.end()) {
+      // After chroot(2), the table omits the mount of the root. Only the path can then be compared.
+      std::error_code error;
+      const std::string root = std::filesystem::read_symlink(process / "root", error);
+      return mount.mountpoint != "/" &&
+             (root + mount.mountpoint + '/').find(directory + '/') != std::string::npos;
+    }
+    if (!parent->second.has_device) return false;
+    const auto relative_path =
+        std::filesystem::path(mount.mountpoint).lexically_relative(parent->second.mountpoint);
+    return (parent->second.root / relative_path / "").string().starts_with(directory + '/');
+  });
+}
+
 }  // namespace
 
 std::vector<std::string> list_mountpoints(dev_t device) {
   std::vector<std::string> mountpoints;
-  for (const auto& [id, mount] : read_mount_table(device)) {
+  for (const auto& [id, mount] : read_mount_table(device, "/proc/self")) {
     if (mount.has_device && mount.root == "/") mountpoints.push_back(mount.mountpoint);
   }
   return mountpoints;
 }
 
 bool has_mount_below(dev_t device, const std::string& directory) {
-  const std::map<int, MountRecord> mounts = read_mount_table(device);
-  return std::ranges::any_of(std::views::values(mounts), [&](const MountRecord& mount) {
-    const auto parent = mounts.find(mount.parent_id);
-    if (parent == mounts.end() || !parent->second.has_device) return false;
-    const auto relative_path =
-        std::filesystem::path(mount.mountpoint).lexically_relative(parent->second.mountpoint);
-    return (parent->second.root / relative_path / "").string().starts_with(directory + '/');
-  });
+  std::set<std::filesystem::path> namespaces;
+  std::error_code error;
+  const auto has_mount = [&](const std::filesystem::path& process) {
+    return namespaces.insert(std::filesystem::read_symlink(process / "ns/mnt", error)).second &&
+           shows_mount_below(process, device, directory);
+  };
+  if (has_mount("/proc/self")) return true;
+  for (std::filesystem::directory_iterator process("/proc", error);
+       process != std::filesystem::directory_iterator(); process.increment(error)) {
+    if (has_mount(process->path())) return true;
+  }
+  return false;
 }
 
 }  // namespace tetherfs::mount

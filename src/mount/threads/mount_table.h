@@ -5,13 +5,13 @@
 #include <string>
 #include <vector>
 
-// Reads the mount table of the daemon's mount namespace.
 namespace tetherfs::mount {
 
-// Returns the paths at which the root of `device` is mounted.
+// Returns the paths at which the root of `device` is mounted in the daemon's mount namespace.
 [[nodiscard]] std::vector<std::string> list_mountpoints(dev_t device);
 
 // Returns whether anything is mounted on or below `directory`, a path from the root of `device`.
+// Reads the mount table of one process in each mount namespace.
 [[nodiscard]] bool has_mount_below(dev_t device, const std::string& directory);
 
 }  // namespace tetherfs::mount

@@ -22,4 +22,14 @@ void ThreadTracker::record_lookup(pid_t thread, ObjectId object, fuse_ino_t node
   if (state.last_lookup) state.last_lookup->node = node;
 }
 
+bool ThreadTracker::record_open(pid_t thread, ObjectId object, bool is_orphan) {
+  if (thread == kUnknownThread) return false;
+  Thread& state = threads_[thread];
+  const bool is_stale =
+      is_orphan && !(state.is_repeating_open && state.last_found_object == object);
+  state.is_repeating_open = is_stale && !state.is_repeating_open;
+  state.last_found_object.reset();
+  return is_stale;
+}
+
 }  // namespace tetherfs::mount

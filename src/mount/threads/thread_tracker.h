@@ -31,9 +31,15 @@ class ThreadTracker {
                                                        std::string_view name);
   void record_lookup(pid_t thread, ObjectId object, fuse_ino_t node);
 
-  [[nodiscard]] bool is_last_found_object(pid_t thread, ObjectId object) {
-    return threads_[thread].last_found_object == object;
-  }
+  // Call for each OPEN that found `object`. Returns true if it must fail with ESTALE.
+  //
+  // An orphan must be stale for open_by_handle_at(2), but not for an open(2) whose lookup came just
+  // before the unlink. The kernel repeats either call once after ESTALE, and only open(2) repeats a
+  // lookup. An orphan is therefore refused unless a lookup has found it since the last refusal.
+  [[nodiscard]] bool record_open(pid_t thread, ObjectId object, bool is_orphan);
+  [[nodiscard]] bool has_refusal(pid_t thread) { return threads_[thread].is_repeating_open; }
+  // Call when `thread` is known to be in another system call.
+  void finish_call(pid_t thread) { threads_[thread] = {}; }
 
   [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
 
@@ -48,6 +54,7 @@ class ThreadTracker {
   struct Thread {
     std::optional<Lookup> last_lookup;  // Since the last GETATTR.
     std::optional<ObjectId> last_found_object;
+    bool is_repeating_open = false;
   };
 
   ThreadMap<Thread> threads_;

@@ -1,9 +1,12 @@
 #include "mount/tree/dentry_table.h"
 
+#include <iterator>
 #include <ranges>
 
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
+
+#include "base/ids.h"
 
 namespace tetherfs::mount {
 
@@ -62,11 +65,31 @@ std::vector<fuse_ino_t> DentryTable::list_path(fuse_ino_t node) const {
   return path;
 }
 
-std::optional<fuse_ino_t> DentryTable::find_ancestor(fuse_ino_t node, ObjectId object) const {
-  for (const fuse_ino_t ancestor : list_path(node)) {
-    if (dentries_.at(ancestor).object == object) return ancestor;
+bool DentryTable::has_duplicate_on_path(fuse_ino_t node) const {
+  return alias_count_ > 0 && absl::c_any_of(list_path(node), [this](fuse_ino_t ancestor) {
+           return list_nodes(dentries_.at(ancestor).object).size() > 1;
+         });
+}
+
+std::optional<fuse_ino_t> DentryTable::find_ancestor(fuse_ino_t node, ObjectId object,
+                                                     fuse_ino_t caller_root) const {
+  const NodeList nodes = list_nodes(object);
+  const std::vector<fuse_ino_t> path = list_path(node);
+  std::vector candidates{caller_root};
+  for (const fuse_ino_t ancestor : path) {
+    absl::c_copy(dentries_.at(ancestor).former_ancestors, std::back_inserter(candidates));
   }
-  return std::nullopt;
+  absl::c_copy(path, std::back_inserter(candidates));
+  const auto candidate = std::ranges::find_first_of(candidates, nodes);
+  return candidate != candidates.end() ? std::optional(*candidate) : std::nullopt;
+}
+
+bool DentryTable::is_displaced(fuse_ino_t node, fuse_ino_t caller_root) const {
+  return absl::c_any_of(list_path(node), [&](fuse_ino_t ancestor) {
+    const ObjectId object = dentries_.at(ancestor).object;
+    return ancestor != node && list_nodes(object).size() > 1 &&
+           find_ancestor(node, object, caller_root) != ancestor;
+  });
 }
 
 bool DentryTable::can_move_below(fuse_ino_t node, fuse_ino_t parent) const {
@@ -107,6 +130,8 @@ Dentry& DentryTable::attach(fuse_ino_t node, ObjectId object, const NodeEntry& e
   Dentry& dentry = dentries_[node];
   if (dentry.entry == entry && dentry.is_hashed) return dentry;
   unhash_entry(entry);
+  if (dentry.entry.parent == 0 && node != to_underlying(object)) ++alias_count_;
+  if (dentry.entry.parent != entry.parent) record_ancestors(dentry);
   if (dentry.entry != entry) {
     dentry.is_pinned = false;
     if (dentry.entry.parent != 0) record_past_entry(node, dentry.entry);
@@ -135,6 +160,7 @@ void DentryTable::unhash_entry(const NodeEntry& entry) {
 void DentryTable::remove_node(fuse_ino_t node) {
   const auto record = dentries_.extract(node);
   if (!record) return;
+  if (node != to_underlying(record.mapped().object)) --alias_count_;
   release_entry(node, record.mapped().entry);
   nodes_by_object_.erase({record.mapped().object, node});
 }
@@ -190,6 +216,16 @@ Dentry& DentryTable::attach_lookup_result(fuse_ino_t node, ObjectId object,
     suspect_node(node);
   }
   return attach(node, object, entry);
+}
+
+void DentryTable::record_ancestors(Dentry& dentry) const {
+  std::vector<fuse_ino_t>& ancestors = dentry.former_ancestors;
+  std::erase_if(ancestors, [this](fuse_ino_t node) { return !dentries_.contains(node); });
+  for (const fuse_ino_t node : list_path(dentry.entry.parent)) {
+    if (ancestors.size() < kMaxFormerAncestorCount && !absl::c_linear_search(ancestors, node)) {
+      ancestors.push_back(node);
+    }
+  }
 }
 
 void DentryTable::suspect_node(fuse_ino_t node) {

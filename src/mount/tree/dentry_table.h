@@ -52,6 +52,8 @@ struct Dentry {
   bool is_pinned = false;
   // Was given to one system call, and must be given to no other.
   bool is_private = false;
+  // Nodes that were above it before a move, the earliest first.
+  std::vector<fuse_ino_t> former_ancestors;
   // The thread whose system call may be changing `entry` or `is_hashed`.
   const SyscallThread* mover = nullptr;
   // Changes with `entry` and `is_hashed`.
@@ -88,8 +90,14 @@ class DentryTable {
                                                                bool may_change_name) const;
   // Returns `node` and its ancestors below the root, upwards.
   [[nodiscard]] std::vector<fuse_ino_t> list_path(fuse_ino_t node) const;
-  // Returns the nearest of those that is a node of `object`.
-  [[nodiscard]] std::optional<fuse_ino_t> find_ancestor(fuse_ino_t node, ObjectId object) const;
+  // Returns whether one of their directories has several nodes.
+  [[nodiscard]] bool has_duplicate_on_path(fuse_ino_t node) const;
+  // Returns the node of `object` that ".." must reach from `node`. That is `caller_root` if it is
+  // one, and otherwise the first that was above `node`, which may be the root of a bind mount.
+  [[nodiscard]] std::optional<fuse_ino_t> find_ancestor(fuse_ino_t node, ObjectId object,
+                                                        fuse_ino_t caller_root) const;
+  // Returns whether find_ancestor differs from one of the present ancestors.
+  [[nodiscard]] bool is_displaced(fuse_ino_t node, fuse_ino_t caller_root) const;
   // Returns false if the path of `parent` has another node of a directory above `node`. The present
   // one may be the root of a process or of a bind mount, which ".." would leave after the move.
   [[nodiscard]] bool can_move_below(fuse_ino_t node, fuse_ino_t parent) const;
@@ -143,11 +151,14 @@ class DentryTable {
   };
 
   static constexpr std::size_t kMaxPastEntryCount = 256;
+  static constexpr std::size_t kMaxFormerAncestorCount = 128;
 
+  void record_ancestors(Dentry& dentry) const;
   void suspect_node(fuse_ino_t node);
   void release_entry(fuse_ino_t node, const NodeEntry& entry);
 
   std::uint64_t last_sequence_ = 0;
+  std::size_t alias_count_ = 0;
   absl::flat_hash_map<fuse_ino_t, Dentry> dentries_;
   absl::flat_hash_map<NodeEntry, fuse_ino_t, EntryHash> nodes_by_entry_;
   absl::btree_set<std::pair<ObjectId, fuse_ino_t>> nodes_by_object_;

@@ -90,6 +90,7 @@ Task<int> DentryWalker::unhash_node(fuse_ino_t node) {
   const Dentry* dentry = dentries_.find(node);
   if (dentry == nullptr || !dentry->is_hashed) co_return 0;
   const NodeEntry entry = dentry->entry;
+  if (co_await contains_mount(entry)) co_return EBUSY;
   const int error = co_await open_node(entry.parent);
   if (error != 0) co_return error;
   if (dentries_.find_hashed_node(entry) != node) co_return EINTR;
@@ -111,7 +112,11 @@ bool DentryWalker::is_takeover_refused(const DentryMove& move) const {
 
 Task<bool> DentryWalker::would_detach_mount(DentryMove move) {
   if (!is_takeover(move)) co_return false;
-  const std::string path = dentries_.get_path(move.target.parent) + '/' + move.target.name;
+  co_return co_await contains_mount(move.target);
+}
+
+Task<bool> DentryWalker::contains_mount(NodeEntry entry) {
+  const std::string path = dentries_.get_path(entry.parent) + '/' + entry.name;
   const dev_t device = threads_.get_mount_device().value_or(0);
   SyscallThread::Function find_mount = [=] { return has_mount_below(device, path) ? 1 : 0; };
   co_return co_await thread_->run(std::move(find_mount)) != 0;
@@ -242,10 +247,7 @@ bool DentryWalker::is_permitted(const DentryMove& move) {
   const Dentry* dentry = dentries_.find(move.node);
   if (dentry == nullptr) return true;
   if (dentry->mover != nullptr && dentry->mover != thread_.get()) return false;
-  if (dentry->entry.parent != move.target.parent) {
-    return dentry->confirmed_by < move.observation &&
-           dentries_.can_move_below(move.node, move.target.parent);
-  }
+  if (dentry->entry.parent != move.target.parent) return dentry->confirmed_by < move.observation;
   return !dentry->is_hashed || dentry->entry == move.target ||
          dentry->name_confirmed_by < move.observation;
 }

@@ -60,6 +60,7 @@ class DentryWalker {
   // Waits for those locks, and for an exclusive lock of the new parent.
   Task<int> move_by_rename(DentryMove move);
   // Unhashes `node` without a lock. The kernel then forgets it, unless it is in use.
+  // Fails with EBUSY if that would detach a mount.
   Task<int> unhash_node(fuse_ino_t node);
   // Returns whether `move` needs a takeover that WalkerControl does not allow.
   [[nodiscard]] bool is_takeover_refused(const DentryMove& move) const;
@@ -86,6 +87,7 @@ class DentryWalker {
     DentryTable::NodeList replaced_nodes{};
   };
 
+  Task<bool> contains_mount(NodeEntry entry);
   Task<int> open_root();
   // These two make `descriptor_` refer to a node.
   Task<int> open_node(fuse_ino_t node);

@@ -124,6 +124,25 @@ Task<void> reconnect_path(const Upcall& upcall, fuse_ino_t node, const Caller& c
       node, get_lock_timeout(upcall, caller), Reconnector::Takeover::kAllowed, upcall.get_thread());
 }
 
+// The kernel stops ".." at one node of the caller's root directory. Moves `node` back if it is
+// below another. Returns Error::kStale if a later move has let the caller reach another one itself.
+Task<Result<void>> confine_to_root(const Upcall& upcall, fuse_ino_t node,
+                                   std::optional<Phase> phase) {
+  MountState& state = upcall.get_state();
+  const fuse_ino_t root = state.reconnector.read_caller_root(upcall.get_thread());
+  const bool is_other_root =
+      root != node && state.nodes.get_object(root) == state.nodes.get_object(node);
+  if (!is_other_root && !state.nodes.get_directories().is_displaced(node, root))
+    co_return Result<void>();
+  const Caller caller = co_await inspect_caller(upcall, phase);
+  if (!is_other_root) {
+    co_await reconnect_path(upcall, node, caller);
+  } else if (!caller.stack || caller.is_path_walk() || !caller.call.is_stat) {
+    co_return Error::kStale;
+  }
+  co_return Result<void>();
+}
+
 }  // namespace
 
 bool is_path_confirmed_by_cache(MountState& state, fuse_ino_t node) {
@@ -156,6 +175,10 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   std::optional<Phase> phase = upcall.get_call().record_get_attributes(node);
   if (upcall.get_thread() == kUnknownThread) phase.reset();
   if (phase == Phase::kRestart) co_return Error::kStale;
+  if (phase != Phase::kAfterLookup && dentries.has_duplicate_on_path(node)) {
+    const Result<void> status = co_await confine_to_root(upcall, node, phase);
+    if (!status) co_return status;
+  }
   Dentry* dentry = dentries.find(node);
   if (dentry == nullptr || dentry->is_private) co_return Result<void>();
 

@@ -11,6 +11,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 
+#include "mount/threads/inode_opener.h"
+#include "mount/threads/thread_progress.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::mount {
@@ -81,6 +83,11 @@ Reconnector::Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& no
 DentryWalker* Reconnector::find_walker(pid_t thread) const {
   const auto walker = walkers_.find(thread);
   return walker != walkers_.end() ? walker->second : nullptr;
+}
+
+fuse_ino_t Reconnector::read_caller_root(pid_t caller) const {
+  if (caller == 0 || !has_own_proc_file_system()) return 0;
+  return read_root_node(caller, threads_.get_mount_device().value_or(0));
 }
 
 Task<bool> Reconnector::reconnect_node(fuse_ino_t node, runtime::Duration lock_timeout,
@@ -154,7 +161,9 @@ Reconnector::JobPointer Reconnector::start_reconnection(fuse_ino_t node, pid_t c
   const auto running = reconnections_.find(node);
   if (running != reconnections_.end()) return running->second;
   JobPointer job =
-      start_job([this, node](DentryWalker& walker) { return try_reconnect(walker, node); }, caller);
+      start_job([this, node, root = read_caller_root(caller)](
+                    DentryWalker& walker) { return try_reconnect(walker, node, root); },
+                caller);
   if (!job->error) reconnections_[node] = job;
   return job;
 }
@@ -207,16 +216,17 @@ Task<bool> Reconnector::wait_for_job(JobPointer job, runtime::Duration& lock_tim
   co_return true;
 }
 
-fuse_ino_t Reconnector::choose_ancestor(fuse_ino_t node, ObjectId directory,
-                                        const NodeEntry& entry) {
-  auto ancestor = dentries_.find_ancestor(node, directory);
+fuse_ino_t Reconnector::choose_ancestor(fuse_ino_t node, ObjectId directory, const NodeEntry& entry,
+                                        fuse_ino_t caller_root) {
+  auto ancestor = dentries_.find_ancestor(node, directory, caller_root);
   if (!ancestor)
     ancestor = dentries_.find_attachable_node(entry, directory, /*may_change_name=*/true);
   if (!ancestor) ancestor = dentries_.find_movable_node(directory, entry.parent);
   return ancestor ? *ancestor : nodes_.add_directory_node(directory);
 }
 
-Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node) {
+Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node,
+                                     fuse_ino_t caller_root) {
   const ObservationId observation = dentries_.start_observation();
   const auto path = co_await read_path(client_, nodes_.get_object(node));
   if (!path) co_return path.has_error(Error::kConflict) ? EINTR : ENOENT;
@@ -224,7 +234,8 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node) {
   for (const PathComponent& component : *path) {
     if (!nodes_.contains(node)) co_return ENOENT;
     DentryMove move{node, component.object, {parent, component.name}, observation};
-    if (&component != &path->back()) move.node = choose_ancestor(node, move.object, move.target);
+    if (&component != &path->back())
+      move.node = choose_ancestor(node, move.object, move.target, caller_root);
     const bool keeps_mounts = co_await walker.would_detach_mount(move);
     if (keeps_mounts) move.target.name = DentryTable::make_temporary_name(move.node);
     int error = co_await walker.move_by_lookup(move);

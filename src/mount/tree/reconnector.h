@@ -32,6 +32,9 @@ class Reconnector {
   // Returns the walker that must answer the upcalls of `thread`, or null for any other caller.
   [[nodiscard]] DentryWalker* find_walker(pid_t thread) const;
 
+  // Returns the node of the root directory of `caller`, or 0 if it is unknown or not on the mount.
+  [[nodiscard]] fuse_ino_t read_caller_root(pid_t caller) const;
+
   // Gives `node` and its ancestors the entries that their directories had at some time during the
   // call. Returns false on failure, or after `lock_timeout`, in which case the work continues.
   // With Takeover::kAllowed, and only until it returns, it may unhash other nodes of them.
@@ -73,8 +76,9 @@ class Reconnector {
   Task<bool> wait_for_job(JobPointer job, runtime::Duration& lock_timeout,
                           absl::FunctionRef<bool()> is_done);
   // Returns the node of `directory` that gets `entry` on the path to `node`.
-  fuse_ino_t choose_ancestor(fuse_ino_t node, ObjectId directory, const NodeEntry& entry);
-  Task<int> try_reconnect(DentryWalker& walker, fuse_ino_t node);
+  fuse_ino_t choose_ancestor(fuse_ino_t node, ObjectId directory, const NodeEntry& entry,
+                             fuse_ino_t caller_root);
+  Task<int> try_reconnect(DentryWalker& walker, fuse_ino_t node, fuse_ino_t caller_root);
 
   runtime::EventLoop& loop_;
   Client& client_;

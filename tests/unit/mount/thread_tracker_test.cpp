@@ -21,6 +21,14 @@ class ThreadTrackerTest : public testing::Test {
     return is_source_node;
   }
 
+  bool is_orphan_refused() { return tracker.record_open(kThread, kFile, /*is_orphan=*/true); }
+
+  bool is_orphan_refused_after_lookup() {
+    tracker.record_get_attributes(kThread);
+    EXPECT_FALSE(needs_alias("f", kFile));
+    return is_orphan_refused();
+  }
+
   ThreadTracker tracker;
 };
 
@@ -48,6 +56,18 @@ TEST_F(ThreadTrackerTest, SeparatePathWalksAndThreadsGetNoAlias) {
   EXPECT_FALSE(needs_alias("target", kFile, kThread + 1));
   tracker.record_get_attributes(kThread);
   EXPECT_FALSE(needs_alias("target", kFile));
+}
+
+TEST_F(ThreadTrackerTest, OpenByPathReachesAnOrphanOnItsSecondAttempt) {
+  EXPECT_TRUE(is_orphan_refused_after_lookup());
+  EXPECT_FALSE(is_orphan_refused_after_lookup());
+}
+
+TEST_F(ThreadTrackerTest, OpenByHandleNeverReachesAnOrphan) {
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(is_orphan_refused_after_lookup());
+    EXPECT_TRUE(is_orphan_refused());
+  }
 }
 
 TEST_F(ThreadTrackerTest, ForgetsThreadsThatHaveExited) {
