@@ -23,7 +23,7 @@ using namespace std::chrono_literals;
 
 constexpr runtime::Duration kCallTimeout = 10s;
 constexpr runtime::Duration kMinBackoff = 100ms;
-constexpr runtime::Duration kMaxBackoff = 5s;
+constexpr runtime::Duration kMaxBackoff = 1s;
 
 class RetiredGroup {
  public:
