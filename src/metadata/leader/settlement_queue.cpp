@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxQueuedBytes = 16 * kKibibyte;
 constexpr runtime::Duration kMaxForgetDelay = std::chrono::milliseconds(200);
 
+Task<void> ignore_outcome(Task<Result<std::any>> proposal) { std::ignore = co_await proposal; }
+
 }  // namespace
 
 SettlementQueue::SettlementQueue(ShardContext& shard, replication::Replica& replica, Term term,
@@ -65,8 +67,9 @@ void SettlementQueue::add_forgotten_commit(const proto::AttemptId& attempt) {
 
 void SettlementQueue::add_settlement(const proto::PartitionCommand& command,
                                      runtime::Duration max_delay) {
-  command.AppendToString(&queued_bytes_);
-  if (queued_bytes_.size() >= kMaxQueuedBytes) return flush();
+  if (batches_.empty() || batches_.back().size() >= kMaxQueuedBytes) batches_.emplace_back();
+  command.AppendToString(&batches_.back());
+  if (batches_.back().size() >= kMaxQueuedBytes) return flush();
   schedule_flush(max_delay);
 }
 
@@ -78,26 +81,34 @@ void SettlementQueue::schedule_flush(runtime::Duration max_delay) {
 }
 
 void SettlementQueue::flush() {
-  if (!queued_bytes_.empty() && !is_closed_) flushes_.spawn(propose_settlement());
-}
-
-Task<void> SettlementQueue::propose_settlement() {
-  std::ignore = co_await propose_with_settlement({});
+  if (!batches_.empty() && !is_closed_) flushes_.spawn(ignore_outcome(propose_with_settlement({})));
 }
 
 Task<Result<std::any>> SettlementQueue::propose(std::string command) {
-  if (queued_bytes_.empty()) return replica_.propose(term_, std::move(command));
+  if (batches_.empty()) return replica_.propose(term_, std::move(command));
   return propose_with_settlement(std::move(command));
 }
 
 Task<Result<std::any>> SettlementQueue::propose_with_settlement(std::string command) {
+  // A refused batch is queued again before spawn returns. `command` must not precede it.
+  for (std::size_t batch_count = batches_.size(); batch_count > 1; --batch_count) {
+    flushes_.spawn(ignore_outcome(propose_with_first_batch({})));
+    if (batches_.size() == batch_count)
+      co_return is_closed_ ? Error::kNotLeader : Error::kOverloaded;
+  }
+  co_return co_await propose_with_first_batch(std::move(command));
+}
+
+Task<Result<std::any>> SettlementQueue::propose_with_first_batch(std::string command) {
+  if (batches_.empty()) co_return co_await replica_.propose(term_, std::move(command));
   flush_timer_.cancel();
-  const std::string settlement = std::exchange(queued_bytes_, {});
+  std::string settlement = std::move(batches_.front());
+  batches_.pop_front();
   command += settlement;
   auto applied = co_await replica_.propose(term_, std::move(command));
   // The term may continue after a refusal, such as one during a transfer that then fails.
   if (!applied && !applied.has_error(Error::kInterrupted)) {
-    queued_bytes_.insert(0, settlement);
+    batches_.push_front(std::move(settlement));
     schedule_flush(shard_.options.max_resolution_delay);
   }
   co_return applied;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <any>
+#include <deque>
 #include <string>
 
 #include <absl/container/btree_map.h>
@@ -43,7 +44,7 @@ class SettlementQueue {
   void add_settlement(const proto::PartitionCommand& command, runtime::Duration max_delay);
   void schedule_flush(runtime::Duration max_delay);
   Task<Result<std::any>> propose_with_settlement(std::string command);
-  Task<void> propose_settlement();
+  Task<Result<std::any>> propose_with_first_batch(std::string command);
 
   ShardContext& shard_;
   replication::Replica& replica_;
@@ -51,7 +52,8 @@ class SettlementQueue {
   PendingCommits& pending_commits_;
   WaitQueue& wait_queue_;
   // PartitionCommands that have only a settlement. A parser merges concatenated messages.
-  std::string queued_bytes_;
+  // There are several only after a refusal. Each fits into a command.
+  std::deque<std::string> batches_;
   absl::btree_map<AttemptId, absl::InlinedVector<runtime::Promise<Result<void>>, 1>> waiters_;
   runtime::Timer flush_timer_;
   runtime::MonotonicTime flush_time_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/limits.h"
 #include "replication/replica.h"
 #include "runtime/future.h"
 #include "runtime/timer.h"
@@ -56,6 +57,7 @@ class MapRowStore final : public storage::RowStore {
 // A group that commits each proposal after a fixed delay.
 class FakeReplica final : public replication::Replica {
  public:
+  static constexpr std::size_t kMaxCommandBytes = 4 * kMebibyte;
   static constexpr auto kRoundTrip = std::chrono::milliseconds(1);
 
   FakeReplica(runtime::EventLoop& loop, GroupId group) : loop_(loop), group_(group) {}
@@ -118,6 +120,8 @@ class FakeReplica final : public replication::Replica {
 
   Task<Result<std::any>> propose(Term term, std::string command) override {
     if (term != term_) co_return Error::kNotLeader;
+    if (command.size() > kMaxCommandBytes) co_return Error::kInvalidArgument;
+    if (is_overloaded) co_return Error::kOverloaded;
     last_command_ = command;
     const runtime::Promise<Result<std::any>> applied(loop_);
     last_commit_time_ =
@@ -142,6 +146,7 @@ class FakeReplica final : public replication::Replica {
   runtime::MonotonicTime get_earlier_lease_expiry() const override { return earlier_lease_expiry; }
 
   runtime::MonotonicTime earlier_lease_expiry;
+  bool is_overloaded = false;
 
  private:
   runtime::EventLoop& loop_;
