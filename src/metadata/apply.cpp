@@ -81,6 +81,11 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
   const ApplyPoint point{index, protocol::decode_time(command.time())};
   Applier applier(state, point);
   TransactionApplier transactions(state, point, applied);
+  if (command.feature_version() > state.header->feature_version()) {
+    state.header.update([&](proto::PartitionHeader& header) {
+      header.set_feature_version(command.feature_version());
+    });
+  }
   if (command.has_identifier_skip()) {
     state.header.update([&](proto::PartitionHeader& header) {
       skip_identifiers_by_time(header, state.parameters, protocol::decode_time(command.time()),

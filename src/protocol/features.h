@@ -23,7 +23,10 @@ enum class Feature : std::uint32_t {
   kWriteWithAttributes = 3,  // WriteRequest.attribute_changes.
   // PartitionCommand.settlement, MutateCommand.staging_priority and FenceAttemptRequest.
   kParallelCommit = 3,
-  kRetainedSurvivor = 4,  // A forced recovery from a replica that the placement does not list.
+  kRetainedSurvivor = 4,      // A forced recovery from a replica that the placement does not list.
+  kLoggedFeatureVersion = 4,  // PartitionCommand.feature_version, which enables the next two.
+  kStoredUndoRecords = 4,     // EntryUndoRecord.
+  kSquashedLockCheck = 4,     // A root-squashed caller cannot lock what only root may open.
 };
 
 // The range of ClusterMap.feature_version that this release supports.

@@ -97,6 +97,10 @@ bool FaultIntervals::has_fault_begun(WallTime start, WallTime end) const {
 }
 
 bool FaultIntervals::may_have_lost_snapshot(WallTime start) const {
+  // A partition stores its last 16,384 changes to large directories, which take the workloads
+  // longer.
+  constexpr std::chrono::seconds kMinStoredHistory{2};
+  if (get_wall_time() - start < kMinStoredHistory) return false;
   // A server catches up, and leads again, some seconds after its fault.
   constexpr std::chrono::seconds kRecoveryTime{10};
   return has_overlapping_interval(start - kRecoveryTime, get_wall_time(),

@@ -123,11 +123,9 @@ TEST_F(MountListingTest, ReaderContinuesOnANewLeaderAndAfterARestart) {
   expect_one_name_per_file(names);
   EXPECT_THAT(names, testing::Each(testing::EndsWith("-0")));
 
-  // A restarted server has only the versions that it replays from its log.
   cluster->stop();
   cluster->start();
-  const Result<Names> late_names = read_rest(late_reader, late_first_page);
-  if (!late_names.has_error(Error::kSnapshotLost)) EXPECT_EQ(get_value(late_names), names);
+  EXPECT_EQ(get_value(read_rest(late_reader, late_first_page)), names);
 }
 
 TEST_F(MountListingTest, SeekdirShowsTheSameSnapshotOrFails) {

@@ -34,6 +34,10 @@ class LeaderTerm {
   Task<Result<std::any>> propose(proto::PartitionCommand& command) {
     command.set_time(protocol::encode_time(shard.clock.get_time()));
     add_identifier_skip(command);
+    if (protocol::is_feature_active(shard.cluster_map, protocol::Feature::kLoggedFeatureVersion) &&
+        state.header->feature_version() < shard.cluster_map.feature_version()) {
+      command.set_feature_version(shard.cluster_map.feature_version());
+    }
     return settlements.propose(command.SerializeAsString());
   }
 

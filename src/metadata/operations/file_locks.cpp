@@ -1,14 +1,30 @@
+#include <sys/stat.h>
+
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/queries.h"
 
 // A lock is taken through a descriptor and is independent of names, so no intent conflicts with it.
 namespace tetherfs::metadata {
+namespace {
+
+// A host with a root-squashed key may state every user and group except 0.
+bool is_private_to_root(const Attributes& file) {
+  const std::uint32_t group_bits = file.gid == 0 ? 0 : S_IRGRP | S_IWGRP;
+  return file.uid == 0 && (file.mode & (group_bits | S_IROTH | S_IWOTH)) == 0;
+}
+
+}  // namespace
 
 MutationResult apply_set_file_lock(const proto::SetFileLockRequest& request,
                                    const LocalMutation& mutation) {
   FileLockTable& locks = mutation.state.file_locks;
   const auto object = mutation.state.objects.find(ObjectId{request.object()});
   if (!object) return object.error();
+  if (mutation.execution.get_caller().is_root_squashed() && is_private_to_root(*object) &&
+      request.range().mode() != proto::FileLockRange::UNLOCKED &&
+      mutation.state.header.has_feature(protocol::Feature::kSquashedLockCheck)) {
+    return Error::kAccessDenied;
+  }
   if (locks.find_conflict(object->id, request.owner(), request.range()).has_conflict()) {
     return Error::kWouldBlock;
   }

@@ -53,21 +53,27 @@ RestoredEntries find_changed_entries(const UndoLog& log, std::uint64_t version,
 }  // namespace
 
 void EntryHistory::record_change(const Object& directory, std::uint64_t cookie,
-                                 std::string_view name, std::optional<EntryTarget> previous_target,
-                                 Timestamp time) {
+                                 std::string_view name,
+                                 std::optional<EntryTarget> previous_target) {
   if (is_recorded(directory)) {
-    const auto [history, is_new] = directories_.try_emplace(directory.id);
-    history->second.append_record(directory.entry_version,
-                                  {cookie, std::string(name), previous_target});
-    const auto byte_count = static_cast<std::uint32_t>(kRecordOverheadBytes + name.size());
-    ++added_count_;
-    eviction_queue_.push_back({directory.id, byte_count, directory.entry_version, time});
-    byte_count_ += byte_count + (is_new ? kDirectoryOverheadBytes : 0);
+    add_record(directory.id, directory.entry_version, {cookie, std::string(name), previous_target});
   }
-  while (!eviction_queue_.empty() && (byte_count_ > options_.max_bytes ||
-                                      eviction_queue_.front().time + options_.max_age < time)) {
-    evict_oldest();
-  }
+}
+
+void EntryHistory::restore_record(ObjectId directory, std::uint64_t version, UndoRecord record) {
+  const auto history = directories_.find(directory);
+  if (history != directories_.end() && history->second.has_record(version, record)) return;
+  add_record(directory, version, std::move(record));
+}
+
+void EntryHistory::add_record(ObjectId directory, std::uint64_t version, UndoRecord record) {
+  const auto byte_count = static_cast<std::uint32_t>(kRecordOverheadBytes + record.name.size());
+  const auto [history, is_new] = directories_.try_emplace(directory);
+  history->second.append_record(version, std::move(record));
+  ++added_count_;
+  eviction_queue_.push_back({directory, byte_count, version});
+  byte_count_ += byte_count + (is_new ? kDirectoryOverheadBytes : 0);
+  while (byte_count_ > options_.max_bytes && !eviction_queue_.empty()) evict_oldest();
 }
 
 void EntryHistory::evict_oldest() {

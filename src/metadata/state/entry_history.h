@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -15,30 +14,35 @@
 namespace tetherfs::metadata {
 
 struct EntryHistoryOptions {
-  // A smaller directory has no history, because one page lists it.
+  // A smaller directory has no history, because one page lists it. Equal on all servers.
   std::uint64_t min_entry_count = 1024;
-  std::chrono::nanoseconds max_age = std::chrono::hours(1);
+  // Records have no age limit, because a jump of the clock would evict those that are in use.
   std::size_t max_bytes = std::size_t{64} << 20;  // Per shard.
 };
 
 // Undo records for the large directories of a shard's partitions, so that all pages of a listing
-// can show one version. They are in memory only. Every replica derives them as it applies commands,
-// so a listing continues on a new leader.
+// can show one version. Every replica derives them as it applies commands, so a listing continues
+// on a new leader. UndoRing stores the newest ones.
 class EntryHistory {
  public:
   explicit EntryHistory(EntryHistoryOptions options) : options_(options) {}
 
   // Call before the entry changes, with `directory` as it is then.
   void record_change(const Object& directory, std::uint64_t cookie, std::string_view name,
-                     std::optional<EntryTarget> previous_target, Timestamp time);
+                     std::optional<EntryTarget> previous_target);
+  // Adds a record that was stored, unless it is still in memory.
+  void restore_record(ObjectId directory, std::uint64_t version, UndoRecord record);
 
   // Counts the undo records that were ever added.
   [[nodiscard]] std::uint64_t get_added_count() const { return added_count_; }
 
+  [[nodiscard]] bool is_large(const Object& directory) const {
+    return directory.size >= options_.min_entry_count;
+  }
   // Returns whether the next change to `directory` gets an undo record. A directory that has shrunk
   // keeps its history for the listings that began earlier.
   [[nodiscard]] bool is_recorded(const Object& directory) const {
-    return directory.size >= options_.min_entry_count || directories_.contains(directory.id);
+    return is_large(directory) || directories_.contains(directory.id);
   }
   [[nodiscard]] bool can_restore(const Object& directory, std::uint64_t version) const;
 
@@ -52,9 +56,9 @@ class EntryHistory {
     ObjectId directory{};
     std::uint32_t byte_count = 0;
     std::uint64_t version = 0;
-    Timestamp time;
   };
 
+  void add_record(ObjectId directory, std::uint64_t version, UndoRecord record);
   void evict_oldest();
 
   EntryHistoryOptions options_;

@@ -22,8 +22,12 @@ EntryTarget decode_target(std::string_view bytes) {
 }  // namespace
 
 EntryTable::EntryTable(storage::RowStore& store, ObjectTable& objects, EntryHistory& history,
-                       std::uint64_t name_hash_seed)
-    : store_(store), objects_(objects), history_(history), name_hash_seed_(name_hash_seed) {}
+                       UndoRing& undo_ring, std::uint64_t name_hash_seed)
+    : store_(store),
+      objects_(objects),
+      history_(history),
+      undo_ring_(undo_ring),
+      name_hash_seed_(name_hash_seed) {}
 
 std::uint64_t EntryTable::compute_cookie(std::string_view name) const {
   return protocol::compute_cookie(name, name_hash_seed_);
@@ -42,7 +46,8 @@ void EntryTable::set(Object& directory, std::string_view name, std::optional<Ent
   const ColumnBuffer column(kEntryPrefix, {cookie, name});
   std::optional<EntryTarget> previous;
   if (const auto bytes = store_.get(row, column)) previous = decode_target(*bytes);
-  history_.record_change(directory, cookie, name, previous, time);
+  history_.record_change(directory, cookie, name, previous);
+  undo_ring_.record_change(directory, cookie, name, previous);
   if (target) {
     storage::RecordWriter record(Record::kTargetTypeFieldNumber, 0);
     record.add_varint(Record::kTargetFieldNumber, to_underlying(target->id));

@@ -7,6 +7,7 @@
 
 #include "metadata/state/entry_history.h"
 #include "metadata/state/object_table.h"
+#include "metadata/state/undo_ring.h"
 
 namespace tetherfs::metadata {
 
@@ -15,7 +16,7 @@ namespace tetherfs::metadata {
 class EntryTable {
  public:
   EntryTable(storage::RowStore& store, ObjectTable& objects, EntryHistory& history,
-             std::uint64_t name_hash_seed);
+             UndoRing& undo_ring, std::uint64_t name_hash_seed);
 
   [[nodiscard]] std::optional<EntryTarget> find(ObjectId directory, std::string_view name) const;
 
@@ -48,6 +49,7 @@ class EntryTable {
   storage::RowStore& store_;
   ObjectTable& objects_;
   EntryHistory& history_;
+  UndoRing& undo_ring_;
   std::uint64_t name_hash_seed_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "metadata/state/tables.h"
+#include "protocol/features.h"
 #include "protocol/partition.pb.h"
 
 namespace tetherfs::metadata {
@@ -19,6 +20,11 @@ class Header {
   }
 
   [[nodiscard]] const proto::PartitionHeader* operator->() const { return &record_; }
+
+  // Depends only on the log, so applying a command may use it.
+  [[nodiscard]] bool has_feature(protocol::Feature feature) const {
+    return record_.feature_version() >= static_cast<std::uint32_t>(feature);
+  }
 
   void update(absl::FunctionRef<void(proto::PartitionHeader&)> change) {
     change(record_);

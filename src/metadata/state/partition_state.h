@@ -24,7 +24,8 @@ struct PartitionState {
         store(row_store),
         header(store),
         objects(store, header, partition, parameters.object_number_bits()),
-        entries(store, objects, entry_history, parameters.name_hash_seed()),
+        undo_ring(store, header, entry_history),
+        entries(store, objects, entry_history, undo_ring, parameters.name_hash_seed()),
         chunks(store, objects),
         window_marks(store),
         extents(store, objects, chunks, window_marks),
@@ -42,6 +43,7 @@ struct PartitionState {
   void load() {
     header.load();
     objects.forget_free_numbers();
+    undo_ring.load();
     intents.load();
     receipts.load();
     file_locks.load();
@@ -56,6 +58,7 @@ struct PartitionState {
   storage::RowStore& store;
   Header header;
   ObjectTable objects;
+  UndoRing undo_ring;
   EntryTable entries;
   ChunkTable chunks;
   WindowMarks window_marks;

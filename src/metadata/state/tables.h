@@ -38,6 +38,7 @@ inline constexpr storage::RowKey kFenceRow{kPartitionTable, 6};    // By chunk g
 inline constexpr storage::RowKey kWindowRow{kPartitionTable, 7};   // By object id and window.
 inline constexpr storage::RowKey kReceiptRow{kPartitionTable, 8};  // By log index.
 inline constexpr storage::RowKey kFencedTermRow{kPartitionTable, 9};  // By home partition.
+inline constexpr storage::RowKey kUndoRow{kPartitionTable, 10};       // By slot.
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;

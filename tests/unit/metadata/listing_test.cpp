@@ -63,15 +63,16 @@ TEST_F(ListingTest, SnapshotOfADirectoryWithoutHistoryIsOnePage) {
   EXPECT_EQ(send(request)->query().read_directory().entries_size(), 1);
 }
 
-TEST_F(ListingTest, PageReportsThatItsVersionIsGone) {
+TEST_F(ListingTest, VersionSurvivesAClockJumpButNotTheMemoryLimit) {
   while (entries_.size() < 20) change_random_entry(100);
   const proto::ReadDirectoryReply first_page = read_page({});
-  run_for(2 * kHistoryAge);
+  change_random_entry(100);
+  process_.get_clock().set_wall_offset(std::chrono::hours(72));
+  change_random_entry(100);
   EXPECT_EQ(read_page(first_page).version(), first_page.version());
 
-  change_random_entry(100);
-  run_for(2 * kHistoryAge);
-  change_random_entry(100);
+  // A record takes over 100 bytes.
+  for (std::size_t count = 0; count < kHistoryBytes / 100; ++count) change_random_entry(100);
   EXPECT_GT(read_page(first_page).version(), first_page.version());
 }
 

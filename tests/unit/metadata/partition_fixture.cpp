@@ -17,7 +17,7 @@ PartitionTest::PartitionTest(unsigned object_number_bits, bool commits_in_parall
                             {.session_timeout = kSessionTimeout,
                              .commits_in_parallel = commits_in_parallel,
                              .max_grant_count = kMaxGrantCount,
-                             .entry_history = {.min_entry_count = 4, .max_age = kHistoryAge}});
+                             .entry_history = {.min_entry_count = 4, .max_bytes = kHistoryBytes}});
   for (std::uint32_t index = 0; index < kPartitionCount; ++index) {
     cluster_map_.add_partitions()->set_group(index);
     FakeReplica& replica = replicas_.emplace_back(process_.get_loop(), GroupId{index});

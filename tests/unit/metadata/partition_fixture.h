@@ -28,7 +28,7 @@ class PartitionTest : public testing::Test, public rpc::Caller, public rpc::Noti
   static constexpr std::uint32_t kPartitionCount = 4;
   static constexpr auto kOrphanGrace = std::chrono::seconds(10);
   static constexpr auto kLockLease = std::chrono::seconds(15);
-  static constexpr auto kHistoryAge = std::chrono::minutes(1);
+  static constexpr std::size_t kHistoryBytes = 200000;
   static constexpr auto kSessionTimeout = std::chrono::minutes(10);
   static constexpr std::size_t kMaxGrantCount = 1024;
 

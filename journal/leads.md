@@ -1,0 +1,12 @@
+# Suspected faults and what became of them
+
+Each was seen once or only read. Those that became fixes have a file of their own.
+
+| Lead | Result |
+| --- | --- |
+| Frequent leader changes stop the collection of orphans and unreferenced chunks | True for orphans on real servers (`KnownIssueServerTest.FrequentLeaderChangesPostponeOrphanCollection`), and for chunks by reading. Collection resumes once a term lasts 1.75 grace periods. Reports of open files are not logged, so adding up the time of several terms could free a file that another leader was told is open. Logging them would cost an entry per client, partition and period. Not built: late space is preferable to lost data |
+| `create_link` checks no permission on the file | As on Linux with `fs.protected_hardlinks` off. That setting belongs to a host, and the mount applies it |
+| `open_existing` skips `fs.protected_regular` | No: `do_open` in `fs/namei.c` calls `may_create_in_sticky` also for a file that is reported as created. By reading, `O_TRUNC` has then already truncated a writable file that another mount created after the lookup. Not run, because the setting was off |
+| A paused leader stalls changes for 800 ms | Reproduced in 8 of 22 pauses 4 s apart; the others took 428 to 460 ms. With a new client for each pause, all 22 took 437 to 458 ms. A client that has found a server silent waits 800 ms for it during the next 10 s or so, to avoid retry storms under overload. Leases are not the cause |
+| Calls pinned to one server time out without a fault | Not reproduced: `bench identity-reuse` had no timeout in 269,027 pinned calls, in 60 s at a load average of about 90. The cause of the [earlier timeouts](bugs-scale.md) is unknown |
+| A pause that is hidden from both clocks gives a stale read | Reproduced in virtual time (`KnownIssueLeaseTest.PauseThatIsHiddenFromBothClocksGivesAStaleRead`). No fix keeps leases: a host without messages and with stopped clocks is in the same state as one for which no time has passed. So either each read asks a server, as with `--leases off`, or a change waits for ever for a silent client |
