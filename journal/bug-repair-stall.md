@@ -14,20 +14,21 @@ A learner's window starts at 32 KiB. It grows with each append that is acknowled
 ticks. The learner also gets twice the log's growth per round trip, so it catches up with a slow disk too. A snapshot's chunks shrink to
 128 KiB if they are acknowledged late.
 
-Our runs had a load average near 70 on 32 cores.
+Our runs shared 32 cores with other work, at a load average of up to about 70.
 
 | Window | Runs | False peer timeouts | Lowest rate, of 3,000/s | Longest operation |
 | --- | --- | --- | --- | --- |
 | 2 MiB (the tester's runs) | 3 | 230 to 245 | 42 to 89/s | 4.9 to 12.6 s |
 | The bytes acknowledged in the last 3 ticks. A burst of late acknowledgements opened it | 1 | 9 | 279/s | 6.9 s |
 | By the age of each append. Chosen | 1 | 0 | 1,000/s | 3.5 s |
+| The same, later, with other fixes and another load | 3 | Not recorded | Not recorded | 0.17, 0.33 and 0.84 s |
 
 ## Open
 
-The repair still fills a slow link, so clients that offer a fixed rate fall behind for some seconds. Chunk files and the log of a restarted voter
+The repair still fills a slow link, so clients that offer a fixed rate may fall behind for some seconds. Chunk files and the log of a restarted voter
 are not paced by the link.
 
 ## Test and cost
 
-`LearnerWindowTest`. A learner whose round trip, with its sync, exceeds 25 ms gets little more than 32 KiB per round trip. The repair above took
+`LearnerWindowTest`. A learner whose round trip, with its sync, exceeds 25 ms gets little more than 32 KiB per round trip. The first repair with this window took
 12 s. Its duration on a fast network was not measured.
