@@ -23,4 +23,4 @@ can still be applied after the process has been reaped.
 **Test.** `MountKilledCallerTest`, `CancelledMutationThatArrivesLateIsNotApplied`.
 
 **Cost.** In an outage, a killed process takes 1 to 4.5 s to exit. A request that is in transit for over 2 s is sent
-again. If the cancelled commit was applied, the writes after it are discarded needlessly.
+again.

@@ -128,9 +128,7 @@ Task<void> finish_or_revoke(const Upcall& upcall, runtime::TaskScope& scope, Pen
   co_await reply.ready.wait(state.killed_callers.get_deadline(upcall.get_thread(), is_flush));
   if (reply.value) co_return;
   scope.cancel_all();
-  std::optional<ObjectId> flushed_file;
-  if (is_flush) flushed_file = state.nodes.get_object(upcall.get_header().node);
-  co_await state.killed_callers.revoke_changes(upcall.get_thread(), flushed_file);
+  co_await state.killed_callers.revoke_changes(upcall.get_thread());
 }
 
 // A handler that finds its answer in the cache never suspends, and neither does this.

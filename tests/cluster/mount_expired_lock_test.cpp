@@ -44,6 +44,21 @@ TEST_F(MountExpiredLockTest, DescriptorHolderIsFencedIfTheLockingProcessHasExite
   EXPECT_EQ(try_rename(a / "out.tmp", a / "out"), EIO);
 }
 
+TEST_F(MountExpiredLockTest, FenceEndsWithTheClose) {
+  write_text_file(a / "first", "output");
+  const FileDescriptor log = open_file(a / "log", O_WRONLY | O_CREAT);
+  {
+    const FileDescriptor lock = open_file(a / "lock", O_RDWR | O_CREAT);
+    ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+    expire_lock_of_a("lock");
+    ASSERT_EQ(try_rename(a / "first", a / "second"), EIO);
+    const std::string text(8 << 20, 'x');
+    ASSERT_EQ(write(log.get(), text.data(), text.size()), std::ssize(text));
+  }
+  EXPECT_EQ(try_rename(a / "first", a / "second"), 0);
+  EXPECT_EQ(try_rename(a / "lock", a / "old_lock"), 0);
+}
+
 using KnownIssueExpiredLockTest = MountExpiredLockTest;
 
 TEST_F(KnownIssueExpiredLockTest, ThreadThatSharesTheLockIsNotFenced) {

@@ -1,7 +1,10 @@
 // A process is killed and reaped while its changes cannot reach the servers, and its rerun uses
-// another mount.
+// another mount. The same blocked commits show which files an unlock waits for.
+#include <sys/file.h>
+
 #include <atomic>
 #include <csignal>
+#include <future>
 
 #include "cluster/cluster_proxy.h"
 #include "cluster/known_issue.h"
@@ -29,8 +32,17 @@ class MountKilledCallerTest : public MountTest {
 
   // Runs `script` with the path of out.tmp as $1, and kills its shell.
   void run_killed_job(const std::string& script = R"(exec > "$1"; printf killed)") const {
-    const auto job = run_command({"sh", "-c", script + "; kill -KILL $$", "job", a / "out.tmp"});
+    const auto job = run_command({"bash", "-c", script + "; kill -KILL $$", "job", a / "out.tmp"});
     ASSERT_EQ(job.exit_status, 128 + SIGKILL);
+  }
+
+  // Returns whether `unlock` returns 0 within `timeout`, while commits are blocked.
+  bool finishes_unlock(const std::function<int()>& unlock, std::chrono::seconds timeout) {
+    auto status = std::async(std::launch::async, unlock);
+    const bool has_finished = status.wait_for(timeout) == std::future_status::ready;
+    is_commit_blocked = false;
+    EXPECT_EQ(status.get(), 0);
+    return has_finished;
   }
 
   static constexpr std::string_view kBlockedData = "killed";
@@ -71,14 +83,57 @@ TEST_F(MountKilledCallerTest, ChildWithAnInheritedDescriptorKeepsTheWritesOfItsP
   const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
   ASSERT_EQ(get_errno(fcntl(file.get(), F_SETFD, 0)), 0);
   ASSERT_EQ(write(file.get(), "killed", 6), 6);
-  run_killed_job("true");
+  // The FLUSH of one of these descriptors is cancelled before that of `file` arrives.
+  run_killed_job(R"(exec > "$1.child" 200>&1; printf killed)");
   ASSERT_EQ(pwrite(open_file(b / "out.tmp", O_WRONLY).get(), " child", 6, 6), 6);
   is_commit_blocked = false;
   EXPECT_EQ(get_errno(fsync(file.get())), 0);
   EXPECT_EQ(read_content(b / "out.tmp"), "killed child");
 }
 
+using MountUnlockOrderTest = MountKilledCallerTest;
+
+TEST_F(MountUnlockOrderTest, UnlockWaitsForAnUnavailableFileOfTheHolder) {
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  const FileDescriptor journal = open_file(a / "journal", O_WRONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  ASSERT_EQ(write(journal.get(), "killed", 6), 6);
+  EXPECT_FALSE(
+      finishes_unlock([&] { return flock(lock.get(), LOCK_UN); }, std::chrono::seconds(4)));
+}
+
+TEST_F(MountUnlockOrderTest, UnlockSkipsAnUnavailableFileOfAnotherProcess) {
+  const FileDescriptor log = open_file(a / "log", O_WRONLY | O_CREAT);
+  const auto run_holder = [&] {
+    auto holder = std::async(std::launch::async, [&] {
+      return run_command({"bash", "-c",
+                          R"(exec 9> "$1/lock" && flock 9 && mkdir "$1/locked" &&
+                             until [ -d "$1/written" ]; do sleep 0.05; done && flock -u 9)",
+                          "holder", a});
+    });
+    while (!std::filesystem::exists(a / "locked") &&
+           holder.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready) {
+    }
+    EXPECT_EQ(write(log.get(), "killed", 6), 6);
+    std::filesystem::create_directory(a / "written");
+    return holder.get().exit_status;
+  };
+  EXPECT_TRUE(finishes_unlock(run_holder, std::chrono::seconds(20)));
+}
+
 using KnownIssueKilledCallerTest = MountKilledCallerTest;
+
+TEST_F(KnownIssueKilledCallerTest, UnlockWaitsForAnUnavailableFileOfAnyKilledWriter) {
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  // The job is no descendant of the locking process, and does not inherit `lock`.
+  ASSERT_EQ(get_errno(fcntl(lock.get(), F_SETFD, 0)), 0);
+  ASSERT_EQ(run_command({"flock", std::to_string(lock.get())}).exit_status, 0);
+  ASSERT_EQ(get_errno(fcntl(lock.get(), F_SETFD, FD_CLOEXEC)), 0);
+  run_killed_job();
+  expect_known_issue(
+      !finishes_unlock([&] { return flock(lock.get(), LOCK_UN); }, std::chrono::seconds(4)),
+      "an unlock waits for the unavailable file of an unrelated, killed writer");
+}
 
 TEST_F(KnownIssueKilledCallerTest, WritesOfAnotherProcessAreDiscardedWithThoseOfAKilledWriter) {
   const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);

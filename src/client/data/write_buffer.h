@@ -58,6 +58,7 @@ class WriteBuffer {
   // Makes the commit of the writes so far fail if another client has changed the content of `file`.
   // A commit in progress is sent again with that condition, under the same request id.
   void require_unchanged_content(const Attributes& file);
+  [[nodiscard]] bool requires_unchanged_content() const { return expected_file_.has_value(); }
 
   // Commits the oldest blocks once they are uploaded, and waits without limit for servers. The
   // owner calls it, one call at a time, while the buffer is not empty.

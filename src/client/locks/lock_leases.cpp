@@ -14,7 +14,7 @@ void LockLeases::record_renewal(GroupId partition, std::uint64_t lease,
 
 bool LockLeases::is_lease_confirmed(ObjectId file) const {
   const std::uint64_t lease = get_lease(file);
-  if (lease == 0) return true;
+  if (lease == 0 || unlocking_files_.contains(file)) return true;
   const auto renewal = renewals_.find(get_partition(file));
   return renewal != renewals_.end() && renewal->second.lease == lease &&
          loop_.get_monotonic_time() < renewal->second.expiry_time;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include "base/ids.h"
@@ -43,6 +44,15 @@ class LockLeases {
   [[nodiscard]] std::uint64_t get_lease(ObjectId file) const {
     const auto entry = leases_.find(file);
     return entry != leases_.end() ? entry->second : 0;
+  }
+
+  // While `is_unlocking`, every owner has requested an unlock, and `file` needs no confirmation.
+  void set_unlocking(ObjectId file, bool is_unlocking) {
+    if (!is_unlocking) {
+      unlocking_files_.erase(file);
+    } else if (unlocking_files_.insert(file).second) {
+      changed_.notify_all();
+    }
   }
 
   // The leader of `partition` keeps `lease` at least until `expiry_time`.
@@ -86,6 +96,7 @@ class LockLeases {
   Notifier changed_{loop_};
   absl::flat_hash_map<GroupId, Renewal> renewals_;
   absl::flat_hash_map<ObjectId, std::uint64_t> leases_;
+  absl::flat_hash_set<ObjectId> unlocking_files_;
   absl::node_hash_map<GroupId, std::size_t> pin_counts_;
 };
 

@@ -21,6 +21,8 @@ constexpr int kRenewalsPerLease = 15;
 constexpr int kIntervalsPerRenewalTimeout = 3;
 constexpr int kUnlockBatchSize = 256;
 constexpr std::chrono::milliseconds kResendDelay{100};
+constexpr std::chrono::seconds kUnguardedDrainTimeout{2};
+constexpr std::size_t kMaxUnlockingOwners = 16;
 
 bool is_valid(const LockRange& range) {
   return range.mode <= LockMode::kExclusive && range.first_byte <= range.last_byte &&
@@ -130,7 +132,9 @@ std::vector<HeldLock> LockManager::list_unconfirmed_locks() const {
   for (const auto& [partition, files] : partitions_) {
     for (const auto& [id, file] : files) {
       if (files_.get_lock_leases().is_lease_confirmed(id)) continue;
-      for (const auto& [owner, ranges] : file.held_ranges) locks.emplace_back(id, owner);
+      for (const auto& [owner, ranges] : file.held_ranges) {
+        if (!file.is_unlocking(owner)) locks.emplace_back(id, owner);
+      }
     }
   }
   return locks;
@@ -142,6 +146,15 @@ std::set<LockOwner> LockManager::LockedFile::get_owners() const {
   if (running_change) owners.insert(running_change->owner);
   for (const auto& change : queued_changes) owners.insert(change->owner);
   return owners;
+}
+
+bool LockManager::LockedFile::is_unlocking(LockOwner owner) const {
+  const auto is_full_unlock = [owner](const std::shared_ptr<Change>& change) {
+    return change && !change->is_barrier && change->owner == owner &&
+           change->range.mode == LockMode::kUnlocked && change->range.first_byte == 0 &&
+           change->range.last_byte == kLastLockByte;
+  };
+  return is_full_unlock(running_change) || std::ranges::any_of(queued_changes, is_full_unlock);
 }
 
 const LockManager::LockedFile* LockManager::find_file(ObjectId file) const {
@@ -176,6 +189,7 @@ Task<Result<void>> LockManager::enqueue_change(const Call& call, ObjectId file, 
   locked.id = file;
   std::erase_if(locked.queued_changes, [](const auto& queued) { return queued->is_cancelled(); });
   locked.queued_changes.push_back(change);
+  update_unlocking(locked);
   if (!has_partition) scope_.spawn(renew_while_locked(partition));
   if (!locked.running_change) scope_.spawn(run_changes(locked));
 
@@ -212,9 +226,9 @@ Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
 
   const Call call;
   if (mode < strongest.mode) std::ignore = co_await files_.synchronize(call, file.id);
-  // The lock may also guard other files, such as the journal of a database.
-  if (mode < strongest.mode && strongest.mode == LockMode::kExclusive) {
-    co_await files_.drain_files_written_since(file.start_sequence);
+  if (mode < strongest.mode && strongest.mode == LockMode::kExclusive &&
+      file.lease != kExpiredLease) {
+    co_await drain_guarded_files({file.id, change.owner}, file.start_sequence);
   }
   if (file.held_ranges.empty()) file.start_sequence = files_.get_sequence();
   const auto status = co_await store_range(file, change.owner, change.range);
@@ -301,6 +315,32 @@ void LockManager::record_range(LockedFile& file, LockOwner owner, const LockRang
   ranges = protocol::set_lock_range(ranges, encode_range(range));
   if (ranges.empty()) file.held_ranges.erase(owner);
   if (file.held_ranges.empty()) set_lease(file, 0);
+  update_unlocking(file);
+}
+
+void LockManager::update_unlocking(const LockedFile& file) {
+  // The limit keeps this linear in the number of changes.
+  const bool is_unlocking =
+      !file.held_ranges.empty() && file.held_ranges.size() <= kMaxUnlockingOwners &&
+      std::ranges::all_of(file.held_ranges,
+                          [&file](const auto& held) { return file.is_unlocking(held.first); });
+  files_.get_lock_leases().set_unlocking(file.id, is_unlocking);
+}
+
+// A lock may also guard other files, such as the journal of a database.
+Task<void> LockManager::drain_guarded_files(HeldLock lock, std::uint64_t start_sequence) {
+  const Call limited_call{.deadline =
+                              session_.get_loop().get_monotonic_time() + kUnguardedDrainTimeout};
+  const auto undrained_files =
+      co_await files_.drain_files_written_since(limited_call, start_sequence);
+  const Call call;
+  for (const ObjectId file : undrained_files) {
+    // The filter cannot identify a writer that was killed.
+    if (may_guard_file_ && !files_.has_abandoned_writes(file)) {
+      if (!co_await may_guard_file_(lock, file)) continue;
+    }
+    std::ignore = co_await files_.drain(call, file);
+  }
 }
 
 void LockManager::set_lease(LockedFile& file, std::uint64_t lease) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "client/data/file_table.h"
@@ -33,6 +34,7 @@ class LockManager {
   Task<Result<void>> release_all_locks(Call call);
   [[nodiscard]] bool holds_lock(const HeldLock& lock) const;
   [[nodiscard]] std::vector<HeldLock> list_unconfirmed_locks() const;
+  void set_guarded_file_filter(GuardedFileFilter filter) { may_guard_file_ = std::move(filter); }
 
  private:
   struct Change {
@@ -61,6 +63,8 @@ class LockManager {
 
     // Returns the owners that hold a lock or have a change.
     [[nodiscard]] std::set<LockOwner> get_owners() const;
+    // Returns whether a change that unlocks all ranges of `owner` is running or queued.
+    [[nodiscard]] bool is_unlocking(LockOwner owner) const;
   };
   using LockedFiles = std::map<ObjectId, LockedFile>;
 
@@ -78,12 +82,15 @@ class LockManager {
                                                        LockOwner owner, LockRange range,
                                                        bool waits);
   void record_range(LockedFile& file, LockOwner owner, const LockRange& range);
+  void update_unlocking(const LockedFile& file);
+  Task<void> drain_guarded_files(HeldLock lock, std::uint64_t start_sequence);
   void set_lease(LockedFile& file, std::uint64_t lease);
   Task<void> renew_while_locked(GroupId partition);
   Task<void> renew_lease(GroupId partition, runtime::MonotonicTime deadline);
 
   Session& session_;
   FileTable& files_;
+  GuardedFileFilter may_guard_file_;
   std::map<GroupId, LockedFiles> partitions_;  // Each has a task that renews, and later erases it.
   runtime::TaskScope scope_;
 };

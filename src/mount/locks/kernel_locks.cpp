@@ -155,6 +155,10 @@ void KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t descript
   released.mapped()->deadline_changed.notify_all();
 }
 
+Task<void> KernelLocks::wait_for_closed_descriptors(ObjectId file) {
+  for (const auto& closing : list_closing_descriptors(file)) co_await closing->wait_for_release();
+}
+
 void KernelLocks::add_locking_descriptor(std::uint64_t descriptor) {
   std::shared_ptr<LockingDescriptor>& entry = locking_descriptors_[descriptor];
   if (!entry) entry = std::make_shared<LockingDescriptor>(loop_, barrier_);
@@ -173,7 +177,7 @@ Task<Result<void>> KernelLocks::try_lock(ObjectId file, LockOwner owner, LockRan
   const auto status =
       co_await client_.set_lock(make_context(), file, owner, range, OnLockConflict::kFail);
   if (!status.has_error(Error::kWouldBlock)) co_return status;
-  for (const auto& closing : list_closing_descriptors(file)) co_await closing->wait_for_release();
+  co_await wait_for_closed_descriptors(file);
   if (co_await client_.set_lock({.timeout = kReleaseDelay}, file, owner, range,
                                 OnLockConflict::kWait)) {
     co_return {};

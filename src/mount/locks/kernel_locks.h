@@ -60,6 +60,9 @@ class KernelLocks {
   void release_descriptor_locks(ObjectId file, std::uint64_t descriptor);
   // Call just before each FLUSH is answered.
   void record_flush(ObjectId file, std::uint64_t descriptor);
+  // Returns when the unlocks of all descriptors of `file` that were closed before the call have
+  // started.
+  Task<void> wait_for_closed_descriptors(ObjectId file);
 
  private:
   using Descriptors = std::vector<std::shared_ptr<LockingDescriptor>>;

@@ -19,7 +19,7 @@ runtime::MonotonicTime KilledCallers::get_deadline(pid_t thread, bool is_flush) 
   return now + (is_flush ? kFlushCompletionTimeout : kCompletionTimeout);
 }
 
-Task<void> KilledCallers::revoke_changes(pid_t thread, std::optional<ObjectId> /*flushed_file*/) {
+Task<void> KilledCallers::revoke_changes(pid_t thread) {
   co_await client_.wait_for_cancelled_mutations();
   cancellation_times_[thread] = loop_.get_monotonic_time();
 }

@@ -17,9 +17,8 @@ class KilledCallers {
 
   // Returns until when an upcall of `thread`, which has a fatal signal, may still finish.
   [[nodiscard]] runtime::MonotonicTime get_deadline(pid_t thread, bool is_flush);
-  // Await this between the cancellation of that upcall and its reply. `flushed_file` is the file of
-  // a FLUSH.
-  Task<void> revoke_changes(pid_t thread, std::optional<ObjectId> flushed_file);
+  // Await this between the cancellation of that upcall and its reply.
+  Task<void> revoke_changes(pid_t thread);
 
  private:
   runtime::EventLoop& loop_;

@@ -1,8 +1,10 @@
 #include "mount/threads/lock_holders.h"
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <limits>
 #include <string>
 #include <string_view>
@@ -48,7 +50,27 @@ bool is_holder(pid_t thread, pid_t locking_thread, ObjectId file) {
   return thread != 0;
 }
 
+// Returns 0 if `thread` has exited or is not visible.
+pid_t read_process(pid_t thread) {
+  return static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", thread), "Tgid:"));
+}
+
+// Unlike is_holder, includes the whole process of `locking_thread`, and an unidentified `thread`.
+bool may_be_holder(pid_t thread, pid_t locking_thread, ObjectId file) {
+  if (is_holder(read_process(thread), read_process(locking_thread), file)) return true;
+  // A thread that is exiting shows no descriptors.
+  std::error_code error;
+  return std::filesystem::is_empty(fmt::format("/proc/{}/fdinfo", thread), error) ||
+         read_process(thread) == 0;
+}
+
 }  // namespace
+
+LockHolders::LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks,
+                         const DescriptorTable& descriptors)
+    : client_(client), workers_(workers), locks_(locks), descriptors_(descriptors) {
+  client_.set_guarded_file_filter(std::bind_front(&LockHolders::may_guard_file, this));
+}
 
 void LockHolders::record_lock(const client::HeldLock& lock, pid_t thread) {
   if (threads_.size() > prune_threshold_) {
@@ -67,9 +89,23 @@ Task<Result<void>> LockHolders::confirm_locks(pid_t thread) {
     };
     if (co_await workers_.start(check_thread) == 0) continue;
     const auto status = co_await client_.confirm_locks({.timeout = std::nullopt}, lock.first);
-    if (!status) co_return status;
+    if (status) continue;
+    co_await locks_.wait_for_closed_descriptors(lock.first);
+    if (std::ranges::count(client_.list_unconfirmed_locks(), lock) > 0) co_return status;
   }
   co_return {};
+}
+
+Task<bool> LockHolders::may_guard_file(client::HeldLock lock, ObjectId file) {
+  const auto entry = threads_.find(lock);
+  const pid_t locking_thread = entry != threads_.end() ? entry->second : 0;
+  const auto check_writers = [writers = descriptors_.list_writers(file), locking_thread, lock] {
+    const auto may_hold_lock = [&](pid_t writer) {
+      return may_be_holder(writer, locking_thread, lock.first);
+    };
+    return writers.empty() || std::ranges::any_of(writers, may_hold_lock) ? 1 : 0;
+  };
+  co_return co_await workers_.start(check_writers) != 0;
 }
 
 }  // namespace tetherfs::mount

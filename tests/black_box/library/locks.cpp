@@ -65,9 +65,11 @@ class LockedCounter {
     // The file stays open, so taking the lock must drop its cached bytes.
     std::unique_ptr<File> file = client.open_file(file_, std::nullopt);
     while (checker_.is_running()) {
+      const WallTime lock_start = get_wall_time();
       if (co_await acquire_lock(checker_, client_index, file_.id, transcript_)) {
         // A File repeats the error of a lost write.
-        if (!co_await increment(client_index, *file)) file = client.open_file(file_, std::nullopt);
+        if (!co_await increment(client_index, *file, lock_start))
+          file = client.open_file(file_, std::nullopt);
       }
       std::ignore =
           co_await transcript_.record_call(client_index, "unlock", unlock_file(client, file_.id));
@@ -76,11 +78,17 @@ class LockedCounter {
   }
 
  private:
-  Task<bool> increment(std::size_t client_index, File& file) {
+  Task<bool> increment(std::size_t client_index, File& file, WallTime lock_start) {
     const WallTime start = get_wall_time();
     const std::uint64_t min_value = acknowledged_value_;
     const auto text = co_await transcript_.record_call(client_index, "read",
                                                        file.read(context_, 0, kCounterBytes));
+    // The lock request renewed the lease at `lock_start` or later.
+    if (text.has_error(Error::kLockLost) &&
+        get_wall_time() - lock_start < checker_.get_context().lock_lease) {
+      transcript_.report_violation(
+          checker_, "a read lost its lock within one lease period of the lock request");
+    }
     if (!text) co_return record_failure(text.error(), start);
     std::uint64_t value = 0;
     if ((!text->empty() && !absl::SimpleAtoi(*text, &value)) || value < min_value) {

@@ -65,9 +65,16 @@ class LockRound final : public Round {
   bool try_increment(const Worker& worker, const OpenObject& file) {
     MountCaller& caller = worker.caller;
     worker.random.sleep_up_to(20ms);
+    const WallTime lock_start = get_wall_time();
     if (caller.set_lock(file, kind_, true, {EIO}) != 0) return false;
     const auto content = caller.read(file, {EIO});
-    if (!content) return false;
+    if (!content) {
+      const std::chrono::seconds lease = get_context().lock_lease;
+      if (get_wall_time() - lock_start < lease || !caller.may_have_been_silent(file, lease)) {
+        get_log().report_violation("a locked read failed without a lease period of silence", path_);
+      }
+      return false;
+    }
     const int value = parse_counter(*content) + 1;
     worker.random.sleep_up_to(100ms);
     bounds_.begin_write();
