@@ -20,6 +20,17 @@ std::string_view read_effects(std::string_view bytes, std::size_t offset) {
   return bytes.substr(offset + kSizeBytes, read_big_endian(bytes.substr(offset)));
 }
 
+bool is_batch_complete(std::string_view bytes) {
+  while (bytes.size() >= kSizeBytes) {
+    const std::string_view effects = read_effects(bytes, 0);
+    if (effects.size() != read_big_endian(bytes) || !storage::are_effects_complete(effects)) {
+      return false;
+    }
+    bytes.remove_prefix(kSizeBytes + effects.size());
+  }
+  return bytes.empty();
+}
+
 }  // namespace
 
 void EffectChannel::queue_effects(LogIndex index, std::string_view effects) {
@@ -45,8 +56,10 @@ void EffectChannel::attach_effects(ServerId receiver, proto::RaftMessage& messag
 
 void EffectChannel::receive_effects(proto::RaftMessage& message) {
   if (message.effects().empty() || inbound_batches_.size() == kMaxInboundBatchCount) return;
+  if (!is_batch_complete(message.effects())) return;
   inbound_batches_.push_back({.next_index = message.first_effects_index(),
-                              .bytes = std::move(*message.mutable_effects())});
+                              .bytes = std::move(*message.mutable_effects()),
+                              .term = message.term()});
   wait_ticks_ = kMaxWaitTicks;
 }
 
@@ -54,6 +67,8 @@ std::optional<std::string_view> EffectChannel::find_effects(LogIndex index) {
   for (; !inbound_batches_.empty(); inbound_batches_.pop_front()) {
     Batch& batch = inbound_batches_.front();
     if (batch.next_index > index) return "";
+    // Only index and term together identify an entry: a forced recovery reuses committed indexes.
+    if (!replica_.node.get_log().contains(index, batch.term)) continue;
     for (; batch.offset < batch.bytes.size(); ++batch.next_index) {
       const std::string_view effects = read_effects(batch.bytes, batch.offset);
       if (batch.next_index == index) {

@@ -35,6 +35,7 @@ class EffectChannel {
     LogIndex next_index = 0;  // To append, or to read at `offset`.
     std::string bytes;
     std::size_t offset = 0;
+    Term term = 0;  // Of the message that carried an inbound batch.
   };
 
   void announce_rows(const Batch& batch);

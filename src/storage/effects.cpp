@@ -16,6 +16,18 @@ void append_effect(std::string& effects, const Effect& effect) {
   effects.append(effect.column).append(effect.value);
 }
 
+bool are_effects_complete(std::string_view effects) {
+  constexpr std::size_t kPrefixBytes = 2 * sizeof(std::uint64_t);
+  while (effects.size() >= kPrefixBytes) {
+    const std::uint64_t header = read_big_endian(effects);
+    const std::size_t size = kPrefixBytes + static_cast<std::uint16_t>(header >> 32) +
+                             static_cast<std::uint32_t>(header);
+    if (size > effects.size()) return false;
+    effects.remove_prefix(size);
+  }
+  return effects.empty();
+}
+
 Effect consume_effect(std::string_view& effects) {
   const auto consume_bytes = [&](std::size_t size) {
     const std::string_view bytes = effects.substr(0, size);

@@ -19,6 +19,8 @@ struct Effect {
 };
 
 void append_effect(std::string& effects, const Effect& effect);
+// True if no effect in `effects` is truncated, which the functions below require.
+[[nodiscard]] bool are_effects_complete(std::string_view effects);
 // Removes the first effect from `effects`, and returns views of its bytes.
 [[nodiscard]] Effect consume_effect(std::string_view& effects);
 
