@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
+#include "cluster/known_issue.h"
 #include "protocol/storage.pb.h"
 #include "storage/rocksdb_store.h"
 #include "storage/store_keys.h"
@@ -148,6 +149,24 @@ TEST_F(LostChunkCommandTest, RemoveServerSaysToKeepTheDirectory) {
       run_tetherfs({"remove-server", "--config", cluster_.get_admin_config(), "3"});
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_THAT(result.output, HasSubstr("Keep its directory"));
+}
+
+using KnownIssueLostChunkTest = LostChunkCommandTest;
+
+TEST_F(KnownIssueLostChunkTest, MovingAllReplicasMakesIntactBlocksUnreadable) {
+  constexpr std::size_t kIntactByteCount = 4096;
+  const auto read_intact_bytes = [&] {
+    return create_client(cluster_)->read(file_, kIntactByteCount, kIntactByteCount);
+  };
+  ASSERT_EQ(get_value(read_intact_bytes()).data, data_.substr(0, kIntactByteCount));
+  cluster_.start({"--servers", "6"});
+  for (const char* server : {"1", "2", "3"}) {
+    const CommandResult result =
+        run_tetherfs({"remove-server", "--config", cluster_.get_admin_config(), server});
+    ASSERT_EQ(result.exit_status, 0) << result;
+  }
+  expect_known_issue(read_intact_bytes().has_error(Error::kCorrupt),
+                     "a move does not copy the intact blocks of a lost chunk");
 }
 
 TEST_F(ScrubCommandTest, NeedsTheAdminKey) {
