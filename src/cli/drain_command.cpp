@@ -59,10 +59,10 @@ int undrain_server(const MembershipArguments& arguments) {
   wait_for_cluster(config, arguments.timeout_seconds, [&](const ClusterHealth& health) {
     return describe_map_distribution(health, map.version());
   });
-  print_outcome(
-      arguments, map,
-      fmt::format("Server {} is {}.", arguments.server,
-                  get_state_name(protocol::find_server(map, ServerId{arguments.server})->state())));
+  const proto::ServerInfo* server = protocol::find_server(map, ServerId{arguments.server});
+  print_outcome(arguments, map,
+                fmt::format("Server {} is {}.", arguments.server,
+                            server == nullptr ? "removed" : get_state_name(server->state())));
   return kExitSuccess;
 }
 

@@ -72,6 +72,7 @@ std::vector<ServerId> list_hosts(const proto::ClusterMap& map, const proto::Grou
 ServerId get_next_host(const proto::ClusterMap& map, const proto::GroupPlacement& group,
                        ServerId server) {
   const std::vector<ServerId> hosts = list_hosts(map, group);
+  if (hosts.empty()) return {};  // A call to server id 0 fails with Error::kUnavailable.
   const auto host = std::ranges::find(hosts, server);
   return hosts.end() - host > 1 ? *std::next(host) : hosts.front();
 }

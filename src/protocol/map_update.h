@@ -11,7 +11,8 @@ namespace tetherfs::protocol {
 [[nodiscard]] proto::MapUpdate compute_map_update(const proto::ClusterMap& map,
                                                   proto::ClusterMap next);
 
-// Returns Error::kInterrupted, with no effect, if `update` was made for another version of `map`.
+// Returns Error::kInterrupted, with no effect, if `update` was made for another version of `map`,
+// and Error::kInvalidArgument if it would leave a gap in the group numbers.
 Result<void> apply_map_update(const proto::MapUpdate& update, proto::ClusterMap& map);
 
 // Identifies `map` even if a rolled-back control group has issued its version twice.

@@ -52,10 +52,13 @@ std::size_t compute_group_stride(const proto::ClusterMap& map) {
   return stride;
 }
 
-// Starts at an active server that `rotation` selects.
+// Starts at an active server that `rotation` selects. Empty if a forced recovery has removed
+// `group` from `map`.
 std::vector<ServerId> order_for_reading(const proto::ClusterMap& map, GroupId group,
                                         std::size_t rotation) {
-  std::vector<ServerId> hosts = protocol::list_hosts(map, *protocol::find_group(map, group));
+  const proto::GroupPlacement* placement = protocol::find_group(map, group);
+  if (placement == nullptr) return {};
+  std::vector<ServerId> hosts = protocol::list_hosts(map, *placement);
   const std::span active_hosts(
       hosts.begin(), std::ranges::partition_point(
                          hosts, [&](ServerId host) { return protocol::is_active(map, host); }));
@@ -134,7 +137,7 @@ Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::Clust
                                                               std::string_view data,
                                                               MonotonicTime deadline) {
   const GroupId id{group.group()};
-  if (!leaders_.contains(id)) leaders_[id] = protocol::list_hosts(map, group).front();
+  if (!leaders_.contains(id)) leaders_[id] = protocol::get_next_host(map, group, ServerId{});
   const ServerId server = leaders_[id];
   request.set_group(group.group());
   Result<proto::Response> response = co_await send_write(server, request, data, deadline);

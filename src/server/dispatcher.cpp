@@ -79,8 +79,6 @@ Task<proto::Response> Dispatcher::redirect_request(const proto::Request& request
   const Result<void> status =
       co_await router_.confirm_group(group, loop_.get_monotonic_time() + kConfirmationTimeout);
   if (!status) co_return make_error_response(status.error());
-  const proto::ClusterMap& map = *router_.get_cluster_map();
-  const proto::GroupPlacement& placement = *protocol::find_group(map, group);
 
   std::optional<ServerId> target;
   if (const auto hosted = groups_.find(group); hosted != groups_.end()) {
@@ -90,8 +88,7 @@ Task<proto::Response> Dispatcher::redirect_request(const proto::Request& request
     if (request.no_forward()) co_return make_error_response(Error::kNotLeader, leader);
     target = leader;
   } else if (!request.no_forward()) {
-    target = router_.get_cached_leader(group);
-    if (!target) target = protocol::list_hosts(map, placement).front();
+    target = router_.guess_leader(group);
   }
   if (!target) co_return make_error_response(Error::kNotLeader);
   if (!forward_pacer_.try_start_attempt(group, loop_.get_monotonic_time())) {
@@ -146,8 +143,10 @@ Task<proto::Response> Dispatcher::forward_request(proto::Request request, Server
 void Dispatcher::skip_replica(GroupId group, ServerId target) {
   if (router_.get_cached_leader(group).value_or(target) != target) return;
   const proto::ClusterMap& map = *router_.get_cluster_map();
-  router_.set_cached_leader(
-      group, protocol::get_next_host(map, *protocol::find_group(map, group), target));
+  // A forced recovery may have removed `group` from the map during the call to `target`.
+  if (const proto::GroupPlacement* placement = protocol::find_group(map, group)) {
+    router_.set_cached_leader(group, protocol::get_next_host(map, *placement, target));
+  }
 }
 
 }  // namespace tetherfs::server
