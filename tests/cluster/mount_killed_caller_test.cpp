@@ -89,6 +89,8 @@ TEST_F(MountKilledCallerTest, ChildWithAnInheritedDescriptorKeepsTheWritesOfItsP
   is_commit_blocked = false;
   EXPECT_EQ(get_errno(fsync(file.get())), 0);
   EXPECT_EQ(read_content(b / "out.tmp"), "killed child");
+  // The mount outlasts the proxy, and could not store this file then.
+  EXPECT_EQ(get_errno(fsync(open_file(a / "out.tmp.child", O_WRONLY).get())), 0);
 }
 
 using MountUnlockOrderTest = MountKilledCallerTest;
