@@ -46,6 +46,7 @@ const Object* write_data(Step& step, ObjectId id, Via via, std::optional<std::ui
 
 StepReply execute(Step& step, const calls::Read& call) {
   const Object* file = require_file(step, call.object, call.via, kAccessRead);
+  check_lock_fence(step, call.object, false);
   if (step.errors.must_fail()) return std::nullopt;
   return FileContent{file->get_attributes(), file->inode.content.read(call.offset, call.length)};
 }

@@ -77,6 +77,17 @@ TEST_F(LockHistoryTest, HolderOfAnExpiredLockIsFencedUntilItUnlocks) {
   EXPECT_FALSE(is_linearizable_with_expiry());
 }
 
+TEST_F(LockHistoryTest, LinkMayBeFencedOnlyUntilTheUnlockAndIfLocksExpire) {
+  const calls::CreateLink link{.object = kFile, .directory = kRootId, .name = "published"};
+  add_lock(1, kExclusive);
+  add_call(1, link, Error::kLockLost);
+  EXPECT_FALSE(is_linearizable());
+  EXPECT_TRUE(is_linearizable_with_expiry());
+  add_lock(1, {});
+  add_call(1, link, Error::kLockLost);
+  EXPECT_FALSE(is_linearizable_with_expiry());
+}
+
 TEST_F(LockHistoryTest, ClientWithoutALockIsNeverFenced) {
   add_lock(1, kExclusive);
   add_write(2, Error::kLockLost);
