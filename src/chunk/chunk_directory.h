@@ -40,6 +40,13 @@ class ChunkDirectory {
         key, [disk = disk_, chunk = std::move(chunk)] { return write_chunk_file(*disk, *chunk); });
   }
 
+  runtime::Future<Result<void>> write_partial_file(PartialChunk chunk) {
+    const ChunkKey key = get_key(chunk.id);
+    return run_in_order(key, [disk = disk_, chunk = std::move(chunk)] {
+      return write_partial_chunk_file(*disk, chunk);
+    });
+  }
+
   runtime::Future<Result<ChunkFileRead>> read_file(proto::ReadChunkRequest range,
                                                    CacheMode cache_mode) {
     return run_on_reader([disk = disk_, range = std::move(range), cache_mode] {
@@ -73,11 +80,8 @@ class ChunkDirectory {
     return run_removal(key, remove_temporary_file);
   }
 
-  runtime::Future<std::monostate> mark_damaged(ChunkKey key) {
-    return run_in_order(key, [disk = disk_, key] {
-      write_damage_marker(*disk, key);
-      return std::monostate();
-    });
+  runtime::Future<Result<void>> mark_damaged(ChunkKey key) {
+    return run_in_order(key, [disk = disk_, key] { return write_damage_marker(*disk, key); });
   }
 
   // Makes the completed removals durable.

@@ -1,5 +1,6 @@
 #include "chunk/chunk_fetcher.h"
 
+#include <algorithm>
 #include <chrono>
 #include <memory>
 #include <utility>
@@ -52,12 +53,13 @@ Task<void> ChunkFetcher::fetch_queued_chunks() {
     const auto [key, due_time] = queue_.front();
     if (!missing_chunks_.contains(key)) continue;
     co_await runtime::sleep_for(shard_.loop, due_time - shard_.loop.get_monotonic_time());
-    const Result<void> status = co_await restore_chunk(key);
+    Result<void> status = co_await restore_chunk(key);
     if (status) {
       backoff.reset();
       continue;
     }
-    if (status.error() == Error::kCorrupt) {
+    if (status.error() == Error::kCorrupt) status = co_await copy_intact_blocks(key);
+    if (status) {
       record_lost_chunk(key);
       continue;
     }
@@ -139,19 +141,52 @@ Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
   }
   co_await runtime::sleep_for(shard_.loop, shard_.rate_limiters.fetch.reserve_bandwidth(
                                                shard_.loop.get_monotonic_time(), record.length()));
-  proto::ChunkReference reference;
-  *reference.mutable_id() = make_chunk_id(group_, key);
-  reference.set_length(record.length());
-  Result<std::string> data = co_await shard_.chunk_client.read_chunk(
-      reference, 0, record.length(), shard_.loop.get_monotonic_time() + kDownloadTimeout,
-      list_abandoned_servers());
+  Result<std::string> data = co_await read_range(key, 0, record.length());
   if (!data) co_return data.error();
 
   auto chunk = std::make_shared<proto::StoreChunkRequest>();
-  *chunk->mutable_chunk() = reference.id();
+  *chunk->mutable_chunk() = make_chunk_id(group_, key);
   chunk->set_checksum(record.checksum());
   chunk->set_data(std::move(*data));
   co_return SharedChunk(std::move(chunk));
+}
+
+// Keeps the intact blocks of a lost chunk readable after all of its replicas have moved.
+Task<Result<void>> ChunkFetcher::copy_intact_blocks(ChunkKey key) {
+  const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
+  if (!record || co_await directory_.has_file(key)) co_return {};
+  // Only a file with an intact header gives Error::kInvalidArgument for a range past its end. One
+  // read thus replaces one per block if no replica has such a file.
+  const Result<std::string> probe = co_await read_range(key, record->length(), 1);
+  if (probe.has_error(Error::kCorrupt)) co_return {};
+
+  PartialChunk chunk{.id = make_chunk_id(group_, key)};
+  for (std::uint32_t offset = 0; offset < record->length(); offset += kChunkBlockBytes) {
+    const auto length = std::min<std::uint32_t>(kChunkBlockBytes, record->length() - offset);
+    const Result<std::string> block = co_await read_range(key, offset, length);
+    if (block) {
+      chunk.data += *block;
+    } else if (block.error() == Error::kCorrupt) {
+      chunk.data.append(length, '\0');
+      chunk.missing_block_indexes.push_back(offset / kChunkBlockBytes);
+    } else {
+      co_return block.error();
+    }
+  }
+  if (!catalog_.is_listed(key) || !missing_chunks_.contains(key)) co_return {};
+  // With Defect::kAbsent, the partial file would count as a complete copy.
+  missing_chunks_[key] = Defect::kDamaged;
+  co_return co_await directory_.write_partial_file(std::move(chunk));
+}
+
+Task<Result<std::string>> ChunkFetcher::read_range(ChunkKey key, std::uint32_t offset,
+                                                   std::uint32_t length) {
+  proto::ChunkReference reference;
+  *reference.mutable_id() = make_chunk_id(group_, key);
+  reference.set_length(offset + length);
+  return shard_.chunk_client.read_chunk(reference, offset, length,
+                                        shard_.loop.get_monotonic_time() + kDownloadTimeout,
+                                        list_abandoned_servers());
 }
 
 }  // namespace tetherfs::chunk

@@ -19,7 +19,7 @@ namespace tetherfs::chunk {
 // limited rate. It retries a chunk until it succeeds or the chunk is no longer listed.
 //
 // A chunk that no replica can supply is *lost*. It remains missing, but neither delays other chunks
-// nor keeps the group from moving.
+// nor keeps the group from moving. A replica without its file first copies the intact blocks.
 class ChunkFetcher {
  public:
   // The references must outlive the fetcher.
@@ -51,6 +51,8 @@ class ChunkFetcher {
   [[nodiscard]] std::vector<ServerId> list_abandoned_servers() const;
   Task<Result<void>> restore_chunk(ChunkKey key);
   Task<Result<SharedChunk>> download_chunk(ChunkKey key, const proto::ChunkRecord& record);
+  Task<Result<void>> copy_intact_blocks(ChunkKey key);
+  Task<Result<std::string>> read_range(ChunkKey key, std::uint32_t offset, std::uint32_t length);
 
   ShardContext& shard_;
   GroupId group_;

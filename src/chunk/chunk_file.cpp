@@ -161,6 +161,24 @@ void remove_if_present(runtime::Disk& disk, const std::string& name) {
   if (disk.has_file(name)) disk.remove_file(name);
 }
 
+// The caller must sync the directory.
+Result<void> replace_file(runtime::Disk& disk, ChunkKey key, std::string_view header,
+                          std::string_view data) {
+  const std::string temporary_name = get_temporary_name(key);
+  std::unique_ptr<runtime::File> file;
+  const Result<void> status = try_write_step(disk, key, [&] {
+    file = disk.open_file(temporary_name);
+    file->write_uncached(header, data);
+  });
+  if (!status) return status;
+  if (!is_planted(PlantedBug::kChunkAcknowledgedBeforeSync) && !try_sync_file(*file)) {
+    remove_temporary_file(disk, key);
+    return Error::kNoSpace;
+  }
+  return try_write_step(disk, key,
+                        [&] { disk.rename_file(temporary_name, get_chunk_file_name(key)); });
+}
+
 }  // namespace
 
 std::string get_group_directory_name(GroupId group) { return std::to_string(to_underlying(group)); }
@@ -175,28 +193,32 @@ Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkReques
   if (protocol::compute_data_checksum(chunk.data()) != chunk.checksum()) return Error::kCorrupt;
 
   const ChunkKey key = get_key(chunk.chunk());
-  const std::string temporary_name = get_temporary_name(key);
-  std::unique_ptr<runtime::File> file;
-  Result<void> status = try_write_step(disk, key, [&] {
-    file = disk.open_file(temporary_name);
-    file->write_uncached(header, chunk.data());
-  });
-  if (!status) return status;
-  if (!is_planted(PlantedBug::kChunkAcknowledgedBeforeSync) && !try_sync_file(*file)) {
-    remove_temporary_file(disk, key);
-    return Error::kNoSpace;
-  }
-  status = try_write_step(disk, key,
-                          [&] { disk.rename_file(temporary_name, get_chunk_file_name(key)); });
+  const Result<void> status = replace_file(disk, key, header, chunk.data());
   if (!status) return status;
   remove_if_present(disk, get_marker_name(key));
   disk.sync_directory();
   return {};
 }
 
-void write_damage_marker(runtime::Disk& disk, ChunkKey key) {
-  if (try_write_step(disk, key, [&] { std::ignore = disk.open_file(get_marker_name(key)); }))
-    disk.sync_directory();
+Result<void> write_partial_chunk_file(runtime::Disk& disk, const PartialChunk& chunk) {
+  const ChunkKey key = get_key(chunk.id);
+  if (has_chunk_file(disk, key)) return {};
+  std::string header = encode_header(chunk.id, chunk.data);
+  for (const std::size_t index : chunk.missing_block_indexes) {
+    header[(kFirstBlockWord + index) * kWordBytes] ^= 1;
+  }
+  // A restart would count a file without the marker as a complete copy.
+  Result<void> status = write_damage_marker(disk, key);
+  if (status) status = replace_file(disk, key, header, chunk.data);
+  if (status) disk.sync_directory();
+  return status;
+}
+
+Result<void> write_damage_marker(runtime::Disk& disk, ChunkKey key) {
+  const Result<void> status =
+      try_write_step(disk, key, [&] { std::ignore = disk.open_file(get_marker_name(key)); });
+  if (status) disk.sync_directory();
+  return status;
 }
 
 Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChunkRequest& range,

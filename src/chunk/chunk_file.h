@@ -30,6 +30,12 @@ struct ChunkFileRead {
   Defect defect = Defect::kNone;
 };
 
+struct PartialChunk {
+  proto::ChunkId id;
+  std::string data;  // Has the length of the chunk, with zeros in the missing blocks.
+  std::vector<std::size_t> missing_block_indexes;
+};
+
 struct ChunkFileList {
   std::vector<ChunkKey> chunks;  // In ascending order.
   std::vector<ChunkKey> temporary_files;
@@ -46,6 +52,10 @@ struct ChunkFileList {
 // PlantedBug::kChunkAcknowledgedBeforeSync is implemented here.
 Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkRequest& chunk);
 
+// Durably creates a damage marker, and a file whose missing blocks fail their checksums. Has no
+// effect if the chunk has a file. Fails as write_chunk_file does.
+Result<void> write_partial_chunk_file(runtime::Disk& disk, const PartialChunk& chunk);
+
 // Verifies the blocks that the range touches. Gives Error::kInvalidArgument if it exceeds the
 // chunk.
 Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChunkRequest& range,
@@ -56,8 +66,8 @@ Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChun
                                                                const proto::ChunkId& id);
 
 // Records for later starts that the chunk's file is damaged, until it is replaced or removed.
-// Has no effect if the disk cannot create a file.
-void write_damage_marker(runtime::Disk& disk, ChunkKey key);
+// Fails if the disk cannot create a file.
+Result<void> write_damage_marker(runtime::Disk& disk, ChunkKey key);
 
 [[nodiscard]] bool has_chunk_file(runtime::Disk& disk, ChunkKey key);
 [[nodiscard]] ChunkFileList list_chunk_files(runtime::Disk& disk);

@@ -4,9 +4,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "chunk/chunk_file.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
-#include "cluster/known_issue.h"
 #include "protocol/storage.pb.h"
 #include "storage/rocksdb_store.h"
 #include "storage/store_keys.h"
@@ -151,22 +151,26 @@ TEST_F(LostChunkCommandTest, RemoveServerSaysToKeepTheDirectory) {
   EXPECT_THAT(result.output, HasSubstr("Keep its directory"));
 }
 
-using KnownIssueLostChunkTest = LostChunkCommandTest;
-
-TEST_F(KnownIssueLostChunkTest, MovingAllReplicasMakesIntactBlocksUnreadable) {
-  constexpr std::size_t kIntactByteCount = 4096;
-  const auto read_intact_bytes = [&] {
-    return create_client(cluster_)->read(file_, kIntactByteCount, kIntactByteCount);
-  };
-  ASSERT_EQ(get_value(read_intact_bytes()).data, data_.substr(0, kIntactByteCount));
+TEST_F(LostChunkCommandTest, IntactBlocksStayReadableAfterAllReplicasMove) {
   cluster_.start({"--servers", "6"});
   for (const char* server : {"1", "2", "3"}) {
     const CommandResult result =
         run_tetherfs({"remove-server", "--config", cluster_.get_admin_config(), server});
     ASSERT_EQ(result.exit_status, 0) << result;
   }
-  expect_known_issue(read_intact_bytes().has_error(Error::kCorrupt),
-                     "a move does not copy the intact blocks of a lost chunk");
+  const auto client = create_client(cluster_);
+  constexpr std::size_t kBlockBytes = chunk::kChunkBlockBytes;
+  const std::size_t damaged_index = (data_.size() - chunk::kChunkHeaderBytes) / 2 / kBlockBytes;
+  // Descending offsets start no read-ahead.
+  for (std::size_t index = data_.size() / kBlockBytes + 1; index-- > 0;) {
+    const auto block = client->read(file_, index * kBlockBytes, kBlockBytes);
+    if (index == damaged_index) {
+      EXPECT_TRUE(block.has_error(Error::kCorrupt));
+    } else {
+      EXPECT_TRUE(block && block->data == data_.substr(index * kBlockBytes, kBlockBytes)) << index;
+    }
+  }
+  EXPECT_TRUE(wait_for_lost_chunk());
 }
 
 TEST_F(ScrubCommandTest, NeedsTheAdminKey) {

@@ -57,6 +57,21 @@ TEST_F(ChunkFileTest, LackOfDescriptorsIsNotDamage) {
   EXPECT_TRUE(read.has_error(Error::kUnavailable));
 }
 
+TEST_F(ChunkFileTest, PartialFileIsMarkedAndNeverReturnsAMissingBlock) {
+  ASSERT_TRUE(write_partial_chunk_file(*directory_, {chunk_.chunk(), chunk_.data(), {1}}));
+  EXPECT_THAT(list_chunk_files(*directory_).damage_markers, ElementsAre(kKey));
+  EXPECT_EQ(read_range(0, kLength)->reply.data(), chunk_.data().substr(0, kChunkBlockBytes));
+  EXPECT_EQ(read_range(kChunkBlockBytes, 1)->defect, Defect::kDamaged);
+  EXPECT_EQ(read_range(2 * kChunkBlockBytes, 1)->defect, Defect::kNone);
+}
+
+TEST_F(ChunkFileTest, PartialFileReplacesNoExistingFile) {
+  ASSERT_TRUE(write_chunk_file(*directory_, chunk_));
+  ASSERT_TRUE(write_partial_chunk_file(*directory_, {chunk_.chunk(), chunk_.data(), {1}}));
+  EXPECT_EQ(read_range(0, kLength)->defect, Defect::kNone);
+  EXPECT_THAT(list_chunk_files(*directory_).damage_markers, IsEmpty());
+}
+
 TEST_F(ChunkFileTest, ReturnsEveryRangeAroundBlockBoundaries) {
   ASSERT_TRUE(write_chunk_file(*directory_, chunk_));
   const std::vector<std::size_t> offsets = {
