@@ -12,9 +12,25 @@ the reply into the evicted ones.
 so missed an output on another mount. Caching all reads was rejected, because `O_RDWR` descriptors need direct I/O.
 Holding the eviction's write-back fails, because the pages are pinned long before the `READ` is sent.
 
+**Regression.** A tester found that a read into a mapping with only `PROT_WRITE` gave `EIO`, because `process_vm_readv`
+requires `PROT_READ`. Those bytes are now read back through `/proc/PID/mem` (`ReadFillsAMappingWithoutReadPermission`).
+That needs `FOLL_FORCE`, so the error should remain on a kernel that restricts `proc_mem.force_override` (not tested).
+
 **Open.** `/proc` shows no buffer for AIO, io_uring, 32-bit calls or callers that the daemon may not trace
 (`AsyncReadIntoAMappingIsLostWhenTheFileIsMappedAgain`). Refusing all of those would fail reads into private memory too.
 
+An `O_DIRECT` read of a local file into the mapping loses data too: 6 of 10 outputs in a tester's run
+(`DirectReadOfALocalFileIsLostWhenTheOutputIsMappedAgain`). The daemon gets no upcall for that read, and the kernel's
+source showed no remedy. `invalidate_inode_pages2` ignores references to a page, and `fuse_file_mmap` calls it for every
+descriptor with direct I/O, without asking the daemon. `invalidate_mapping_pages` keeps referenced pages, but also all
+mapped ones, so it cannot replace the daemon's own evictions.
+
 **Test.** `ReadIntoAMappingSurvivesOpensOfTheMappedFile`.
 
-**Cost.** Direct reads of 4 KiB are [half as fast](inode-sizes.md#cost).
+**Cost.** Direct reads of 4 KiB are [half as fast](inode-sizes.md#cost). Each now goes through `/proc` and a worker
+thread. A tester's medians of 2,000 reads, in two runs on a loaded machine:
+
+| Read | Before | After |
+| --- | --- | --- |
+| 4 KiB into private memory | 12 µs | 30 to 37 µs |
+| 8 KiB into anonymous shared memory, which needs no repair | 13 µs | 351 to 377 µs |

@@ -12,4 +12,6 @@ only at the commit.
 
 **Test.** `OutputIsNotOlderThanBufferedBytesThatItsWriterRead`, `ReadThatOverlapsATruncationReturnsNoZeros`.
 
-**Cost.** Not measured: a commit for each read of bytes written in the last second.
+**Cost.** A commit for each read of bytes written in the last second. A tester measured 21 to 25 s for GNU ld to link a
+static C++ program, against 2.1 to 2.4 s before (three runs each, on a loaded machine). ld alternates 9,247 times between
+writing and reading its output; gold and lld take 0.2 s. The slowdown was attributed to this fix by reading, not by bisection.

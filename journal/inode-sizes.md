@@ -46,6 +46,8 @@ A `READ` that reaches beyond the size is held during a change, with its pages lo
 | A loop of `fallocate` kept the kernel from accepting a smaller size, so `fstat` never returned | `StatSeesARemoteTruncationDuringLocalAllocations` | The `GETXATTR` before each `fallocate` waits for the lowering |
 | A local resize waited for a held `READ`, which waited for the end of that resize | A stress test and an independent tester (a model) | After 100 attempts a page fault gets the padded page (`PageFaultsSucceedWhileTwoMountsTruncateTheFile`). After 200, any other `READ` fails. Failing both gave `SIGBUS` to 18 readers in 20 s |
 | A past caller of `link` that waited for another file's page blocked growth | That tester | Such a wait counts only while this inode has page upcalls (`BlockedPageFaultDelaysNoFileThatItsThreadHasLinked`) |
+| A page fault inside `write` counted as a cached read, and gave `EFAULT` | Another tester | Calls that read no page except by a fault count too (`WriteFromAMappingSucceedsWhileTwoMountsTruncateTheFile`). They are listed, so that an unknown call gets an error and not zeros |
+| A mapped reader of the linked file kept those page upcalls going | That tester | A thread outside any system call has applied its reply (`BlockedPageFaultDelaysNoLinkedFileThatHasPageReads`). One that waits inside a later call can still delay growth |
 | `O_TRUNC` needed the groups of a caller in another PID namespace | `GroupMemberOpensWithTruncation` | The check of `OPEN` is used |
 
 ## Limits

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -16,8 +17,10 @@
 #include <thread>
 #include <tuple>
 
+#include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
+#include "mount/cache/system_call.h"
 #include "mount/threads/thread_progress.h"
 
 namespace tetherfs::mount {
@@ -27,6 +30,10 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::microseconds kPollInterval{100};
 constexpr std::chrono::seconds kInspectionTimeout{5};
+// These read a page of a file only through a page fault on their buffer.
+constexpr auto kCallsWithoutCachedReads = std::to_array<long>(
+    {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_vmsplice, SYS_sendto,
+     SYS_sendmsg, SYS_sendmmsg, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg});
 
 // Returns the directory of the calling thread in /proc. The reference lasts as long as the thread.
 const fs::path& get_proc_directory() {
@@ -50,9 +57,18 @@ void poll_progress(const std::vector<pid_t>& threads) {
   }
 }
 
+bool is_outside_system_call(pid_t thread) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread)), line);
+  // An io_uring worker has a program counter of 0, and the call number of its creator.
+  return line.starts_with("-1 ") && !line.ends_with(" 0x0");
+}
+
+// A thread with a page fault in user mode has returned from the call that applies its reply.
 bool is_waiting_for_page(pid_t thread) {
   return has_text(fmt::format("/proc/{}/wchan", thread),
-                  {"folio_wait", "wait_on_page", "__lock_page"});
+                  {"folio_wait", "wait_on_page", "__lock_page"}) &&
+         !is_outside_system_call(thread);
 }
 
 // FUSE_NOTIFY_STORE is the only notification that raises a size. The kernel does that before it
@@ -184,8 +200,10 @@ Task<bool> InodeControl::has_page_wait(std::vector<pid_t> threads) {
 }
 
 Task<bool> InodeControl::is_in_page_fault(pid_t thread) {
-  return inspect_threads(
-      [thread] { return has_text(fmt::format("/proc/{}/syscall", thread), {"-1 "}); });
+  return inspect_threads([thread] {
+    return is_outside_system_call(thread) ||
+           absl::c_linear_search(kCallsWithoutCachedReads, read_system_call(thread).number);
+  });
 }
 
 // Those files of /proc wait for an execve(2), whose close(2) may wait for the caller's upcall.

@@ -105,13 +105,25 @@ std::optional<std::uint64_t> read_start_offset(pid_t thread, const SystemCall& c
   return has_offset ? call.arguments[3] : position;
 }
 
+// process_vm_readv requires PROT_READ. /proc/PID/mem does not, but it holds the caller's mmap lock
+// during a page fault.
+int read_stored_bytes(pid_t thread, std::uintptr_t address, std::string& bytes) {
+  const int error = transfer_bytes(process_vm_readv, thread, {address, bytes.size()}, bytes.data());
+  if (error != EFAULT) return error;
+  const runtime::FileDescriptor memory(
+      open(fmt::format("/proc/{}/mem", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  const ssize_t byte_count =
+      pread(memory.get(), bytes.data(), bytes.size(), static_cast<off_t>(address));
+  return std::cmp_equal(byte_count, bytes.size()) ? 0 : EFAULT;
+}
+
 // The copy pins pages too. Bytes that can be read back are in the file's current pages.
 int store_and_verify(pid_t thread, std::uintptr_t address, std::string_view data) {
   for (int attempt = 0; attempt < kMaxCopyAttempts; ++attempt) {
     const AddressRange range{address, data.size()};
     std::string stored(data.size(), '\0');
     int error = transfer_bytes(process_vm_writev, thread, range, data.data());
-    if (error == 0) error = transfer_bytes(process_vm_readv, thread, range, stored.data());
+    if (error == 0) error = read_stored_bytes(thread, address, stored);
     if (error != 0 || stored == data) return error;
     const std::size_t equal_count = std::ranges::mismatch(data, stored).in1 - data.begin();
     if (equal_count > 0) attempt = 0;
