@@ -28,6 +28,15 @@ Our runs shared 32 cores with other work, at a load average of up to about 70.
 The repair still fills a slow link, so clients that offer a fixed rate may fall behind for some seconds. Chunk files and the log of a restarted voter
 are not paced by the link.
 
+An independent tester (a model) measured the repair of chunks at 5581c9f, with 10 servers, downlinks of 50 Mbit/s and one of 5 failure domains killed.
+`ChunkFetcher::download_chunk` has only a fixed limit of 256 MiB/s.
+
+| Workload | Longest operation |
+| --- | --- |
+| Files of 4 and 16 MiB, 2 runs. `status` reported `unavailable` | 10.0 and 14.6 s |
+| Control: no repair | 0.02 s |
+| Control: files of 32 KiB, which have no chunks | 0.11 s |
+
 ## Test and cost
 
 `LearnerWindowTest`. A learner whose round trip, with its sync, exceeds 25 ms gets little more than 32 KiB per round trip. The first repair with this window took
