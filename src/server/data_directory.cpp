@@ -149,7 +149,9 @@ DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSys
     discard_unusable_storage();
   }
   if (evidence_.empty()) evidence_ = find_restore_evidence();
-  if (!evidence_.empty()) quarantine_leftover_segments(path_, list_log_files());
+  if (!evidence_.empty()) {
+    quarantine_leftover_segments(path_, list_log_files(), read_min_log_position());
+  }
 }
 
 std::uint64_t DataDirectory::read_min_log_position() const {

@@ -1,16 +1,18 @@
 #include "server/quarantine.h"
 
 #include <algorithm>
-#include <functional>
 #include <memory>
 #include <string>
 #include <tuple>
+#include <vector>
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/posix_disk.h"
 #include "server/data_directory.h"
 #include "storage/log_segment.h"
+#include "storage/segmented_log.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::server {
@@ -35,6 +37,20 @@ bool is_log_interrupted(runtime::Disk& disk, const std::string& name,
   } catch (const SetupError&) {
     return are_headers_valid;
   }
+}
+
+using SegmentRange = std::span<const std::string>;
+
+std::vector<SegmentRange> split_log_at_gaps(runtime::Disk& disk, SegmentRange log_names) {
+  std::vector<SegmentRange> ranges;
+  std::size_t begin = 0;
+  for (std::size_t end = 1; end <= log_names.size(); ++end) {
+    if (end == log_names.size() || is_log_interrupted(disk, log_names[end - 1], log_names[end])) {
+      ranges.push_back(log_names.subspan(begin, end - begin));
+      begin = end;
+    }
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -77,19 +93,32 @@ void quarantine_storage(const fs::path& data_directory, bool is_recovering) {
 }
 
 void quarantine_leftover_segments(const fs::path& data_directory,
-                                  std::span<const std::string> log_names) {
+                                  std::span<const std::string> log_names,
+                                  std::uint64_t witnessed_position) {
   const std::unique_ptr<runtime::Disk> disk = runtime::open_posix_disk(data_directory);
-  const auto last =
-      std::ranges::adjacent_find(log_names, std::bind_front(is_log_interrupted, std::ref(*disk)));
-  if (last == log_names.end()) return;
+  const std::vector<SegmentRange> ranges = split_log_at_gaps(*disk, log_names);
+  if (ranges.size() <= 1) return;
+  const std::string witnessed_name = storage::get_segment_name(witnessed_position);
+  const auto kept_range = std::ranges::find_if(ranges, [&](SegmentRange range) {
+    return std::ranges::binary_search(range, witnessed_name);
+  });
+  if (kept_range == ranges.end()) {
+    throw SetupError(fmt::format(
+        "{}: log segment {} does not continue {}, and the witness does not identify the current "
+        "segments; restore a single backup into an empty directory, or move the data directory "
+        "away to recover from the other servers",
+        data_directory.string(), ranges[1].front(), ranges[0].back()));
+  }
   const fs::path target_path = data_directory / "damaged-segments";
   const std::unique_ptr<runtime::Disk> target = runtime::open_posix_disk(target_path);
-  for (const std::string& name : std::span(last + 1, log_names.end())) {
+  for (const std::string& name : log_names) {
+    if (std::ranges::binary_search(*kept_range, name)) continue;
     fs::rename(data_directory / name, target_path / name);
   }
   target->sync_directory();
   disk->sync_directory();
-  spdlog::warn("moved the log segments after {} to {}", *last, target_path.string());
+  spdlog::warn("kept the log segments {} to {}, and moved the others to {}", kept_range->front(),
+               kept_range->back(), target_path.string());
 }
 
 }  // namespace tetherfs::server

@@ -2,6 +2,7 @@
 // way.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <span>
 #include <string>
@@ -17,10 +18,12 @@ void cancel_quarantine(const std::filesystem::path& data_directory);
 // "damaged-1" has more data than they do, so they replace "damaged-2". A crash leaves the request.
 void quarantine_storage(const std::filesystem::path& data_directory, bool is_recovering);
 
-// A restore over the existing files leaves the log segments that are newer than the copy. Moves
-// those of `log_names`, in ascending order, that do not continue the first to "damaged-segments".
-// There must be no damage handler.
+// A copy over existing files leaves their log segments, which may be older or newer than the copy.
+// Keeps the contiguous segments of `log_names`, in ascending order, that contain
+// `witnessed_position`, and moves the others to "damaged-segments". Throws SetupError if the log
+// has a gap and no segment contains that position. There must be no damage handler.
 void quarantine_leftover_segments(const std::filesystem::path& data_directory,
-                                  std::span<const std::string> log_names);
+                                  std::span<const std::string> log_names,
+                                  std::uint64_t witnessed_position);
 
 }  // namespace tetherfs::server

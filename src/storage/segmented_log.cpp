@@ -40,6 +40,9 @@ constexpr std::size_t kMinShortenedSegmentBytes = 256 * kKibibyte;
 // A group's copies must share a frame, since the first discards the later originals.
 constexpr std::size_t kMaxRelocatedBytes = 512 * kMebibyte;
 
+// A log position is a segment number followed by an offset of this many bits.
+constexpr int kOffsetBits = 32;
+
 std::string make_name(std::string_view prefix, SegmentNumber number) {
   return fmt::format("{}{:012}", prefix, number);
 }
@@ -53,6 +56,10 @@ void collect_entry(proto::WalRecord& record, LogIndex first_index, std::vector<L
 }
 
 }  // namespace
+
+std::string get_segment_name(std::uint64_t position) {
+  return make_name(kSegmentPrefix, static_cast<SegmentNumber>(position >> kOffsetBits));
+}
 
 SegmentedLog::SegmentedLog(runtime::Disk& disk, const LogOptions& options,
                            std::uint64_t random_seed)
@@ -229,7 +236,6 @@ void SegmentedLog::append_records(std::string_view encoded_records) {
 }
 
 std::uint64_t SegmentedLog::get_end_position() const {
-  constexpr int kOffsetBits = 32;
   const auto& [number, segment] = *segments_.rbegin();
   return (std::uint64_t{number} << kOffsetBits) + segment.get_frames().end;
 }

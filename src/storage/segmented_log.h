@@ -93,4 +93,7 @@ class SegmentedLog {
   proto::WalRecords parsed_records_;  // Reused, so that an append allocates nothing per record.
 };
 
+// Returns the file name of the segment that contains `position`, a result of get_end_position.
+[[nodiscard]] std::string get_segment_name(std::uint64_t position);
+
 }  // namespace tetherfs::storage
