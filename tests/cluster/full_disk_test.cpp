@@ -109,10 +109,12 @@ TEST_F(FullDiskTest, ReadsAndDeletionsWorkAfterAnotherProgramFillsTheDisk) {
   for (int index = 0; index < kFileCount; ++index) {
     ASSERT_EQ(try_write_file(a / std::to_string(index), make_content(index, kFileBytes)), 0);
   }
-  fill_disk();
   int probe_count = 0;
-  EXPECT_TRUE(wait_until(
-      [&] { return try_write_file(a / ("probe" + std::to_string(++probe_count)), "") == ENOSPC; }));
+  // The servers free their logs when the disk is full, so one fill does not keep it full.
+  EXPECT_TRUE(wait_until([&] {
+    fill_disk();
+    return try_write_file(a / ("probe" + std::to_string(++probe_count)), "") == ENOSPC;
+  }));
 
   for (int index = 0; index < kFileCount; ++index) {
     const fs::path path = b / std::to_string(index);
