@@ -7,7 +7,7 @@ Found by an independent tester (a model). A regression of [an earlier fix](bug-u
 **Cause.** It waited without a limit for every file that any process of the mount had written since the lock.
 
 **Fix.** After 2 s, it waits only for files that a holder may have written: the locking process, its descendants or, if
-it has exited, a process that has the locked file open. A plain timeout would again release a database before its
+the locking thread has exited, [any process](bug-close-unlocks-early.md). A plain timeout would again release a database before its
 journal. A writer that has exited or was killed cannot be identified, and counts as a holder. A library client is one
 process, and waits for all its files.
 

@@ -45,6 +45,18 @@ class MountKilledCallerTest : public MountTest {
     return has_finished;
   }
 
+  // `command` creates the directory "locked" under its lock, and unlocks once "written" exists.
+  bool finishes_beside_blocked_write(const Arguments& command, std::chrono::seconds timeout) {
+    const FileDescriptor log = open_file(a / "log", O_WRONLY | O_CREAT);
+    auto holder = std::async(std::launch::async, [&] { return run_command(command); });
+    while (!std::filesystem::exists(a / "locked") &&
+           holder.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready) {
+    }
+    EXPECT_EQ(write(log.get(), "killed", 6), 6);
+    std::filesystem::create_directory(a / "written");
+    return finishes_unlock([&] { return holder.get().exit_status; }, timeout);
+  }
+
   static constexpr std::string_view kBlockedData = "killed";
   std::atomic<bool> is_commit_blocked = true;
   std::atomic<bool> is_reply_blocked = false;
@@ -104,26 +116,37 @@ TEST_F(MountUnlockOrderTest, UnlockWaitsForAnUnavailableFileOfTheHolder) {
       finishes_unlock([&] { return flock(lock.get(), LOCK_UN); }, std::chrono::seconds(4)));
 }
 
+TEST_F(MountUnlockOrderTest, CloseKeepsTheLockOfAnExitedThreadUntilTheHolderHasStoredItsFiles) {
+  const FileDescriptor journal = open_file(a / "journal", O_WRONLY | O_CREAT);
+  {
+    const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+    ASSERT_EQ(std::async(std::launch::async, flock, lock.get(), LOCK_EX).get(), 0);
+    ASSERT_EQ(write(journal.get(), "killed", 6), 6);
+  }
+  const FileDescriptor next_lock = open_file(b / "lock", O_RDONLY);
+  EXPECT_FALSE(
+      finishes_unlock([&] { return flock(next_lock.get(), LOCK_EX); }, std::chrono::seconds(4)));
+}
+
 TEST_F(MountUnlockOrderTest, UnlockSkipsAnUnavailableFileOfAnotherProcess) {
-  const FileDescriptor log = open_file(a / "log", O_WRONLY | O_CREAT);
-  const auto run_holder = [&] {
-    auto holder = std::async(std::launch::async, [&] {
-      return run_command({"bash", "-c",
-                          R"(exec 9> "$1/lock" && flock 9 && mkdir "$1/locked" &&
-                             until [ -d "$1/written" ]; do sleep 0.05; done && flock -u 9)",
-                          "holder", a});
-    });
-    while (!std::filesystem::exists(a / "locked") &&
-           holder.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready) {
-    }
-    EXPECT_EQ(write(log.get(), "killed", 6), 6);
-    std::filesystem::create_directory(a / "written");
-    return holder.get().exit_status;
-  };
-  EXPECT_TRUE(finishes_unlock(run_holder, std::chrono::seconds(20)));
+  EXPECT_TRUE(finishes_beside_blocked_write(
+      {"perl", "-e", R"(chdir $ARGV[0] and open(LOCK, ">lock") and flock(LOCK, 2) or die;
+                        mkdir "locked";
+                        select(undef, undef, undef, 0.05) until -d "written";
+                        flock(LOCK, 8) or die)",
+       a},
+      std::chrono::seconds(20)));
 }
 
 using KnownIssueKilledCallerTest = MountKilledCallerTest;
+
+TEST_F(KnownIssueKilledCallerTest, UnlockWaitsForEveryUnavailableFileOnceTheLockerHasExited) {
+  const Arguments holder{"bash", "-c", R"(exec 9> "$1/lock" && flock 9 && mkdir "$1/locked" &&
+                            until [ -d "$1/written" ]; do sleep 0.05; done && flock -u 9)",
+                         "holder", a};
+  expect_known_issue(!finishes_beside_blocked_write(holder, std::chrono::seconds(4)),
+                     "an unlock waits for the unavailable file of an unrelated writer");
+}
 
 TEST_F(KnownIssueKilledCallerTest, UnlockWaitsForAnUnavailableFileOfAnyKilledWriter) {
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);

@@ -57,7 +57,9 @@ pid_t read_process(pid_t thread) {
 
 // Unlike is_holder, includes the whole process of `locking_thread`, and an unidentified `thread`.
 bool may_be_holder(pid_t thread, pid_t locking_thread, ObjectId file) {
-  if (is_holder(read_process(thread), read_process(locking_thread), file)) return true;
+  // Without the locking thread, only descriptors show the holders, and a close has removed theirs.
+  const pid_t locking_process = read_process(locking_thread);
+  if (locking_process == 0 || is_holder(read_process(thread), locking_process, file)) return true;
   // A thread that is exiting shows no descriptors.
   std::error_code error;
   return std::filesystem::is_empty(fmt::format("/proc/{}/fdinfo", thread), error) ||
