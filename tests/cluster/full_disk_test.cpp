@@ -157,9 +157,11 @@ TEST_F(FullDiskTest, SpaceReturnsAfterInlineFilesAreDeleted) {
 TEST_F(FullDiskTest, LogStaysWithinTheReserve) {
   const auto client = create_client(*cluster, kAnyServer, std::chrono::seconds(30));
   get_value(client->create_file(kRootId, "file"));
-  fill_disk();
-  fs::resize_file(disk_ / "filler", fs::file_size(disk_ / "filler") - 7 * kMebibyte);
-  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == ENOSPC; }));
+  ASSERT_TRUE(wait_until([&] {
+    fill_disk();
+    fs::resize_file(disk_ / "filler", fs::file_size(disk_ / "filler") - 7 * kMebibyte);
+    return try_write_file(b / "probe", "content") == ENOSPC;
+  }));
   // A refused create is a log entry too. These exceed the free space and the ballast.
   for (int index = 0; index < 450; ++index) {
     const auto result =
@@ -201,8 +203,10 @@ TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {
   fs::create_directory(a / "staging");
   fs::create_directory(a / "unrelated");
   const FileDescriptor file = open_file(a / "staging/f", O_WRONLY | O_CREAT | O_CLOEXEC);
-  fill_disk();
-  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == ENOSPC; }));
+  ASSERT_TRUE(wait_until([&] {
+    fill_disk();
+    return try_write_file(b / "probe", "content") == ENOSPC;
+  }));
   EXPECT_EQ(try_write(file, make_content(0, kMebibyte)), 0);
   EXPECT_EQ(get_errno(close(dup(file.get()))), ENOSPC);
   fs::remove(disk_ / "filler");

@@ -123,9 +123,9 @@ TEST_F(MountUnlockOrderTest, CloseKeepsTheLockOfAnExitedThreadUntilTheHolderHasS
     ASSERT_EQ(std::async(std::launch::async, flock, lock.get(), LOCK_EX).get(), 0);
     ASSERT_EQ(write(journal.get(), "killed", 6), 6);
   }
-  const FileDescriptor next_lock = open_file(b / "lock", O_RDONLY);
   EXPECT_FALSE(
-      finishes_unlock([&] { return flock(next_lock.get(), LOCK_EX); }, std::chrono::seconds(4)));
+      finishes_unlock([&] { return run_command({"flock", b / "lock", "true"}).exit_status; },
+                      std::chrono::seconds(4)));
 }
 
 TEST_F(MountUnlockOrderTest, UnlockSkipsAnUnavailableFileOfAnotherProcess) {
