@@ -7,6 +7,7 @@
 #include "chunk/chunk_file.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
+#include "cluster/known_issue.h"
 #include "protocol/storage.pb.h"
 #include "storage/rocksdb_store.h"
 #include "storage/store_keys.h"
@@ -28,8 +29,7 @@ class ScrubCommandTest : public testing::Test {
     return run_tetherfs({"scrub", "--config", cluster_.get_admin_config()});
   }
 
-  // Flips a byte of the server's only chunk file, and returns its path.
-  fs::path damage_chunk(int server) const {
+  [[nodiscard]] fs::path find_chunk_file(int server) const {
     fs::path path;
     EXPECT_TRUE(wait_until([&] {
       for (const auto& entry : fs::recursive_directory_iterator(
@@ -38,6 +38,12 @@ class ScrubCommandTest : public testing::Test {
       }
       return !path.empty();
     }));
+    return path;
+  }
+
+  // Flips a byte of the server's only chunk file, and returns its path.
+  fs::path damage_chunk(int server) const {
+    fs::path path = find_chunk_file(server);
     std::string content = read_text_file(path);
     content[content.size() / 2] ^= 1;
     write_text_file(path, content);
@@ -171,6 +177,19 @@ TEST_F(LostChunkCommandTest, IntactBlocksStayReadableAfterAllReplicasMove) {
     }
   }
   EXPECT_TRUE(wait_for_lost_chunk());
+}
+
+using KnownIssueLostChunkTest = LostChunkCommandTest;
+
+TEST_F(KnownIssueLostChunkTest, RecoverableBlockIsNotRepaired) {
+  const fs::path path = find_chunk_file(1);
+  std::string content = read_text_file(path);
+  content.back() ^= 1;
+  write_text_file(path, content);
+  ASSERT_EQ(run_scrub().exit_status, 1);
+  ASSERT_EQ(get_value(create_client(cluster_)->read(file_, data_.size() - 1, 1)).data, "x");
+  expect_known_issue(read_text_file(path) == content,
+                     "the scrub leaves a block damaged that other replicas have");
 }
 
 TEST_F(ScrubCommandTest, NeedsTheAdminKey) {
