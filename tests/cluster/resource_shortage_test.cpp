@@ -77,16 +77,20 @@ TEST(LoweredDescriptorLimitTest, ServerClosesConnectionsAndKeepsServing) {
   const auto key = load_client_key(cluster);
   while (connections.size() < kLimit)
     ASSERT_EQ(connections.emplace_back(cluster, key).send_hello(), "");
-  const auto client = create_client(cluster, kAnyServer, std::chrono::seconds(30));
-  get_value(client->create_file(kRootId, "first"));
+  // The server may close any client's connection, and `connections` would then keep that client
+  // out.
+  BlockingClient admin(cluster.get_admin_config());
+  get_value(admin.create_file(kRootId, "first"));
 
   const rlimit limit{kLimit, kLimit};
   ASSERT_EQ(prlimit(cluster.get_pid(1), RLIMIT_NOFILE, &limit, nullptr), 0);
   for (int index = 0; index < 100; ++index) {
-    get_value(client->create_file(kRootId, std::to_string(index),
-                                  {.content = std::string(kMaxInlineBytes, 'x')}));
+    get_value(admin.create_file(kRootId, std::to_string(index),
+                                {.content = std::string(kMaxInlineBytes, 'x')}));
   }
   cluster.wait_until_replicated();
+  connections.clear();
+  EXPECT_EQ(get_value(create_client(cluster)->lookup(kRootId, "99")).size, kMaxInlineBytes);
 }
 
 }  // namespace
