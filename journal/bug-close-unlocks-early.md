@@ -8,8 +8,7 @@ other files. The next holder read old data, and its synced write was then overwr
 **Cause.** A regression of [the bound on unlocks](bug-unlock-waits-for-unrelated-file.md), which then identified holders
 by the descriptor that had just been closed.
 
-**Fix.** Without the locking thread, every writer counts as a holder. This undoes that bound for such locks, because a
-wait is better than a lost write. Its test for this case became an expected failure.
+**Fix.** That bound is deleted, because a wait is better than a lost write.
 
 **Test.** `MountUnlockOrderTest.CloseKeepsTheLockOfAnExitedThreadUntilTheHolderHasStoredItsFiles`.
 

@@ -13,4 +13,4 @@ Waiting for all files would have let one old, unavailable file block every unloc
 **Test.** `UnlockFollowsTheWritesToOtherFilesUnderTheLock`.
 
 **Cost.** Not measured: an unlock also waits for what unrelated processes of the mount wrote meanwhile
-([for up to 2 s](bug-unlock-waits-for-unrelated-file.md)).
+([also in an outage](bug-unlock-waits-for-unrelated-file.md)).

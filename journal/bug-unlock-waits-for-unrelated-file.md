@@ -6,11 +6,11 @@ Found by an independent tester (a model). A regression of [an earlier fix](bug-u
 
 **Cause.** It waited without a limit for every file that any process of the mount had written since the lock.
 
-**Fix.** After 2 s, it waits only for files that a holder may have written: the locking process, its descendants or, if
-the locking thread has exited, [any process](bug-close-unlocks-early.md). A plain timeout would again release a database before its
-journal. A writer that has exited or was killed cannot be identified, and counts as a holder. A library client is one
-process, and waits for all its files.
+**Failed fix.** After 2 s, the unlock waited only for files that a holder might have written, according to `/proc`. That
+lost data three times: for a killed writer, for [a locking thread that had exited](bug-close-unlocks-early.md), and for
+the parent of a child that had locked an inherited descriptor. No such rule can hold: a process may take a lock for any
+other, and tell it through a pipe. A plain timeout would release a database before its journal.
 
-**Test.** `MountUnlockOrderTest`. `KnownIssueKilledCallerTest` shows the remainder.
+**State.** Open. The filter is deleted, because a stall is better than lost data.
 
-**Cost.** An exclusive unlock takes 2 s if another process wrote to an unavailable file during the lock.
+**Test.** `UnlockByARunningChildWaitsForTheFilesOfItsParent`. `KnownIssueUnlockOrderTest` shows the stall.

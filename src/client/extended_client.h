@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -32,8 +31,6 @@ struct ChunkFingerprint {
 };
 
 using HeldLock = std::pair<ObjectId, LockOwner>;
-// Returns false if no holder of `lock` has written to `file`.
-using GuardedFileFilter = std::function<Task<bool>(HeldLock lock, ObjectId file)>;
 
 // Adds the operations that only the mount needs. They are not part of the public API.
 class ExtendedClient : public Client {
@@ -56,8 +53,6 @@ class ExtendedClient : public Client {
   virtual Task<void> wait_for_cancelled_mutations() = 0;
 
   [[nodiscard]] virtual bool holds_lock(const HeldLock& lock) const = 0;
-  // An exclusive unlock waits only 2 s for the writes to another file that `filter` rejects.
-  virtual void set_guarded_file_filter(GuardedFileFilter filter) = 0;
   // Returns the locks that have expired or may have, unless their unlock has been requested.
   [[nodiscard]] virtual std::vector<HeldLock> list_unconfirmed_locks() const = 0;
   // Fails with Error::kLockLost if this client's locks on `file` have expired.

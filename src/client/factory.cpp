@@ -248,9 +248,6 @@ class ClusterClient final : public ExtendedClient {
   Task<void> wait_for_cancelled_mutations() override {
     return session_.wait_for_cancelled_mutations();
   }
-  void set_guarded_file_filter(GuardedFileFilter filter) override {
-    locks_.set_guarded_file_filter(std::move(filter));
-  }
   [[nodiscard]] bool holds_lock(const HeldLock& lock) const override {
     return locks_.holds_lock(lock);
   }

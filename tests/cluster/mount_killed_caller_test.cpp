@@ -128,37 +128,45 @@ TEST_F(MountUnlockOrderTest, CloseKeepsTheLockOfAnExitedThreadUntilTheHolderHasS
                       std::chrono::seconds(4)));
 }
 
-TEST_F(MountUnlockOrderTest, UnlockSkipsAnUnavailableFileOfAnotherProcess) {
-  EXPECT_TRUE(finishes_beside_blocked_write(
-      {"perl", "-e", R"(chdir $ARGV[0] and open(LOCK, ">lock") and flock(LOCK, 2) or die;
-                        mkdir "locked";
-                        select(undef, undef, undef, 0.05) until -d "written";
-                        flock(LOCK, 8) or die)",
-       a},
-      std::chrono::seconds(20)));
+TEST_F(MountUnlockOrderTest, UnlockByARunningChildWaitsForTheFilesOfItsParent) {
+  write_text_file(a / "lock", "");
+  // The parent closes its descriptor of the lock before it writes.
+  const Arguments holder{"perl", "-e", R"(
+      sub wait_for_directory { select(undef, undef, undef, 0.05) until -d $_[0] }
+      chdir $ARGV[0] and open(LOCK, "<lock") or die;
+      if (fork == 0) {
+        flock(LOCK, 2) and mkdir "locked" or die;
+        wait_for_directory("written");
+        flock(LOCK, 8) or die;
+        exit;
+      }
+      close LOCK;
+      wait_for_directory("locked");
+      open(JOURNAL, ">journal") and syswrite(JOURNAL, "killed") and mkdir "written" or die;
+      wait;
+      exit($? != 0))",
+                         a};
+  auto job = std::async(std::launch::async, [&] { return run_command(holder).exit_status; });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "written"); }));
+  EXPECT_FALSE(
+      finishes_unlock([&] { return run_command({"flock", b / "lock", "true"}).exit_status; },
+                      std::chrono::seconds(4)));
+  EXPECT_EQ(job.get(), 0);
 }
 
-using KnownIssueKilledCallerTest = MountKilledCallerTest;
+using KnownIssueUnlockOrderTest = MountKilledCallerTest;
 
-TEST_F(KnownIssueKilledCallerTest, UnlockWaitsForEveryUnavailableFileOnceTheLockerHasExited) {
-  const Arguments holder{"bash", "-c", R"(exec 9> "$1/lock" && flock 9 && mkdir "$1/locked" &&
-                            until [ -d "$1/written" ]; do sleep 0.05; done && flock -u 9)",
-                         "holder", a};
+TEST_F(KnownIssueUnlockOrderTest, UnlockWaitsForAnUnavailableFileOfAnotherProcess) {
+  const Arguments holder{"perl", "-e", R"(
+      chdir $ARGV[0] and open(LOCK, ">lock") and flock(LOCK, 2) and mkdir "locked" or die;
+      select(undef, undef, undef, 0.05) until -d "written";
+      flock(LOCK, 8) or die)",
+                         a};
   expect_known_issue(!finishes_beside_blocked_write(holder, std::chrono::seconds(4)),
                      "an unlock waits for the unavailable file of an unrelated writer");
 }
 
-TEST_F(KnownIssueKilledCallerTest, UnlockWaitsForAnUnavailableFileOfAnyKilledWriter) {
-  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
-  // The job is no descendant of the locking process, and does not inherit `lock`.
-  ASSERT_EQ(get_errno(fcntl(lock.get(), F_SETFD, 0)), 0);
-  ASSERT_EQ(run_command({"flock", std::to_string(lock.get())}).exit_status, 0);
-  ASSERT_EQ(get_errno(fcntl(lock.get(), F_SETFD, FD_CLOEXEC)), 0);
-  run_killed_job();
-  expect_known_issue(
-      !finishes_unlock([&] { return flock(lock.get(), LOCK_UN); }, std::chrono::seconds(4)),
-      "an unlock waits for the unavailable file of an unrelated, killed writer");
-}
+using KnownIssueKilledCallerTest = MountKilledCallerTest;
 
 TEST_F(KnownIssueKilledCallerTest, WritesOfAnotherProcessAreDiscardedWithThoseOfAKilledWriter) {
   const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);

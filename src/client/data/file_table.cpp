@@ -150,27 +150,14 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
   co_return {};
 }
 
-Task<std::vector<ObjectId>> FileTable::drain_files_written_since(const Call& call,
-                                                                 std::uint64_t sequence) const {
-  std::vector<ObjectId> files;
+Task<void> FileTable::drain_files_written_since(std::uint64_t sequence) const {
+  const Call call;
   std::vector<Task<Result<void>>> drains;
   for (const ObjectId file : unflushed_) {
     const auto state = find(file);
-    if (!state || state->write_sequence <= sequence) continue;
-    files.push_back(file);
-    drains.push_back(drain(call, file));
+    if (state && state->write_sequence > sequence) drains.push_back(drain(call, file));
   }
-  const auto results = co_await runtime::when_all(session_.get_loop(), std::move(drains));
-  std::vector<ObjectId> undrained_files;
-  for (std::size_t index = 0; index < files.size(); ++index) {
-    if (!results[index]) undrained_files.push_back(files[index]);
-  }
-  co_return undrained_files;
-}
-
-bool FileTable::has_abandoned_writes(ObjectId file) const {
-  const auto state = find(file);
-  return state && state->buffer.requires_unchanged_content();
+  co_await runtime::when_all(session_.get_loop(), std::move(drains));
 }
 
 void FileTable::abandon_writes(ObjectId file) const {

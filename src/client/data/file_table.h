@@ -97,13 +97,10 @@ class FileTable {
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
   Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
-  // For the files that were written after get_sequence returned `sequence`. Returns those that
-  // were not drained at the deadline.
-  Task<std::vector<ObjectId>> drain_files_written_since(const Call& call,
-                                                        std::uint64_t sequence) const;
+  // For the files that were written after get_sequence returned `sequence`.
+  Task<void> drain_files_written_since(std::uint64_t sequence) const;
   // See ExtendedClient::abandon_writes.
   void abandon_writes(ObjectId file) const;
-  [[nodiscard]] bool has_abandoned_writes(ObjectId file) const;
   // Stores the writes in external caches and buffers. Fails if any write to `file` was lost, or its
   // locks have expired.
   Task<Result<void>> flush_for_publication(const Call& call, ObjectId file);

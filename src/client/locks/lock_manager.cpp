@@ -21,7 +21,6 @@ constexpr int kRenewalsPerLease = 15;
 constexpr int kIntervalsPerRenewalTimeout = 3;
 constexpr int kUnlockBatchSize = 256;
 constexpr std::chrono::milliseconds kResendDelay{100};
-constexpr std::chrono::seconds kUnguardedDrainTimeout{2};
 constexpr std::size_t kMaxUnlockingOwners = 16;
 
 bool is_valid(const LockRange& range) {
@@ -228,7 +227,8 @@ Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
   if (mode < strongest.mode) std::ignore = co_await files_.synchronize(call, file.id);
   if (mode < strongest.mode && strongest.mode == LockMode::kExclusive &&
       file.lease != kExpiredLease) {
-    co_await drain_guarded_files({file.id, change.owner}, file.start_sequence);
+    // A lock may guard other files, such as the journal of a database, and any process's writes.
+    co_await files_.drain_files_written_since(file.start_sequence);
   }
   if (file.held_ranges.empty()) file.start_sequence = files_.get_sequence();
   const auto status = co_await store_range(file, change.owner, change.range);
@@ -325,22 +325,6 @@ void LockManager::update_unlocking(const LockedFile& file) {
       std::ranges::all_of(file.held_ranges,
                           [&file](const auto& held) { return file.is_unlocking(held.first); });
   files_.get_lock_leases().set_unlocking(file.id, is_unlocking);
-}
-
-// A lock may also guard other files, such as the journal of a database.
-Task<void> LockManager::drain_guarded_files(HeldLock lock, std::uint64_t start_sequence) {
-  const Call limited_call{.deadline =
-                              session_.get_loop().get_monotonic_time() + kUnguardedDrainTimeout};
-  const auto undrained_files =
-      co_await files_.drain_files_written_since(limited_call, start_sequence);
-  const Call call;
-  for (const ObjectId file : undrained_files) {
-    // The filter cannot identify a writer that was killed.
-    if (may_guard_file_ && !files_.has_abandoned_writes(file)) {
-      if (!co_await may_guard_file_(lock, file)) continue;
-    }
-    std::ignore = co_await files_.drain(call, file);
-  }
 }
 
 void LockManager::set_lease(LockedFile& file, std::uint64_t lease) {

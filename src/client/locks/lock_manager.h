@@ -34,7 +34,6 @@ class LockManager {
   Task<Result<void>> release_all_locks(Call call);
   [[nodiscard]] bool holds_lock(const HeldLock& lock) const;
   [[nodiscard]] std::vector<HeldLock> list_unconfirmed_locks() const;
-  void set_guarded_file_filter(GuardedFileFilter filter) { may_guard_file_ = std::move(filter); }
 
  private:
   struct Change {
@@ -83,14 +82,12 @@ class LockManager {
                                                        bool waits);
   void record_range(LockedFile& file, LockOwner owner, const LockRange& range);
   void update_unlocking(const LockedFile& file);
-  Task<void> drain_guarded_files(HeldLock lock, std::uint64_t start_sequence);
   void set_lease(LockedFile& file, std::uint64_t lease);
   Task<void> renew_while_locked(GroupId partition);
   Task<void> renew_lease(GroupId partition, runtime::MonotonicTime deadline);
 
   Session& session_;
   FileTable& files_;
-  GuardedFileFilter may_guard_file_;
   std::map<GroupId, LockedFiles> partitions_;  // Each has a task that renews, and later erases it.
   runtime::TaskScope scope_;
 };

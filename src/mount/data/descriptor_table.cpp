@@ -26,14 +26,4 @@ std::optional<Attributes> DescriptorTable::take_creation(pid_t thread, ObjectId 
   return creations_.extract(creation).mapped().attributes;
 }
 
-std::vector<pid_t> DescriptorTable::list_writers(ObjectId file) const {
-  std::vector<pid_t> writers;
-  for (const auto& [number, descriptor] : descriptors_) {
-    if (descriptor.object != file || !descriptor.file) continue;
-    const std::vector<pid_t>& threads = descriptor.file->get_writers().get_threads();
-    writers.insert(writers.end(), threads.begin(), threads.end());
-  }
-  return writers;
-}
-
 }  // namespace tetherfs::mount

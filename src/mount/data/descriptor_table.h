@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
@@ -36,8 +35,6 @@ class DescriptorTable {
   }
   [[nodiscard]] std::optional<Attributes> take_creation(pid_t thread, ObjectId file);
 
-  // Returns the threads in the WriterSets of all descriptions of `file`.
-  [[nodiscard]] std::vector<pid_t> list_writers(ObjectId file) const;
   [[nodiscard]] bool is_open(ObjectId object) const { return open_counts_.contains(object); }
   [[nodiscard]] bool has_open_file(std::uint64_t descriptor) const {
     return descriptors_.at(descriptor).file != nullptr;

@@ -40,7 +40,6 @@ class OpenFile {
   }
 
   [[nodiscard]] ObjectId get_id() const { return id_; }
-  [[nodiscard]] const WriterSet& get_writers() const { return writers_; }
   [[nodiscard]] File& get_file() const { return *file_; }
   [[nodiscard]] std::uint32_t get_mode_at_open() const { return mode_at_open_; }
   // Read-ahead and write-back name no user, and no upcall has the supplementary groups.

@@ -11,7 +11,6 @@ class WriterSet {
  public:
   // `thread` is 0 if the kernel did not name it.
   void add(pid_t thread);
-  [[nodiscard]] const std::vector<pid_t>& get_threads() const { return threads_; }
 
   // Returns true only if there are writers, and all are running in processes other than that of
   // `thread`.

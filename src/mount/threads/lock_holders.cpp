@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
-#include <functional>
 #include <limits>
 #include <string>
 #include <string_view>
@@ -50,29 +49,7 @@ bool is_holder(pid_t thread, pid_t locking_thread, ObjectId file) {
   return thread != 0;
 }
 
-// Returns 0 if `thread` has exited or is not visible.
-pid_t read_process(pid_t thread) {
-  return static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", thread), "Tgid:"));
-}
-
-// Unlike is_holder, includes the whole process of `locking_thread`, and an unidentified `thread`.
-bool may_be_holder(pid_t thread, pid_t locking_thread, ObjectId file) {
-  // Without the locking thread, only descriptors show the holders, and a close has removed theirs.
-  const pid_t locking_process = read_process(locking_thread);
-  if (locking_process == 0 || is_holder(read_process(thread), locking_process, file)) return true;
-  // A thread that is exiting shows no descriptors.
-  std::error_code error;
-  return std::filesystem::is_empty(fmt::format("/proc/{}/fdinfo", thread), error) ||
-         read_process(thread) == 0;
-}
-
 }  // namespace
-
-LockHolders::LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks,
-                         const DescriptorTable& descriptors)
-    : client_(client), workers_(workers), locks_(locks), descriptors_(descriptors) {
-  client_.set_guarded_file_filter(std::bind_front(&LockHolders::may_guard_file, this));
-}
 
 void LockHolders::record_lock(const client::HeldLock& lock, pid_t thread) {
   if (threads_.size() > prune_threshold_) {
@@ -96,18 +73,6 @@ Task<Result<void>> LockHolders::confirm_locks(pid_t thread) {
     if (std::ranges::count(client_.list_unconfirmed_locks(), lock) > 0) co_return status;
   }
   co_return {};
-}
-
-Task<bool> LockHolders::may_guard_file(client::HeldLock lock, ObjectId file) {
-  const auto entry = threads_.find(lock);
-  const pid_t locking_thread = entry != threads_.end() ? entry->second : 0;
-  const auto check_writers = [writers = descriptors_.list_writers(file), locking_thread, lock] {
-    const auto may_hold_lock = [&](pid_t writer) {
-      return may_be_holder(writer, locking_thread, lock.first);
-    };
-    return writers.empty() || std::ranges::any_of(writers, may_hold_lock) ? 1 : 0;
-  };
-  co_return co_await workers_.start(check_writers) != 0;
 }
 
 }  // namespace tetherfs::mount

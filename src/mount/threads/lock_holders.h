@@ -6,7 +6,6 @@
 #include <map>
 
 #include "client/extended_client.h"
-#include "mount/data/descriptor_table.h"
 #include "mount/data/worker_pool.h"
 #include "mount/locks/kernel_locks.h"
 
@@ -17,23 +16,17 @@ namespace tetherfs::mount {
 // processes that have the file open.
 class LockHolders {
  public:
-  LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks,
-              const DescriptorTable& descriptors);
-  LockHolders(const LockHolders&) = delete;
-  LockHolders& operator=(const LockHolders&) = delete;
-  ~LockHolders() { client_.set_guarded_file_filter(nullptr); }
+  LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks)
+      : client_(client), workers_(workers), locks_(locks) {}
 
   void record_lock(const client::HeldLock& lock, pid_t thread);
   // Fails with Error::kLockLost if `thread` or one of its ancestors holds an expired lock.
   Task<Result<void>> confirm_locks(pid_t thread);
 
  private:
-  Task<bool> may_guard_file(client::HeldLock lock, ObjectId file);
-
   client::ExtendedClient& client_;
   WorkerPool& workers_;
   KernelLocks& locks_;
-  const DescriptorTable& descriptors_;
   std::map<client::HeldLock, pid_t> threads_;  // May include released locks.
   std::size_t prune_threshold_ = 0;
 };
