@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "metadata/state/tables.h"
+#include "metadata/state/undo_ring.h"
 
 namespace tetherfs::simulation {
 
@@ -17,11 +18,14 @@ constexpr std::uint8_t kTableCount = 8;
 bool is_permanent(GroupId group, storage::RowKey row, std::string_view column) {
   if (row == metadata::kHeaderRow) return true;  // A chunk group has its header in the same row.
   if (!is_partition(group)) return false;
+  if (row == metadata::kUndoRow) {
+    return column < std::string_view(metadata::NumericColumn(metadata::UndoRing::kSlotCount));
+  }
   const bool is_root_record =
       group == kRootPartition && column == metadata::kRecordColumn &&
       row == storage::RowKey{metadata::kObjectTable, to_underlying(kRootId)};
   return is_root_record || row == metadata::kFenceRow || row == metadata::kFencedTermRow ||
-         row == metadata::kUndoRow || row.table == metadata::kSessionTable;
+         row.table == metadata::kSessionTable;
 }
 
 std::string find_leaked_cells(ServerNode& node, GroupId group) {

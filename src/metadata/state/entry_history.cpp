@@ -60,12 +60,6 @@ void EntryHistory::record_change(const Object& directory, std::uint64_t cookie,
   }
 }
 
-void EntryHistory::restore_record(ObjectId directory, std::uint64_t version, UndoRecord record) {
-  const auto history = directories_.find(directory);
-  if (history != directories_.end() && history->second.has_record(version, record)) return;
-  add_record(directory, version, std::move(record));
-}
-
 void EntryHistory::add_record(ObjectId directory, std::uint64_t version, UndoRecord record) {
   const auto byte_count = static_cast<std::uint32_t>(kRecordOverheadBytes + record.name.size());
   const auto [history, is_new] = directories_.try_emplace(directory);
@@ -74,6 +68,12 @@ void EntryHistory::add_record(ObjectId directory, std::uint64_t version, UndoRec
   eviction_queue_.push_back({directory, byte_count, version});
   byte_count_ += byte_count + (is_new ? kDirectoryOverheadBytes : 0);
   while (byte_count_ > options_.max_bytes && !eviction_queue_.empty()) evict_oldest();
+}
+
+void EntryHistory::remove_partition(GroupId partition) {
+  byte_count_ -= kDirectoryOverheadBytes * absl::erase_if(directories_, [&](const auto& history) {
+                   return get_partition(history.first) == partition;
+                 });
 }
 
 void EntryHistory::evict_oldest() {

@@ -8,6 +8,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "base/ids.h"
 #include "metadata/state/object.h"
 #include "metadata/state/undo_log.h"
 
@@ -30,8 +31,10 @@ class EntryHistory {
   // Call before the entry changes, with `directory` as it is then.
   void record_change(const Object& directory, std::uint64_t cookie, std::string_view name,
                      std::optional<EntryTarget> previous_target);
-  // Adds a record that was stored, unless it is still in memory.
-  void restore_record(ObjectId directory, std::uint64_t version, UndoRecord record);
+  // Replaces the history of `directory` unless `version` continues it.
+  void add_record(ObjectId directory, std::uint64_t version, UndoRecord record);
+  // Call for a new replica of `partition`. An earlier one may have diverged.
+  void remove_partition(GroupId partition);
 
   // Counts the undo records that were ever added.
   [[nodiscard]] std::uint64_t get_added_count() const { return added_count_; }
@@ -58,7 +61,6 @@ class EntryHistory {
     std::uint64_t version = 0;
   };
 
-  void add_record(ObjectId directory, std::uint64_t version, UndoRecord record);
   void evict_oldest();
 
   EntryHistoryOptions options_;

@@ -32,7 +32,9 @@ class EntryTable {
   [[nodiscard]] bool keeps_versions(const Object& directory) const {
     return history_.is_recorded(directory);
   }
+  // Loads stored undo records if `version` needs them.
   [[nodiscard]] bool can_list(const Object& directory, std::uint64_t version) const {
+    if (!history_.can_restore(directory, version)) undo_ring_.restore_history(directory, version);
     return history_.can_restore(directory, version);
   }
 

@@ -36,7 +36,9 @@ struct PartitionState {
         sessions(store, header),
         intents(store),
         receipts(store),
-        commits(store) {}
+        commits(store) {
+    entry_history.remove_partition(partition);
+  }
   PartitionState(const PartitionState&) = delete;
   PartitionState& operator=(const PartitionState&) = delete;
 

@@ -41,10 +41,6 @@ class UndoLog {
   [[nodiscard]] std::uint64_t get_oldest_version() const { return oldest_version_; }
   [[nodiscard]] std::uint64_t get_next_version() const { return oldest_version_ + records_.size(); }
   [[nodiscard]] bool is_empty() const { return records_.empty(); }
-  [[nodiscard]] bool has_record(std::uint64_t version, const UndoRecord& record) const {
-    return version >= oldest_version_ && version < get_next_version() &&
-           records_[version - oldest_version_] == record;
-  }
 
   // Discards all earlier records unless `version` is the next one, as after a Raft snapshot.
   void append_record(std::uint64_t version, UndoRecord record);

@@ -7,24 +7,42 @@
 
 namespace tetherfs::metadata {
 
-void UndoRing::load() {
-  std::vector<proto::EntryUndoRecord> records;
+void UndoRing::visit_records(absl::FunctionRef<void(proto::EntryUndoRecord)> visitor) {
   store_.scan_table(kUndoRow, {},
                     [&](std::uint64_t row_id, std::string_view /*column*/, std::string_view value) {
                       if (row_id != kUndoRow.id) return false;
-                      records.push_back(parse_record<proto::EntryUndoRecord>(value));
+                      visitor(parse_record<proto::EntryUndoRecord>(value));
                       return true;
                     });
-  std::ranges::rotate(records,
-                      std::ranges::min_element(records, {}, &proto::EntryUndoRecord::sequence));
-  next_sequence_ = records.empty() ? 0 : records.back().sequence() + 1;
+}
+
+void UndoRing::load() {
+  next_sequence_ = 0;
+  visit_records([this](const proto::EntryUndoRecord& record) {
+    next_sequence_ = std::max(next_sequence_, record.sequence() + 1);
+  });
+}
+
+void UndoRing::restore_history(const Object& directory, std::uint64_t version) {
+  if (!history_.is_large(directory) || version >= directory.entry_version ||
+      directory.entry_version - version > kSlotCount) {
+    return;
+  }
+  std::vector<proto::EntryUndoRecord> records;
+  visit_records([&](proto::EntryUndoRecord record) {
+    if (ObjectId{record.directory()} == directory.id && record.version() >= version) {
+      records.push_back(std::move(record));
+    }
+  });
+  if (records.size() != directory.entry_version - version) return;
+  std::ranges::sort(records, {}, &proto::EntryUndoRecord::version);
   for (const proto::EntryUndoRecord& record : records) {
     UndoRecord change{record.cookie(), record.name(), std::nullopt};
     if (record.previous_target() != 0) {
       change.previous_target = {ObjectId{record.previous_target()},
                                 static_cast<ObjectType>(record.previous_type())};
     }
-    history_.restore_record(ObjectId{record.directory()}, record.version(), std::move(change));
+    history_.add_record(directory.id, record.version(), std::move(change));
   }
 }
 

@@ -76,5 +76,22 @@ TEST_F(ListingTest, VersionSurvivesAClockJumpButNotTheMemoryLimit) {
   EXPECT_GT(read_page(first_page).version(), first_page.version());
 }
 
+TEST_F(ListingTest, VersionSurvivesChangesOfAnotherPartitionThatFillTheMemory) {
+  while (entries_.size() < 20) change_random_entry(100);
+  const ObjectId other = create(make_mkdir(kRootId, "other", 1));
+  const proto::ReadDirectoryReply first_page = read_page({});
+  const proto::ReadDirectoryReply expected = read_page(first_page);
+  for (int count = 0; count < 50; ++count) change_random_entry(100);
+  for (std::size_t count = 0; count < kHistoryBytes / 100; ++count) {
+    create(make_create(other, std::to_string(count)));
+  }
+  const proto::ReadDirectoryReply page = read_page(first_page);
+  EXPECT_EQ(page.version(), first_page.version());
+  ASSERT_LE(page.entries_size(), expected.entries_size());
+  for (int index = 0; index < page.entries_size(); ++index) {
+    EXPECT_EQ(page.entries(index).name(), expected.entries(index).name());
+  }
+}
+
 }  // namespace
 }  // namespace tetherfs::metadata

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/state/partition_state.h"
 #include "unit/metadata/fake_replica.h"
 
 namespace tetherfs::metadata {
@@ -14,15 +15,20 @@ class UndoRingTest : public testing::Test {
     directory_.size = EntryHistoryOptions().min_entry_count;
   }
 
-  // Records `change_count` changes in a new process, and returns the history that it has loaded.
-  EntryHistory restart_and_change(std::uint64_t change_count) {
+  // Records `change_count` changes in a new process.
+  void restart_and_change(std::uint64_t change_count) {
     EntryHistory history({});
     UndoRing ring(store_, header_, history);
     ring.load();
     for (; change_count > 0; --change_count, ++directory_.entry_version) {
       ring.record_change(directory_, 3, "name", std::nullopt);
     }
-    return history;
+  }
+
+  bool can_restore_after_restart(std::uint64_t version) {
+    EntryHistory history({});
+    UndoRing(store_, header_, history).restore_history(directory_, version);
+    return history.can_restore(directory_, version);
   }
 
   MapRowStore store_;
@@ -35,10 +41,20 @@ TEST_F(UndoRingTest, KeepsExactlyTheNewestRecordsThroughRestarts) {
   restart_and_change(UndoRing::kSlotCount + 5);
   restart_and_change(5);
 
-  const EntryHistory history = restart_and_change(0);
-  EXPECT_TRUE(history.can_restore(directory_, 10));
-  EXPECT_FALSE(history.can_restore(directory_, 9));
+  EXPECT_TRUE(can_restore_after_restart(10));
+  EXPECT_FALSE(can_restore_after_restart(9));
   EXPECT_EQ(store_.count_cells(kUndoRow), UndoRing::kSlotCount);
+}
+
+TEST_F(UndoRingTest, NewReplicaDiscardsTheHistoryOfAnEarlierOne) {
+  EntryHistory history({});
+  history.record_change(directory_, 3, "diverged", std::nullopt);
+  ++directory_.entry_version;
+  ASSERT_TRUE(history.can_restore(directory_, 0));
+  proto::FileSystemParameters parameters;
+  parameters.set_object_number_bits(32);
+  const PartitionState state(kRootPartition, store_, parameters, history);
+  EXPECT_FALSE(history.can_restore(directory_, 0));
 }
 
 TEST_F(UndoRingTest, StoresNothingBeforeTheFeatureIsLogged) {
