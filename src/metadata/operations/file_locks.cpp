@@ -40,7 +40,12 @@ Result<void> test_file_lock(const proto::TestFileLockRequest& request, View& vie
                             proto::TestFileLockReply& reply) {
   const auto object = view.get_state().objects.find(ObjectId{request.object()});
   if (!object) return object.error();
+  if (view.get_caller().is_root_squashed() && is_private_to_root(*object)) {
+    return Error::kAccessDenied;
+  }
   reply = view.get_state().file_locks.find_conflict(object->id, request.owner(), request.range());
+  // A client's id lets any key holder release its locks and replace its stored replies.
+  if (reply.conflict_client() != request.owner().client()) reply.clear_conflict_client();
   return {};
 }
 
