@@ -34,5 +34,5 @@ A later tester (a model) found that `AT_SYMLINK_FOLLOW` could then link a symbol
 ## Cost
 
 The upcalls of `open(O_PATH)` and `linkat` equal those of `link`. So a caller that `/proc` does not show (another PID namespace, io_uring)
-gets `ESTALE` if its source is replaced twice during the call. `LinkSucceedsWhileItsSourceNameIsReplaced` accepts that for such a caller,
+gets `ESTALE` if its source is replaced twice during the call. `KnownIssueLinkRaceTest` expects that for such a caller,
 and 180 of its 240 calls got it in one run.

@@ -28,6 +28,14 @@ namespace tetherfs::mount {
 // statx(2) on that inode, until the inode has the result. That also invalidates all older replies.
 class PermissionRefresher {
  public:
+  struct Permissions {
+    mode_t mode = 0;
+    uid_t uid = 0;
+    gid_t gid = 0;
+
+    bool operator==(const Permissions&) const = default;
+  };
+
   PermissionRefresher(runtime::EventLoop& loop, Client& client, const NodeTable& nodes,
                       SyscallThreadPool& threads)
       : loop_(loop), client_(client), nodes_(nodes), threads_(threads) {}
@@ -45,6 +53,11 @@ class PermissionRefresher {
   // Call for attributes that are sent without waiting, as in READDIRPLUS.
   void record_unordered_reply(fuse_ino_t node, const struct stat& attributes);
   void remove_node(fuse_ino_t node) { inodes_.erase(node); }
+  // Returns the permissions of the kernel's inode, or nothing if it may have any of several.
+  [[nodiscard]] std::optional<Permissions> find_permissions(fuse_ino_t node) const {
+    const auto inode = inodes_.find(node);
+    return inode != inodes_.end() ? inode->second.permissions : std::nullopt;
+  }
   // Includes the group of each recorded reply.
   [[nodiscard]] RecentGroups& get_recent_groups() { return recent_groups_; }
 
@@ -58,14 +71,6 @@ class PermissionRefresher {
   [[nodiscard]] InodeIdentity get_identity(fuse_ino_t node) const;
 
  private:
-  struct Permissions {
-    mode_t mode = 0;
-    uid_t uid = 0;
-    gid_t gid = 0;
-
-    bool operator==(const Permissions&) const = default;
-  };
-
   struct Inode {
     std::optional<Permissions> permissions;  // Empty if the inode may have any of several.
     // The caller of the last mutation, which may be yet to install its reply. 0 if none.

@@ -12,6 +12,7 @@
 
 #include "base/limits.h"
 #include "client/cache/cache_view.h"
+#include "mount/implied_groups.h"
 #include "mount/kernel_types.h"
 #include "mount/threads/current_call.h"
 
@@ -161,6 +162,7 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
 void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
   state.nodes.remove_references(node, count);
   if (!state.nodes.contains(node)) {
+    state.orphan_opens.remove_node(node);
     state.permissions.remove_node(node);
     state.sizes.remove_node(node);
     state.truncation_filter.remove_node(node);
@@ -171,6 +173,10 @@ void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
 Context Upcall::get_context() const {
   Context context = get_context_without_groups();
   if (context.credentials.uid == 0) return context;
+  if (get_thread() == kUnknownThread) {
+    add_implied_group(*this, header_.node, get_checked_access_mask(header_.opcode), context);
+    return context;
+  }
   // Missing groups cannot grant access, because the kernel checks the permissions too.
   std::vector<gid_t> groups(kMaxSupplementaryGroups);
   const auto read_groups = [&]() -> std::size_t {
@@ -204,7 +210,11 @@ Context Upcall::get_permitted_context(ObjectId object, std::uint32_t access_mask
   client::CacheView view(get_client().get_cache(), context.credentials);
   if (const auto directory = view.find_permissions(object)) return add_group(*directory->value);
   if (const auto file = view.find_attributes(object)) return add_group(file->value);
-  return get_context();
+  context = get_context();
+  if (state_->nodes.get_object(header_.node) == object) {
+    add_implied_group(*this, header_.node, access_mask, context);
+  }
+  return context;
 }
 
 fuse_entry_param Upcall::make_entry(const Attributes& attributes,

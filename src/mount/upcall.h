@@ -25,6 +25,7 @@
 #include "mount/threads/killed_callers.h"
 #include "mount/threads/lock_holders.h"
 #include "mount/threads/operand_tracker.h"
+#include "mount/threads/orphan_open_filter.h"
 #include "mount/threads/syscall_thread.h"
 #include "mount/threads/thread_map.h"
 #include "mount/threads/thread_tracker.h"
@@ -64,6 +65,7 @@ struct MountState {
   KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};
   OperandTracker operands{};
+  OrphanOpenFilter orphan_opens{loop};
   OperandPrefetcher prefetcher{client};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   InodeControl inode_control{loop, session, workers, syscall_threads, permissions};
@@ -119,7 +121,8 @@ class Upcall {
   }
 
   // Returns the caller's credentials, and no timeout: an upcall waits while its partition is
-  // unavailable.
+  // unavailable. For kUnknownThread, the only supplementary group is the one that the kernel's
+  // permission check of the upcall's node implies. See implied_groups.h.
   [[nodiscard]] Context get_context() const;
   // For operations that check no permission. It saves reading the caller's groups from /proc.
   [[nodiscard]] Context get_context_without_groups() const;

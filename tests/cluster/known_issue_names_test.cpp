@@ -11,8 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr gid_t kSharedGroup = 3000;
-const Credentials kUser{.uid = 1001, .gid = 2001, .supplementary_groups = {kSharedGroup}};
+const Credentials kUser{.uid = 1001, .gid = 2001};
 
 class KnownIssueNameTest : public MountNameTest {};
 
@@ -106,21 +105,12 @@ class KnownIssuePidNamespaceTest : public MountNameTest {
   KnownIssuePidNamespaceTest() { pid_namespace = PidNamespace::kOwn; }
 };
 
-TEST_F(KnownIssuePidNamespaceTest, SupplementaryGroupIsIgnored) {
-  ASSERT_EQ(get_errno(chown(b.c_str(), 0, kSharedGroup)), 0);
-  ASSERT_EQ(get_errno(chmod(b.c_str(), 0775)), 0);
-  run_as(kUser, [&] {
-    expect_known_issue(try_open(a / "file", O_CREAT) == EACCES, "the creation gives EACCES");
-  });
-}
-
-TEST_F(KnownIssuePidNamespaceTest, HandleOfARemovedFileOpens) {
-  write_text_file(b / "removed", "data");
-  const FileDescriptor cached_inode = open_file(a / "removed", O_PATH);
-  KernelHandle handle(a / "removed");
-  fs::remove(b / "removed");
-  expect_known_issue(read_content(handle.open_on(a)) == "data",
-                     "the handle opens the removed file");
+TEST_F(KnownIssuePidNamespaceTest, ParentOfAMovedDirectoryIsStaleWhileTheRenameLockIsTaken) {
+  create_directories({"old/job", "new"});
+  const FileDescriptor job = open_file(a / "old/job", O_RDONLY);
+  const RenameLockHolder lock(*cluster, a);
+  fs::rename(b / "old/job", b / "new/job");
+  expect_known_issue(try_stat(make_relative_path(job, "..")) == ESTALE, "\"..\" gives ESTALE");
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <linux/openat2.h>
 
 #include "cluster/kernel_handle.h"
+#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/mount_threads.h"
@@ -304,22 +305,45 @@ TEST_P(MountMovedDirectoryTest, HandleOpensAfterALongWaitForAKernelLock) {
   EXPECT_THAT(result.get(), testing::AnyOf(0, pid_namespace == PidNamespace::kOwn ? ESTALE : 0));
 }
 
-TEST_P(MountMovedDirectoryTest, CallsInsideADirectorySucceedWhileItKeepsMoving) {
-  if (pid_namespace == PidNamespace::kOwn) GTEST_SKIP() << "two moves during one call give ESTALE";
-  for (const char* name : {"old/job", "new"}) fs::create_directories(b / name);
-  run_in_directory(a / "old/job", [&] {
-    const std::jthread moves = start_moves("old/job", "new/job");
-    const std::jthread polls = start_loop([this] {
-      for (const char* path : {"old/job/.", "new/job/."}) {
-        EXPECT_THAT(try_stat(a / path), testing::AnyOf(0, ENOENT));
+class MountMovingDirectoryTest : public MountMovedDirectoryTest {
+ protected:
+  // Returns the errno value of the first call that fails, or 0.
+  int publish_from_moving_directory() {
+    int error = 0;
+    int round = 0;
+    for (const char* name : {"old/job", "new"}) fs::create_directories(b / name);
+    run_in_directory(a / "old/job", [&] {
+      const std::jthread moves = start_moves("old/job", "new/job");
+      const std::jthread polls = start_loop([this] {
+        for (const char* path : {"old/job/.", "new/job/."}) {
+          EXPECT_THAT(try_stat(a / path), testing::AnyOf(0, ENOENT));
+        }
+      });
+      for (; round < kRoundCount; ++round) {
+        error = try_open("output.tmp", O_CREAT);
+        if (error == 0) error = try_rename("output.tmp", fmt::format("../output-{}", round));
+        if (error != 0) break;
       }
     });
-    for (int round = 0; round < kRoundCount; ++round) {
-      ASSERT_EQ(try_open("output.tmp", O_CREAT), 0);
-      ASSERT_EQ(try_rename("output.tmp", fmt::format("../output-{}", round)), 0);
-    }
-  });
-  EXPECT_EQ(list_names(b / "old").size() + list_names(b / "new").size(), kRoundCount + 1);
+    EXPECT_EQ(list_names(b / "old").size() + list_names(b / "new").size(), round + 1);
+    return error;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, MountMovingDirectoryTest, testing::Values(PidNamespace::kShared));
+
+TEST_P(MountMovingDirectoryTest, CallsInsideADirectorySucceedWhileItKeepsMoving) {
+  EXPECT_EQ(publish_from_moving_directory(), 0);
+}
+
+class KnownIssueMovingDirectoryTest : public MountMovingDirectoryTest {};
+
+INSTANTIATE_TEST_SUITE_P(, KnownIssueMovingDirectoryTest, testing::Values(PidNamespace::kOwn));
+
+TEST_P(KnownIssueMovingDirectoryTest, CallIsStaleIfItsDirectoryMovesTwice) {
+  const int error = publish_from_moving_directory();
+  ASSERT_THAT(error, testing::AnyOf(0, ESTALE));
+  expect_known_race(error == ESTALE, "the call gives ESTALE");
 }
 
 TEST_P(MountMovedDirectoryTest, HandleOpensWhileItsDirectoryKeepsMoving) {

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "mount/cache/system_call.h"
+#include "mount/implied_groups.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/directory_getattr.h"
 #include "mount/operations/operations.h"
@@ -98,7 +99,8 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
                                            AttributeChanges changes, bool has_descriptor) {
   client::ExtendedClient& client = upcall.get_client();
   if (changes.gid) upcall.get_state().permissions.get_recent_groups().record_use(*changes.gid);
-  const Context context = upcall.get_context();
+  Context context = upcall.get_context();
+  add_implied_groups(upcall, changes, context);
   // The kernel clears setgid by a group that may be outdated. The server applies that rule too.
   if (changes.mode && context.credentials.uid != 0) {
     const SystemCall call = co_await wait_for_system_call(upcall);

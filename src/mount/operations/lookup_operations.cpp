@@ -61,6 +61,9 @@ fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, Object
   // A pin makes other entries aliases for all callers. It is needless for a thread with an id,
   // because only its next lookup can be the target.
   if (upcall.get_thread() == kUnknownThread || !existing_node) nodes.pin_node(node, entry);
+  if (upcall.get_thread() == kUnknownThread) {
+    upcall.get_state().orphan_opens.record_lookup(node, entry.name);
+  }
   return node == find_rename_source(upcall, entry) ? nodes.add_alias(object) : node;
 }
 

@@ -32,6 +32,10 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
 // A file therefore opens only after a lookup in the same call. A directory has no data to lose, and
 // also opens as "..".
 Task<bool> is_orphan_refused(const Upcall& upcall, Attributes orphan) {
+  if (upcall.get_thread() == kUnknownThread) {
+    co_return orphan.type != ObjectType::kDirectory&& upcall.get_state().orphan_opens.record_open(
+                                 upcall.get_header().node);
+  }
   const SystemCall call = co_await wait_for_system_call(upcall);
   if (call.number == SYS_open_by_handle_at) co_return true;
   if (call.number && orphan.type == ObjectType::kDirectory) co_return false;
@@ -100,6 +104,10 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
   const Context context = upcall.get_context();
   auto file =
       co_await upcall.get_client().check_access(context, existing.id, to_access_mask(flags));
+  // The kernel knows this caller's groups, and checks them when it repeats the call.
+  if (file.has_error(Error::kAccessDenied) && upcall.get_thread() == kUnknownThread) {
+    co_return Error::kStale;
+  }
   if (file && (flags & O_TRUNC) != 0) {
     file = co_await upcall.get_client().set_attributes(context, existing.id, {.size = 0},
                                                        Via::kDescriptor);

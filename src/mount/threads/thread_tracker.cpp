@@ -23,7 +23,6 @@ void ThreadTracker::record_lookup(pid_t thread, ObjectId object, fuse_ino_t node
 }
 
 bool ThreadTracker::record_open(pid_t thread, ObjectId object, bool is_orphan) {
-  if (thread == kUnknownThread) return false;
   Thread& state = threads_[thread];
   const bool is_stale =
       is_orphan && !(state.is_repeating_open && state.last_found_object == object);

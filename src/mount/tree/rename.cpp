@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "mount/implied_groups.h"
+
 namespace tetherfs::mount {
 namespace {
 
@@ -34,8 +36,15 @@ Task<Result<void>> rename_and_move_dentries(Upcall upcall, RenameOperand source,
     dentries.unhash_entry(source.entry);
     dentries.unhash_entry(target.entry);
   };
-  const auto status = co_await state.client.rename_entry(
-      upcall.get_context(), std::move(source.operand), std::move(target.operand), mode);
+  Context context = upcall.get_context();
+  if (source.entry.parent != target.entry.parent) {
+    add_implied_group(upcall, target.entry.parent, kAccessWrite | kAccessExecute, context);
+    add_implied_group(upcall, source_node, kAccessWrite, context);
+    if (mode == RenameMode::kExchange)
+      add_implied_group(upcall, target_node, kAccessWrite, context);
+  }
+  const auto status = co_await state.client.rename_entry(context, std::move(source.operand),
+                                                         std::move(target.operand), mode);
   if (!status && to_entry_error(status.error()) != Error::kNotFound) {
     std::move(unhash_entries).Cancel();
     co_return status;
