@@ -12,9 +12,13 @@ neither root nor a thread id, unlike a check of `/proc/TID/stack`. The first ver
 thread, cancel the read, so 24 of 1,611 real truncations failed. It also trusted the read of a refused `chown`, so a
 caller in `io_submit` is now always refused.
 
-**Open.** A caller that `/proc` does not show can still truncate, with a write that fails on its buffer after another
-read of that attribute (`UnnamedCallerTruncatesWithAnUnreadableBuffer`).
+A caller that `/proc` does not show could still truncate, with a write that failed on its buffer after another read of
+that attribute. For such a caller the read now refreshes the kernel's size, and a truncation to a size that the kernel
+has had since then only sets the times. That is right for `ftruncate` too, which takes effect at the instant when the
+file had that size. Refusing the ambiguous call was rejected, because it would fail `ftruncate(fd, 0)` of a shared log.
 
-**Test.** `FailedWriteKeepsARemoteAppend`.
+**Open.** Before Linux 6.6, each `write` reads the attribute, so the second rule is off.
 
-**Cost.** Not measured: one read of `/proc` per `ftruncate`.
+**Test.** `FailedWriteKeepsARemoteAppend`, `WriteOfAnUnreadableBufferKeepsARemoteAppend`.
+
+**Cost.** Not measured: two reads of `/proc` per `ftruncate`, and a query if they do not show the call.

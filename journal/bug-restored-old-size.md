@@ -9,8 +9,15 @@ Found by an independent tester (a model).
 **Fix.** The reply has the [inode's current size](inode-sizes.md), and growth waits until its caller has run. Such a
 reply is never queued, because its sleeping caller would count as having run.
 
-**Open.** The daemon cannot wait for a caller in another PID namespace (`UnnamedCallerOfUtimensatRestoresAnOldSize`).
+`/proc` does not show a caller in another PID namespace. But the caller of a `SETATTR` or `LINK` holds the inode's lock
+until it has applied the reply. So before the next change of size, a thread of the daemon takes that lock. An upcall that
+may itself hold the lock cannot wait for that. A `GETATTR` without a descriptor leaves the kernel's size unchanged after
+250 ms. One with a direct descriptor is of `lseek`, and so proves that the lock was released.
 
-**Test.** `DelayedCallerOfUtimensatDoesNotRestoreAnOldSize`.
+**Open.** With a cached descriptor, `lseek` and `read` send the same upcall, which proceeds after 2 s. The daemon does
+not wait if it cannot reach the inode.
+
+**Test.** `DelayedCallerOfUtimensatDoesNotRestoreAnOldSize`, in both kinds of PID namespace, and
+`CallsUnderTheInodeLockFinishAfterARemoteAppend`.
 
 **Cost.** A starved caller delays the next growth of that file on its mount.

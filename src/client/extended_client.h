@@ -42,6 +42,7 @@ class ExtendedClient : public Client {
   // For accepted bytes that the caller has dropped. Flushing and publishing `file`, which must have
   // a File, then fail with `error`, which must not be Error::kUnavailable.
   virtual void record_lost_write(ObjectId file, Error error) = 0;
+  [[nodiscard]] virtual bool has_lost_write(ObjectId file) const = 0;
   // Returns how often accepted writes to any file were lost.
   [[nodiscard]] virtual std::uint64_t get_lost_write_count() const = 0;
 
@@ -65,6 +66,11 @@ class ExtendedClient : public Client {
   // Updates the change time of `object`. For its owner or root, also clears setuid and setgid as a
   // change of the owner does.
   virtual Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) = 0;
+
+  // Client::write with Via::kDescriptor. Fails with Error::kWouldBlock unless the file still has
+  // `file.change_time`. The condition is omitted until Feature::kConditionalWrite is active.
+  virtual Task<Result<Attributes>> write_if_unchanged(Context context, Attributes file,
+                                                      std::uint64_t offset, std::string data) = 0;
 
   // Fails with Error::kWouldBlock if `file` changes during the call.
   virtual Task<Result<ChunkFingerprint>> read_chunk_fingerprint(Context context, ObjectId file) = 0;

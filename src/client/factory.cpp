@@ -162,6 +162,20 @@ class ClusterClient final : public ExtendedClient {
     co_return co_await files_.mutate(
         call, file, client::write(session_, call, target, offset.value_or(0), std::move(data)));
   }
+  Task<Result<Attributes>> write_if_unchanged(Context context, Attributes file,
+                                              std::uint64_t offset, std::string data) override {
+    const Call call = start_call(context);
+    WriteTarget target{.file = file.id, .lease = files_.get_lock_leases().get_lease(file.id)};
+    if (session_.is_feature_active(protocol::Feature::kConditionalWrite)) {
+      target.expected_change_time = file.change_time;
+    }
+    co_return co_await files_.mutate(
+        call, file.id, client::write(session_, call, target, offset, std::move(data)));
+  }
+  [[nodiscard]] bool has_lost_write(ObjectId file) const override {
+    const auto state = files_.find(file);
+    return state && state->failure;
+  }
   Task<Result<ChunkFingerprint>> read_chunk_fingerprint(Context context, ObjectId file) override {
     return content_.read_chunk_fingerprint(start_call(context), file);
   }

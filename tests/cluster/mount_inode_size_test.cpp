@@ -13,7 +13,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
-#include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -93,8 +92,10 @@ TEST_F(MountInodeSizeTest, StatSeesARemoteTruncationDuringLocalAllocations) {
 }
 
 // Appends on the mount `a`, and returns whether a starved caller of futimens(3) lowers the size on
-// `b`.
-bool is_old_size_restored(const std::filesystem::path& a, const std::filesystem::path& b) {
+// `b`, which `observe_size` raises and returns.
+bool is_old_size_restored(
+    const std::filesystem::path& a, const std::filesystem::path& b,
+    const std::function<off_t(const FileDescriptor&)>& observe_size = get_file_size) {
   const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
   const FileDescriptor file = open_file(b / "f", O_RDWR);
   const int processor = sched_getcpu();
@@ -108,7 +109,7 @@ bool is_old_size_restored(const std::filesystem::path& a, const std::filesystem:
   const auto deadline = Clock::now() + std::chrono::seconds(4);
   for (off_t size = 1; Clock::now() < deadline; ++size) {
     EXPECT_EQ(try_write(appender, "x"), 0);
-    if (get_file_size(file) != size) return true;
+    if (observe_size(file) != size) return true;
     for (const auto end = Clock::now() + std::chrono::milliseconds(10); Clock::now() < end;) {
       if (get_kernel_size(file) != size) return true;
     }
@@ -120,25 +121,58 @@ TEST_F(MountInodeSizeTest, DelayedCallerOfUtimensatDoesNotRestoreAnOldSize) {
   EXPECT_FALSE(is_old_size_restored(a, b));
 }
 
-class KnownIssueUnnamedCallerSizeTest : public MountTest {
+class MountUnnamedCallerSizeTest : public MountTest {
  protected:
-  KnownIssueUnnamedCallerSizeTest() { pid_namespace = PidNamespace::kOwn; }
+  MountUnnamedCallerSizeTest() { pid_namespace = PidNamespace::kOwn; }
 };
 
-TEST_F(KnownIssueUnnamedCallerSizeTest, UnnamedCallerOfUtimensatRestoresAnOldSize) {
-  expect_known_race(is_old_size_restored(a, b),
-                    "a caller in another PID namespace restores an old size");
+TEST_F(MountUnnamedCallerSizeTest, DelayedCallerOfUtimensatDoesNotRestoreAnOldSize) {
+  EXPECT_FALSE(is_old_size_restored(a, b, [&](const FileDescriptor& /*file*/) {
+    return get_kernel_size(open_file(b / "f", O_RDWR));
+  }));
 }
 
-TEST_F(KnownIssueUnnamedCallerSizeTest, UnnamedCallerTruncatesWithAnUnreadableBuffer) {
+TEST_F(MountUnnamedCallerSizeTest, CallsUnderTheInodeLockFinishAfterARemoteAppend) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  const auto change_mode_and_append = [&] {
+    ASSERT_EQ(get_errno(fchmod(file.get(), 0600)), 0);
+    ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  };
+  change_mode_and_append();
+  EXPECT_EQ(get_errno(fsetxattr(file.get(), "user.name", "x", 1, 0)), 0);
+  change_mode_and_append();
+  EXPECT_EQ(get_errno(fchown(file.get(), geteuid(), getegid())), 0);
+  change_mode_and_append();
+  EXPECT_EQ(lseek(file.get(), 0, SEEK_END), 4);
+}
+
+TEST_F(MountUnnamedCallerSizeTest, TruncationToTheOldSizeRemovesARemoteAppend) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  ASSERT_EQ(get_errno(ftruncate(file.get(), 1)), 0);
+  EXPECT_EQ(read_content(a / "f"), "a");
+}
+
+TEST_F(MountUnnamedCallerSizeTest, TruncationToTheCurrentSizeSetsTheModificationTime) {
+  write_text_file(a / "f", "a");
+  set_old_modification_time(a / "f");
+  const auto old_time = std::filesystem::last_write_time(a / "f");
+  ASSERT_EQ(get_errno(ftruncate(open_file(b / "f", O_WRONLY).get(), 1)), 0);
+  EXPECT_GT(std::filesystem::last_write_time(a / "f"), old_time);
+  EXPECT_EQ(read_content(a / "f"), "a");
+}
+
+TEST_F(MountUnnamedCallerSizeTest, WriteOfAnUnreadableBufferKeepsARemoteAppend) {
+  if (!has_direct_mmap()) GTEST_SKIP() << "the size history requires Linux 6.6";
   write_text_file(a / "f", "a");
   const FileDescriptor file = open_file(b / "f", O_WRONLY | O_APPEND);
-  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
   ASSERT_EQ(get_errno(fgetxattr(file.get(), "security.capability", nullptr, 0)), EOPNOTSUPP);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
   const SharedMapping unreadable(FileDescriptor(memfd_create("empty", 0)), 1);
   ASSERT_EQ(run_async_io(IOCB_CMD_PWRITE, file, unreadable.get_bytes()).at(0), -EFAULT);
-  expect_known_issue(read_content(a / "f") == "a",
-                     "a failed AIO write from another PID namespace erases a remote append");
+  EXPECT_EQ(read_content(a / "f"), "ab");
 }
 
 TEST_F(MountInodeSizeTest, SeekInACoveredMountSeesARemoteTruncation) {

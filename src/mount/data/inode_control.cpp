@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -43,6 +44,8 @@ const fs::path& get_proc_directory() {
   }();
   return directory;
 }
+
+std::string get_descriptor_path(int file) { return fmt::format("/proc/thread-self/fd/{}", file); }
 
 bool has_text(const fs::path& path, std::initializer_list<const char*> candidates) {
   std::string line;
@@ -178,6 +181,10 @@ void InodeControl::start_write_back(fuse_ino_t node) {
   if (write_back_nodes_.insert(node).second) scope_.spawn(run_write_back(node));
 }
 
+void InodeControl::start_lock_barrier(fuse_ino_t node, runtime::Callback on_finished) {
+  scope_.spawn(run_lock_barrier(node, std::move(on_finished)));
+}
+
 Task<void> InodeControl::wait_for_threads(std::vector<pid_t> threads) {
   if (threads.empty()) co_return;
   // A thread sleeps until a deferred callback has written its reply.
@@ -261,13 +268,26 @@ Task<void> InodeControl::run_write_back(fuse_ino_t node) {
   if (const SyscallThreadPool::Handle thread = threads_.try_acquire()) {
     const int inode = co_await refresher_.open_node(*thread, node);
     const auto write_pages = [inode] {
-      const std::string link = fmt::format("/proc/thread-self/fd/{}", inode);
+      const std::string link = get_descriptor_path(inode);
       return sync_file_range(open(link.c_str(), O_RDONLY | O_NONBLOCK), /*offset=*/0, /*count=*/0,
                              SYNC_FILE_RANGE_WRITE);
     };
     if (inode >= 0) co_await thread->run(write_pages);
   }
   write_back_nodes_.erase(node);
+}
+
+// A regular file has no default ACL, so its removal takes the lock and sends no upcall.
+Task<void> InodeControl::run_lock_barrier(fuse_ino_t node, runtime::Callback on_finished) {
+  if (const SyscallThreadPool::Handle thread = co_await threads_.acquire()) {
+    const int inode = co_await refresher_.open_node(*thread, node);
+    const auto take_lock = [inode] {
+      return removexattr(get_descriptor_path(inode).c_str(), "system.posix_acl_default");
+    };
+    if (inode >= 0) co_await thread->run(take_lock);
+    co_await thread->close_descriptors();
+  }
+  on_finished();
 }
 
 }  // namespace tetherfs::mount

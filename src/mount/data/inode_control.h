@@ -48,6 +48,10 @@ class InodeControl {
   // Makes the kernel write all modified pages back, in large WRITEs, if the inode can be reached.
   void start_write_back(fuse_ino_t node);
 
+  // Calls `on_finished` once a thread of the daemon has had the kernel's lock of the inode, or has
+  // failed to reach the inode.
+  void start_lock_barrier(fuse_ino_t node, runtime::Callback on_finished);
+
   // Waits until each of `threads` has left the kernel code that follows its latest reply: until it
   // sleeps, or has used far more CPU time than that takes.
   Task<void> wait_for_threads(std::vector<pid_t> threads);
@@ -64,6 +68,7 @@ class InodeControl {
   Task<void> run_refresh(SyscallThread& thread, int file, std::uint64_t size);
   Task<bool> inspect_threads(std::function<bool()> predicate);
   Task<void> run_write_back(fuse_ino_t node);
+  Task<void> run_lock_barrier(fuse_ino_t node, runtime::Callback on_finished);
 
   runtime::EventLoop& loop_;
   fuse_session& session_;

@@ -20,6 +20,8 @@ namespace {
 constexpr std::chrono::seconds kResizeTimeout{2};
 // A wait that lasts this long while an inode has no READ or WRITE of pages is for another file.
 constexpr int kMaxIdlePollCount = 50;
+constexpr std::chrono::milliseconds kLockTimeout{250};
+constexpr std::size_t kMaxSizeHistoryLength = 64;
 constexpr std::chrono::microseconds kRetryInterval{200};
 // Each further attempt needs a truncation by another client, or a discarded reply. A local
 // truncation or fallocate discards all of them while it waits for the page of the READ, which then
@@ -46,6 +48,10 @@ struct InodeSizes::Inode {
   [[nodiscard]] bool is_exact() const { return min_size == max_size; }
 
   void set_size(std::uint64_t new_size) {
+    if (!size_history.empty() && new_size != size) {
+      if (size_history.size() == kMaxSizeHistoryLength) size_history.erase(size_history.begin());
+      size_history.push_back(new_size);
+    }
     size = new_size;
     min_size = std::min(min_size, size);
     max_size = std::max(max_size, size);
@@ -62,6 +68,13 @@ struct InodeSizes::Inode {
   void finish_locked_call() {
     if (locked_call != LockedCall::kNone) std::erase(installers, lock_holder);
     confirm_locked_call();
+    confirm_unobserved_replies(unobserved_reply_count);
+  }
+
+  void confirm_unobserved_replies(std::uint64_t count) {
+    if (count <= confirmed_reply_count) return;
+    confirmed_reply_count = count;
+    changed.notify_all();
   }
 
   // Returns whether `data` may fill the pages of a READ. Cuts it to the size.
@@ -99,16 +112,27 @@ struct InodeSizes::Inode {
   // The threads whose reply may change the size. Each then drops all pages beyond that size.
   std::vector<pid_t> installers;
   std::uint64_t added_installer_count = 0;
+  // Of the replies to installers that /proc does not show: how many were sent, and how many are
+  // known to be applied. Each such caller holds the kernel's lock of the inode until it has done
+  // so.
+  std::uint64_t unobserved_reply_count = 0;
+  std::uint64_t confirmed_reply_count = 0;
+  bool has_lock_barrier = false;
+  std::vector<std::uint64_t> size_history;
+  bool is_size_history_current = false;
   // read(2) takes its pages before it reads the size, so these may have an evicted page.
   std::vector<pid_t> readers;
   std::list<std::pair<std::uint64_t, std::uint64_t>> held_reads;  // Begin and end offsets.
   FifoMutex mutex;
-  runtime::Notifier changed;  // An eviction has ended, a READ is held or a truncation has begun.
+  // An eviction or a lock barrier has ended, a reply is confirmed, a READ is held or a truncation
+  // has begun.
+  runtime::Notifier changed;
 };
 
 std::uint64_t InodeSizes::get_size(fuse_ino_t node) { return get_inode(node)->size; }
 
-Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid_t thread) {
+Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid_t thread,
+                                           runtime::MonotonicTime lock_deadline) {
   const InodePointer inode = get_inode(node, file.size);
   record_return(node, thread);
   const auto is_synchronized = [&, earlier_query_count = inode->query_count] {
@@ -119,6 +143,12 @@ Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid
   for (bool has_evicted = !page_cache_.may_have_pages(node);;) {
     FifoMutex::Guard guard = co_await inode->mutex.lock();
     if (is_synchronized()) co_return {};
+    if (inode->confirmed_reply_count < inode->unobserved_reply_count) {
+      guard.reset();
+      if (!co_await wait_for_unobserved_installer(inode, lock_deadline))
+        co_return Error::kWouldBlock;
+      continue;
+    }
     // `file` may be older than the last change of the inode.
     const std::uint64_t query_number = ++inode->query_count;
     const auto current = co_await client_.get_attributes(kDaemonContext, file.id, Via::kDescriptor);
@@ -140,6 +170,32 @@ Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid
     guard.reset();
     co_await runtime::sleep_for(loop_, kRetryInterval);
   }
+}
+
+Task<Result<void>> InodeSizes::refresh_size(fuse_ino_t node, ObjectId file, pid_t thread,
+                                            runtime::MonotonicTime lock_deadline) {
+  const auto current = co_await client_.get_attributes(kDaemonContext, file, Via::kDescriptor);
+  if (!current) co_return current.error();
+  co_return co_await synchronize(node, *current, thread, lock_deadline);
+}
+
+runtime::MonotonicTime InodeSizes::get_lock_deadline() const {
+  return loop_.get_monotonic_time() + kLockTimeout;
+}
+
+Task<void> InodeSizes::start_size_history(fuse_ino_t node, ObjectId file, pid_t thread) {
+  const InodePointer inode = get_inode(node);
+  const auto status = co_await refresh_size(node, file, thread, get_lock_deadline());
+  inode->is_size_history_current = static_cast<bool>(status);
+  inode->size_history = {inode->size};
+  if (!status) inode->size_history.push_back(inode->max_size);
+}
+
+Result<bool> InodeSizes::is_in_size_history(fuse_ino_t node, std::uint64_t size) {
+  const InodePointer inode = get_inode(node);
+  if (std::ranges::count(inode->size_history, size) == 0) return false;
+  if (!inode->is_size_history_current) return Error::kUnavailable;
+  return true;
 }
 
 Task<void> InodeSizes::wait_for_lowering(fuse_ino_t node) {
@@ -170,6 +226,8 @@ void InodeSizes::prepare_status(fuse_ino_t node, std::uint64_t size, pid_t threa
 
 Task<std::uint64_t> InodeSizes::prepare_mutation(fuse_ino_t node, std::uint64_t size, pid_t thread,
                                                  bool has_inode_lock) {
+  // The kernel shows a new inode to no other caller before it has applied this reply.
+  if (!inodes_.contains(node) && !can_observe(thread)) co_return get_inode(node, size)->size;
   const InodePointer locked_inode = get_inode(node, size);
   const FifoMutex::Guard guard = co_await locked_inode->mutex.lock();
   // The kernel may have forgotten the node of a CREATE meanwhile.
@@ -304,6 +362,11 @@ void InodeSizes::record_reader(fuse_ino_t node, pid_t thread) {
   if (can_observe(thread)) add_thread(get_inode(node)->readers, thread);
 }
 
+void InodeSizes::record_inode_lock(fuse_ino_t node) {
+  const InodePointer inode = get_inode(node);
+  inode->confirm_unobserved_replies(inode->unobserved_reply_count);
+}
+
 void InodeSizes::record_return(fuse_ino_t node, pid_t thread) {
   if (thread == 0) return;
   const InodePointer inode = get_inode(node);
@@ -323,7 +386,10 @@ void InodeSizes::track_reply(pid_t thread) {
 }
 
 void InodeSizes::add_installer(Inode& inode, pid_t thread) {
-  if (!can_observe(thread)) return;
+  if (!can_observe(thread)) {
+    ++inode.unobserved_reply_count;
+    return;
+  }
   add_thread(inode.installers, thread);
   ++inode.added_installer_count;
   track_reply(thread);
@@ -332,7 +398,11 @@ void InodeSizes::add_installer(Inode& inode, pid_t thread) {
 void InodeSizes::set_lock_holder(Inode& inode, pid_t thread, LockedCall call) {
   inode.lock_holder = thread;
   inode.locked_call = call;
-  if (can_observe(thread)) track_reply(thread);
+  if (can_observe(thread)) {
+    track_reply(thread);
+  } else if (call == LockedCall::kSetAttributes) {
+    ++inode.unobserved_reply_count;
+  }
 }
 
 bool InodeSizes::has_installers(const Inode& inode) const {
@@ -350,6 +420,19 @@ Task<void> InodeSizes::wait_for_installers(InodePointer inode, runtime::Monotoni
     idle_count = page_cache_.has_page_upcalls(inode->node) ? 0 : idle_count + 1;
   }
   if (inode->added_installer_count == initial_count) inode->installers.clear();
+}
+
+Task<bool> InodeSizes::wait_for_unobserved_installer(InodePointer inode,
+                                                     runtime::MonotonicTime deadline) {
+  if (!std::exchange(inode->has_lock_barrier, true)) {
+    control_.start_lock_barrier(inode->node, [inode, count = inode->unobserved_reply_count] {
+      inode->confirm_unobserved_replies(count);
+      inode->has_lock_barrier = false;
+      inode->changed.notify_all();
+    });
+  }
+  if (!inode->has_lock_barrier) co_return true;
+  co_return co_await inode->changed.wait(deadline);
 }
 
 // A writer may sleep before it raises the size, in the next WRITE of the same write(2).

@@ -34,11 +34,27 @@ class InodeSizes {
       : loop_(loop), client_(client), page_cache_(page_cache), control_(control) {}
 
   void remove_node(fuse_ino_t node) { inodes_.erase(node); }
+  [[nodiscard]] bool contains(fuse_ino_t node) const { return inodes_.contains(node); }
   [[nodiscard]] std::uint64_t get_size(fuse_ino_t node);
 
   // Gives the inode `file.size`, which must be current, or a newer size. Fails with
   // Error::kUnavailable if the inode may keep a larger one.
-  Task<Result<void>> synchronize(fuse_ino_t node, Attributes file, pid_t thread);
+  //
+  // After a reply to a caller that /proc does not show, a change waits for the kernel's lock of the
+  // inode. If `thread` may hold that, pass a `lock_deadline`, which gives Error::kWouldBlock.
+  Task<Result<void>> synchronize(fuse_ino_t node, Attributes file, pid_t thread,
+                                 runtime::MonotonicTime lock_deadline = runtime::kNoDeadline);
+  // Like synchronize, with the current attributes of `file`.
+  Task<Result<void>> refresh_size(fuse_ino_t node, ObjectId file, pid_t thread,
+                                  runtime::MonotonicTime lock_deadline = runtime::kNoDeadline);
+  // Returns a `lock_deadline` for an upcall that can do without the change.
+  [[nodiscard]] runtime::MonotonicTime get_lock_deadline() const;
+
+  // Refreshes the size, and from then on records each size of the inode.
+  Task<void> start_size_history(fuse_ino_t node, ObjectId file, pid_t thread);
+  // Returns whether the kernel may have had `size` since start_size_history. Fails instead of
+  // returning true if that could not refresh the size.
+  [[nodiscard]] Result<bool> is_in_size_history(fuse_ino_t node, std::uint64_t size);
 
   // Await this before the upcall that precedes an fallocate is answered. The kernel accepts no
   // smaller size during that call, so consecutive ones would starve synchronize.
@@ -71,6 +87,8 @@ class InodeSizes {
 
   // Call for a GETATTR with a descriptor, which precedes every read(2) that reaches the padding.
   void record_reader(fuse_ino_t node, pid_t thread);
+  // Call when the caller of an upcall is known to hold the kernel's lock of the inode.
+  void record_inode_lock(fuse_ino_t node);
   // Call when the previous system call of `thread` is known to have returned.
   void record_return(fuse_ino_t node, pid_t thread);
   // Call for each reply. If true, the reply must not wait in a queue: a sleeping `thread` counts as
@@ -95,6 +113,7 @@ class InodeSizes {
   // An installer may wait for a held READ, so the caller must not have the mutex.
   Task<void> wait_for_installers(InodePointer inode,
                                  runtime::MonotonicTime deadline = runtime::kNoDeadline);
+  Task<bool> wait_for_unobserved_installer(InodePointer inode, runtime::MonotonicTime deadline);
 
   // These require the mutex. After Step::kRetry or false, the caller must release it.
   Task<void> wait_for_lock_holder(InodePointer inode);

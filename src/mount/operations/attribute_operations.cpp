@@ -1,11 +1,10 @@
-#include <sys/syscall.h>
-
 #include "base/limits.h"
 #include "mount/cache/system_call.h"
 #include "mount/implied_groups.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/directory_getattr.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/truncation.h"
 #include "mount/threads/current_call.h"
 #include "mount/threads/thread_progress.h"
 #include "mount/upcall.h"
@@ -14,6 +13,8 @@
 // these operations always reach orphans.
 namespace tetherfs::mount {
 namespace {
+
+constexpr std::chrono::seconds kSeekLockTimeout{2};
 
 // link(2) sends a GETATTR after it has looked up its source, and fails with ENOENT if the inode
 // then has no links, although a rename may only have replaced that name. stat(2) takes its values
@@ -34,8 +35,22 @@ bool is_in_stat_call(pid_t thread) {
   return has_own_proc_file_system() && read_system_call(thread).is_stat;
 }
 
+// A GETATTR with a descriptor is of an lseek(2), which holds the kernel's lock of the inode, or of
+// a cached read(2), which does not.
+Task<Result<void>> synchronize_for_descriptor(MountState& state, fuse_ino_t node, Attributes file,
+                                              pid_t thread) {
+  if (state.page_cache.has_cached_descriptor(node)) {
+    const auto status = co_await state.sizes.synchronize(
+        node, file, thread, state.loop.get_monotonic_time() + kSeekLockTimeout);
+    if (!status.has_error(Error::kWouldBlock)) co_return status;
+  }
+  state.sizes.record_inode_lock(node);
+  co_return co_await state.sizes.synchronize(node, file, thread);
+}
+
 // lseek(2), read(2) and at times stat(2) use the kernel's size, also if it discards the reply.
-Task<Result<void>> prepare_size(const Upcall& upcall, fuse_ino_t node, Attributes& file) {
+Task<Result<void>> prepare_size(const Upcall& upcall, fuse_ino_t node, Attributes& file,
+                                bool has_descriptor) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
   if (state.syscall_threads.contains(thread)) {
@@ -43,7 +58,10 @@ Task<Result<void>> prepare_size(const Upcall& upcall, fuse_ino_t node, Attribute
     file.size = state.sizes.prepare_lookup(node, file.size, thread, /*is_own_thread=*/true);
     co_return {};
   }
-  const auto status = co_await state.sizes.synchronize(node, file, thread);
+  Task<Result<void>> synchronization =
+      has_descriptor ? synchronize_for_descriptor(state, node, file, thread)
+                     : state.sizes.synchronize(node, file, thread, state.sizes.get_lock_deadline());
+  const auto status = co_await synchronization;
   state.sizes.prepare_status(node, file.size, thread);
   // tar(1) takes a file without blocks for a hole, but a mapping may have stores.
   if (file.allocated_bytes == 0 && state.page_cache.may_be_modified(node)) {
@@ -86,7 +104,7 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
     }
   }
   if (attributes->type == ObjectType::kFile) {
-    const auto prepared = co_await prepare_size(upcall, node, *attributes);
+    const auto prepared = co_await prepare_size(upcall, node, *attributes, has_descriptor);
     if (!prepared && has_descriptor) co_return prepared.error();
   }
   if (attributes->link_count == 0 && attributes->type != ObjectType::kDirectory) {
@@ -124,25 +142,26 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
 // concurrent chmod. Servers clear them in the write, truncation or chown itself. A SETATTR without
 // fields remains: before a write to such a file, and for chown(path, -1, -1).
 Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges changes,
-                           bool has_descriptor) {
+                           std::optional<std::uint64_t> descriptor) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
   const ObjectId object = state.nodes.get_object(node);
-  if (thread != 0 || changes.size) {
-    const bool is_requested = state.truncation_filter.take_capability_read(node, thread);
-    if (changes.size && has_descriptor) {
-      // The read may belong to an earlier call, such as a chown(2) that the kernel refused.
-      const SystemCall call = co_await wait_for_system_call(upcall);
-      if (!is_requested || call.number == SYS_io_submit || call.number == SYS_io_uring_enter) {
-        co_return Error::kNotPermitted;
-      }
-    }
+  if (state.sizes.contains(node)) state.sizes.record_inode_lock(node);
+  Result<bool> keeps_size = false;
+  if (changes.size && descriptor) {
+    keeps_size = co_await should_keep_size(upcall, node, *descriptor, *changes.size);
+    if (!keeps_size) co_return keeps_size.error();
+  } else if (thread != 0 || changes.size) {
+    state.truncation_filter.take_capability_read(node, thread);
   }
   // The write-back of an earlier store through a mapping would replace the time.
   if (changes.modification_time && !changes.size && state.page_cache.may_be_modified(node)) {
     co_await state.page_cache.start_eviction(node);
   }
-  Task<Result<Attributes>> change = change_attributes(upcall, object, changes, has_descriptor);
+  Task<Result<Attributes>> change =
+      descriptor && *keeps_size
+          ? touch_content(upcall, node, *descriptor)
+          : change_attributes(upcall, object, changes, descriptor.has_value());
   if (changes.size)
     change = state.sizes.run_truncation(node, *changes.size, thread, std::move(change));
   auto attributes = co_await change;
@@ -182,7 +201,7 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields,
                           fuse_file_info* file) {
     Upcall::serve(request, set_attributes, node, to_attribute_changes(*values, fields),
-                  file != nullptr);
+                  file != nullptr ? std::optional(file->fh) : std::nullopt);
   };
   operations.statfs = [](fuse_req_t request, fuse_ino_t) {
     Upcall::serve(request, get_file_system_statistics);

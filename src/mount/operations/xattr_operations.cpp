@@ -7,6 +7,7 @@
 #include "base/limits.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/truncation.h"
 #include "mount/upcall.h"
 
 // The kernel does not say whether a call came through a descriptor, so all of them reach orphans.
@@ -18,13 +19,6 @@ Task<Reply> get_xattr(Upcall upcall, ObjectId object, std::string name, std::siz
                                                       Via::kDescriptor);
   if (!value) co_return value.error();
   co_return XattrReply{std::move(*value), max_bytes};
-}
-
-// The kernel asks for this before a truncation, an fallocate and a write through the page cache.
-Task<Reply> get_capability(Upcall upcall, fuse_ino_t node) {
-  co_await upcall.get_state().sizes.wait_for_lowering(node);
-  upcall.get_state().truncation_filter.record_capability_read(node, upcall.get_thread());
-  co_return Error::kUnsupported;
 }
 
 Task<Reply> list_xattrs(Upcall upcall, ObjectId object, std::size_t max_bytes) {
