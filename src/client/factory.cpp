@@ -148,7 +148,11 @@ class ClusterClient final : public ExtendedClient {
       if (!drained) co_return drained.error();
     }
     auto file = co_await content_.read_file(call, directory, name);
-    if (file) get_cache().get_release_policy().record_use(file->attributes.id);
+    if (!file) co_return file;
+    get_cache().get_release_policy().record_use(file->attributes.id);
+    const auto held =
+        co_await files_.get_lock_leases().confirm_lease(file->attributes.id, call.deadline);
+    if (!held) co_return held.error();
     co_return file;
   }
   Task<Result<Attributes>> write(Context context, ObjectId file,

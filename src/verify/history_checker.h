@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "verify/history.h"
@@ -13,8 +14,11 @@ struct CheckOptions {
   std::uint32_t root_gid = 0;
   // Accepts Error::kNoSpace from any create. Set it when the object number space is narrow.
   bool allow_no_space = false;
-  // Lets a client's locks expire at any time, provided that its later writes fail.
+  // Lets a client's locks expire, provided that its later calls on the file fail.
   bool allow_lock_expiry = false;
+  // If set, a lock expires only once this is true for the invocation of its request and the return
+  // of the call that shows the expiry.
+  std::function<bool(EventIndex first, EventIndex last)> has_lease_elapsed{};
   // Bounds the time and memory of the search. A step evaluates one operation in one state.
   std::uint64_t max_step_count = 20'000'000;
 };

@@ -73,12 +73,18 @@ std::optional<SeedFailure> run_phases(Testbed& testbed) {
   return std::nullopt;
 }
 
-std::optional<SeedFailure> check_history(const verify::History& history, Testbed& testbed) {
+std::optional<SeedFailure> check_history(const verify::History& history, const Trace& trace,
+                                         Testbed& testbed) {
   const Configuration& configuration = testbed.configuration;
+  const auto has_lease_elapsed = [&](verify::EventIndex first, verify::EventIndex last) {
+    return trace.get_event_time(last) - trace.get_event_time(first) >=
+           configuration.get_lock_lease();
+  };
   const verify::CheckResult result = verify::check_history(
       history, {.allow_no_space = configuration.cluster_map.parameters().object_number_bits() <
                                   kDefaultObjectNumberBits,
-                .allow_lock_expiry = true});
+                .allow_lock_expiry = true,
+                .has_lease_elapsed = has_lease_elapsed});
   testbed.counters["check.history_steps"] += result.step_count;
   if (result.verdict == verify::Verdict::kLinearizable) return std::nullopt;
   const bool is_violation = result.verdict == verify::Verdict::kViolation;
@@ -121,7 +127,7 @@ SeedResult run_seed(std::uint64_t seed, bool is_verbose) {
     simulation.add_to_trace_hash(line);
     if (is_verbose) fmt::print("{}\n", line);
   }
-  const std::optional<SeedFailure> history_failure = check_history(history, testbed);
+  const std::optional<SeedFailure> history_failure = check_history(history, trace, testbed);
 
   Outcome outcome = Outcome::kPassed;
   if (run_failure || history_failure)

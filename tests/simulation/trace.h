@@ -22,6 +22,9 @@ class Trace {
 
   // The recorder is part of the trace, so that a fatal signal can print it.
   [[nodiscard]] verify::HistoryRecorder& get_recorder() { return recorder_; }
+  [[nodiscard]] Duration get_event_time(verify::EventIndex event) const {
+    return event_times_.at(event);
+  }
 
   // Returns the last log lines, the operations in progress and the last operations.
   [[nodiscard]] std::string format_tail() const;
@@ -34,7 +37,9 @@ class Trace {
   const Scheduler& scheduler_;
   bool is_verbose_;
   std::deque<std::string> last_lines_;
-  verify::HistoryRecorder recorder_;
+  std::deque<Duration> event_times_;
+  verify::HistoryRecorder recorder_{
+      [this](const verify::Operation&) { event_times_.push_back(scheduler_.get_time()); }};
 };
 
 }  // namespace tetherfs::simulation

@@ -32,7 +32,7 @@ const Object* write_data(Step& step, ObjectId id, Via via, std::optional<std::ui
       data.size() > kMaxAtomicWriteBytes || *offset > kMaxFileBytes - data.size();
   step.errors.require_if(is_too_large && !data.empty(), Error::kFileTooLarge);
   step.errors.allow_if(is_too_large && data.empty(), Error::kFileTooLarge);
-  check_lock_fence(step, id, !data.empty());
+  check_lock_fence(step, id, data.empty() ? LockFence::kOptional : LockFence::kAtEffect);
   if (step.errors.must_fail()) return nullptr;
   if (data.empty()) return file;
 
@@ -46,7 +46,7 @@ const Object* write_data(Step& step, ObjectId id, Via via, std::optional<std::ui
 
 StepReply execute(Step& step, const calls::Read& call) {
   const Object* file = require_file(step, call.object, call.via, kAccessRead);
-  check_lock_fence(step, call.object, false);
+  check_lock_fence(step, call.object, LockFence::kAtEffect);
   if (step.errors.must_fail()) return std::nullopt;
   return FileContent{file->get_attributes(), file->inode.content.read(call.offset, call.length)};
 }
@@ -69,7 +69,7 @@ StepReply execute(Step& step, const calls::Append& call) {
 
 StepReply execute(Step& step, const calls::PunchHole& call) {
   const Object* file = require_file(step, call.object, Via::kDescriptor, kAccessWrite);
-  check_lock_fence(step, call.object, true);
+  check_lock_fence(step, call.object, LockFence::kAtEffect);
   if (step.errors.must_fail()) return std::nullopt;
   Content content = file->inode.content;
   content.punch_hole(call.offset, call.length);
@@ -80,7 +80,7 @@ StepReply execute(Step& step, const calls::PunchHole& call) {
 StepReply execute(Step& step, const calls::Extend& call) {
   step.errors.require_if(call.size > kMaxFileBytes, Error::kFileTooLarge);
   const Object* file = require_file(step, call.object, Via::kDescriptor, kAccessWrite);
-  check_lock_fence(step, call.object, true);
+  check_lock_fence(step, call.object, LockFence::kAtEffect);
   if (step.errors.must_fail()) return std::nullopt;
   Content content = file->inode.content;
   content.resize(std::max(content.get_size(), call.size));

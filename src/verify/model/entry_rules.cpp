@@ -161,7 +161,7 @@ StepReply execute(Step& step, const calls::CreateLink& call) {
   const Object* parent = require_free_name(step, call.directory, call.name);
   const Object* object = require_object(step, call.object, Via::kHandle);
   if (!object) return std::nullopt;
-  check_lock_fence(step, call.object, false);
+  check_lock_fence(step, call.object, LockFence::kAtInvocation);
   step.errors.require_if(object->is_directory(), Error::kNotPermitted);
   step.errors.require_if(object->links.size() >= kMaxLinkCount, Error::kTooManyLinks);
   if (step.errors.must_fail()) return std::nullopt;
@@ -184,8 +184,9 @@ StepReply execute(Step& step, const calls::Rename& call) {
   step.errors.require_if(source.parent && !source.child, Error::kNotFound);
   step.errors.require_if(is_exchange && target.parent && !target.child, Error::kNotFound);
   step.errors.require_if(call.mode == RenameMode::kNoReplace && target.child, Error::kExists);
-  if (source.child) check_lock_fence(step, source.child->id, false);
-  if (is_exchange && target.child) check_lock_fence(step, target.child->id, false);
+  if (source.child) check_lock_fence(step, source.child->id, LockFence::kAtInvocation);
+  if (is_exchange && target.child)
+    check_lock_fence(step, target.child->id, LockFence::kAtInvocation);
   if (source.child && source.child == target.child) {
     return rename_to_same_object(step, source, target);
   }

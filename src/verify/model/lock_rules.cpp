@@ -24,6 +24,7 @@ HeldLock make_request(const Step& step, const LockCall& call) {
           .owner = call.owner,
           .range = call.range,
           .state = step.origin.is_unknown ? LockState::kTransient : LockState::kHeld,
+          .requested_at = step.origin.invoked_at,
           .granted_at = step.origin.returned_at};
 }
 
@@ -34,6 +35,13 @@ const Object* require_lockable(Step& step, ObjectId id, const LockRange& range) 
   return require_object(step, id, Via::kDescriptor);
 }
 
+bool may_have_expired(const Step& step, const HeldLock& lock) {
+  const auto& has_lease_elapsed = step.options.has_lease_elapsed;
+  return step.options.allow_lock_expiry &&
+         (!has_lease_elapsed || step.origin.returned_at == kNeverReturned ||
+          has_lease_elapsed(lock.requested_at, step.origin.returned_at));
+}
+
 // Marks the locks of each client that `request` conflicts with as expired, and returns whether
 // there were any.
 bool expire_conflicts(Step& step, std::vector<HeldLock>& locks, const HeldLock& request) {
@@ -42,11 +50,12 @@ bool expire_conflicts(Step& step, std::vector<HeldLock>& locks, const HeldLock& 
     if (!blocks_request(lock, request)) continue;
     step.errors.allow_if(true, Error::kWouldBlock);
     if (lock.state == LockState::kTransient) continue;
-    step.errors.require_if(!step.allows_lock_expiry, Error::kWouldBlock);
+    step.errors.require_if(!may_have_expired(step, lock), Error::kWouldBlock);
     has_expired = true;
     for (HeldLock& other : locks) {
       if (other.client == lock.client && other.state == LockState::kHeld) {
         other.state = LockState::kExpired;
+        other.expired_at = step.origin.returned_at;
       }
     }
   }
@@ -82,16 +91,19 @@ bool blocks_request(const HeldLock& lock, const HeldLock& request) {
          weaker != LockMode::kUnlocked && stronger == LockMode::kExclusive;
 }
 
-void check_lock_fence(Step& step, ObjectId id, bool changes_content) {
+void check_lock_fence(Step& step, ObjectId id, LockFence fence) {
   const Object* file = step.tree.find_object(id);
   if (!file) return;
   for (const HeldLock& lock : file->inode.locks) {
     if (lock.client != step.origin.client) continue;
-    step.errors.allow_if(step.allows_lock_expiry, Error::kLockLost);
+    step.errors.allow_if(may_have_expired(step, lock), Error::kLockLost);
+    const bool is_fenced =
+        fence == LockFence::kAtEffect ||
+        (fence == LockFence::kAtInvocation && lock.expired_at < step.origin.invoked_at);
     // A lock does not guard a call that started before it was granted.
-    step.errors.require_if(changes_content && lock.state == LockState::kExpired &&
-                               lock.granted_at < step.origin.invoked_at,
-                           Error::kLockLost);
+    step.errors.require_if(
+        is_fenced && lock.state == LockState::kExpired && lock.granted_at < step.origin.invoked_at,
+        Error::kLockLost);
   }
 }
 

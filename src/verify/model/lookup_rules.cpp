@@ -64,6 +64,7 @@ StepReply execute(Step& step, const calls::ReadFile& call) {
   require_regular_file(step, file);
   require_access(step, file, kAccessRead);
   step.errors.require_if(file.inode.content.get_size() > kMaxReadFileBytes, Error::kFileTooLarge);
+  check_lock_fence(step, file.id, LockFence::kAtEffect);
   if (step.errors.must_fail()) return std::nullopt;
   return FileContent{file.get_attributes(), file.inode.content.read(0, kMaxReadFileBytes)};
 }

@@ -51,7 +51,7 @@ Step Model::make_step(std::size_t index, const Cursor& cursor) {
           .cursor = cursor,
           .origin = {operation.client, operation.invoked_at, operation.returned_at,
                      operation.result.has_error(Error::kOutcomeUnknown)},
-          .allows_lock_expiry = options_.allow_lock_expiry};
+          .options = options_};
 }
 
 ObjectId Model::get_new_id(std::size_t index) const {

@@ -62,7 +62,7 @@ StepReply execute(Step& step, const calls::SetAttributes& call) {
   if (changes.size) require_content_access(step, *object, call.via, kAccessWrite);
   step.errors.require_if(changes.mode && object->inode.type == ObjectType::kSymlink,
                          Error::kUnsupported);
-  check_lock_fence(step, call.object, changes.size.has_value());
+  check_lock_fence(step, call.object, changes.size ? LockFence::kAtEffect : LockFence::kOptional);
   require_ownership_change(step, object->inode, changes);
   require_time_change(step, object->inode, call);
   if (step.errors.must_fail()) return std::nullopt;

@@ -8,6 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "verify/history.h"
+#include "verify/history_checker.h"
 #include "verify/model/tree.h"
 
 namespace tetherfs::verify {
@@ -47,6 +48,8 @@ struct Origin {
   bool is_unknown = false;
 };
 
+inline const CheckOptions kDefaultCheckOptions;
+
 // The inputs and outputs of one atomic step of a call.
 struct Step {
   Tree& tree;
@@ -54,7 +57,7 @@ struct Step {
   ObjectId new_id{};  // For the object that the call creates.
   Cursor cursor;
   Origin origin;
-  bool allows_lock_expiry = false;
+  const CheckOptions& options = kDefaultCheckOptions;
 
   ErrorSet errors;
   // An orphan that the step used. Error::kStale is then allowed, and shows that it was collected.
@@ -84,9 +87,11 @@ void require_access(Step& step, const Object& object, std::uint32_t access_mask)
 void require_regular_file(Step& step, const Object& object);
 void require_content_access(Step& step, const Object& file, Via via, std::uint32_t access_mask);
 [[nodiscard]] bool blocks_request(const HeldLock& lock, const HeldLock& request);
-// A client with a lock on `id` may get Error::kLockLost. If that lock is known to have expired, a
-// call that `changes_content` must.
-void check_lock_fence(Step& step, ObjectId id, bool changes_content);
+// When an expired lock makes a call fail.
+enum class LockFence : std::uint8_t { kOptional, kAtInvocation, kAtEffect };
+// A client whose lock on `id` can have expired may get Error::kLockLost. If that lock is known to
+// have expired at the instant of `fence`, it must.
+void check_lock_fence(Step& step, ObjectId id, LockFence fence);
 
 // Ends a step that found `object`, or failed.
 StepReply continue_at(Step& step, const Object* object);

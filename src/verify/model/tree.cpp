@@ -14,9 +14,10 @@ constexpr std::uint32_t kRootMode = 0755;
 std::uint64_t hash_details(const Inode& inode) {
   std::uint64_t hash = inode.content.get_hash();
   for (const auto& [name, value] : inode.xattrs) hash += hash_fields(name, hash_fields(value, 0));
-  for (const auto& [client, owner, range, state, granted_at] : inode.locks) {
+  for (const auto& [client, owner, range, state, requested_at, granted_at, expired_at] :
+       inode.locks) {
     hash += hash_fields({}, client, owner.token, owner.kind, range.mode, range.first_byte,
-                        range.last_byte, state, granted_at);
+                        range.last_byte, state, requested_at, granted_at, expired_at);
   }
   return hash;
 }

@@ -37,7 +37,9 @@ struct HeldLock {
   LockOwner owner;
   LockRange range;
   LockState state = LockState::kHeld;
+  EventIndex requested_at = 0;
   EventIndex granted_at = 0;
+  EventIndex expired_at = kNeverReturned;  // The return of the call that has shown the expiry.
 };
 
 struct Inode {

@@ -19,8 +19,7 @@ namespace {
 constexpr std::uint32_t kMaxFinalReadBytes = 256 * kKibibyte;
 // Such rounds show how near the test comes to an undecided one.
 constexpr std::uint64_t kLongSearchStepCount = 200'000;
-constexpr verify::CheckOptions kCheckOptions{
-    .allow_no_space = true, .allow_lock_expiry = true, .max_step_count = 100'000'000};
+constexpr std::uint64_t kMaxStepCount = 100'000'000;
 
 struct CheckedHistory {
   verify::CheckResult result;
@@ -114,9 +113,16 @@ Task<void> Round::open_all_handles() {
 
 Task<void> Round::check_history() {
   auto check = [history = recorder_.get_history(), event_times = event_times_,
-                &faults = checker_.get_context().faults] {
-    return CheckedHistory{verify::check_history(history, kCheckOptions),
-                          count_operations(history, event_times, faults)};
+                &context = checker_.get_context()] {
+    const auto has_lease_elapsed = [&](verify::EventIndex first, verify::EventIndex last) {
+      return event_times.at(last) - event_times.at(first) >= context.lock_lease;
+    };
+    const verify::CheckOptions options{.allow_no_space = true,
+                                       .allow_lock_expiry = true,
+                                       .has_lease_elapsed = has_lease_elapsed,
+                                       .max_step_count = kMaxStepCount};
+    return CheckedHistory{verify::check_history(history, options),
+                          count_operations(history, event_times, context.faults)};
   };
   const auto [result, counts] = co_await storage::run_in_background(
       checker_.get_history_executor(), checker_.get_loop(), std::move(check));
