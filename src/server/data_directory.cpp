@@ -140,6 +140,7 @@ DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSys
     evidence_ = "the data directory is missing or empty, or its identity file is damaged";
   }
   acquire_lock();
+  finish_interrupted_start(*disk_, identity_);
   load_cluster_map(backup_path);
   // A restored server refuses revoked keys from its start.
   if (backup_.trust_policy().ByteSizeLong() > 0) {
@@ -169,9 +170,9 @@ void DataDirectory::record_start(runtime::Disk& disk) {
   identity_.set_has_storage(true);
   create_stamp(disk, identity_);
   fs::remove(path_ / kOldMarkFileName);
-  write_message_file(disk, kIdentityFileName, identity_);
+  witness_.start_witness(disk, identity_.stamp(),
+                         [&] { write_message_file(disk, kIdentityFileName, identity_); });
   if (!previous_name.empty()) fs::remove(path_ / previous_name);
-  witness_.start_witness(disk, identity_.stamp());
 }
 
 void DataDirectory::load_cluster_map(const fs::path& backup_path) {

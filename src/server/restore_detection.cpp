@@ -93,10 +93,11 @@ bool has_changed_since_write(const struct statx& status) {
 
 // Returns no field unless the witness belongs to the start that `identity` describes.
 std::vector<std::uint64_t> read_witness(runtime::Disk& disk,
-                                        const proto::DataDirectoryIdentity& identity) {
-  if (!disk.has_file(kWitnessFileName)) return {};
+                                        const proto::DataDirectoryIdentity& identity,
+                                        const char* file_name = kWitnessFileName) {
+  if (!disk.has_file(file_name)) return {};
   std::string content(kMaxWitnessBytes, '\0');
-  content.resize(disk.open_for_reading(kWitnessFileName)->read_at(kHoleBytes, content));
+  content.resize(disk.open_for_reading(file_name)->read_at(kHoleBytes, content));
   std::vector<std::uint64_t> fields;
   for (std::string_view rest = content; rest.size() >= kFieldBytes;
        rest.remove_prefix(kFieldBytes)) {
@@ -108,6 +109,12 @@ std::vector<std::uint64_t> read_witness(runtime::Disk& disk,
   return fields;
 }
 
+void install_next_witness(runtime::Disk& disk, const runtime::FileDescriptor& descriptor) {
+  disk.rename_file(kNextWitnessFileName, kWitnessFileName);
+  // btrfs drops the blocks beyond the end when it replays a rename without this.
+  fsync(descriptor.get());
+}
+
 }  // namespace
 
 // The stamp's names alternate, so that a crash here leaves the recorded stamp.
@@ -116,6 +123,15 @@ void create_stamp(runtime::Disk& disk, proto::DataDirectoryIdentity& identity) {
   write_message_file(disk, identity.stamp_name(), identity);
   *identity.mutable_stamp() = sync_and_identify(disk.get_path(identity.stamp_name()));
   identity.clear_witness();
+}
+
+void finish_interrupted_start(runtime::Disk& disk, const proto::DataDirectoryIdentity& identity) {
+  if (!read_witness(disk, identity).empty() ||
+      read_witness(disk, identity, kNextWitnessFileName).empty()) {
+    return;
+  }
+  install_next_witness(disk, runtime::open_path(disk.get_path(kNextWitnessFileName), O_RDONLY));
+  disk.sync_directory();
 }
 
 bool is_copied_or_restored(runtime::Disk& disk, const proto::DataDirectoryIdentity& identity,
@@ -156,11 +172,16 @@ std::uint64_t read_witnessed_log_position(runtime::Disk& disk,
   return *std::max_element(fields.begin() + kFirstPosition, fields.end());
 }
 
-void WitnessWriter::start_witness(runtime::Disk& disk, const proto::FileIdentity& stamp) {
+void WitnessWriter::start_witness(runtime::Disk& disk, const proto::FileIdentity& stamp,
+                                  absl::FunctionRef<void()> store_identity) {
   stamp_change_time_ = stamp.change_time();
-  fs::remove(disk.get_path(kWitnessFileName));  // A full disk needs its blocks.
-  replace_witness(disk);
+  replace_witness(disk, [&] {
+    disk.sync_directory();
+    store_identity();
+  });
   disk.sync_directory();
+  // A full disk has room for them only now that the previous witness is gone.
+  if (!has_blocks_beyond_end_) replace_witness(disk, [] {});
 }
 
 void WitnessWriter::append_position(std::uint64_t position) {
@@ -178,14 +199,14 @@ void WitnessWriter::refresh_witness(runtime::Disk& disk) {
   append_position(0);
   if (const std::scoped_lock lock(mutex_); file_bytes_ < kWitnessReplacementBytes) return;
   try {
-    replace_witness(disk);
+    replace_witness(disk, [] {});
   } catch (const std::system_error& error) {
     spdlog::debug("cannot replace the witness: {}", error.what());
   }
 }
 
 // The old and the new witness are both valid, so the rename need not be durable.
-void WitnessWriter::replace_witness(runtime::Disk& disk) {
+void WitnessWriter::replace_witness(runtime::Disk& disk, absl::FunctionRef<void()> before_rename) {
   const fs::path path = disk.get_path(kNextWitnessFileName);
   const std::unique_ptr<runtime::File> file = disk.open_file(kNextWitnessFileName);
   file->truncate(0);
@@ -208,8 +229,8 @@ void WitnessWriter::replace_witness(runtime::Disk& disk) {
   file->write_at(kHoleBytes, header);
   file->sync();
   fsync(descriptor.get());  // For the blocks beyond the end.
-  disk.rename_file(kNextWitnessFileName, kWitnessFileName);
-  fsync(descriptor.get());  // btrfs drops them when it replays a rename without this.
+  before_rename();
+  install_next_witness(disk, descriptor);
   {
     const std::scoped_lock lock(mutex_);
     std::swap(file_, descriptor);

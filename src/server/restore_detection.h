@@ -18,6 +18,8 @@
 #include <mutex>
 #include <string>
 
+#include <absl/functional/function_ref.h>
+
 #include "protocol/cluster.pb.h"
 #include "runtime/disk.h"
 #include "runtime/file_descriptor.h"
@@ -27,6 +29,10 @@ namespace tetherfs::server {
 // Creates a new stamp and describes it in `identity`. The caller stores `identity` and then removes
 // the previous stamp.
 void create_stamp(runtime::Disk& disk, proto::DataDirectoryIdentity& identity);
+
+// Installs the witness of a start that ended just after it stored `identity`. Call this before the
+// next two functions.
+void finish_interrupted_start(runtime::Disk& disk, const proto::DataDirectoryIdentity& identity);
 
 // True if the stamp or the witness was replaced or rewritten. `newest_log_name` names the newest
 // log segment.
@@ -42,8 +48,11 @@ void create_stamp(runtime::Disk& disk, proto::DataDirectoryIdentity& identity);
 // is no evidence.
 class WitnessWriter {
  public:
-  // Replaces the witness by one for `stamp`, which the stored identity must describe.
-  void start_witness(runtime::Disk& disk, const proto::FileIdentity& stamp);
+  // Replaces the witness by one for `stamp`. `store_identity` must store the identity that
+  // describes `stamp`. It runs while both witnesses exist, so that the stored identity always has
+  // one.
+  void start_witness(runtime::Disk& disk, const proto::FileIdentity& stamp,
+                     absl::FunctionRef<void()> store_identity);
   // Call after `position` is durable and before that is acknowledged. It is thread-safe, and may
   // precede start_witness.
   void append_position(std::uint64_t position);
@@ -52,7 +61,7 @@ class WitnessWriter {
   void refresh_witness(runtime::Disk& disk);
 
  private:
-  void replace_witness(runtime::Disk& disk);
+  void replace_witness(runtime::Disk& disk, absl::FunctionRef<void()> before_rename);
 
   std::int64_t stamp_change_time_ = 0;
   bool has_blocks_beyond_end_ = false;
