@@ -152,7 +152,7 @@ bool Node::has_window(const Progress& progress, std::uint64_t entry_count,
                       std::uint64_t byte_count) const {
   const std::uint64_t inflight_entries =
       progress.inflight_appends.empty() ? 0 : progress.next_index - 1 - progress.match_index;
-  return inflight_entries + entry_count < options_.max_inflight_entries &&
+  return (progress.is_learner || inflight_entries + entry_count < options_.max_inflight_entries) &&
          progress.inflight_bytes + byte_count < get_window_bytes(progress);
 }
 

@@ -29,7 +29,7 @@ struct Options {
   // Each limit on bytes may be exceeded by one entry.
   std::uint64_t max_append_bytes = 256 * kKibibyte;
   std::uint64_t max_inflight_bytes = 2 * kMebibyte;  // Per member.
-  std::uint64_t max_inflight_entries = 8192;         // Per member.
+  std::uint64_t max_inflight_entries = 8192;         // Per voter.
   std::uint64_t max_uncommitted_bytes = 8 * kMebibyte;
   // A member with more committed entries than this left to apply is not in sync.
   std::uint64_t max_apply_lag_entries = 8192;
