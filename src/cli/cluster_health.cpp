@@ -13,6 +13,7 @@
 
 #include "cli/admin_connection.h"
 #include "cli/options.h"
+#include "protocol/cluster_map.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::cli {
@@ -28,6 +29,7 @@ constexpr auto kElectionWaitTime = 2s;
 struct MapSearch {
   rpc::SharedClusterMap newest_map;
   std::set<ServerId> incompatible_servers;
+  std::vector<client::SeedServer> answering_seeds;
 };
 
 Task<void> query_map(AdminConnection& connection, const client::SeedServer& seed,
@@ -38,6 +40,7 @@ Task<void> query_map(AdminConnection& connection, const client::SeedServer& seed
   Result<proto::Response> response = co_await connection.pool.call(
       {seed.id, 0}, request, connection.loop.get_monotonic_time() + kRequestTimeout);
   if (response.has_error(Error::kIncompatible)) search.incompatible_servers.insert(seed.id);
+  if (response) search.answering_seeds.push_back(seed);
   if (response && response->cluster_map().version() > search.newest_map->version()) {
     search.newest_map =
         std::make_shared<const proto::ClusterMap>(std::move(*response->mutable_cluster_map()));
@@ -59,6 +62,13 @@ Task<ClusterHealth> query_cluster(AdminConnection& connection, const client::Cli
     if (server.error && search.incompatible_servers.contains(ServerId{server.info.id()}))
       server.error = Error::kIncompatible;
   }
+  std::erase_if(search.answering_seeds, [&](const client::SeedServer& seed) {
+    return !protocol::is_server_removed(*health.map, seed.id);
+  });
+  ClusterHealth removed = co_await control::query_cluster_health(
+      connection.loop, connection.pool, rpc::make_seed_map(search.answering_seeds),
+      connection.loop.get_monotonic_time() + kRequestTimeout);
+  health.removed_servers = std::move(removed.servers);
   co_return health;
 }
 

@@ -13,6 +13,7 @@
 #include "cli/commands.h"
 #include "cli/membership.h"
 #include "cli/options.h"
+#include "cli/tree_repair.h"
 #include "control/forced_recovery.h"
 #include "control/membership_change.h"
 #include "protocol/cluster_map.h"
@@ -32,7 +33,8 @@ constexpr runtime::Duration kRetryDelay = std::chrono::milliseconds(50);
 constexpr const char* kWarning =
     R"(Acknowledged changes that these logs lack are lost permanently:
   - Created files and written data may vanish, and deleted or renamed files may return.
-  - An operation that involved another group may remain half applied. fsck lists those.
+  - An operation that involved another group is completed or undone. An object whose name
+    or directory is gone moves to a new directory /lost+found-N.
   - Every file lock in these partitions is released.
   - With the control group: changes of servers, and key revocations, that no running server has stored.
 Handles of lost objects become stale, and never match a new object.
@@ -82,6 +84,12 @@ std::vector<ForcedRecovery> plan_recoveries(const ClusterHealth& health,
         "its data is lost permanently",
         fmt::join(plan.awaited_servers, " and server "),
         fmt::join(plan.awaited_servers, " --lost-server ")));
+  }
+  if (!plan.recoveries.empty() && !plan.unqueried_removed_servers.empty()) {
+    throw SetupError(fmt::format(
+        "the removed server {} is running and may have newer data; add it to `servers` in {}, or "
+        "stop it",
+        *plan.unqueried_removed_servers.begin(), arguments.config_path.string()));
   }
   if (!plan.groups_without_replica.empty()) {
     throw SetupError(
@@ -174,23 +182,82 @@ std::string describe_progress(const ClusterHealth& health,
                                           recoveries.size());
 }
 
-int force_recovery(const Arguments& arguments) {
-  const client::ClientConfig config = client::load_client_config(arguments.config_path);
-  const ClusterHealth health = wait_until_plannable(config, arguments.timeout_seconds);
-  const std::vector<ForcedRecovery> recoveries = plan_recoveries(health, arguments);
-  print_plan(recoveries, arguments.is_json);
-  if (recoveries.empty()) return kExitSuccess;
-  if (!arguments.is_confirmed) {
-    throw SetupError("nothing was changed; add --accept-data-loss to run this recovery");
-  }
-
+void start_recoveries(const client::ClientConfig& config, const ClusterHealth& health,
+                      const std::vector<ForcedRecovery>& recoveries) {
   AdminConnection connection(config);
   const std::string failure = connection.run_task(send_requests(connection, health, recoveries));
   if (!failure.empty()) throw SetupError(failure);
-  wait_for_cluster(config, arguments.timeout_seconds, [&](const ClusterHealth& current) {
-    return describe_progress(current, recoveries);
+}
+
+std::vector<proto::ServerInfo> list_removed_survivors(
+    const ClusterHealth& health, const std::vector<ForcedRecovery>& recoveries) {
+  std::vector<proto::ServerInfo> survivors;
+  for (const ServerHealth& server : health.removed_servers) {
+    if (std::ranges::count(recoveries, ServerId{server.info.id()}, &ForcedRecovery::survivor) > 0) {
+      survivors.push_back(server.info);
+    }
+  }
+  return survivors;
+}
+
+// The other servers drop the messages of a removed one. It leaves again once its replicas have
+// moved.
+void readmit_survivors(const client::ClientConfig& config, const ClusterHealth& health,
+                       const std::vector<ForcedRecovery>& recoveries, double timeout_seconds) {
+  const auto control = std::ranges::find(recoveries, kControlGroup, &ForcedRecovery::group);
+  if (control != recoveries.end()) start_recoveries(config, health, {*control});
+  for (const proto::ServerInfo& server : list_removed_survivors(health, recoveries)) {
+    proto::MembershipRequest request;
+    *request.mutable_readmit_server() = server;
+    const proto::ClusterMap map = change_membership(
+        config, request, fmt::format("readmit server {}", server.id()), timeout_seconds);
+    wait_for_cluster(config, timeout_seconds, [&](const ClusterHealth& current) {
+      return describe_map_distribution(current, map.version());
+    });
+  }
+}
+
+// Returns the health of the recovered cluster.
+ClusterHealth recover_groups(const client::ClientConfig& config, const Arguments& arguments,
+                             ClusterHealth health, std::vector<ForcedRecovery> recoveries) {
+  if (!list_removed_survivors(health, recoveries).empty()) {
+    readmit_survivors(config, health, recoveries, arguments.timeout_seconds);
+    health = wait_until_plannable(config, arguments.timeout_seconds);
+    // Without that server, the new plan would lose more than the confirmed one.
+    for (const ForcedRecovery& recovery : recoveries) {
+      const ServerHealth* survivor = health.find_server(recovery.survivor);
+      if (survivor != nullptr && !survivor->error) continue;
+      throw SetupError(fmt::format(
+          "server {} does not answer this host or the other servers; check its network and key, "
+          "and run the command again",
+          to_underlying(recovery.survivor)));
+    }
+    recoveries = plan_recoveries(health, arguments);
+  }
+  start_recoveries(config, health, recoveries);
+  return wait_for_cluster(config, arguments.timeout_seconds, [&](const ClusterHealth& current) {
+    if (current.groups.empty()) return std::string("no server supplies the cluster map");
+    const std::string progress = describe_progress(current, recoveries);
+    return progress.empty() ? describe_map_distribution(current, current.map->recovery_version())
+                            : progress;
   });
-  if (arguments.is_json) return kExitSuccess;
+}
+
+int force_recovery(const Arguments& arguments) {
+  const client::ClientConfig config = client::load_client_config(arguments.config_path);
+  ClusterHealth health = wait_until_plannable(config, arguments.timeout_seconds);
+  const std::vector<ForcedRecovery> recoveries = plan_recoveries(health, arguments);
+  print_plan(recoveries, arguments.is_json);
+  if (!arguments.is_confirmed) {
+    if (recoveries.empty()) return kExitSuccess;
+    throw SetupError("nothing was changed; add --accept-data-loss to run this recovery");
+  }
+
+  // An interrupted run may have recovered every group, and left the repair.
+  health = recover_groups(config, arguments, std::move(health), recoveries);
+  fmt::print(arguments.is_json ? stderr : stdout, "{}",
+             repair_tree(config, health.map, arguments.timeout_seconds));
+  if (arguments.is_json || recoveries.empty()) return kExitSuccess;
   fmt::print("\nRecovered {} groups. Run fsck.\n", recoveries.size());
   for (const std::uint32_t server : arguments.lost_servers) {
     fmt::print(

@@ -67,6 +67,8 @@ struct ClusterHealth {
   std::vector<ServerHealth> servers;
   // In ascending order. Empty if the map has version 0.
   std::vector<GroupHealth> groups;
+  // Removed servers that still run. query_cluster_health leaves this empty.
+  std::vector<ServerHealth> removed_servers;
 
   [[nodiscard]] bool is_available() const;
   [[nodiscard]] bool is_fully_replicated() const;

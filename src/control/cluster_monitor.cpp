@@ -26,6 +26,7 @@ void ClusterMonitor::record_server(const ServerHealth& health, runtime::Duration
   if (!is_reachable) return;
   server.start_id = health.status.start_id();
   server.feature_version = health.status.feature_version();
+  server.is_recovering = health.status.is_recovering();
   const proto::Space& space = health.status.disk_space();
   server.available_bytes =
       space.total_bytes() == 0 ? std::nullopt : std::optional(space.available_bytes());

@@ -2,8 +2,11 @@
 
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "base/check.h"
 #include "base/error_table.h"
+#include "control/map_validation.h"
 #include "control/trust_policy.h"
 #include "protocol/map_update.h"
 #include "protocol/recovery_epoch.h"
@@ -13,6 +16,26 @@ namespace {
 
 constexpr storage::RowKey kMapRow{.table = 1, .id = 0};
 constexpr std::string_view kMapColumn = "map";
+
+Result<proto::ClusterMap> compute_next_map(const proto::ControlCommand& command,
+                                           std::optional<proto::ClusterMap> map) {
+  if (command.has_seed_map()) return map.value_or(command.seed_map());
+  Result<void> status;
+  if (command.has_recovered_map()) {
+    const std::uint64_t epoch = command.recovered_map().recovery_epoch();
+    if (!map || map->version() < command.recovered_map().version()) map = command.recovered_map();
+    map->set_recovery_epoch(epoch);
+    map->set_version(protocol::skip_lost_values(map->version(), epoch));
+  } else if (map && command.has_update_map()) {
+    status = protocol::apply_map_update(command.update_map(), *map);
+  } else if (map && command.has_add_trust_policy()) {
+    status = add_trust_policy(command.add_trust_policy(), *map);
+  } else {
+    return Error::kUnsupported;
+  }
+  if (!status) return status.error();
+  return std::move(*map);
+}
 
 }  // namespace
 
@@ -74,13 +97,6 @@ std::string ControlGroup::make_recovery_command(std::uint64_t epoch) const {
   return command.SerializeAsString();
 }
 
-void ControlGroup::apply_recovered_map(proto::ClusterMap map) {
-  const std::uint64_t epoch = map.recovery_epoch();
-  if (!map_ || map_->version() < map.version()) map_ = std::move(map);
-  map_->set_recovery_epoch(epoch);
-  map_->set_version(protocol::skip_lost_values(map_->version(), epoch));
-}
-
 void ControlGroup::on_leadership_lost() {
   controller_->fail_requests();
   controller_.reset();
@@ -97,23 +113,18 @@ void ControlGroup::load() {
 
 std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   proto::ControlCommand decoded;
-  check(decoded.ParseFromArray(command.data(), static_cast<int>(command.size())) &&
-            decoded.operation_case() != proto::ControlCommand::OPERATION_NOT_SET &&
-            (decoded.has_seed_map() || decoded.has_recovered_map() || map_),
-        "a committed control command is well formed");
-  Result<void> status;
-  if (decoded.has_update_map()) {
-    status = protocol::apply_map_update(decoded.update_map(), *map_);
-  } else if (decoded.has_add_trust_policy()) {
-    status = add_trust_policy(decoded.add_trust_policy(), *map_);
-  } else if (decoded.has_recovered_map()) {
-    apply_recovered_map(std::move(*decoded.mutable_recovered_map()));
-  } else if (!map_) {
-    map_ = std::move(*decoded.mutable_seed_map());
+  if (!decoded.ParseFromArray(command.data(), static_cast<int>(command.size()))) decoded.Clear();
+  Result<proto::ClusterMap> next_map = compute_next_map(decoded, map_);
+  if (!next_map) return Result<void>(next_map.error());
+  if (!is_map_valid(*next_map, seed_map_.parameters())) {
+    spdlog::error("ignoring a command for an inconsistent cluster map, version {}",
+                  next_map->version());
+    return Result<void>(Error::kInvalidArgument);
   }
+  map_ = std::move(*next_map);
   replica_.get_store().put(kMapRow, kMapColumn, map_->SerializeAsString());
   on_map_changed_(*map_);
-  return status;
+  return Result<void>();
 }
 
 }  // namespace tetherfs::control

@@ -48,7 +48,6 @@ class ControlGroup final : public replication::StateMachine {
 
  private:
   Task<proto::Response> change_membership(const proto::MembershipRequest& request);
-  void apply_recovered_map(proto::ClusterMap map);
 
   const ShardContext& shard_;
   replication::Replica& replica_;

@@ -37,9 +37,9 @@ bool supports_retained_survivor(const ServerHealth& server) {
 }
 
 // Adds the replicas that restored servers retain although `placement` does not list them.
-void add_retained_replicas(const ClusterHealth& health, const proto::GroupPlacement& placement,
-                           Replicas& replicas) {
-  for (const ServerHealth& server : health.servers) {
+void add_retained_replicas(const std::vector<ServerHealth>& servers,
+                           const proto::GroupPlacement& placement, Replicas& replicas) {
+  for (const ServerHealth& server : servers) {
     const ServerId id{server.info.id()};
     if (!server.status.is_recovering() || protocol::has_replica_on(placement, id)) continue;
     for (const proto::ReplicaStatus& status : server.status.replicas()) {
@@ -103,12 +103,24 @@ ForcedRecovery make_recovery(const proto::GroupPlacement& placement, const Repli
   return {GroupId{placement.group()}, survivor, *replicas.at(survivor), std::move(request)};
 }
 
+std::set<std::uint32_t> list_unqueried_removed_servers(const ClusterHealth& health) {
+  std::set<std::uint32_t> ids;
+  for (const ServerHealth& server : health.servers) {
+    const auto& connected_ids = server.status.connected_removed_servers();
+    ids.insert(connected_ids.begin(), connected_ids.end());
+  }
+  for (const ServerHealth& server : health.removed_servers) {
+    if (!server.error) ids.erase(server.info.id());
+  }
+  return ids;
+}
+
 }  // namespace
 
 ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
                                         const std::set<std::uint32_t>& lost_servers,
                                         std::uint64_t epoch) {
-  ForcedRecoveryPlan plan;
+  ForcedRecoveryPlan plan{.unqueried_removed_servers = list_unqueried_removed_servers(health)};
   for (const GroupHealth& group : health.groups) {
     if (group.is_available()) continue;
     bool has_lost_host = false;
@@ -131,7 +143,11 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
       }
       continue;
     }
-    add_retained_replicas(health, group.placement, replicas);
+    add_retained_replicas(health.servers, group.placement, replicas);
+    // The control group must serve to readmit a server, and resumes with the newest map anyway.
+    if (GroupId{group.placement.group()} != kControlGroup) {
+      add_retained_replicas(health.removed_servers, group.placement, replicas);
+    }
     if (replicas.empty()) {
       plan.groups_without_replica.push_back(GroupId{group.placement.group()});
     } else if (!has_intact_majority(replicas, *replicas.at(choose_survivor(replicas)))) {

@@ -13,7 +13,7 @@ namespace tetherfs::control {
 
 struct ForcedRecovery {
   GroupId group;
-  ServerId survivor;
+  ServerId survivor;  // If it was removed, readmit it and plan again.
   proto::ReplicaStatus survivor_status;
   proto::ForceRecoveryRequest request;  // For `survivor`.
 };
@@ -23,6 +23,8 @@ struct ForcedRecoveryPlan {
   // Unreachable hosts of unavailable groups that are not declared lost. They may have newer logs,
   // so their groups are not in `recoveries`.
   std::set<std::uint32_t> awaited_servers;
+  // Removed servers that run, but are not in ClusterHealth::removed_servers. They may have backups.
+  std::set<std::uint32_t> unqueried_removed_servers;
   // All hosts of these groups are lost.
   std::vector<GroupId> groups_without_replica;
   // Unavailable groups whose hosts all run, but have not yet opened and compared their logs.

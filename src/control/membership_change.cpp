@@ -22,13 +22,25 @@ using Outcome = std::optional<Refusal>;
 
 constexpr std::size_t kMaxNameLength = 300;
 
-Outcome add_server(proto::ClusterMap& map, const ServerInfo& request) {
+Outcome check_address(const ServerInfo& request) {
   const std::optional<runtime::TcpAddress> address = runtime::parse_tcp_address(request.address());
   if (!address || address->port == 0 ||
       std::max(request.address().size(), request.failure_domain().size()) > kMaxNameLength) {
     return Refusal{fmt::format("expected HOST:PORT and a failure domain of at most {} bytes each",
                                kMaxNameLength)};
   }
+  return std::nullopt;
+}
+
+Outcome check_server_count(const proto::ClusterMap& map) {
+  if (map.servers_size() >= static_cast<int>(kMaxServerCount)) {
+    return Refusal{fmt::format("the cluster has the maximum of {} servers", kMaxServerCount)};
+  }
+  return std::nullopt;
+}
+
+Outcome add_server(proto::ClusterMap& map, const ServerInfo& request) {
+  if (Outcome refusal = check_address(request)) return refusal;
   const auto existing = std::ranges::find(map.servers(), request.address(), &ServerInfo::address);
   if (existing != map.servers().end()) {
     if (existing->failure_domain() == request.failure_domain() &&
@@ -36,9 +48,7 @@ Outcome add_server(proto::ClusterMap& map, const ServerInfo& request) {
       return std::nullopt;
     return Refusal{fmt::format("server {} has the address {}", existing->id(), request.address())};
   }
-  if (map.servers_size() >= static_cast<int>(kMaxServerCount)) {
-    return Refusal{fmt::format("the cluster has the maximum of {} servers", kMaxServerCount)};
-  }
+  if (Outcome refusal = check_server_count(map)) return refusal;
   map.set_last_server_id(map.last_server_id() + 1);
   ServerInfo& server = *map.add_servers();
   server.set_id(map.last_server_id());
@@ -158,6 +168,22 @@ Outcome refuse_absent_server(const proto::ClusterMap& map, std::uint32_t id) {
                      : fmt::format("there is no server {}", id)};
 }
 
+Outcome readmit_server(proto::ClusterMap& map, const ServerInfo& request) {
+  if (protocol::find_server(map, ServerId{request.id()}) != nullptr) return std::nullopt;
+  if (!protocol::is_server_removed(map, ServerId{request.id()})) {
+    return refuse_absent_server(map, request.id());
+  }
+  if (Outcome refusal = check_address(request)) return refusal;
+  if (Outcome refusal = check_server_count(map)) return refusal;
+  ServerInfo& server = *map.add_servers();
+  server.set_id(request.id());
+  server.set_address(request.address());
+  server.set_state(ServerInfo::REMOVING);
+  insert_into_ring(map, server);
+  std::ranges::sort(*map.mutable_servers(), {}, &ServerInfo::id);
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
@@ -170,6 +196,8 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
   switch (request.change_case()) {
     case proto::MembershipRequest::kAddServer:
       return add_server(map, request.add_server());
+    case proto::MembershipRequest::kReadmitServer:
+      return readmit_server(map, request.readmit_server());
     case proto::MembershipRequest::kRemoveServer:
       if (protocol::is_server_removed(map, ServerId{id})) return std::nullopt;
       return server == nullptr ? refuse_absent_server(map, id)

@@ -18,6 +18,7 @@ struct ServerObservation {
   // From the server's latest answer.
   std::uint64_t start_id = 0;
   std::uint32_t feature_version = 0;
+  bool is_recovering = false;
   std::optional<std::uint64_t> available_bytes;  // Release 0.1.0 does not report it.
 };
 

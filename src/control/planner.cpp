@@ -9,6 +9,7 @@
 #include "control/server_states.h"
 #include "control/topology.h"
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
 #include "protocol/group_placement.h"
 
 namespace tetherfs::control {
@@ -35,6 +36,9 @@ void follow_memberships(proto::ClusterMap& map, const ClusterObservation& observ
     proto::GroupPlacement& placement = *protocol::find_group(map, GroupId{group->group()});
     if (observed.forced_membership) {
       protocol::follow_forced_recovery(placement, *observed.forced_membership, map.version());
+      if (protocol::is_feature_active(map, protocol::Feature::kRecoveryVersion)) {
+        map.set_recovery_version(map.version());
+      }
     } else if (placement.has_move() &&
                placement.move().version() == observed.completed_move_version) {
       finish_move(placement, map.version());

@@ -93,10 +93,14 @@ void declare_lost_servers(proto::ClusterMap& map, const ClusterObservation& obse
   }
 }
 
-void erase_removed_servers(proto::ClusterMap& map) {
+void erase_removed_servers(proto::ClusterMap& map, const ClusterObservation& observation) {
   std::vector<bool> is_removed(map.last_server_id() + 1);
-  for (const ServerInfo& server : map.servers())
-    is_removed[server.id()] = server.state() == ServerInfo::REMOVING;
+  for (const ServerInfo& server : map.servers()) {
+    // An old disk may retain replicas that the map does not list, and that a forced recovery needs.
+    const ServerObservation& observed = observation.get_server(server.id());
+    is_removed[server.id()] = server.state() == ServerInfo::REMOVING &&
+                              !(observed.is_reachable && observed.is_recovering);
+  }
   for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
     for (const proto::ReplicaIdentity& replica : group->replicas())
       is_removed[replica.server()] = false;
@@ -117,7 +121,7 @@ void update_server_states(proto::ClusterMap& map, const ClusterObservation& obse
                           const ControlOptions& options) {
   activate_servers(map, observation, options);
   declare_lost_servers(map, observation);
-  erase_removed_servers(map);
+  erase_removed_servers(map, observation);
 }
 
 }  // namespace tetherfs::control

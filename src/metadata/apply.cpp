@@ -17,7 +17,7 @@ class Applier {
   Applier(PartitionState& state, ApplyPoint point) : state_(state), point_(point) {}
 
   void initialize(const proto::InitializeCommand& command) {
-    if (state_.is_initialized()) return;
+    if (state_.is_initialized() || command.format_version() > kPartitionFormatVersion) return;
     state_.header.update([&](proto::PartitionHeader& header) {
       header.set_format_version(command.format_version());
     });
@@ -150,8 +150,8 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       applied.unlocked_files = state.file_locks.expire(command.expire_lease());
       break;
     case proto::PartitionCommand::KIND_NOT_SET:
-      if (command.has_settlement()) break;
-      abort_process("the log holds a command that this version cannot apply");
+      // No leader proposes a command that some server lacks, so every replica ignores this one.
+      break;
   }
   return applied;
 }

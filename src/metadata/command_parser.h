@@ -2,7 +2,6 @@
 
 #include <string_view>
 
-#include "base/check.h"
 #include "base/ids.h"
 #include "metadata/small_arena.h"
 #include "protocol/partition.pb.h"
@@ -12,14 +11,14 @@ namespace tetherfs::metadata {
 // Parses one partition's commands into reused memory, and keeps the last one.
 class CommandParser {
  public:
-  // The result is valid until a call with another `index`, or forget_command.
+  // The result is valid until a call with another `index`, or forget_command. Malformed `bytes`
+  // give an empty command.
   const proto::PartitionCommand& parse_command(LogIndex index, std::string_view bytes) {
     if (command_ != nullptr && index == index_) return *command_;
     if (command_ != nullptr) forget_command();
     index_ = index;
     command_ = &arena_.create_message<proto::PartitionCommand>();
-    check(command_->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())),
-          "a command parses");
+    if (!command_->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) command_->Clear();
     return *command_;
   }
 

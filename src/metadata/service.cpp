@@ -130,6 +130,10 @@ class PartitionReplica final : public Partition {
       if (status && request.mutation().write().has_attribute_changes())
         status = Error::kUnsupported;
     }
+    if (status && request.mutation().has_repair_entry() &&
+        !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kEntryRepair)) {
+      status = Error::kUnsupported;
+    }
     const proto::Request& effective_request = downgraded ? *downgraded : request;
     for (int round = 0;
          status && round < kMaxPreloadRounds && !metadata::preload_rows(state_, request); ++round) {

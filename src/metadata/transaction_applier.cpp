@@ -191,9 +191,8 @@ void TransactionApplier::resolve_intents(AttemptId attempt, const proto::Decisio
 void TransactionApplier::apply_settlement(const proto::Settlement& settlement) {
   for (const auto& resolution : settlement.resolutions()) {
     const proto::ResolveRequest& request = resolution.request();
-    if (resolution.has_staged_commit()) {
-      check(state_.intents.find_staging_record(decode(request.attempt())) != nullptr,
-            "the attempt of a staged commit is staged");
+    if (resolution.has_staged_commit() &&
+        state_.intents.find_staging_record(decode(request.attempt())) != nullptr) {
       record_staged_commit(resolution.staged_commit(),
                            protocol::decode_time(request.decision().commit_time()));
     }

@@ -24,6 +24,9 @@ enum class Feature : std::uint32_t {
   // PartitionCommand.settlement, MutateCommand.staging_priority and FenceAttemptRequest.
   kParallelCommit = 3,
   kRetainedSurvivor = 4,      // A forced recovery from a replica that the placement does not list.
+  kVersionedBatches = 4,      // PeerBatch.feature_version.
+  kEntryRepair = 4,           // RepairEntryRequest.
+  kRecoveryVersion = 4,       // ClusterMap.recovery_version.
   kLoggedFeatureVersion = 4,  // PartitionCommand.feature_version, which enables the next two.
   kStoredUndoRecords = 4,     // EntryUndoRecord.
   kSquashedLockCheck = 4,     // A root-squashed caller cannot lock what only root may open.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "protocol/features.h"
 
 namespace tetherfs::replication {
 
@@ -246,8 +247,6 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
   link.batch.set_requests_reply(needs_reply(link));
   link.batch.set_is_unsolicited(link.batch.messages().empty() && !link.owes_reply &&
                                 !needs_reply(link));
-  link.batch.SerializeToString(&buffer_);
-  transport_.send_batch(endpoint, buffer_);
   ++counters_.peer_batches_sent;
   counters_.raft_messages_sent += link.batch.messages_size();
   link.owes_reply = false;
@@ -255,6 +254,12 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
     link.has_sent_since_tick = true;
     link.unanswered_ticks = link.unanswered_ticks.value_or(0);
   }
+  if (feature_version_ >= to_underlying(protocol::Feature::kVersionedBatches)) {
+    link.batch.set_feature_version(feature_version_);
+    link.batch.mutable_versioned_messages()->Swap(link.batch.mutable_messages());
+  }
+  link.batch.SerializeToString(&buffer_);
+  transport_.send_batch(endpoint, buffer_);
   link.batch.Clear();
   link.batch_bytes = 0;
 }

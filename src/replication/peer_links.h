@@ -63,6 +63,9 @@ class PeerLinks {
   // The same for a shard that is catching up in any of its groups.
   [[nodiscard]] bool is_catching_up(ServerId server, GroupId group) const;
   void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
+  // The active feature version of the server's stored map.
+  void set_feature_version(std::uint32_t version) { feature_version_ = version; }
+  [[nodiscard]] std::uint32_t get_feature_version() const { return feature_version_; }
 
   // Records the liveness information of `batch`. Returns false if there is no link to `sender`, or
   // if the disk of either server is rolled back.
@@ -137,6 +140,7 @@ class PeerLinks {
   std::string buffer_;
   bool is_disk_slow_ = false;
   bool is_catching_up_ = false;
+  std::uint32_t feature_version_ = 0;
 };
 
 }  // namespace tetherfs::replication

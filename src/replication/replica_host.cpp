@@ -76,14 +76,18 @@ GroupReplica* ReplicaHost::find_replica(GroupId group) {
 }
 
 bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) {
-  if (!inbound_batch_.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
-      !std::ranges::all_of(inbound_batch_.messages(), raft::is_well_formed)) {
+  if (!inbound_batch_.ParseFromArray(payload.data(), static_cast<int>(payload.size())))
     return false;
+  if (inbound_batch_.feature_version() != 0) {
+    inbound_batch_.mutable_messages()->Swap(inbound_batch_.mutable_versioned_messages());
   }
+  if (!std::ranges::all_of(inbound_batch_.messages(), raft::is_well_formed)) return false;
   if (!shard_.links.accept_batch(sender, inbound_batch_, shard_.loop.get_monotonic_time()))
     return true;
   schedule_flush();
   if (shard_.is_suspended || shard_.links.is_starting()) return true;
+  // Only the stored map keeps an earlier release from starting on a log with newer commands.
+  if (inbound_batch_.feature_version() > shard_.links.get_feature_version()) return true;
   if (inbound_batch_.requests_polling()) shard_.commits.start_polling();
   for (proto::RaftMessage& message : *inbound_batch_.mutable_messages()) {
     const GroupId group{message.group()};

@@ -40,6 +40,12 @@ bool restamp_refused_mutation(proto::Request& request, const proto::Response& re
   return true;
 }
 
+// Lost servers that return on their old data can form a majority for the discarded history. A local
+// response, and a refusal by the connection, have no map version.
+bool predates_recovery(const proto::Response& response, const proto::ClusterMap& map) {
+  return response.map_version() != 0 && response.map_version() < map.recovery_version();
+}
+
 // The frame keeps `request` alive for `handler_task`.
 Task<void> run_local_handler([[maybe_unused]] std::shared_ptr<const proto::Request> request,
                              Task<proto::Response> handler_task, ResponsePromise result) {
@@ -116,6 +122,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
     std::optional<Attempt> attempt = start_attempt(route, request, deadline);
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;
+      if (result && predates_recovery(*result, *cluster_map_)) result = Error::kInterrupted;
       if (result) {
         observe_time(Timestamp(runtime::Duration(result->time())),
                      loop_.get_monotonic_time() - now);

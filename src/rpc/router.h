@@ -48,6 +48,8 @@ struct RouterOptions {
   runtime::Duration max_backoff = std::chrono::milliseconds(25);
   // After Error::kOverloaded it doubles from max_backoff to this.
   runtime::Duration max_overload_backoff = std::chrono::milliseconds(400);
+  // If this is set, the Router adopts only the fetched maps for which it returns true.
+  std::function<bool(const proto::ClusterMap&)> is_map_valid;
 
   // For a long-lived client: returns the servers of its current config, which are asked when no
   // server of the map answers. If this is set, the Router also asks for a newer map while a

@@ -77,6 +77,10 @@ Result<void> Router::adopt_cluster_map(proto::Response& response) {
     return Error::kIncompatible;
   }
   if (has_groups && map.version() <= cluster_map_->version()) return {};
+  if (options_.is_map_valid && !options_.is_map_valid(map)) {
+    get_logger().error("a server returned an inconsistent cluster map, version {}", map.version());
+    return Error::kIncompatible;
+  }
   set_cluster_map(
       std::make_shared<const proto::ClusterMap>(std::move(*response.mutable_cluster_map())));
   if (map_handler_) map_handler_(cluster_map_);

@@ -31,6 +31,14 @@ void RpcServer::send_notification(ConnectionId connection, std::string payload) 
   if (session != sessions_.end()) session->second->send_notification(std::move(payload));
 }
 
+std::vector<ServerId> RpcServer::list_removed_peers() const {
+  std::vector<ServerId> peers;
+  for (const auto& [id, session] : sessions_) {
+    if (const std::optional<ServerId> peer = session->find_removed_peer()) peers.push_back(*peer);
+  }
+  return peers;
+}
+
 bool RpcServer::charge_time_slice(std::uint64_t session_id, runtime::Duration duration) {
   slice_time_ += duration;
   if (slice_time_ < options_.client_time_slice) return false;

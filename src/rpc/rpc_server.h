@@ -93,6 +93,8 @@ class RpcServer {
   // As in NotificationSender, but only on this shard and for its connections.
   void send_notification(ConnectionId connection, std::string payload);
 
+  // Returns the peer of each connection from a removed server.
+  [[nodiscard]] std::vector<ServerId> list_removed_peers() const;
   [[nodiscard]] std::size_t get_connection_count() const { return sessions_.size(); }
   [[nodiscard]] std::size_t get_active_request_count() const { return requests_.get_task_count(); }
 

@@ -38,9 +38,11 @@ bool is_lock_wait(const proto::Request& request) {
   return request.query().test_file_lock().waits();
 }
 
-// With these a removed server learns of its removal, and returns the last copies of chunks.
+// With these a removed server learns of its removal and whether its groups can serve without it,
+// and returns the last copies of chunks.
 bool is_permitted_after_removal(const proto::Request& request) {
-  return request.has_get_cluster_map() || request.has_offer_chunks() || request.has_restore_chunk();
+  return request.has_get_cluster_map() || request.has_get_shard_status() ||
+         request.has_offer_chunks() || request.has_restore_chunk();
 }
 
 }  // namespace
@@ -143,6 +145,10 @@ bool Session::process_frame(std::string_view frame) {
 // Its connection stays open, because the cluster map is what tells it to delete its replicas.
 bool Session::is_peer_removed() const {
   return sender_ && server_.handler_.is_server_removed(sender_->server);
+}
+
+std::optional<ServerId> Session::find_removed_peer() const {
+  return is_peer_removed() ? std::optional(sender_->server) : std::nullopt;
 }
 
 void Session::answer_hello(const proto::Hello& hello) {

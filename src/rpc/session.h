@@ -24,6 +24,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::size_t measure_buffers();
   void end_turn_wait();
   void send_notification(std::string payload);
+  // Returns the peer if it is a removed server.
+  [[nodiscard]] std::optional<ServerId> find_removed_peer() const;
   // May destroy this object.
   void close();
 

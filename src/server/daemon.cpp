@@ -260,9 +260,10 @@ void run_daemon(const ServerConfig& config) {
 
   DataDirectory directory(config.data_directory, get_backup_path(config.path), config.file_system,
                           config.server);
-  // A removed server runs until it has offered its chunk files to their groups.
+  // A removed server runs until it has offered its chunk files to their groups. On an old disk, it
+  // also retains its replicas for a forced recovery.
   if (protocol::is_server_removed(directory.get_cluster_map(), config.server) &&
-      !has_chunk_files(config.data_directory)) {
+      !has_chunk_files(config.data_directory) && !is_disk_old(directory.get_disk())) {
     throw SetupError(fmt::format(
         "{}: server {} was removed from the cluster; use add-server to give this machine a new id",
         config.path.string(), to_underlying(config.server)));

@@ -9,6 +9,7 @@
 #include "base/error_table.h"
 #include "base/probe.h"
 #include "control/control_group.h"
+#include "control/map_validation.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "server/clock_correction.h"
@@ -48,7 +49,12 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       pool_(loop_, runtime.shards[identity.endpoint.shard].network,
             {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
             options.pool),
-      router_(loop_, pool_, std::move(cluster_map), {.no_forward = true}),
+      router_(loop_, pool_, std::move(cluster_map),
+              {.no_forward = true,
+               .is_map_valid =
+                   [this](const proto::ClusterMap& map) {
+                     return control::is_map_valid(map, cluster_map_.parameters());
+                   }}),
       chunk_client_(loop_, runtime.shards[identity.endpoint.shard].network,
                     {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
                     router_, options.bulk_pool),
@@ -299,6 +305,9 @@ proto::ShardStatus Shard::get_status() const {
   *status.mutable_disk_space() = runtime_.get_disk_space();
   status.set_map_version(cluster_map_.version());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
+  for (const ServerId peer : rpc_server_.list_removed_peers()) {
+    status.add_connected_removed_servers(to_underlying(peer));
+  }
   for (proto::ReplicaStatus& replica : replicas_.get_replica_statuses()) {
     replica.set_request_count(dispatcher_.get_request_count(GroupId{replica.group()}));
     if (const auto partition = partitions_.find(GroupId{replica.group()});

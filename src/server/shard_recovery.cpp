@@ -56,8 +56,6 @@ Task<bool> can_delete_retained_replicas(runtime::EventLoop& loop, rpc::Connectio
   const auto is_retained = [&](const proto::GroupPlacement* group) {
     return replicas.has_unlisted_replica(GroupId{group->group()});
   };
-  // A removed server gets no status, and must delete its replicas to offer their chunks.
-  if (protocol::is_server_removed(stored_map, replicas.get_server())) co_return true;
   if (std::ranges::none_of(protocol::list_groups(stored_map), is_retained)) co_return true;
   const control::ClusterHealth health = co_await control::query_cluster_health(
       loop, pool, std::make_shared<const proto::ClusterMap>(stored_map),

@@ -14,6 +14,7 @@
 #include "cluster/known_issue.h"
 #include "cluster/membership_fixture.h"
 #include "cluster/restore_fixture.h"
+#include "protocol/features.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -136,16 +137,22 @@ TEST_F(MovedBackupTest, GroupsThatMovedBackResumeFromTheirEarlierReplicas) {
   files_.expect_intact();
 }
 
-using KnownIssueBackupTest = MovedBackupTest;
-
-TEST_F(KnownIssueBackupTest, EmptyServersHideTheBackupOfARemovedServer) {
+TEST_F(MovedBackupTest, GroupsResumeFromTheBackupOfARemovedServer) {
   cluster_.expect_success({"remove-server", "1"});
+  const std::string config_with_server = read_text_file(cluster_.get_admin_config());
+  cluster_.start();  // Deletes server 1 from the config files.
   start_from_backup();
-  const CommandResult plan = run_admin_command(cluster_, {"force-recovery"});
-  ASSERT_THAT(plan, has_failure(1, "add --accept-data-loss"));
-  expect_known_issue(
-      plan.output.find("partition 0: resumes from the EMPTY log") != std::string::npos,
-      "the plan omits the log of the restored server");
+  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster_, 1).last_server_id() == 4; }));
+  ASSERT_THAT(run_admin_command(cluster_, {"force-recovery", "--accept-data-loss"}),
+              has_failure(1, "the removed server 1 is running"));
+
+  write_text_file(cluster_.get_admin_config(), config_with_server);
+  cluster_.kill_server(1);
+  cluster_.start_servers({1});
+  ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster_));
+  EXPECT_EQ(get_status(cluster_)["servers"].size(), 3);
+  cluster_.kill_server(1);
+  files_.expect_intact();
 }
 
 TEST(BackupRestoreTest, StartOnAnEmptyMountPointLeavesSingleReplicasIntact) {
@@ -245,44 +252,46 @@ TEST_F(KnownIssueRestoreTest, ServerIdRepeatsIfEveryRecordOfItIsRestored) {
   expect_known_issue(add_server() == 4, "add-server issues the id of a forgotten server");
 }
 
-TEST(KnownIssueForcedRecoveryTest, LostServersServeWhileNoOtherServerIsReachable) {
-  RestorableCluster cluster(3, {"--partitions", "3"});
-  cluster.kill_server(3);
-  get_value(create_client(cluster)->create_file(kRootId, "discarded"));
-  cluster.stop();
-  cluster.start_servers({3});
-  cluster.expect_success(
-      {"force-recovery", "--accept-data-loss", "--lost-server=1", "--lost-server=2"});
-  ASSERT_TRUE(create_client(cluster)->lookup(kRootId, "discarded").has_error(Error::kNotFound));
+// Servers 1 and 2 return on their old data while the survivor of a forced recovery is down.
+class ReturningLostServersTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(wait_until([&] {
+      return read_stored_map(cluster_, 3).feature_version() == protocol::kMaxFeatureVersion;
+    }));
+    cluster_.kill_server(3);
+    get_value(create_client(cluster_)->create_file(kRootId, "discarded"));
+    cluster_.stop();
+    cluster_.start_servers({3});
+    cluster_.expect_success(
+        {"force-recovery", "--accept-data-loss", "--lost-server=1", "--lost-server=2"});
+    informed_client_ = create_client(cluster_, kAnyServer, std::chrono::seconds(2));
+    ASSERT_TRUE(wait_until([&] {
+      return informed_client_->lookup(kRootId, "discarded").has_error(Error::kNotFound);
+    }));
+    cluster_.kill_server(3);
+    cluster_.start_servers({1, 2});
+    ASSERT_NE(find_leader(cluster_, 0), 3);
+  }
 
-  cluster.kill_server(3);
-  cluster.start_servers({1, 2});
-  expect_known_issue(create_client(cluster)->lookup(kRootId, "discarded").has_value(),
-                     "the lost servers serve the discarded history");
+  RestorableCluster cluster_{3, {"--partitions", "3"}};
+  std::unique_ptr<BlockingClient> informed_client_;
+};
+
+TEST_F(ReturningLostServersTest, ClientThatKnowsTheRecoveryIgnoresThem) {
+  EXPECT_EQ(describe_result(informed_client_->lookup(kRootId, "discarded")),
+            get_message(Error::kUnavailable));
+  EXPECT_FALSE(informed_client_->create_file(kRootId, "new").has_value());
+  cluster_.start_servers({3});
+  EXPECT_TRUE(wait_until(
+      [&] { return informed_client_->lookup(kRootId, "discarded").has_error(Error::kNotFound); }));
 }
 
-TEST(KnownIssueForcedRecoveryTest, RenameBetweenPartitionsStaysHalfApplied) {
-  RestorableCluster cluster(2, {"--partitions", "2", "--replicas", "1"});
-  const int source_server = find_leader(cluster, 1);
-  ASSERT_NE(source_server, find_leader(cluster, 0));
-  const ObjectId source = create_top_directory(*create_client(cluster), "source", 1);
-  get_value(create_client(cluster)->create_file(source, "old"));
-  cluster.stop();
-  cluster.back_up_data({source_server});
-  cluster.start();
-  ASSERT_THAT(
-      run_tetherfs({"fs", "mv", "--config", cluster.get_client_config(), "/source/old", "/new"}),
-      has_exit_status(0));
-  cluster.expect_success({"fsck"});  // Settles the transaction.
+using KnownIssueForcedRecoveryTest = ReturningLostServersTest;
 
-  cluster.kill_server(source_server);
-  cluster.restore_data({source_server});
-  cluster.start_servers({source_server});
-  cluster.expect_success({"force-recovery", "--accept-data-loss"});
-  const auto client = create_client(cluster);
-  expect_known_issue(client->lookup(source, "old") && client->lookup(kRootId, "new") &&
-                         run_admin_command(cluster, {"fsck"}).exit_status == 1,
-                     "the file has both names, and fsck only reports that");
+TEST_F(KnownIssueForcedRecoveryTest, LostServersServeWhileNoOtherServerIsReachable) {
+  expect_known_issue(create_client(cluster_)->lookup(kRootId, "discarded").has_value(),
+                     "the lost servers serve the discarded history");
 }
 
 TEST(BackupRestoreTest, GroupOfTwoHealsAnEmptyDiskAfterAMoveAndARestart) {

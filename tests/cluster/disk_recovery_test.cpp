@@ -412,7 +412,7 @@ std::pair<std::vector<int>, std::uint32_t> find_partition_apart_from_root(
   }
 }
 
-TEST(PartialLossTest, FsckReportsTheEntryOfALostDirectory) {
+TEST(PartialLossTest, RecoveryRemovesTheEntryOfALostDirectory) {
   const TestCluster cluster(5, {"--partitions", "5"});
   cluster.wait_until_replicated();
   const auto [servers, partition] = find_partition_apart_from_root(cluster);
@@ -428,11 +428,7 @@ TEST(PartialLossTest, FsckReportsTheEntryOfALostDirectory) {
     return get_status(cluster)["state"] == "healthy";
   }));
 
-  const CommandResult report = run_admin_command(cluster, {"fsck"});
-  EXPECT_THAT(report, has_exit_status(1));
-  EXPECT_THAT(report.output, HasSubstr("dangling_entry"));
-  EXPECT_THAT(run_tetherfs({"fs", "rm", "--config", cluster.get_client_config(), "/lost"}),
-              has_exit_status(0));
+  EXPECT_TRUE(create_client(cluster)->lookup_entry(kRootId, "lost").has_error(Error::kNotFound));
   EXPECT_THAT(run_admin_command(cluster, {"fsck"}), has_exit_status(0));
 }
 

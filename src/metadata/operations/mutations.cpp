@@ -12,6 +12,7 @@ std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Exe
   if (mutation.has_link()) return plan_link(mutation.link(), execution, time);
   if (mutation.has_remove()) return plan_remove(mutation.remove(), execution);
   if (mutation.has_rename()) return plan_rename(mutation.rename(), execution);
+  if (mutation.has_repair_entry()) return plan_repair_entry(mutation.repair_entry(), execution);
   if (execution.get_plan().has_directory_partition()) {
     return plan_remote_create(mutation.create(), execution, time);
   }
@@ -37,7 +38,7 @@ MutationResult run_mutation(const proto::Mutation& mutation, Execution& executio
     case proto::Mutation::kSetFileLock:
       return apply_set_file_lock(mutation.set_file_lock(), local);
     default:
-      abort_process("the log holds a mutation that this version cannot apply");
+      return Error::kUnsupported;
   }
 }
 

@@ -11,6 +11,7 @@ using MutationResult = Result<proto::MutationReply>;
 MutationResult plan_link(const proto::LinkRequest& request, Execution& execution, Timestamp time);
 MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execution);
 MutationResult plan_rename(const proto::RenameRequest& request, Execution& execution);
+MutationResult plan_repair_entry(const proto::RepairEntryRequest& request, Execution& execution);
 // Creates a directory in the plan's directory_partition.
 MutationResult plan_remote_create(const proto::CreateRequest& request, Execution& execution,
                                   Timestamp time);

@@ -66,6 +66,20 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
   return {};
 }
 
+// False only if a faulty coordinator has committed a step whose check failed.
+bool is_applicable(const PartitionState& state, const Step& step, const Object& object) {
+  if (step.get_if<Step::CreateDirectory>() != nullptr) return true;
+  if (object.is_orphan()) return false;
+  if (const auto* move = step.get_if<Step::MoveLink>()) {
+    return state.objects.has_link(object, move->old_link);
+  }
+  if (const auto* removal = step.get_if<Step::RemoveLink>()) {
+    return state.objects.has_link(object, removal->link);
+  }
+  return object.is_directory() ? step.get_if<Step::SetEntry>() != nullptr
+                               : step.get_if<Step::AddLink>() != nullptr;
+}
+
 Object make_directory(ObjectId id, const Step::CreateDirectory& creation, Timestamp time) {
   Object directory{creation.attributes, creation.link};
   directory.id = id;
@@ -90,7 +104,7 @@ Result<StepResult> check_step(View& view, const Step& step) {
 void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
   if (step.get_if<Step::InspectEntry>() != nullptr) return;
   auto object = state.objects.find(step.object);
-  check(object.has_value(), "the object of a checked step exists");
+  if (!object || !is_applicable(state, step, *object)) return;
 
   if (const auto* change = step.get_if<Step::SetEntry>()) {
     return state.entries.set(*object, change->name, change->target, point.time);

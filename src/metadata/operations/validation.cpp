@@ -16,6 +16,11 @@ constexpr std::array kTypesWithoutContent = {ObjectType::kDirectory, ObjectType:
                                              ObjectType::kSocket, ObjectType::kCharacterDevice,
                                              ObjectType::kBlockDevice};
 
+bool is_type_without_content(std::uint32_t type) {
+  return std::ranges::any_of(kTypesWithoutContent,
+                             [&](ObjectType other) { return to_underlying(other) == type; });
+}
+
 class Validator {
  public:
   explicit Validator(GroupId partition) : partition_(partition) {}
@@ -85,9 +90,7 @@ class Validator {
       require(!content.empty(), Error::kNotFound);
       require(content.find('\0') == std::string::npos);
     } else {
-      require(content.empty() && std::ranges::any_of(kTypesWithoutContent, [&](ObjectType type) {
-                return to_underlying(type) == request.type();
-              }));
+      require(content.empty() && is_type_without_content(request.type()));
     }
   }
 
@@ -147,6 +150,17 @@ class Validator {
     require(request.mode() <= to_underlying(RenameMode::kExchange));
   }
 
+  void check_repair_entry(const proto::RepairEntryRequest& request) {
+    check_entry(request);
+    check_id(request.object());
+    if (!request.has_link()) return;
+    check_id(request.link().directory());
+    check_name(request.link().name());
+    require(request.type() == to_underlying(ObjectType::kFile) ||
+            request.type() == to_underlying(ObjectType::kSymlink) ||
+            is_type_without_content(request.type()));
+  }
+
   void check_mutation(const proto::Mutation& mutation) {
     check_credentials(mutation.credentials());
     require(mutation.id().sequence() > 0 && mutation.id().watermark() <= mutation.id().sequence());
@@ -160,6 +174,8 @@ class Validator {
         return check_entry(mutation.remove());
       case proto::Mutation::kRename:
         return check_rename(mutation.rename());
+      case proto::Mutation::kRepairEntry:
+        return check_repair_entry(mutation.repair_entry());
       case proto::Mutation::kSetAttributes:
         check_local(mutation.set_attributes().object());
         return require(mutation.set_attributes().size() <= kMaxFileBytes, Error::kFileTooLarge);

@@ -1,0 +1,46 @@
+#include "cli/tree_repair.h"
+
+#include <chrono>
+
+#include <fmt/format.h>
+
+#include "cli/admin_connection.h"
+#include "cli/options.h"
+#include "protocol/features.h"
+#include "verify/fsck/tree_repair.h"
+
+namespace tetherfs::cli {
+
+std::string repair_tree(const client::ClientConfig& config, const rpc::SharedClusterMap& map,
+                        double timeout_seconds) {
+  AdminConnection connection(config);
+  rpc::Router router(connection.loop, connection.pool, map);
+  const verify::FsckOptions options{.request_timeout = std::chrono::ceil<runtime::Duration>(
+                                        std::chrono::duration<double>(timeout_seconds))};
+  const verify::RepairReport report =
+      connection.run_task(verify::repair_tree(connection.loop, router, *map, options));
+  if (report.status.has_error(Error::kUnsupported)) {
+    throw SetupError(fmt::format(
+        "the groups serve, but the repair of half-applied operations needs feature version {}; "
+        "remove the lost servers, finish the upgrade, and run the command again",
+        to_underlying(protocol::Feature::kEntryRepair)));
+  }
+  if (!report.status) {
+    const std::string message =
+        fmt::format("cannot repair half-applied operations: {}; run the command again",
+                    get_message(report.status.error()));
+    if (report.status.has_error(Error::kUnavailable)) throw UnavailableError(message);
+    throw SetupError(message);
+  }
+  if (report.removed_entry_count + report.restored_entry_count + report.relocated_count == 0) {
+    return "";
+  }
+  return fmt::format(
+      "Repaired the tree: removed {} entries, and restored {}.{}\n", report.removed_entry_count,
+      report.restored_entry_count,
+      report.relocated_count == 0
+          ? ""
+          : fmt::format(" Moved {} to /{}.", report.relocated_count, report.lost_and_found_name));
+}
+
+}  // namespace tetherfs::cli

@@ -1,0 +1,244 @@
+#include "verify/fsck/tree_repair.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <chrono>
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include <fmt/format.h>
+
+#include "base/limits.h"
+#include "verify/fsck/cluster_reader.h"
+#include "verify/fsck/confirmation.h"
+#include "verify/fsck/object_records.h"
+#include "verify/fsck/object_sums.h"
+#include "verify/fsck/scan_summary.h"
+
+namespace tetherfs::verify {
+namespace {
+
+// An entry or a parent link of `object`.
+struct ObjectName {
+  ObjectId object{};
+  ObjectType type{};
+  EntryName entry;
+};
+
+proto::Mutation make_entry_removal(const ObjectName& name) {
+  proto::Mutation mutation;
+  proto::RepairEntryRequest& repair = *mutation.mutable_repair_entry();
+  repair.set_directory(to_underlying(name.entry.directory));
+  repair.set_name(name.entry.name);
+  repair.set_object(to_underlying(name.object));
+  repair.set_type(to_underlying(name.type));
+  return mutation;
+}
+
+proto::Mutation make_entry_addition(const ObjectName& link, EntryName entry) {
+  proto::Mutation mutation = make_entry_removal({link.object, link.type, std::move(entry)});
+  proto::ParentLink& message = *mutation.mutable_repair_entry()->mutable_link();
+  message.set_directory(to_underlying(link.entry.directory));
+  message.set_name(link.entry.name);
+  return mutation;
+}
+
+// A scan mixes instants, so it yields only suspects. Each mutation tests its defect under locks,
+// and fails with Error::kWouldBlock if there is none.
+class TreeRepairer {
+ public:
+  TreeRepairer(runtime::EventLoop& loop, rpc::Caller& caller, const proto::ClusterMap& map,
+               const FsckOptions& options)
+      : loop_(loop),
+        caller_(caller),
+        options_(options),
+        reader_(loop, caller, map, options.request_timeout) {}
+
+  Task<RepairReport> repair_tree() {
+    co_await find_suspects();
+    co_await repair_all(stale_entries_, &TreeRepairer::remove_entry);
+    co_await repair_all(missing_entries_, &TreeRepairer::restore_entry);
+    if (!displaced_links_.empty()) co_await create_lost_and_found();
+    co_await repair_all(displaced_links_, &TreeRepairer::relocate_link);
+    if (!stale_entries_.empty() || !missing_entries_.empty()) co_await find_suspects();
+    const std::vector<ObjectName> cycles = co_await find_cycles();
+    if (!cycles.empty()) co_await create_lost_and_found();
+    co_await repair_all(cycles, &TreeRepairer::break_cycle);
+    if (reader_.has_failed()) record_failure(Error::kUnavailable);
+    co_return report_;
+  }
+
+ private:
+  [[nodiscard]] bool has_failed() const { return reader_.has_failed() || !report_.status; }
+
+  void record_failure(Error error) {
+    if (report_.status && error != Error::kWouldBlock) report_.status = error;
+  }
+
+  void record_result(const Result<proto::Response>& result, std::uint64_t& success_count) {
+    if (!result) return record_failure(result.error());
+    ++success_count;
+  }
+
+  // `objects` must be in ascending order.
+  Task<std::map<ObjectId, ObjectRecords>> read_records(std::vector<ObjectId> objects) {
+    if (objects.empty() || has_failed()) co_return {};
+    co_return co_await collect_records(
+        reader_, [&objects](ObjectId id) { return std::ranges::binary_search(objects, id); });
+  }
+
+  Task<void> find_suspects() {
+    if (has_failed()) co_return;
+    FsckReport counts;
+    ObjectSums sums(options_.max_suspect_count, options_.spill_directory);
+    ScanSummary summary(counts, sums);
+    co_await reader_.scan_partitions([&summary](GroupId partition, const proto::ScanReply& page) {
+      summary.add_page(partition, page);
+    });
+    detached_directories_ = summary.find_detached_directories();
+    while (!has_failed()) {
+      std::vector<ObjectId> suspects = sums.take_nonzero_objects();
+      if (suspects.empty()) break;
+      const auto records_by_id = co_await read_records(std::move(suspects));
+      for (const auto& [id, records] : records_by_id) add_mismatches(id, records);
+    }
+    if (sums.has_failed()) record_failure(Error::kNoSpace);
+  }
+
+  void add_mismatches(ObjectId id, const ObjectRecords& records) {
+    for (const auto& [name, type] : records.naming_entries) {
+      if (!records.links.contains(name)) stale_entries_.push_back({id, type, name});
+    }
+    for (const EntryName& link : records.links) {
+      if (records.attributes && !records.naming_entries.contains(link)) {
+        missing_entries_.push_back({id, records.attributes->type, link});
+      }
+    }
+  }
+
+  // Once entries and parent links agree, only a cycle can detach a directory.
+  Task<std::vector<ObjectName>> find_cycles() {
+    FsckReport report;
+    co_await confirm_unreachable_directories(reader_, detached_directories_, report);
+    std::vector<ObjectId> directories(report.defects.size());
+    std::ranges::transform(report.defects, directories.begin(), &Defect::object);
+    std::ranges::sort(directories);
+    const auto records_by_id = co_await read_records(std::move(directories));
+    std::vector<ObjectName> links;
+    for (const auto& [id, records] : records_by_id) {
+      for (const EntryName& link : records.links)
+        links.push_back({id, ObjectType::kDirectory, link});
+    }
+    co_return links;
+  }
+
+  Task<void> repair_all(const std::vector<ObjectName>& names,
+                        Task<void> (TreeRepairer::*repair_name)(const ObjectName&)) {
+    return reader_.run_concurrently(names.size(), [this, &names, repair_name](std::size_t index) {
+      return (this->*repair_name)(names[index]);
+    });
+  }
+
+  Task<void> remove_entry(const ObjectName& name) {
+    const auto result = co_await send_mutation(name.entry.directory, make_entry_removal(name));
+    if (!result.has_error(Error::kStale)) record_result(result, report_.removed_entry_count);
+  }
+
+  Task<void> restore_entry(const ObjectName& link) {
+    const auto result =
+        co_await send_mutation(link.entry.directory, make_entry_addition(link, link.entry));
+    if (result.has_error(Error::kStale) || result.has_error(Error::kExists)) {
+      displaced_links_.push_back(link);
+    } else {
+      record_result(result, report_.restored_entry_count);
+    }
+  }
+
+  Task<void> relocate_link(const ObjectName& link) {
+    const auto result = co_await send_mutation(
+        lost_and_found_, make_entry_addition(link, make_lost_and_found_entry(link)));
+    record_result(result, report_.relocated_count);
+  }
+
+  Task<void> break_cycle(const ObjectName& link) {
+    proto::Mutation mutation;
+    proto::RenameRequest& rename = *mutation.mutable_rename();
+    rename.set_source_directory(to_underlying(link.entry.directory));
+    rename.set_source_name(link.entry.name);
+    rename.set_expected_source(to_underlying(link.object));
+    rename.set_target_directory(to_underlying(lost_and_found_));
+    rename.set_target_name(make_lost_and_found_entry(link).name);
+    rename.set_mode(to_underlying(RenameMode::kNoReplace));
+    const auto result = co_await send_mutation(link.entry.directory, std::move(mutation));
+    record_result(result, report_.relocated_count);
+  }
+
+  EntryName make_lost_and_found_entry(const ObjectName& link) {
+    return {lost_and_found_,
+            fmt::format("{}-{}", ++last_entry_number_, link.entry.name).substr(0, kMaxNameBytes)};
+  }
+
+  // An existing directory could belong to a user who may not see the objects.
+  Task<void> create_lost_and_found() {
+    if (lost_and_found_ != ObjectId{}) co_return;
+    const std::string name = fmt::format(
+        "lost+found-{}", loop_.get_wall_time().time_since_epoch() / std::chrono::milliseconds(1));
+    proto::Mutation mutation;
+    proto::CreateRequest& creation = *mutation.mutable_create();
+    creation.set_directory(to_underlying(kRootId));
+    creation.set_name(name);
+    creation.set_type(to_underlying(ObjectType::kDirectory));
+    creation.set_mode(S_IRWXU);
+    const auto result = co_await send_mutation(kRootId, std::move(mutation));
+    if (!result) co_return record_failure(result.error());
+    lost_and_found_ = ObjectId{result->mutation().attributes().id()};
+    report_.lost_and_found_name = name;
+  }
+
+  Task<Result<proto::Response>> send_mutation(ObjectId directory, proto::Mutation mutation) {
+    if (has_failed()) co_return Error::kUnavailable;
+    const std::uint64_t sequence = ++last_sequence_;
+    pending_sequences_.insert(sequence);
+    proto::RequestId& id = *mutation.mutable_id();
+    id.set_client(client_id_);
+    id.set_sequence(sequence);
+    id.set_watermark(*pending_sequences_.begin());
+    id.set_first_send_time(loop_.get_wall_time().time_since_epoch().count());
+    proto::Request request;
+    request.set_group(to_underlying(get_partition(directory)));
+    *request.mutable_mutation() = std::move(mutation);
+    auto response = co_await caller_.call(std::move(request),
+                                          loop_.get_monotonic_time() + options_.request_timeout);
+    pending_sequences_.erase(sequence);
+    co_return response;
+  }
+
+  runtime::EventLoop& loop_;
+  rpc::Caller& caller_;
+  const FsckOptions& options_;
+  ClusterReader reader_;
+  std::uint64_t client_id_ = loop_.generate_random();
+  std::uint64_t last_sequence_ = 0;
+  std::set<std::uint64_t> pending_sequences_;
+
+  std::vector<ObjectName> stale_entries_;
+  std::vector<ObjectName> missing_entries_;
+  std::vector<ObjectName> displaced_links_;
+  std::vector<ObjectId> detached_directories_;
+  ObjectId lost_and_found_{};
+  std::uint64_t last_entry_number_ = 0;
+  RepairReport report_;
+};
+
+}  // namespace
+
+Task<RepairReport> repair_tree(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
+                               FsckOptions options) {
+  TreeRepairer repairer(loop, caller, map, options);
+  co_return co_await repairer.repair_tree();
+}
+
+}  // namespace tetherfs::verify

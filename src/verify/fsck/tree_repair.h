@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/cluster.pb.h"
+#include "rpc/caller.h"
+#include "runtime/event_loop.h"
+#include "tetherfs/task.h"
+#include "verify/fsck.h"
+
+namespace tetherfs::verify {
+
+struct RepairReport {
+  std::uint64_t removed_entry_count = 0;
+  std::uint64_t restored_entry_count = 0;
+  std::uint64_t relocated_count = 0;
+  std::string lost_and_found_name;  // The new directory in the root, if one was needed.
+  // The first failure. It is Error::kUnsupported if a repair needs protocol::Feature::kEntryRepair.
+  Result<void> status;
+};
+
+// Completes or undoes each operation that a forced recovery has left half applied. An operation
+// changes the parent links of an object in one step, so those links decide:
+//
+// 1. An entry without a parent link is removed.
+// 2. A parent link without an entry gets one. If its directory is absent or its name is in use, the
+//    link moves to a new directory in the root, which only root may enter.
+// 3. One directory of each cycle moves there too.
+//
+// No object is deleted. Clients may change the tree meanwhile, and the call is safe to repeat.
+Task<RepairReport> repair_tree(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
+                               FsckOptions options);
+
+}  // namespace tetherfs::verify
