@@ -23,15 +23,6 @@ TEST_F(KnownIssueNameTest, GetcwdGivesTheOldPathAfterARemoteMove) {
   });
 }
 
-TEST_F(KnownIssueNameTest, LookupOfAnOldNameDetachesTheMountsInside) {
-  create_directories({"old/scratch", "source"});
-  const auto scratch = create_bind_mount(b / "source", a / "old/scratch");
-  fs::rename(b / "old", b / "new");
-  ASSERT_EQ(try_stat(a / "old"), ENOENT);
-  ASSERT_EQ(try_stat(a / "new/scratch"), 0);
-  expect_known_issue(!is_mounted(a / "new/scratch"), "the mount is detached");
-}
-
 TEST_F(KnownIssueNameTest, SecondInodeMakesGetcwdFailInTheFirst) {
   create_directories({"old/job", "new"});
   run_in_directory(a / "old/job", [&] {

@@ -44,23 +44,31 @@ std::map<int, MountRecord> read_mount_table(dev_t device, const std::filesystem:
   return mounts;
 }
 
-bool shows_mount_below(const std::filesystem::path& process, dev_t device,
-                       const std::string& directory) {
+Submounts read_submounts(const std::filesystem::path& process, dev_t device,
+                         const std::string& directory) {
   const std::map<int, MountRecord> mounts = read_mount_table(device, process);
-  return std::ranges::any_of(std::views::values(mounts), [&](const MountRecord& mount) {
+  const std::string prefix = directory + '/';
+  Submounts result = Submounts::kNone;
+  for (const MountRecord& mount : std::views::values(mounts)) {
     const auto parent = mounts.find(mount.parent_id);
+    std::string path;
     if (parent == mounts.end()) {
       // After chroot(2), the table omits the mount of the root. Only the path can then be compared.
       std::error_code error;
-      const std::string root = std::filesystem::read_symlink(process / "root", error);
-      return mount.mountpoint != "/" &&
-             (root + mount.mountpoint + '/').find(directory + '/') != std::string::npos;
+      path =
+          std::filesystem::read_symlink(process / "root", error).string() + mount.mountpoint + '/';
+      if (mount.mountpoint == "/" || path.find(prefix) == std::string::npos) continue;
+    } else {
+      if (!parent->second.has_device) continue;
+      const auto relative_path =
+          std::filesystem::path(mount.mountpoint).lexically_relative(parent->second.mountpoint);
+      path = (parent->second.root / relative_path / "").string();
+      if (!path.starts_with(prefix)) continue;
     }
-    if (!parent->second.has_device) return false;
-    const auto relative_path =
-        std::filesystem::path(mount.mountpoint).lexically_relative(parent->second.mountpoint);
-    return (parent->second.root / relative_path / "").string().starts_with(directory + '/');
-  });
+    if (path.ends_with(prefix)) return Submounts::kOnDirectory;
+    result = Submounts::kBelow;
+  }
+  return result;
 }
 
 }  // namespace
@@ -73,19 +81,21 @@ std::vector<std::string> list_mountpoints(dev_t device) {
   return mountpoints;
 }
 
-bool has_mount_below(dev_t device, const std::string& directory) {
+Submounts find_submounts(dev_t device, const std::string& directory) {
   std::set<std::filesystem::path> namespaces;
   std::error_code error;
-  const auto has_mount = [&](const std::filesystem::path& process) {
-    return namespaces.insert(std::filesystem::read_symlink(process / "ns/mnt", error)).second &&
-           shows_mount_below(process, device, directory);
+  Submounts result = Submounts::kNone;
+  const auto add_process = [&](const std::filesystem::path& process) {
+    if (namespaces.insert(std::filesystem::read_symlink(process / "ns/mnt", error)).second) {
+      result = std::max(result, read_submounts(process, device, directory));
+    }
   };
-  if (has_mount("/proc/self")) return true;
+  add_process("/proc/self");
   for (std::filesystem::directory_iterator process("/proc", error);
        process != std::filesystem::directory_iterator(); process.increment(error)) {
-    if (has_mount(process->path())) return true;
+    add_process(process->path());
   }
-  return false;
+  return result;
 }
 
 }  // namespace tetherfs::mount

@@ -13,6 +13,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "mount/fuse.h"
+#include "mount/threads/mount_table.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::mount {
@@ -52,6 +53,10 @@ struct Dentry {
   bool is_pinned = false;
   // Was given to one system call, and must be given to no other.
   bool is_private = false;
+  // What the mount tables showed when a lookup last had another result, and the consecutive
+  // failures to move the dentry for that reason. See submount_guard.h.
+  Submounts submounts = Submounts::kNone;
+  int failed_move_count = 0;
   // Nodes that were above it before a move, the earliest first.
   std::vector<fuse_ino_t> former_ancestors;
   // The thread whose system call may be changing `entry` or `is_hashed`.
