@@ -131,6 +131,12 @@ struct InodeSizes::Inode {
 
 std::uint64_t InodeSizes::get_size(fuse_ino_t node) { return get_inode(node)->size; }
 
+bool InodeSizes::may_have_size(fuse_ino_t node, std::uint64_t size) {
+  const InodePointer inode = get_inode(node);
+  return size == inode->size || size == inode->max_size ||
+         (size == inode->min_size && inode->is_growing);
+}
+
 Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid_t thread,
                                            runtime::MonotonicTime lock_deadline) {
   const InodePointer inode = get_inode(node, file.size);

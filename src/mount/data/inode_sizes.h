@@ -12,6 +12,7 @@
 
 #include "mount/data/inode_control.h"
 #include "mount/data/page_cache.h"
+#include "mount/data/size_poller.h"
 #include "mount/threads/thread_progress.h"
 
 namespace tetherfs::mount {
@@ -33,9 +34,12 @@ class InodeSizes {
   InodeSizes(runtime::EventLoop& loop, Client& client, PageCache& page_cache, InodeControl& control)
       : loop_(loop), client_(client), page_cache_(page_cache), control_(control) {}
 
+  [[nodiscard]] SizePoller& get_poller() { return poller_; }
   void remove_node(fuse_ino_t node) { inodes_.erase(node); }
   [[nodiscard]] bool contains(fuse_ino_t node) const { return inodes_.contains(node); }
   [[nodiscard]] std::uint64_t get_size(fuse_ino_t node);
+  // Returns whether the kernel may have `size` now.
+  [[nodiscard]] bool may_have_size(fuse_ino_t node, std::uint64_t size);
 
   // Gives the inode `file.size`, which must be current, or a newer size. Fails with
   // Error::kUnavailable if the inode may keep a larger one.
@@ -131,6 +135,7 @@ class InodeSizes {
   const bool has_own_proc_ = has_own_proc_file_system();
   absl::flat_hash_map<fuse_ino_t, InodePointer> inodes_;
   absl::flat_hash_set<pid_t> tracked_threads_;
+  SizePoller poller_{loop_, client_, page_cache_, *this};
 };
 
 }  // namespace tetherfs::mount

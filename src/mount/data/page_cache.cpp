@@ -29,6 +29,7 @@ void PageCache::add_descriptor(fuse_ino_t node, bool can_modify_pages, bool uses
   std::shared_ptr<OpenNode>& open_node = open_nodes_[node];
   if (!open_node) open_node = std::make_shared<OpenNode>(OpenNode{FifoMutex(loop_)});
   ++open_node->descriptor_count;
+  open_node->open_time = loop_.get_monotonic_time();
   if (can_modify_pages) ++open_node->writer_count;
   if (!uses_direct_io) ++open_node->cached_descriptor_count;
   if (keeps_pages) start_read(node);
@@ -48,6 +49,19 @@ std::vector<fuse_ino_t> PageCache::list_open_nodes(ObjectId file) const {
   std::vector<fuse_ino_t> nodes = nodes_.list_nodes(file);
   std::erase_if(nodes, [this](fuse_ino_t node) { return !open_nodes_.contains(node); });
   return nodes;
+}
+
+std::vector<fuse_ino_t> PageCache::list_nodes_opened_before(runtime::MonotonicTime time) const {
+  std::vector<fuse_ino_t> nodes;
+  for (const auto& [node, open_node] : open_nodes_) {
+    if (open_node->open_time < time) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+bool PageCache::has_read_write_descriptor(ObjectId file) const {
+  return std::ranges::any_of(list_open_nodes(file),
+                             [this](fuse_ino_t node) { return find_node(node)->writer_count > 0; });
 }
 
 bool PageCache::can_cache_reads(const Attributes& file, int flags, pid_t thread) const {

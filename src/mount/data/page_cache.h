@@ -38,6 +38,12 @@ class PageCache {
                       bool keeps_pages);
   void remove_descriptor(fuse_ino_t node, bool can_modify_pages, bool uses_direct_io);
   [[nodiscard]] std::vector<fuse_ino_t> list_open_nodes(ObjectId file) const;
+  // Returns the open nodes whose latest open was before `time`.
+  [[nodiscard]] std::vector<fuse_ino_t> list_nodes_opened_before(runtime::MonotonicTime time) const;
+  [[nodiscard]] bool has_open_nodes() const { return !open_nodes_.empty(); }
+  [[nodiscard]] ObjectId get_file(fuse_ino_t node) const { return nodes_.get_object(node); }
+  [[nodiscard]] bool is_open(fuse_ino_t node) const { return open_nodes_.contains(node); }
+  [[nodiscard]] bool has_read_write_descriptor(ObjectId file) const;
 
   // Returns whether a descriptor that `thread` opens with `flags` can do without direct I/O.
   [[nodiscard]] bool can_cache_reads(const Attributes& file, int flags, pid_t thread) const;
@@ -96,6 +102,7 @@ class PageCache {
     std::uint64_t writer_count = 0;
     std::uint64_t cached_descriptor_count = 0;
     std::uint64_t page_upcall_count = 0;
+    runtime::MonotonicTime open_time{};
     bool may_have_pages = false;
     PageBaselines baselines{static_cast<std::size_t>(getpagesize())};  // Only with writers.
   };

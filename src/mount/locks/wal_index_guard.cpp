@@ -1,5 +1,6 @@
 #include "mount/locks/wal_index_guard.h"
 
+#include <cstring>
 #include <span>
 #include <string>
 #include <string_view>
@@ -10,12 +11,28 @@
 namespace tetherfs::mount {
 namespace {
 
-constexpr std::uint64_t kUserLockByte = 128;  // UNIX_SHM_DMS in SQLite.
-constexpr std::string_view kIndexSuffix = "-shm";
+constexpr std::uint64_t kUserLockByte = 128;            // UNIX_SHM_DMS in SQLite.
+constexpr std::uint32_t kLmdbMagicNumber = 0xBEEFC0DE;  // At the start of the lock file.
+// A mount learns of the last close(2) only after that has returned.
+constexpr std::chrono::seconds kReleaseTimeout{1};
 // The tokens of other flock owners are descriptors, which start at 1.
 constexpr LockOwner kMountOwner{0, LockKind::kFlock};
 constexpr int kMaxSearchAttempts = 1000;
 const Context kRootContext{.timeout = std::nullopt};
+
+std::vector<std::string> list_sqlite_names(std::string_view index_name) {
+  constexpr std::string_view kSuffix = "-shm";
+  if (!index_name.ends_with(kSuffix)) return {};
+  const std::string name(index_name.substr(0, index_name.size() - kSuffix.size()));
+  return {name, name + "-wal"};
+}
+
+std::vector<std::string> list_lmdb_names(std::string_view index_name) {
+  constexpr std::string_view kSuffix = "-lock";  // With MDB_NOSUBDIR.
+  if (index_name == "lock.mdb") return {"data.mdb"};
+  if (!index_name.ends_with(kSuffix)) return {};
+  return {std::string(index_name.substr(0, index_name.size() - kSuffix.size()))};
+}
 
 }  // namespace
 
@@ -26,15 +43,7 @@ bool WalIndexGuard::is_user_lock(const LockRange& range) {
 
 Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
                                              std::uint64_t descriptor, OnLockConflict on_conflict) {
-  Result<std::vector<ObjectId>> database_files = Error::kWouldBlock;
-  for (int attempt = 0;
-       database_files.has_error(Error::kWouldBlock) && attempt < kMaxSearchAttempts; ++attempt) {
-    // The caller may be below a directory that it may not search, and root may be squashed.
-    database_files = co_await find_database_files(context, file);
-    if (database_files.has_error(Error::kAccessDenied)) {
-      database_files = co_await find_database_files(kRootContext, file);
-    }
-  }
+  const auto database_files = co_await search_database_files(context, file, list_sqlite_names);
   if (!database_files) co_return database_files.error();
   if (database_files->empty()) co_return {};
   indexes_[file].database_files = *database_files;
@@ -52,6 +61,44 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
     // New attributes make the client drop the extents that it has cached.
     std::ignore = co_await client_.get_attributes(kRootContext, database_file, Via::kDescriptor);
     co_await page_cache_.evict(database_file);
+  }
+  co_return {};
+}
+
+bool WalIndexGuard::is_lmdb_user_lock(const LockRange& range) {
+  return range.mode == LockMode::kShared && range.last_byte == 0;
+}
+
+Task<Result<void>> WalIndexGuard::admit_lmdb_user(Context context, ObjectId file,
+                                                  std::uint64_t descriptor) {
+  const auto content =
+      co_await client_.read(context, file, /*offset=*/0, sizeof kLmdbMagicNumber, Via::kDescriptor);
+  if (content.has_error(Error::kAccessDenied)) co_return {};
+  if (!content) co_return content.error();
+  std::uint32_t magic_number = 0;
+  std::memcpy(&magic_number, content->data.data(), content->data.size());
+  if (magic_number != kLmdbMagicNumber) co_return {};
+  const auto database_files = co_await search_database_files(context, file, list_lmdb_names);
+  if (!database_files) co_return database_files.error();
+  if (database_files->empty()) co_return {};
+  Index& index = indexes_[file];
+  index.database_files = *database_files;
+  index.descriptors.insert(descriptor);
+  if (!index.lmdb_mutex) index.lmdb_mutex = std::make_shared<FifoMutex>(loop_);
+  const bool is_first_user = index.lmdb_mode == LockMode::kUnlocked;
+  auto status = co_await raise_lmdb_lock(file, LockMode::kShared);
+  // This lock refreshes the data file, and fences its writes if the mount's locks expire.
+  if (status && is_first_user)
+    status = co_await lock_for_mount(database_files->front(), LockMode::kShared);
+  if (!status || !page_cache_.has_read_write_descriptor(database_files->front())) co_return status;
+  co_return co_await raise_lmdb_lock(file, LockMode::kExclusive);
+}
+
+Task<Result<void>> WalIndexGuard::admit_lmdb_writer(ObjectId file) {
+  for (const auto& [lock_file, index] : indexes_) {
+    if (index.lmdb_mode == LockMode::kShared && index.database_files.front() == file) {
+      co_return co_await raise_lmdb_lock(lock_file, LockMode::kExclusive);
+    }
   }
   co_return {};
 }
@@ -77,17 +124,54 @@ Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descri
   co_await runtime::when_all(loop_, std::move(unlocks));
 }
 
+Task<Result<void>> WalIndexGuard::lock_for_mount(ObjectId file, LockMode mode) {
+  const auto status = co_await client_.set_lock({.timeout = kReleaseTimeout}, file, kMountOwner,
+                                                {mode}, OnLockConflict::kWait);
+  if (status) co_return status;
+  co_return co_await client_.set_lock(kRootContext, file, kMountOwner, {mode},
+                                      OnLockConflict::kFail);
+}
+
+Task<Result<void>> WalIndexGuard::raise_lmdb_lock(ObjectId file, LockMode mode) {
+  const std::shared_ptr<FifoMutex> mutex = indexes_.at(file).lmdb_mutex;
+  const FifoMutex::Guard guard = co_await mutex->lock();
+  auto index = indexes_.find(file);
+  if (index == indexes_.end() || index->second.lmdb_mode == LockMode::kExclusive) co_return {};
+  const auto status = co_await lock_for_mount(file, mode);
+  index = indexes_.find(file);
+  // The last user may have left during the open of a program that takes no lock.
+  if (index == indexes_.end()) co_return co_await lock_for_mount(file, LockMode::kUnlocked);
+  if (status) index->second.lmdb_mode = mode;
+  co_return status;
+}
+
+Task<Result<std::vector<ObjectId>>> WalIndexGuard::search_database_files(Context context,
+                                                                         ObjectId file,
+                                                                         NameFunction list_names) {
+  Result<std::vector<ObjectId>> database_files = Error::kWouldBlock;
+  for (int attempt = 0;
+       database_files.has_error(Error::kWouldBlock) && attempt < kMaxSearchAttempts; ++attempt) {
+    // The caller may be below a directory that it may not search, and root may be squashed.
+    database_files = co_await find_database_files(context, file, list_names);
+    if (database_files.has_error(Error::kAccessDenied)) {
+      database_files = co_await find_database_files(kRootContext, file, list_names);
+    }
+  }
+  co_return database_files;
+}
+
 Task<Result<std::vector<ObjectId>>> WalIndexGuard::find_database_files(Context context,
-                                                                       ObjectId file) {
+                                                                       ObjectId file,
+                                                                       NameFunction list_names) {
   const Result<std::string> path =
       (co_await client_.resolve_paths(context, {client_.get_handle(file)})).front();
   std::vector<ObjectId> database_files;
-  if (path.has_error(Error::kStale) || (path && !path->ends_with(kIndexSuffix))) {
-    co_return database_files;
-  }
+  if (path.has_error(Error::kStale)) co_return database_files;
   if (!path) co_return path.error();
   const std::size_t name_offset = path->rfind('/') + 1;
-  std::string name = path->substr(name_offset);
+  const std::string name = path->substr(name_offset);
+  const std::vector<std::string> database_names = list_names(name);
+  if (database_names.empty()) co_return database_files;
   const auto directory = co_await client_.lookup_directory(context, path->substr(0, name_offset));
   Result<Attributes> index;
   if (directory) {
@@ -100,9 +184,8 @@ Task<Result<std::vector<ObjectId>>> WalIndexGuard::find_database_files(Context c
     co_return Error::kWouldBlock;
   }
   if (!index) co_return index.error();
-  name.resize(name.size() - kIndexSuffix.size());
-  for (const char* suffix : {"", "-wal"}) {
-    const auto database_file = co_await client_.lookup(context, *directory, name + suffix);
+  for (const std::string& database_name : database_names) {
+    const auto database_file = co_await client_.lookup(context, *directory, database_name);
     if (database_file.has_error(Error::kNotFound)) break;
     if (!database_file) co_return database_file.error();
     database_files.push_back(database_file->id);

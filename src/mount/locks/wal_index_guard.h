@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <set>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -16,6 +18,9 @@ namespace tetherfs::mount {
 // Its users coordinate through a shared mapping of the WAL index, the file DATABASE-shm, and
 // mappings on two hosts are not coherent. Each user locks one fixed byte of that file first. That
 // lock therefore also needs an exclusive lock which belongs to the whole mount.
+//
+// LMDB uses its lock file in the same way. Several mounts may use such a database while none has
+// opened it for writing.
 class WalIndexGuard {
  public:
   WalIndexGuard(runtime::EventLoop& loop, Client& client, PageCache& page_cache)
@@ -26,17 +31,35 @@ class WalIndexGuard {
   // Fails with Error::kWouldBlock if `file` is a WAL index which another mount uses.
   Task<Result<void>> admit_lock(Context context, ObjectId file, std::uint64_t descriptor,
                                 OnLockConflict on_conflict);
+  // Returns whether an fcntl lock on `range` must await admit_lmdb_user once it is granted.
+  [[nodiscard]] static bool is_lmdb_user_lock(const LockRange& range);
+  // Each fails with Error::kWouldBlock if two mounts would use an LMDB database that one of them
+  // can write. The second is for an open of `file` with O_RDWR, whose descriptor must be added
+  // before the caller suspends again.
+  Task<Result<void>> admit_lmdb_user(Context context, ObjectId file, std::uint64_t descriptor);
+  Task<Result<void>> admit_lmdb_writer(ObjectId file);
   Task<void> release_descriptor(ObjectId file, std::uint64_t descriptor);
 
  private:
   struct Index {
-    std::vector<ObjectId> database_files;  // The database and its log.
-    std::set<std::uint64_t> descriptors;   // That have asked for the lock.
+    std::vector<ObjectId> database_files;      // The database and its log.
+    std::set<std::uint64_t> descriptors;       // That have asked for the lock.
+    LockMode lmdb_mode = LockMode::kUnlocked;  // Of the mount's lock.
+    std::shared_ptr<FifoMutex> lmdb_mutex;     // Serializes the changes of that lock.
   };
+  // Maps the name of an index to the names of its database files, and any other name to none.
+  using NameFunction = std::vector<std::string> (*)(std::string_view index_name);
+
+  Task<Result<void>> lock_for_mount(ObjectId file, LockMode mode);
+  Task<Result<void>> raise_lmdb_lock(ObjectId file, LockMode mode);
+  // Like find_database_files, which it repeats after a rename.
+  Task<Result<std::vector<ObjectId>>> search_database_files(Context context, ObjectId file,
+                                                            NameFunction list_names);
 
   // The result is empty if `file` is no WAL index. Fails with Error::kWouldBlock if `file` or an
   // ancestor is renamed meanwhile.
-  Task<Result<std::vector<ObjectId>>> find_database_files(Context context, ObjectId file);
+  Task<Result<std::vector<ObjectId>>> find_database_files(Context context, ObjectId file,
+                                                          NameFunction list_names);
 
   runtime::EventLoop& loop_;
   Client& client_;

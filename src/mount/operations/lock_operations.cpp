@@ -44,7 +44,17 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
         co_await state.wal_indexes.admit_lock(upcall.get_context(), id, file.fh, on_conflict);
     if (!admitted) co_return admitted;
   }
-  co_return co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
+  const auto status =
+      co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
+  if (!status || !WalIndexGuard::is_lmdb_user_lock(range)) co_return status;
+  const auto admitted =
+      co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh);
+  if (!admitted) {
+    range.mode = LockMode::kUnlocked;
+    std::ignore = co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range,
+                                                      OnLockConflict::kFail);
+  }
+  co_return admitted;
 }
 
 Task<Reply> await_change(Upcall upcall, client::HeldLock lock, Task<Result<void>> change,

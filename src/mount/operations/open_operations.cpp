@@ -23,6 +23,7 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
     file = std::make_unique<OpenFile>(services, node, object, flags, upcall.get_thread(),
                                       context.credentials);
     file->set_cache_flags(reply);
+    state.sizes.get_poller().start(state.upcalls);
   }
   reply.fh = state.descriptors.add(object.id, std::move(file));
   return reply;
@@ -67,6 +68,10 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
     // large, their READs fail.
     std::ignore = co_await state.sizes.synchronize(node, *object, upcall.get_thread());
     co_await state.page_cache.revalidate(*object);
+    if ((flags & O_ACCMODE) == O_RDWR) {
+      const auto admitted = co_await state.wal_indexes.admit_lmdb_writer(id);
+      if (!admitted) co_return admitted.error();
+    }
   }
   co_return add_descriptor(upcall, node, *object, flags, context);
 }
@@ -139,10 +144,12 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   co_return CreateReply{entry, add_descriptor(upcall, entry.ino, *file, flags, context)};
 }
 
-Task<Reply> release_descriptor(Upcall upcall, ObjectId object, std::uint64_t descriptor) {
+Task<Reply> release_descriptor(Upcall upcall, fuse_ino_t node, ObjectId object,
+                               std::uint64_t descriptor) {
   upcall.get_state().descriptors.remove(descriptor);
   upcall.get_state().locks.release_descriptor_locks(object, descriptor);
   co_await upcall.get_state().wal_indexes.release_descriptor(object, descriptor);
+  co_await upcall.get_state().sizes.get_poller().wait_for_refresh(node);
   co_return EmptyReply{};
 }
 
@@ -161,7 +168,7 @@ void add_open_operations(fuse_lowlevel_ops& operations) {
     Upcall::serve(request, create_and_open, get_object(request, parent), name, mode, file->flags);
   };
   operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
-    Upcall::serve(request, release_descriptor, get_object(request, node), file->fh);
+    Upcall::serve(request, release_descriptor, node, get_object(request, node), file->fh);
   };
   operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     Upcall::serve(request, open_directory, node, file->flags);

@@ -1,0 +1,76 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <optional>
+
+#include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using MountLmdbTest = MountTest;
+
+int lock_first_byte(const FileDescriptor& file, short type) {
+  struct flock lock{.l_type = type, .l_len = 1};
+  return get_errno(fcntl(file.get(), F_OFD_SETLK, &lock));
+}
+
+// Makes the system calls of mdb_env_open, with locks that also conflict inside one process.
+class Environment {
+ public:
+  Environment(const std::filesystem::path& directory, int access_mode)
+      : lock_file_(open_file(directory / "lock.mdb", O_CREAT | O_RDWR)) {
+    const auto open_data = [&] {
+      data_file_.emplace(open((directory / "data.mdb").c_str(), O_CREAT | access_mode, 0644));
+      return get_errno(data_file_->get());
+    };
+    if (access_mode == O_RDONLY) error_ = open_data();
+    const bool is_first_user = lock_first_byte(lock_file_, F_WRLCK) == 0;
+    if (is_first_user) {
+      EXPECT_EQ(get_errno(ftruncate(lock_file_.get(), 8192)), 0);
+      SharedMapping(lock_file_, 4).store("\xDE\xC0\xEF\xBE");
+    } else if (error_ == 0) {
+      error_ = lock_first_byte(lock_file_, F_RDLCK);
+    }
+    if (error_ == 0 && access_mode == O_RDWR) error_ = open_data();
+    if (error_ == 0 && is_first_user) error_ = lock_first_byte(lock_file_, F_RDLCK);
+  }
+
+  [[nodiscard]] int get_error() const { return error_; }
+
+ private:
+  FileDescriptor lock_file_;
+  std::optional<FileDescriptor> data_file_;
+  int error_ = 0;
+};
+
+TEST_F(MountLmdbTest, WriterExcludesOtherMountsUntilItCloses) {
+  {
+    const Environment writer(a, O_RDWR);
+    ASSERT_EQ(writer.get_error(), 0);
+    EXPECT_EQ(Environment(a, O_RDWR).get_error(), 0);
+    EXPECT_EQ(Environment(a, O_RDONLY).get_error(), 0);
+    EXPECT_EQ(Environment(b, O_RDWR).get_error(), EAGAIN);
+    EXPECT_EQ(Environment(b, O_RDONLY).get_error(), EAGAIN);
+  }
+  EXPECT_TRUE(wait_until([&] { return Environment(b, O_RDWR).get_error() == 0; }));
+}
+
+TEST_F(MountLmdbTest, ReadersOnTwoMountsExcludeAWriter) {
+  const Environment first_reader(a, O_RDONLY);
+  const Environment second_reader(b, O_RDONLY);
+  EXPECT_EQ(first_reader.get_error(), 0);
+  EXPECT_EQ(second_reader.get_error(), 0);
+  EXPECT_EQ(Environment(a, O_RDWR).get_error(), EAGAIN);
+}
+
+TEST_F(MountLmdbTest, LockFileWithOtherContentIsShared) {
+  const FileDescriptor data = open_file(a / "f", O_CREAT | O_RDWR);
+  const FileDescriptor lock_file = open_file(a / "f-lock", O_CREAT | O_RDWR);
+  ASSERT_EQ(lock_first_byte(lock_file, F_RDLCK), 0);
+  EXPECT_EQ(lock_first_byte(open_file(b / "f-lock", O_RDWR), F_RDLCK), 0);
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
