@@ -8,16 +8,35 @@ Found by a review, and extended by an independent tester (a model).
 **Cause.** A `WRITE` omits the flags of its call. The other calls use the kernel's size without an upcall.
 
 **Fix.** The daemon reads the flags of `pwritev2` from `/proc`. A lock also lowers the size, and a direct `read` beyond
-it raises it.
+it raises it. The requests of `io_submit` are read from the caller's memory.
 
-**Open.** The early ends would need every append to wait until each mount with the file open has raised its size, which
+io_uring leaves no such record, so its write at the kernel's end of the file may be an append or not. It is stored at
+once, if the file has not changed. If another client has data there, it fails with `EAGAIN` after the size is raised, and
+its repetition is right in either case. After 7 conflicts that left the size unchanged it is stored without the
+condition, or writers of other parts would starve it. The same rule for callers that `/proc` does not show was rejected:
+each of their extending writes would be synchronous, and two hosts that run `echo >f` would get errors.
+
+The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends.
+
+**Open.** Removing the early ends would need every append to wait until each mount with the file open has raised its size, which
 a stopped daemon cannot do. `syncfs` sends no upcall, so only storing each write before it returns makes it true.
 Measured with `O_DSYNC`, that gave 2 instead of 139 to 150 MB/s for writes of 4 KiB, and 40 instead of about 240 MB/s
 for 1 MiB, so it was rejected. Locks on directories and stores of an unchanged value [send nothing
-either](kernel-page-cache.md#calls-on-which-the-daemon-cannot-act). `ETXTBSY` across mounts and a refusal of LMDB were
-not attempted.
+either](kernel-page-cache.md#calls-on-which-the-daemon-cannot-act). `ETXTBSY` across mounts was not attempted: it needs a
+lock per `execve` and a request per `open` for writing.
+
+These are the paths from `sync` to a daemon, in `fs/fuse/{inode,file}.c` of the FUSE maintainer's tree after Linux 7.3:
+
+| Path | Why it is not used |
+| --- | --- |
+| `FUSE_SYNCFS` with the flag `FUSE_HAS_SYNCFS` | The remedy, for a daemon with `CAP_SYS_ADMIN`. The test kernel lacks the flag |
+| `FUSE_SYNCFS` on a `fuseblk` mount | Needs root and a block device per mount. Not built |
+| `SETATTR` for a dirty inode | Without the writeback cache, `S_NOCMTIME` and `S_NOATIME` keep every inode clean |
+| `WRITE` for a dirty page | It is asynchronous, and the superblock has `SB_I_NO_DATA_INTEGRITY` |
 
 **Test.** `AppendFlagKeepsARemoteAppend`, `NoAppendFlagOverwrites`, `LockLowersTheSizeAfterARemoteTruncation`,
-`DirectReadRaisesTheSize`, and `KnownIssueMountDataTest` for what is open.
+`DirectReadRaisesTheSize`, `MountAsyncCallTest`, and `KnownIssueMountDataTest` for what is open.
 
-**Cost.** Writes of 4 KiB are [about 10% slower](inode-sizes.md#cost).
+**Cost.** Writes of 4 KiB are [about 10% slower](inode-sizes.md#cost). Not measured: an extending io_uring write costs a query
+more than one with `O_DSYNC`, each AIO upcall reads its whole batch, and a mount with open files sends up to one query
+per partition and second.

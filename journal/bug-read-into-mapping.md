@@ -16,8 +16,11 @@ Holding the eviction's write-back fails, because the pages are pinned long befor
 requires `PROT_READ`. Those bytes are now read back through `/proc/PID/mem` (`ReadFillsAMappingWithoutReadPermission`).
 That needs `FOLL_FORCE`, so the error should remain on a kernel that restricts `proc_mem.force_override` (not tested).
 
-**Open.** `/proc` shows no buffer for AIO, io_uring, 32-bit calls or callers that the daemon may not trace
-(`AsyncReadIntoAMappingIsLostWhenTheFileIsMappedAgain`). Refusing all of those would fail reads into private memory too.
+**AIO.** The buffer is that of the last request in the `io_submit` that covers the offset. An earlier one may be complete,
+and its buffer reused (`AioReadIntoAMappingSurvivesOtherMappings`).
+
+**Open.** `/proc` shows no buffer for io_uring, 32-bit calls or callers that the daemon may not trace
+(`IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain`). Refusing all of those would fail reads into private memory too.
 
 An `O_DIRECT` read of a local file into the mapping loses data too: 6 of 10 outputs in a tester's run
 (`DirectReadOfALocalFileIsLostWhenTheOutputIsMappedAgain`). The daemon gets no upcall for that read, and the kernel's

@@ -12,7 +12,8 @@ last page. Growth waits for every thread that may still drop pages. The reproduc
 The split between cached and direct reads is unchanged.
 
 **Open.** By the source, [three windows](../docs/posix.md#files-that-grow-while-they-are-read) remain. None was
-reproduced.
+reproduced. The second now needs an append during the `truncate`, because the size is refreshed in the upcall before it
+(`ExtensionEvictsAModifiedPageThatHidesARemoteAppend`).
 
 **Test.** `CachedReadsGetNoZerosDuringAppendsAndTruncations`. The black-box scenarios `truncate` and `follow`, and four
 cluster tests, have cached readers again.

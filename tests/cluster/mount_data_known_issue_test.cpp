@@ -2,16 +2,15 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/random.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <atomic>
-#include <csignal>
 
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "cluster/io_uring_calls.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
@@ -40,26 +39,32 @@ TEST_F(KnownIssueMountDataTest, CallsWithoutAnUpcallStopAtAnOldSize) {
   ASSERT_EQ(get_errno(ioctl(file.get(), FIONREAD, &available_count)), 0);
   const FileDescriptor copy = open_file(b / "copy", O_CREAT | O_WRONLY);
   const ssize_t copied_count = copy_file_range(file.get(), nullptr, copy.get(), nullptr, 2, 0);
-  expect_known_issue(available_count == 1 && copied_count == 1,
-                     "FIONREAD and copy_file_range miss a remote append");
+  expect_known_race(available_count == 1 && copied_count == 1,
+                    "FIONREAD and copy_file_range miss a remote append");
 }
 
 TEST_F(KnownIssueMountDataTest, AsyncReadEndsBeforeARemoteAppend) {
   if (!has_direct_mmap()) GTEST_SKIP() << "O_RDWR descriptors use the page cache";
   std::vector<char> buffer(1);
   const auto results = run_async_io(IOCB_CMD_PREAD, open_before_append(), buffer, {1});
-  expect_known_issue(results.at(0) == 0, "an AIO read misses a remote append");
+  expect_known_race(results.at(0) == 0, "an AIO read misses a remote append");
 }
 
-TEST_F(KnownIssueMountDataTest, AsyncAppendFlagOverwritesARemoteAppend) {
+class KnownIssueUnnamedWriterTest : public KnownIssueMountDataTest {
+ protected:
+  KnownIssueUnnamedWriterTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+TEST_F(KnownIssueUnnamedWriterTest, AppendFlagOverwritesARecentRemoteAppend) {
   ASSERT_THAT(
       run_async_io(IOCB_CMD_PWRITE, open_before_append(), std::string("c"), {0}, RWF_APPEND),
       ElementsAre(1));
-  expect_known_issue(read_content(a / "f") == "ac",
-                     "an AIO write with RWF_APPEND overwrites a remote append");
+  expect_known_race(read_content(a / "f") == "ac",
+                    "RWF_APPEND from another PID namespace overwrites a remote append");
 }
 
-TEST_F(KnownIssueMountDataTest, AsyncReadIntoAMappingIsLostWhenTheFileIsMappedAgain) {
+TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
   const std::string expected(4 * kMebibyte, 'x');
   write_text_file(a / "input", expected);
   write_text_file(a / "output", std::string(expected.size(), '.'));
@@ -68,10 +73,10 @@ TEST_F(KnownIssueMountDataTest, AsyncReadIntoAMappingIsLostWhenTheFileIsMappedAg
     const SharedMapping other_mapping(open_file(a / "output", O_RDWR), 1);
     usleep(1000);
   });
-  ASSERT_THAT(run_async_io(IOCB_CMD_PREAD, open_file(a / "input", O_RDONLY), mapping.get_bytes()),
-              ElementsAre(expected.size()));
+  ASSERT_EQ(run_io_uring(IORING_OP_READ, open_file(a / "input", O_RDONLY), mapping.get_bytes()),
+            expected.size());
   expect_known_race(mapping.get_bytes().find('.') != std::string_view::npos,
-                    "an AIO read into a shared mapping leaves old bytes");
+                    "an io_uring read into a shared mapping leaves old bytes");
 }
 
 // Also requires that every call ends, and that no stored byte is damaged.
@@ -124,24 +129,6 @@ TEST_F(KnownIssueMountDataTest, ProgramOfAnotherMountCanBeOpenedForWriting) {
   expect_known_issue(try_open(a / "sleep", O_WRONLY) == 0, "ETXTBSY protects only one mount");
 }
 
-TEST_F(KnownIssueMountDataTest, KilledProcessWithAModifiedMappingWaitsForServers) {
-  write_text_file(a / "f", "a");
-  const SharedMapping mapping(open_file(a / "f", O_RDWR), 1);
-  mapping.store("b");
-  for (const int server : {1, 2, 3}) cluster->pause_server(server);
-  const pid_t child = fork();
-  if (child == 0) {
-    mapping.store("c");
-    kill(getpid(), SIGKILL);
-  }
-  const bool has_exited =
-      wait_until([&] { return waitpid(child, nullptr, WNOHANG) != 0; }, std::chrono::seconds(3));
-  for (const int server : {1, 2, 3}) cluster->resume_server(server);
-  ASSERT_GT(child, 0);
-  waitpid(child, nullptr, 0);
-  expect_known_issue(!has_exited, "SIGKILL does not end a process with a modified mapping");
-}
-
 TEST_F(KnownIssueMountDataTest, LocksOnDirectoriesAndFifosExcludeOneMount) {
   ASSERT_EQ(get_errno(mkfifo((a / "fifo").c_str(), 0644)), 0);
   for (const char* name : {".", "fifo"}) {
@@ -164,9 +151,9 @@ TEST_F(KnownIssueMountDataTest, StoreOfTheMappedValueIsNotWritten) {
 }
 
 TEST_F(KnownIssueMountDataTest, TwoMountsAcquireOneMutexInAMapping) {
-  write_text_file(a / "lock.mdb", "0");
-  const SharedMapping first(open_file(a / "lock.mdb", O_RDWR), 1);
-  const SharedMapping second(open_file(b / "lock.mdb", O_RDWR), 1);
+  write_text_file(a / "mutex", "0");
+  const SharedMapping first(open_file(a / "mutex", O_RDWR), 1);
+  const SharedMapping second(open_file(b / "mutex", O_RDWR), 1);
   ASSERT_EQ(std::exchange(*first.get_address(), '1'), '0');
   expect_known_issue(std::exchange(*second.get_address(), '1') == '0',
                      "mappings on two mounts are not coherent");

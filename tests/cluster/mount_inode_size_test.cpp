@@ -242,6 +242,25 @@ TEST_F(MountInodeSizeTest, CachedReaderSeesALocalAppendAfterARemoteTruncation) {
   EXPECT_EQ(byte, 'y');
 }
 
+// If the eviction takes its timeout of 2 s, the padding is visible below the new size.
+TEST_F(MountInodeSizeTest, ExtensionEvictsAModifiedPageThatHidesARemoteAppend) {
+  if (!has_direct_mmap()) GTEST_SKIP() << "the refresh before a truncation requires Linux 6.6";
+  bool has_finished_early = false;
+  for (int round = 0; round < 5 && !has_finished_early; ++round) {
+    const std::string name = std::to_string(round);
+    write_text_file(a / name, "a");
+    const FileDescriptor file = open_file(b / name, O_RDWR);
+    const SharedMapping mapping(file, 2);
+    mapping.store("x");
+    ASSERT_EQ(try_write(open_file(a / name, O_WRONLY | O_APPEND), "b"), 0);
+    const auto start_time = std::chrono::steady_clock::now();
+    ASSERT_EQ(get_errno(ftruncate(file.get(), 10)), 0);
+    has_finished_early = std::chrono::steady_clock::now() - start_time < std::chrono::seconds(2);
+    ASSERT_EQ(mapping.get_bytes(), "xb");
+  }
+  EXPECT_TRUE(has_finished_early);
+}
+
 TEST_F(MountInodeSizeTest, LockLowersTheSizeAfterARemoteTruncation) {
   write_text_file(a / "f", "data");
   const FileDescriptor file = open_file(b / "f", O_RDWR);

@@ -1,6 +1,7 @@
 #include "mount/data/io_call.h"
 
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -15,9 +16,11 @@
 #include <utility>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
 #include "base/ids.h"
+#include "mount/threads/thread_progress.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::mount {
@@ -26,11 +29,19 @@ namespace {
 constexpr std::uintptr_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 // Each further attempt needs an eviction during the copy of the same page.
 constexpr int kMaxCopyAttempts = 100;
+// Each upcall of an io_submit(2) reads all of its requests.
+constexpr std::size_t kMaxAsyncRequestCount = 1024;
 
 // A range of the caller's memory, with the layout of iovec.
 struct AddressRange {
   std::uintptr_t address = 0;
   std::size_t length = 0;
+};
+
+// The buffers of a read, and the offset in the file of their first byte.
+struct ReadRequest {
+  std::vector<AddressRange> buffers;
+  std::uint64_t offset = 0;
 };
 
 using TransferFunction = decltype(&process_vm_readv);
@@ -44,16 +55,20 @@ int transfer_bytes(TransferFunction transfer, pid_t thread, AddressRange range, 
   return std::cmp_equal(byte_count, range.length) ? 0 : EFAULT;
 }
 
+std::vector<AddressRange> read_io_vector(pid_t thread, std::uintptr_t address, std::size_t count) {
+  std::vector<AddressRange> buffers(std::min<std::size_t>(count, IOV_MAX));
+  const AddressRange vector{address, buffers.size() * sizeof(iovec)};
+  if (transfer_bytes(process_vm_readv, thread, vector, buffers.data()) != 0) buffers.clear();
+  return buffers;
+}
+
 std::vector<AddressRange> list_buffers(pid_t thread, const SystemCall& call) {
   const std::uintptr_t address = call.arguments[1];
   const std::size_t count = call.arguments[2];
   if (call.number == SYS_read || call.number == SYS_pread64) return {{address, count}};
   if (call.number != SYS_readv && call.number != SYS_preadv && call.number != SYS_preadv2)
     return {};
-  std::vector<AddressRange> buffers(std::min<std::size_t>(count, IOV_MAX));
-  const AddressRange vector{address, buffers.size() * sizeof(iovec)};
-  if (transfer_bytes(process_vm_readv, thread, vector, buffers.data()) != 0) buffers.clear();
-  return buffers;
+  return read_io_vector(thread, address, count);
 }
 
 // Much faster than list_shared_mappings. A buffer is one object, so its first page decides.
@@ -87,12 +102,10 @@ std::vector<AddressRange> list_shared_mappings(pid_t thread, std::uintptr_t end_
   return mappings;
 }
 
-// Returns the offset at which `call` began, or nothing unless its descriptor is of `file`: it may
-// be of a file system that is stacked on the mount.
-std::optional<std::uint64_t> read_start_offset(pid_t thread, const SystemCall& call,
-                                               ObjectId file) {
-  std::ifstream fields(
-      fmt::format("/proc/{}/fdinfo/{}", thread, static_cast<int>(call.arguments[0])));
+// Returns nothing unless `descriptor` is of `file`: it may be of a file system that is stacked on
+// the mount.
+std::optional<std::uint64_t> read_position(pid_t thread, int descriptor, ObjectId file) {
+  std::ifstream fields(fmt::format("/proc/{}/fdinfo/{}", thread, descriptor));
   std::uint64_t position = 0;
   std::uint64_t inode_number = 0;
   for (std::string name; fields >> name;) {
@@ -100,9 +113,66 @@ std::optional<std::uint64_t> read_start_offset(pid_t thread, const SystemCall& c
     if (name == "ino:") fields >> inode_number;
   }
   if (inode_number != to_underlying(file)) return std::nullopt;
+  return position;
+}
+
+// Returns the offset at which `call` began, or nothing unless its descriptor is of `file`.
+std::optional<std::uint64_t> read_start_offset(pid_t thread, const SystemCall& call,
+                                               ObjectId file) {
+  const auto position = read_position(thread, static_cast<int>(call.arguments[0]), file);
   const bool has_offset =
       call.number != SYS_read && call.number != SYS_readv && call.arguments[3] != UINTPTR_MAX;
-  return has_offset ? call.arguments[3] : position;
+  return position && has_offset ? call.arguments[3] : position;
+}
+
+// Returns the requests of an io_submit(2) for `file` that satisfy `predicate`. The kernel completes
+// each before it starts the next.
+std::vector<iocb> list_async_requests(pid_t thread, const SystemCall& call, ObjectId file,
+                                      const auto& predicate) {
+  if (call.arguments[1] > kMaxAsyncRequestCount) return {};
+  std::vector<iocb> requests;
+  absl::flat_hash_map<int, bool> is_of_file;  // By descriptor.
+  std::vector<std::uintptr_t> addresses(call.arguments[1]);
+  const AddressRange array{call.arguments[2], addresses.size() * sizeof(std::uintptr_t)};
+  if (transfer_bytes(process_vm_readv, thread, array, addresses.data()) != 0) return {};
+  for (const std::uintptr_t address : addresses) {
+    iocb request{};
+    if (transfer_bytes(process_vm_readv, thread, {address, sizeof request}, &request) != 0 ||
+        !predicate(request)) {
+      continue;
+    }
+    const auto [entry, is_new] = is_of_file.try_emplace(static_cast<int>(request.aio_fildes));
+    if (is_new) entry->second = read_position(thread, entry->first, file).has_value();
+    if (entry->second) requests.push_back(request);
+  }
+  return requests;
+}
+
+ReadRequest to_read_request(pid_t thread, const iocb& request) {
+  ReadRequest result{.offset = static_cast<std::uint64_t>(request.aio_offset)};
+  if (request.aio_lio_opcode == IOCB_CMD_PREAD)
+    result.buffers = {{request.aio_buf, request.aio_nbytes}};
+  if (request.aio_lio_opcode == IOCB_CMD_PREADV) {
+    result.buffers = read_io_vector(thread, request.aio_buf, request.aio_nbytes);
+  }
+  return result;
+}
+
+// Of several requests that read `offset`, only the last is certain to be incomplete.
+ReadRequest find_async_read(pid_t thread, const SystemCall& call, ObjectId file,
+                            std::uint64_t offset) {
+  const auto requests = list_async_requests(thread, call, file, [&](const iocb& request) {
+    const ReadRequest read = to_read_request(thread, request);
+    std::uint64_t end_offset = read.offset;
+    for (const AddressRange& buffer : read.buffers) end_offset += buffer.length;
+    return read.offset <= offset && offset < end_offset;
+  });
+  return requests.empty() ? ReadRequest{} : to_read_request(thread, requests.back());
+}
+
+int merge_append_flags(std::uintptr_t call_flags, int descriptor_flags) {
+  if ((call_flags & RWF_APPEND) != 0) return descriptor_flags | O_APPEND;
+  return (call_flags & kNoAppendFlag) != 0 ? descriptor_flags & ~O_APPEND : descriptor_flags;
 }
 
 // process_vm_readv requires PROT_READ. /proc/PID/mem does not, but it holds the caller's mmap lock
@@ -140,19 +210,43 @@ int apply_append_flags(pid_t thread, const SystemCall& call, ObjectId file, int 
   if ((call_flags & (RWF_APPEND | kNoAppendFlag)) == 0 || !read_start_offset(thread, call, file)) {
     return descriptor_flags;
   }
-  return (call_flags & RWF_APPEND) != 0 ? descriptor_flags | O_APPEND
-                                        : descriptor_flags & ~O_APPEND;
+  return merge_append_flags(call_flags, descriptor_flags);
+}
+
+std::optional<int> apply_async_append_flags(pid_t thread, const SystemCall& call, ObjectId file,
+                                            int descriptor_flags) {
+  const auto is_write = [](const iocb& request) {
+    return request.aio_lio_opcode == IOCB_CMD_PWRITE || request.aio_lio_opcode == IOCB_CMD_PWRITEV;
+  };
+  std::optional<int> result;
+  for (const iocb& request : list_async_requests(thread, call, file, is_write)) {
+    const int flags = merge_append_flags(request.aio_rw_flags, descriptor_flags);
+    if (std::exchange(result, flags).value_or(flags) != flags) return std::nullopt;
+  }
+  return result;
+}
+
+bool is_io_uring_call(pid_t thread, const SystemCall& call) {
+  static const bool has_own_proc = has_own_proc_file_system();
+  if (call.signature != kUnknownSignature) return call.number == SYS_io_uring_enter;
+  std::string name;
+  if (thread != 0 && has_own_proc) std::ifstream(fmt::format("/proc/{}/comm", thread)) >> name;
+  return name.starts_with("iou-");
 }
 
 int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file, std::uint64_t offset,
                           std::string_view data) {
-  const std::vector<AddressRange> buffers = list_buffers(thread, call);
+  const bool is_async = call.number == SYS_io_submit;
+  const ReadRequest request = is_async ? find_async_read(thread, call, file, offset)
+                                       : ReadRequest{list_buffers(thread, call)};
+  const std::vector<AddressRange>& buffers = request.buffers;
   if (are_buffers_private(thread, buffers)) return 0;
   std::uintptr_t end_address = 0;
   for (const auto& [address, length] : buffers)
     end_address = std::max(end_address, address + length);
   const std::vector<AddressRange> mappings = list_shared_mappings(thread, end_address);
-  const auto start_offset = mappings.empty() ? std::nullopt : read_start_offset(thread, call, file);
+  if (mappings.empty()) return 0;
+  const auto start_offset = is_async ? request.offset : read_start_offset(thread, call, file);
   if (!start_offset) return 0;
   std::uint64_t buffer_offset = *start_offset;
   for (const auto& [address, length] : buffers) {

@@ -10,6 +10,9 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::seconds kInheritedCloseTimeout{2};
+constexpr std::chrono::seconds kKilledWriterTimeout{2};
+// Clients that keep overwriting other parts of a file must not starve a write at its end.
+constexpr int kMaxConditionalWriteAttempts = 8;
 constexpr std::uint64_t kMaxSinglePageCount = 16;
 
 // Writing is better off without the page cache: the kernel would split writes at page boundaries,
@@ -82,15 +85,16 @@ Task<Result<std::string>> OpenFile::read(pid_t thread, std::uint64_t offset, std
 }
 
 Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t offset,
-                                   std::string data, fuse_file_info request) {
+                                   std::string data, fuse_file_info request, bool may_be_append) {
   // A write that is lost may leave its bytes in the pages, and does not move the change time.
   has_written_ = true;
   unconfirmed_version_.reset();
   page_cache_.get_versions().clear_version(id_);
   writers_.add(request.writepage ? 0 : thread);
-  if (request.writepage) return write_back_pages(offset, std::move(data));
+  if (request.writepage) return write_back_pages(thread, offset, std::move(data));
   if (uses_direct_io_) {
-    return write_directly(std::move(context), thread, offset, std::move(data), request);
+    return write_directly(std::move(context), thread, offset, std::move(data), request,
+                          may_be_append);
   }
   return write_through_pages(std::move(context), thread, offset, std::move(data), request);
 }
@@ -127,7 +131,8 @@ Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offse
 //
 // The client records a loss and reports it in FLUSH and FSYNC. After an error here, close(2) would
 // send no FLUSH, and so would release no lock.
-Task<Result<void>> OpenFile::write_back_pages(std::uint64_t offset, std::string data) {
+Task<Result<void>> OpenFile::write_back_pages(pid_t thread, std::uint64_t offset,
+                                              std::string data) {
   const auto page_upcall = page_cache_.track_page_upcall(node_);
   // An eviction writes one page at a time, which would take a commit per page.
   const bool is_single_page =
@@ -142,13 +147,28 @@ Task<Result<void>> OpenFile::write_back_pages(std::uint64_t offset, std::string 
       co_await file_->write_changes(get_context(), offset, std::move(baseline), std::move(data));
   // The stores may be those of a descriptor that ignores an earlier loss.
   if (!buffered) client_.record_lost_write(id_, buffered.error());
+  co_return co_await commit_write_backs(thread);
+}
+
+// No signal interrupts the wait of `thread` for its write-back.
+Task<Result<void>> OpenFile::commit_write_backs(pid_t thread) {
   const std::uint64_t number = ++write_back_count_;
   const FifoMutex::Guard guard = co_await commit_mutex_.lock();
   if (committed_write_back_count_ >= number) co_return {};
   const std::uint64_t buffered_count = write_back_count_;
-  const auto status = co_await client_.drain_writes(get_context(), id_);
-  if (status) committed_write_back_count_ = buffered_count;
-  co_return status;
+  const Context context{.credentials = credentials_, .timeout = kKilledWriterTimeout};
+  // A killed thread waits once, and not for each of its write-backs.
+  for (bool has_waited = thread == killed_thread_;; has_waited = true) {
+    if (has_waited) {
+      if (co_await inode_control_.is_killed(thread)) break;
+    }
+    const auto status = co_await client_.drain_writes(context, id_);
+    if (status) committed_write_back_count_ = buffered_count;
+    if (!status.has_error(Error::kUnavailable)) co_return status;
+  }
+  killed_thread_ = thread;
+  client_.abandon_writes(id_);
+  co_return {};
 }
 
 Task<Result<void>> OpenFile::write_through_pages(Context context, pid_t thread,
@@ -165,14 +185,20 @@ Task<Result<void>> OpenFile::write_through_pages(Context context, pid_t thread,
 }
 
 Task<Result<void>> OpenFile::write_directly(Context context, pid_t thread, std::uint64_t offset,
-                                            std::string data, fuse_file_info request) {
+                                            std::string data, fuse_file_info request,
+                                            bool may_be_append) {
   const std::size_t length = data.size();
   // Such a kernel does not first write back earlier stores to the same bytes.
   if (!page_cache_.has_direct_mmap()) co_await page_cache_.evict(id_, offset, length);
   // For an append, `offset` is the kernel's copy of the size, which may be out of date.
-  const auto status = co_await ((request.flags & O_APPEND) != 0
-                                    ? file_->append(std::move(context), std::move(data))
-                                    : store(std::move(context), offset, std::move(data), request));
+  Result<void> status;
+  if ((request.flags & O_APPEND) != 0) {
+    status = co_await file_->append(std::move(context), std::move(data));
+  } else if (may_be_append) {
+    status = co_await store_at_end(std::move(context), thread, offset, std::move(data));
+  } else {
+    status = co_await store(std::move(context), offset, std::move(data), request);
+  }
   // Other descriptors must not keep reading the old bytes from the page cache.
   co_await page_cache_.evict(id_, offset, length);
   if (status && (request.flags & O_APPEND) != 0 && page_cache_.may_have_pages(node_)) {
@@ -182,6 +208,30 @@ Task<Result<void>> OpenFile::write_directly(Context context, pid_t thread, std::
   }
   if (status) co_await sizes_.prepare_direct_write(node_, offset + length, thread);
   co_return status;
+}
+
+Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::uint64_t offset,
+                                          std::string data) {
+  if (const auto flushed = co_await file_->flush(context); !flushed) co_return flushed;
+  for (int attempt = 1;; ++attempt) {
+    const auto file = co_await client_.get_attributes(get_context(), id_, Via::kDescriptor);
+    if (!file) co_return file.error();
+    if (file->size > offset) {
+      // A repetition of the write gets the new size, and so has the right effect in either case.
+      sizes_.record_inode_lock(node_);
+      std::ignore = co_await sizes_.synchronize(node_, *file, thread);
+      // Clients that write disjoint parts of a file find a hole.
+      const auto data_offset = co_await file_->seek(get_context(), offset, SeekTarget::kData);
+      if (!data_offset) co_return data_offset.error();
+      if (data_offset->value_or(UINT64_MAX) < offset + data.size()) co_return Error::kWouldBlock;
+      break;
+    }
+    if (attempt == kMaxConditionalWriteAttempts) break;
+    const auto written = co_await client_.write_if_unchanged(context, *file, offset, data);
+    if (written) co_return {};
+    if (!written.has_error(Error::kWouldBlock)) co_return written.error();
+  }
+  co_return co_await store(std::move(context), offset, std::move(data), {.flags = O_DSYNC});
 }
 
 Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::string data,

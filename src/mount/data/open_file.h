@@ -50,8 +50,10 @@ class OpenFile {
   // Each serves an upcall. `request` has the flags that the description has now.
   Task<Result<std::string>> read(pid_t thread, std::uint64_t offset, std::uint32_t length,
                                  fuse_file_info request);
+  // With `may_be_append`, a direct write fails with Error::kWouldBlock instead of replacing bytes
+  // that another client has stored beyond the kernel's size.
   Task<Result<void>> write(Context context, pid_t thread, std::uint64_t offset, std::string data,
-                           fuse_file_info request);
+                           fuse_file_info request, bool may_be_append);
   // Runs for the close(2) of every duplicate of the descriptor.
   Task<Result<void>> close(Context context, pid_t thread);
   // Call if the FLUSH of a killed `thread` is cancelled. Does nothing unless its process has
@@ -60,11 +62,14 @@ class OpenFile {
 
  private:
   Task<Result<std::string>> fill_pages(pid_t thread, std::uint64_t offset, std::uint32_t length);
-  Task<Result<void>> write_back_pages(std::uint64_t offset, std::string data);
+  Task<Result<void>> write_back_pages(pid_t thread, std::uint64_t offset, std::string data);
+  Task<Result<void>> commit_write_backs(pid_t thread);
   Task<Result<void>> write_through_pages(Context context, pid_t thread, std::uint64_t offset,
                                          std::string data, fuse_file_info request);
   Task<Result<void>> write_directly(Context context, pid_t thread, std::uint64_t offset,
-                                    std::string data, fuse_file_info request);
+                                    std::string data, fuse_file_info request, bool may_be_append);
+  Task<Result<void>> store_at_end(Context context, pid_t thread, std::uint64_t offset,
+                                  std::string data);
   Task<Result<void>> store(Context context, std::uint64_t offset, std::string data,
                            fuse_file_info request);
   void confirm_version();
@@ -86,6 +91,7 @@ class OpenFile {
   FifoMutex commit_mutex_;
   std::uint64_t write_back_count_ = 0;
   std::uint64_t committed_write_back_count_ = 0;
+  std::optional<pid_t> killed_thread_;
   std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.
   // The file at the open, until an upcall proves that the kernel has dropped older pages.
   std::optional<Attributes> unconfirmed_version_;

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <string>
@@ -56,23 +57,42 @@ Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::
   co_return co_await fill_mapped_buffer(upcall, read_part.id, offset, std::move(*data));
 }
 
+// Returns `flags` with those of the call applied, or nothing for an asynchronous write whose own
+// flags are unknown.
+Task<std::optional<int>> read_write_flags(const Upcall& upcall, ObjectId file, int flags,
+                                          bool is_at_end) {
+  const pid_t thread = upcall.get_thread();
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  if (call.number == SYS_io_submit) {
+    const auto read_flags = [=] {
+      return apply_async_append_flags(thread, call, file, flags).value_or(-1);
+    };
+    const int result = co_await upcall.get_state().workers.start(read_flags);
+    co_return result != -1 ? std::optional(result) : std::nullopt;
+  }
+  if (is_at_end && is_io_uring_call(thread, call)) co_return std::nullopt;
+  co_return apply_append_flags(thread, call, file, flags);
+}
+
 Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
                        std::string data) {
+  const bool is_at_end = upcall.get_state().sizes.may_have_size(node, offset);
   if (data.size() >= LargeWriteQueue::kMinWriteBytes) {
     co_await upcall.get_state().large_writes.wait_for_iteration();
   }
   PermissionRefresher& permissions = upcall.get_state().permissions;
   if (!file.writepage && permissions.is_refreshing(node)) co_await permissions.delay_write();
+  bool may_be_append = false;
   if (!file.writepage) {
-    const pid_t thread = upcall.get_thread();
-    const SystemCall call = co_await wait_for_system_call(upcall);
-    file.flags =
-        apply_append_flags(thread, call, get_open_file(upcall, file.fh).get_id(), file.flags);
+    const auto flags = co_await read_write_flags(upcall, get_open_file(upcall, file.fh).get_id(),
+                                                 file.flags, is_at_end);
+    file.flags = flags.value_or(file.flags);
+    may_be_append = !flags && is_at_end;
   }
   const std::size_t byte_count = data.size();
   const auto status = co_await get_open_file(upcall, file.fh)
                           .write(get_write_context(upcall, file.fh), upcall.get_thread(), offset,
-                                 std::move(data), file);
+                                 std::move(data), file, may_be_append);
   // A write-back may name a thread that has since begun another call.
   if (!file.writepage) {
     upcall.get_state().truncation_filter.record_write(node, upcall.get_thread(), !status);

@@ -12,7 +12,9 @@ Task<Reply> get_capability(Upcall upcall, fuse_ino_t node) {
   // Without direct mmap, the refresh would add a query to each write(2).
   if (state.page_cache.has_direct_mmap() && state.sizes.contains(node)) {
     const SystemCall call = co_await wait_for_system_call(upcall);
-    if (!call.number) {
+    // During an extension, the eviction of a modified page whose padding hides a remote append
+    // cannot finish.
+    if (!call.number || state.page_cache.may_be_modified(node)) {
       co_await state.sizes.start_size_history(node, state.nodes.get_object(node),
                                               upcall.get_thread());
     }

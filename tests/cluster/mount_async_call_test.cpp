@@ -1,0 +1,96 @@
+#include <linux/aio_abi.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include <gmock/gmock.h>
+
+#include "base/limits.h"
+#include "cluster/io_uring_calls.h"
+#include "cluster/mount_data_calls.h"
+#include "cluster/mount_fixture.h"
+#include "cluster/random_bytes.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using testing::ElementsAre;
+
+class MountAsyncCallTest : public MountTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "reading the system call of a caller requires root";
+    MountTest::SetUp();
+  }
+};
+
+TEST_F(MountAsyncCallTest, AioAppendKeepsARemoteAppend) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_WRONLY | O_DSYNC);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  ASSERT_THAT(run_async_io(IOCB_CMD_PWRITE, file, std::string("c"), {0}, RWF_APPEND),
+              ElementsAre(1));
+  EXPECT_EQ(read_content(a / "f"), "abc");
+}
+
+TEST_F(MountAsyncCallTest, ConcurrentIoUringAppendsKeepEveryAcknowledgedByte) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  constexpr int kAppendCount = 40;
+  write_text_file(a / "f", "");
+  const std::array files{open_file(a / "f", O_WRONLY | O_DSYNC),
+                         open_file(b / "f", O_WRONLY | O_DSYNC)};
+  run_concurrently(2, [&](int index) {
+    const std::string data = index == 0 ? "a" : "b";
+    for (int count = 0; count < kAppendCount;) {
+      const int result = run_io_uring(IORING_OP_WRITE, files.at(index), data, 0, RWF_APPEND,
+                                      /*uses_worker=*/count % 2 == 0);
+      if (result == -EAGAIN) continue;
+      ASSERT_EQ(result, 1);
+      ++count;
+    }
+  });
+  std::string content = read_content(a / "f");
+  std::ranges::sort(content);
+  EXPECT_EQ(content, std::string(kAppendCount, 'a') + std::string(kAppendCount, 'b'));
+}
+
+TEST_F(MountAsyncCallTest, IoUringWriteBelowTheBytesOfAnotherMountSucceeds) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  const FileDescriptor file = open_file(a / "f", O_CREAT | O_WRONLY | O_DSYNC);
+  ASSERT_EQ(pwrite(open_file(b / "f", O_WRONLY).get(), "b", 1, 1), 1);
+  EXPECT_EQ(run_io_uring(IORING_OP_WRITE, file, std::string("a")), 1);
+  EXPECT_EQ(read_content(b / "f"), "ab");
+}
+
+TEST_F(MountAsyncCallTest, AioReadIntoAMappingSurvivesOtherMappings) {
+  const std::string expected = make_random_bytes(4 * kMebibyte, 1);
+  write_text_file(a / "input", expected);
+  write_text_file(a / "output", std::string(expected.size(), '.'));
+  const SharedMapping mapping(open_file(a / "output", O_RDWR), expected.size());
+  const std::jthread opener = start_loop([&] {
+    const SharedMapping other_mapping(open_file(a / "output", O_RDWR), 1);
+    usleep(1000);
+  });
+  ASSERT_THAT(run_async_io(IOCB_CMD_PREAD, open_file(a / "input", O_RDONLY), mapping.get_bytes()),
+              ElementsAre(expected.size()));
+  ASSERT_EQ(mapping.sync(), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "output"), expected));
+}
+
+TEST_F(MountAsyncCallTest, CallsWithoutAnUpcallSeeARemoteAppendAfterAPoll) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_RDONLY);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  ASSERT_TRUE(wait_until([&] {
+    int available_count = 0;
+    return ioctl(file.get(), FIONREAD, &available_count) == 0 && available_count == 2;
+  }));
+  std::vector<char> buffer(1);
+  EXPECT_THAT(run_async_io(IOCB_CMD_PREAD, file, buffer, {1}), ElementsAre(1));
+  EXPECT_THAT(buffer, ElementsAre('b'));
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
