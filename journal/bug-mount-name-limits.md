@@ -1,16 +1,26 @@
 # Wrong answers about names that remain
 
-Independent testers (models) reproduced each. `KnownIssueNameTest` and `KnownIssuePidNamespaceTest` show them. The kernel functions are those of Linux 6.12.
+Independent testers (models) reproduced each. `KnownIssueNameTest` and `KnownIssuePidNamespaceTest` show them, unless a row names another test.
+The `fuse_` functions were read in mainline Linux at commit b2128290c299, and the others in Linux 6.12.
 
 | Symptom | Why it remains |
 | --- | --- |
 | `getcwd` gives the old path after a remote move | It reads dentries and sends no upcall. Servers tell an idle client nothing, and polling would only shorten the time |
-| A lookup of the old name detaches the mounts inside | `d_invalidate` does so for every reply but the old inode, which would be a wrong answer |
 | A directory in use gets a second inode, and `getcwd` fails in the first | The caller holds the lock that the move needs. With the first inode as the reply, `__d_unalias` gives `ESTALE` whenever another rename runs |
 | The handle of a ninth such inode is stale elsewhere | A handle's lookup carries only the node id, which has 7 spare bits. Released mounts define their meaning |
-| `..` of a directory that was moved and then removed is its old parent | Servers erase the parent link at removal. A refusal would break `rm -rf`, which opens `..` of removed directories. Keeping the link changes the stored state, and was not tried |
-| A removed file's handle opens with `O_PATH` | `fuse_get_dentry` finds the cached inode without an upcall |
+| A removed file's handle opens with `O_PATH` | The kernel finds the cached inode without an upcall, and `O_PATH` checks no permission |
 | `link` of a replaced name gives `ENOENT` if a local `unlink` meanwhile removes the old file's last name | The link count is then truly 0, as in the same race on a local file system. Keeping it above 0 would hide deletions from `inotify` |
-| The root's handle opens on another file system | The kernel fixes the root's node id and generation, and sends no lookup |
-| After a remote `chown`, the new owner's `fchmod`, `fchown` or `futimens` gives `EPERM` | `setattr_prepare` uses the cached owner. Without `default_permissions` it would not, but `..` would lose the `GETATTR` that corrects it |
-| A caller in another PID namespace loses its groups, can open a removed file by handle, and gets `ESTALE` in races | The kernel sends the thread id 0. Refusing every removed file would fail an `open` that races a replacement |
+| `link` repeats without a limit while its source is replaced (no test) | Each repetition needs another client's completed rename. A limit would turn the delay into a false `ESTALE` |
+| After a remote `chown`, the new owner's `fchmod`, `fchown` or `futimens` gives `EPERM` | `fuse_do_setattr` calls `setattr_prepare` with the cached owner and sends no `GETATTR`. It skips that check only without `default_permissions`, and `..` would then lose the `GETATTR` that corrects it |
+| Locks on directories and FIFOs exclude one mount (see the lock tests) | `fuse_dir_operations` has neither `lock` nor `flock`, and a FIFO has the operations of a pipe. The daemon gets no upcall that it could refuse |
+
+## Other PID namespaces
+
+`fuse_fill_creds` sends the thread id 0 for a caller outside the PID namespace of the mount.
+
+| Symptom | Why it remains |
+| --- | --- |
+| `link` gives `ESTALE` if its source is replaced twice (`KnownIssueLinkRaceTest`) | The source may be a descriptor, whose replacement [must not be linked](bug-link-wrong-file.md) |
+| A call gives `ESTALE` if its directory moves twice (`KnownIssueMovingDirectoryTest`), or if the rename lock stays taken | The caller may hold the lock that the move needs, and may follow `..`. The kernel repeats a call only once |
+| The handle of a file's second name is stale on other mounts | Any lookup may be that of a rename's target, so each name has its own inode. A portable node id for it would give the file a second page cache on the other mount |
+| SIGKILL does not end a blocked call | `FUSE_INTERRUPT` does not name the signal. Ending the call for any signal would give `EINTR` for a mutation that may still apply |

@@ -97,5 +97,30 @@ TEST_F(KnownIssuePidNamespaceTest, ParentOfAMovedDirectoryIsStaleWhileTheRenameL
   expect_known_issue(try_stat(make_relative_path(job, "..")) == ESTALE, "\"..\" gives ESTALE");
 }
 
+TEST_F(KnownIssuePidNamespaceTest, HandleOfASecondLinkIsStaleOnAnotherMount) {
+  write_text_file(b / "first", "");
+  const FileDescriptor cached_inode = open_file(a / "first", O_PATH);
+  fs::create_hard_link(b / "first", b / "second");
+  ASSERT_TRUE(KernelHandle(a / "first").open_on(b).is_open());
+  expect_known_issue(get_errno(KernelHandle(a / "second").open_on(b).get()) == ESTALE,
+                     "the handle is stale");
+}
+
+TEST_F(KnownIssuePidNamespaceTest, SigkillDoesNotEndABlockedCall) {
+  cluster->pause_server(1);
+  // The creation needs the server even if the cache answers the upcalls before it.
+  Process caller({"mkdir", a / "blocked"});
+  const fs::path wait_channel = fmt::format("/proc/{}/wchan", caller.get_pid());
+  std::ignore = wait_until([&] { return read_text_file(wait_channel) == "request_wait_answer"; },
+                           std::chrono::seconds(5));
+  // The kernel would cancel an upcall that the daemon has not read.
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  kill(caller.get_pid(), SIGKILL);
+  const bool has_exited =
+      wait_until([&] { return !is_process_running(caller.get_pid()); }, std::chrono::seconds(7));
+  cluster->resume_server(1);
+  expect_known_race(!has_exited, "the killed caller stays blocked");
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

@@ -45,6 +45,18 @@ TEST_F(MountSubmountTest, RemovedMountpointIsAbsent) {
   EXPECT_EQ(try_stat(a / "scratch"), ENOENT);
 }
 
+TEST_F(MountSubmountTest, RemovedFileWithTheOldNameBecomesAbsent) {
+  create_directories({"old", "source"});
+  const auto scratch = create_bind_mount(b / "source", a / "old");
+  fs::rename(b / "old", b / "new");
+  write_text_file(b / "old", "");
+  ASSERT_TRUE(wait_until([&] { return try_stat(a / "old") == 0; }));
+  const FileDescriptor cached_file = open_file(a / "old", O_PATH);
+  fs::remove(b / "old");
+  EXPECT_TRUE(wait_until([&] { return try_stat(a / "old") == ENOENT; }));
+  EXPECT_TRUE(is_mounted(a / "new"));
+}
+
 using KnownIssueSubmountTest = MountSubmountTest;
 
 TEST_F(KnownIssueSubmountTest, FirstLookupOfAMovedMountpointIsInterrupted) {

@@ -162,7 +162,7 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
       cached_node = co_await find_moved_dentry_with_submounts(upcall, entry);
     }
     if (cached_node && (object ? object->id != state.nodes.get_object(*cached_node) : is_absent)) {
-      const bool has_submounts = co_await move_dentry_with_submounts(upcall, *cached_node);
+      const bool has_submounts = co_await move_dentry_with_submounts(upcall, entry, *cached_node);
       if (has_submounts) co_return Error::kInterrupted;
     }
     if (object && (is_repeated || upcall.get_call().get_source_lookup())) {

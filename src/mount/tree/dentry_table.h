@@ -14,6 +14,7 @@
 
 #include "mount/fuse.h"
 #include "mount/threads/mount_table.h"
+#include "runtime/event_loop.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::mount {
@@ -57,6 +58,8 @@ struct Dentry {
   // failures to move the dentry for that reason. See submount_guard.h.
   Submounts submounts = Submounts::kNone;
   int failed_move_count = 0;
+  // Until then, a revalidation of its previous entry is assumed to be of this dentry.
+  runtime::MonotonicTime revalidation_deadline{};
   // Nodes that were above it before a move, the earliest first.
   std::vector<fuse_ino_t> former_ancestors;
   // The thread whose system call may be changing `entry` or `is_hashed`.

@@ -8,6 +8,7 @@ namespace {
 
 // The mounts are then given up, so that a caller that repeats after EINTR makes progress.
 constexpr int kMaxFailedMoveCount = 16;
+constexpr std::chrono::seconds kRevalidationTimeout{1};
 
 // Returns nothing unless the LOOKUP of `call` is known to revalidate a dentry.
 std::optional<KernelStack> read_revalidation_stack(const Upcall& upcall, const SystemCall& call) {
@@ -36,7 +37,7 @@ Task<bool> update_submounts(MountState& state, fuse_ino_t node) {
 
 }  // namespace
 
-Task<bool> move_dentry_with_submounts(Upcall upcall, fuse_ino_t node) {
+Task<bool> move_dentry_with_submounts(Upcall upcall, NodeEntry entry, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   if (state.syscall_threads.contains(upcall.get_thread())) co_return false;
   if (!co_await update_submounts(state, node)) co_return false;
@@ -46,11 +47,15 @@ Task<bool> move_dentry_with_submounts(Upcall upcall, fuse_ino_t node) {
   const SystemCall call = co_await wait_for_system_call(upcall);
   const auto stack = read_revalidation_stack(upcall, call);
   const bool is_lock_free = call.is_lock_free || (stack && stack->is_path_walk);
+  Dentry* dentry = state.nodes.get_directories().find(node);
+  if (dentry == nullptr || dentry->entry != entry) co_return dentry != nullptr;
+  dentry->revalidation_deadline = state.loop.get_monotonic_time() + kRevalidationTimeout;
   const bool is_moved = co_await state.reconnector.reconnect_node(
       node, is_lock_free ? Reconnector::kLongLockTimeout : Reconnector::kShortLockTimeout,
       Reconnector::Takeover::kAllowed, upcall.get_thread());
-  Dentry* dentry = state.nodes.get_directories().find(node);
+  dentry = state.nodes.get_directories().find(node);
   if (dentry == nullptr) co_return false;
+  dentry->revalidation_deadline = state.loop.get_monotonic_time() + kRevalidationTimeout;
   dentry->failed_move_count = is_moved ? 0 : dentry->failed_move_count + 1;
   co_return dentry->failed_move_count <= kMaxFailedMoveCount;
 }
@@ -78,7 +83,8 @@ Task<std::optional<fuse_ino_t>> find_moved_dentry_with_submounts(Upcall upcall, 
   DentryTable& dentries = upcall.get_state().nodes.get_directories();
   const DentryTable::NodeList nodes = dentries.list_past_nodes(entry);
   const Dentry* dentry = nodes.empty() ? nullptr : dentries.find(nodes.front());
-  if (dentry == nullptr || !dentry->is_hashed || dentry->submounts == Submounts::kNone) {
+  if (dentry == nullptr || !dentry->is_hashed ||
+      dentry->revalidation_deadline <= upcall.get_state().loop.get_monotonic_time()) {
     co_return std::nullopt;
   }
   const SystemCall call = co_await wait_for_system_call(upcall);

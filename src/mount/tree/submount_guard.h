@@ -7,9 +7,9 @@
 // its new entry, and the lookup of the old one is repeated.
 namespace tetherfs::mount {
 
-// Call before a LOOKUP gets a result that would invalidate `node`. If that would detach a mount
-// from a directory that still exists, tries to move its dentry and returns true.
-Task<bool> move_dentry_with_submounts(Upcall upcall, fuse_ino_t node);
+// Call before a LOOKUP of `entry` gets a result that would invalidate `node`. If that would detach
+// a mount from a directory that still exists, tries to move its dentry and returns true.
+Task<bool> move_dentry_with_submounts(Upcall upcall, NodeEntry entry, fuse_ino_t node);
 
 // Returns the reply for that LOOKUP. It is `node` if the call is known to send a GETATTR next,
 // which gets ESTALE, so that the kernel repeats the call. Otherwise it is EINTR.
