@@ -16,6 +16,8 @@ still keep the dentry:
   the call, and the old name is then no longer cached. This covers every path through the directory, and `stat`, `access`, `chdir` and a reading `open` of it.
 - Any other call gets `EINTR`, and so does each if the directory is itself a mountpoint. The old node would make `mkdir` give `EEXIST`, or let the walk enter the mount.
 
+A revalidation that arrives up to 1 s after the move is treated alike. Without that limit, a removed file with the old name got `EINTR` for ever.
+
 After 16 consecutive failures to move the dentry, the mounts are detached, so that a caller which repeats after `EINTR` ends.
 A mount on a file is still detached, because the daemon records no dentries of files. By reading, so is one in a directory whose entry the daemon needs
 for another directory, as after `RENAME_EXCHANGE`.
@@ -23,7 +25,9 @@ for another directory, as after `RENAME_EXCHANGE`.
 ## Test
 
 `MountSubmountTest`. `KnownIssueSubmountTest` shows the `EINTR` and the mount on a file.
+With six threads that poll the old name, 20 of 25 renames lost the mount before, and none afterwards.
 
 ## Cost
 
-The first lookup of a cached directory's name after another client has renamed or removed it scans `/proc` for mount namespaces. Not measured.
+The first lookup of a cached directory's name after another client has renamed or removed it scans `/proc` for mount namespaces.
+On a loaded machine with 18 visible processes it took 1.45 ms instead of 0.44 ms. The time grows with the number of processes.
