@@ -8,15 +8,16 @@ Found by an independent tester (a model).
 **Cause.** A batch needed an instant at which none of its 4,096 objects had an intent, and one unreadable ancestor
 failed 64 paths.
 
-**Fix.** With `skips_blocked_objects`, a batch answers what it can. The client repeats the rest while that makes
-progress, and then lets each remaining handle wait in its own request, where its claim prevents starvation. Clients of
+**Fix.** With `skips_blocked_objects`, a batch answers what it can. The client repeats the rest in batches.
+While those answer nothing, up to 16 handles wait in requests of their own, where their claims prevent starvation. Clients of
 earlier releases keep the old behavior. The first version skipped a partition after 250 ms and sent 16 batches at once.
 A second tester showed that this collapsed under load, with over half of 800,000 paths failing, and that blocked handles
-used up the time of later ones. A batch now skips only a partition that has timed out or failed its probe, and those
-handles wait last.
+used up the time of later ones. A batch now skips only a partition that has timed out or failed its probe.
+A third tester showed that sending every skipped handle singly made 76% of 800,000 paths time out after an outage of 3 s.
 
 **Test.** `UnavailablePartitionTest.BatchOpensTheHandlesThatItsIntentsDoNotLock`,
-`BatchResolvesThePathsThatDoNotPassIt`, `ManyBlockedHandlesDoNotUseUpTheTimeoutOfALaterOne` and
+`BatchResolvesThePathsThatDoNotPassIt`, `PathsAreResolvedInBatchesAfterAnOutage`,
+`ManyBlockedHandlesDoNotUseUpTheTimeoutOfALaterOne` and
 `PathBatchTest.BusyPartitionIsNotSkipped`.
 
 **Cost.** Further requests for blocked handles only. Batches of paths wait for the first 2 s of an outage. The starved

@@ -32,6 +32,9 @@ class UnavailablePartitionTest : public testing::Test {
     EXPECT_TRUE(
         co_await client_->rename(context, source, name, target, name, RenameMode::kReplace));
   }
+  Task<void> expect_paths(std::vector<Handle> handles) {
+    for (const auto& path : co_await client_->resolve_paths({}, handles)) EXPECT_TRUE(path);
+  }
 
   // Starts overlapping renames that need partition 2, from `incoming_` to `target`.
   void expect_readable_while_renames_wait(ObjectId target) {
@@ -95,6 +98,20 @@ TEST_F(UnavailablePartitionTest, ManyBlockedHandlesDoNotUseUpTheTimeoutOfALaterO
   run_for(3s);
   cluster_.stop_server(3);
   EXPECT_TRUE(run(client_->resolve_paths({.timeout = 5s}, handles)).back());
+}
+
+TEST_F(UnavailablePartitionTest, PathsAreResolvedInBatchesAfterAnOutage) {
+  const std::vector handles(20'000, client_->get_handle(create_directory(remote_, "child", 0)));
+  run_for(3s);
+  cluster_.stop_server(3);
+  const std::uint64_t initial_count = client_->get_counters().request_count;
+  runtime::TaskScope resolution;
+  resolution.spawn(expect_paths(handles));
+  run_for(3s);
+  cluster_.restart_server(3);
+  run_for(10s);
+  EXPECT_EQ(resolution.get_task_count(), 0);
+  EXPECT_LT(client_->get_counters().request_count - initial_count, handles.size() / 4);
 }
 
 TEST_F(UnavailablePartitionTest, MoveDoesNotWaitForAFormerAncestor) {
