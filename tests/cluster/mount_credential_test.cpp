@@ -23,6 +23,14 @@ class MountCredentialTest : public MountNameTest {
   }
 };
 
+TEST_F(MountCredentialTest, ExecuteOnlyProgramOfRootRunsWithRootSquash) {
+  remount_a_with_root_squash();
+  fs::copy_file("/bin/true", b / "true");
+  ASSERT_EQ(get_errno(chmod((b / "true").c_str(), 0711)), 0);
+  EXPECT_EQ(run_command({"env", a / "true"}).exit_status, 0);
+  EXPECT_EQ(get_errno(open_file(a / "true", O_RDONLY).get()), EACCES);
+}
+
 TEST_F(MountCredentialTest, WorkingDirectoryFollowsARenameThatSquashedRootCannotLookUp) {
   remount_a_with_root_squash();
   create_directories({"home/run"});

@@ -123,8 +123,13 @@ Result<Object> View::read_file(ObjectId id, Via via, std::uint32_t access_mask) 
   if (file->is_directory()) return Error::kIsDirectory;
   if (file->type != ObjectType::kFile) return Error::kInvalidArgument;
   const bool is_checked = via == Via::kHandle || (caller_.is_root_squashed() && file->uid == 0);
-  if (is_checked && !has_access(caller_, *file, access_mask)) return Error::kAccessDenied;
-  return file;
+  if (!is_checked || has_access(caller_, *file, access_mask)) return file;
+  // A kernel reads a program through the descriptor of execve(2).
+  if (via == Via::kDescriptor && access_mask == kAccessRead &&
+      has_access(caller_, *file, kAccessExecute)) {
+    return file;
+  }
+  return Error::kAccessDenied;
 }
 
 }  // namespace tetherfs::metadata
