@@ -56,6 +56,7 @@ bool DiskVersions::accept_batch(ServerId sender, const proto::PeerBatch& batch) 
 
   const proto::DiskVersion& version = batch.sender_version();
   if (is_rolled_back(version, peer.version)) return false;
+  if (batch.is_version_provisional()) return true;
   if (version.boot_id() != peer.version.boot_id()) {
     peer.version = version;
     owner_.record_peer_version(sender, version);
@@ -70,12 +71,17 @@ void DiskVersions::stamp_batch(ServerId receiver, bool includes_receiver_version
                                proto::PeerBatch& batch) const {
   *batch.mutable_sender_version() = own_version_;
   batch.mutable_sender_version()->set_log_position(log_.get_durable_position());
+  batch.set_is_version_provisional(is_provisional_);
   if (includes_receiver_version) *batch.mutable_receiver_version() = peers_.at(receiver).version;
 }
 
 bool DiskVersions::is_confirmed_by(ServerId peer) const {
   const auto found = peers_.find(peer);
   return found != peers_.end() && found->second.has_confirmed;
+}
+
+void DiskVersions::observe_sent_message(const proto::RaftMessage& message) {
+  is_provisional_ &= message.has_recovery_request() || message.has_recovery_response();
 }
 
 void DiskVersions::tick() {

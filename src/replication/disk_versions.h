@@ -49,6 +49,8 @@ class DiskVersions {
                    proto::PeerBatch& batch) const;
   // True if `peer` has compared this server's version with the one that it had seen.
   [[nodiscard]] bool is_confirmed_by(ServerId peer) const;
+  // Call before `message` is sent.
+  void observe_sent_message(const proto::RaftMessage& message);
   void tick();
 
  private:
@@ -63,6 +65,7 @@ class DiskVersions {
   const proto::DiskVersion& own_version_;
   std::map<ServerId, Peer> peers_;
   bool is_rolled_back_ = false;
+  bool is_provisional_ = owner_.get_boot_state().is_old();
   std::uint32_t tick_count_ = 0;
 };
 

@@ -125,6 +125,7 @@ void PeerLinks::send(ServerId server, GroupId group, proto::RaftMessage message)
   if (!endpoint) return;
   Link& link = *find_link(*endpoint);
   if (link.batch_bytes >= kFullBatchBytes) send_batch(*endpoint, link);
+  disk_versions_.observe_sent_message(message);
   message.set_group(to_underlying(group));
   link.batch_bytes += message.ByteSizeLong();
   *link.batch.add_messages() = std::move(message);
