@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 
 #include "base/big_endian.h"
-#include "base/check.h"
 #include "storage/record.h"
 #include "tetherfs/result.h"
 
@@ -43,7 +42,8 @@ void Catalog::load() {
 Catalog::Changes Catalog::apply(const proto::ChunkCommand& command,
                                 std::uint64_t membership_version) {
   Changes changes;
-  if (command.has_add() && command.add().membership_version() == membership_version) {
+  if (command.has_add() && command.add().membership_version() == membership_version &&
+      get_key(command.add().chunk()) >= get_watermark()) {
     changes.added_chunk = get_key(command.add().chunk());
     add_chunk(*changes.added_chunk, command.add().record());
   }
@@ -61,7 +61,6 @@ Catalog::Changes Catalog::apply(const proto::ChunkCommand& command,
 }
 
 void Catalog::add_chunk(ChunkKey key, const proto::ChunkRecord& record) {
-  check(key >= get_watermark(), "no chunk is logged below the watermark");
   store_.put({kChunkTable, key.term}, make_column(key), record.SerializeAsString());
   store_.put({kUnconfirmedTable, key.term}, make_column(key), {});
   header_.set_chunk_count(header_.chunk_count() + 1);

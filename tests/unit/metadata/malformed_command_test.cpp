@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/state/tables.h"
 #include "protocol/partition.pb.h"
 #include "unit/metadata/partition_fixture.h"
 
@@ -50,6 +51,14 @@ TEST_F(MalformedCommandTest, CommitOfAFailedStepHasNoEffect) {
     EXPECT_EQ(attributes.link_count, 1);
     EXPECT_EQ(attributes.size, 0);
   }
+}
+
+class KnownIssueForgedRecordTest : public PartitionTest {};
+
+// A replica stores the cells of a snapshot without parsing them, and then loads its state.
+TEST_F(KnownIssueForgedRecordTest, MalformedCellOfASnapshotAbortsTheServer) {
+  replicas_.front().get_store().put(kHeaderRow, kRecordColumn, "\xff");
+  EXPECT_DEATH(partitions_.front()->load(), "a record parses");
 }
 
 }  // namespace
