@@ -1,5 +1,6 @@
 #include "control/lease_setting.h"
 
+#include <algorithm>
 #include <cstdint>
 
 #include <absl/algorithm/container.h>
@@ -22,12 +23,16 @@ void set_leases_disabled(proto::ClusterMap& map, bool are_disabled) {
   const bool needs_marker =
       are_disabled && !protocol::is_feature_active(map, protocol::Feature::kLeases);
   if (needs_marker == has_marker(map)) return;
-  auto& key_ids = *map.mutable_trust_policy()->mutable_revoked_keys();
   if (needs_marker) {
-    key_ids.Add(kMarkerKeyId);
+    map.mutable_trust_policy()->add_revoked_keys(kMarkerKeyId);
   } else {
-    key_ids.erase(absl::c_find(key_ids, kMarkerKeyId));
+    remove_lease_marker(*map.mutable_trust_policy());
   }
+}
+
+void remove_lease_marker(proto::TrustPolicy& policy) {
+  auto& key_ids = *policy.mutable_revoked_keys();
+  key_ids.erase(std::remove(key_ids.begin(), key_ids.end(), kMarkerKeyId), key_ids.end());
 }
 
 void restore_lease_setting(proto::ClusterMap& map) {

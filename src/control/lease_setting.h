@@ -9,6 +9,9 @@ namespace tetherfs::control {
 
 void set_leases_disabled(proto::ClusterMap& map, bool are_disabled);
 
+// For a union of policies, because the second copy can be withdrawn, unlike a revocation.
+void remove_lease_marker(proto::TrustPolicy& policy);
+
 // Disables leases if either copy says so. Call it in the map update that raises the feature
 // version.
 void restore_lease_setting(proto::ClusterMap& map);

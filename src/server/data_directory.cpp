@@ -1,9 +1,12 @@
 #include "server/data_directory.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <initializer_list>
+#include <set>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -13,11 +16,13 @@
 #include <fmt/format.h>
 
 #include "base/config_file.h"
+#include "control/lease_setting.h"
 #include "control/trust_policy.h"
 #include "runtime/posix_disk.h"
 #include "server/disk_state_file.h"
 #include "server/message_file.h"
 #include "server/quarantine.h"
+#include "server/server.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::server {
@@ -59,6 +64,7 @@ proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_s
       FileSystemId{backup.cluster_map().parameters().file_system_id()} == file_system;
   if (!is_usable) return {};
   *backup.mutable_trust_policy() = merge_trust_policies(backup, backup.cluster_map());
+  control::remove_lease_marker(*backup.mutable_trust_policy());
   backup.set_last_server_id(
       std::max(backup.last_server_id(), backup.cluster_map().last_server_id()));
   return backup;
@@ -68,6 +74,19 @@ std::optional<pid_t> get_lock_owner(const runtime::FileDescriptor& file) {
   flock lock = kExclusiveLock;
   if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
   return lock.l_pid;
+}
+
+// A copy leaves its files in the page cache, and changes that the server acknowledges depend on
+// them.
+void sync_file_systems(std::initializer_list<fs::path> paths) {
+  std::set<dev_t> devices;
+  for (const fs::path& path : paths) {
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0 || !devices.insert(status.st_dev).second) continue;
+    if (syncfs(runtime::open_path(path, O_RDONLY).get()) != 0) {
+      throw_error(path, "cannot sync the file system: " + std::generic_category().message(errno));
+    }
+  }
 }
 
 }  // namespace
@@ -140,6 +159,8 @@ DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSys
     evidence_ = "the data directory is missing or empty, or its identity file is damaged";
   }
   acquire_lock();
+  sync_file_systems(
+      {path_, get_store_path(), path_ / kChunkDirectoryName, backup_path.parent_path()});
   finish_interrupted_start(*disk_, identity_);
   load_cluster_map(backup_path);
   // A restored server refuses revoked keys from its start.

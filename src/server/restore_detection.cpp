@@ -86,6 +86,14 @@ bool starts_with_hole(const fs::path& path) {
   return lseek(runtime::open_path(path, O_RDONLY).get(), 0, SEEK_HOLE) == 0;
 }
 
+// XFS reports a hole as data while it is cached, once a copy of the file has shared its blocks.
+bool starts_with_hole_on_disk(const fs::path& path) {
+  const runtime::FileDescriptor file = runtime::open_path(path, O_RDONLY);
+  fsync(file.get());
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return starts_with_hole(path);
+}
+
 // A write sets both times.
 bool has_changed_since_write(const struct statx& status) {
   return to_duration(status.stx_ctime) != to_duration(status.stx_mtime);
@@ -146,7 +154,8 @@ bool is_copied_or_restored(runtime::Disk& disk, const proto::DataDirectoryIdenti
         std::cmp_not_equal(to_duration(witness.stx_btime).count(), fields[kBirthTime])) {
       return true;
     }
-    if (fields[kHasHole] != 0 && !starts_with_hole(disk.get_path(kWitnessFileName))) return true;
+    if (fields[kHasHole] != 0 && !starts_with_hole_on_disk(disk.get_path(kWitnessFileName)))
+      return true;
     if (fields[kHasBlocksBeyondEnd] != 0) return !has_blocks_beyond_end(witness);
     return has_changed_attributes ||
            (fields.size() > kFirstPosition && has_changed_since_write(witness));

@@ -238,7 +238,13 @@ class TreeRepairer {
 Task<RepairReport> repair_tree(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
                                FsckOptions options) {
   TreeRepairer repairer(loop, caller, map, options);
-  co_return co_await repairer.repair_tree();
+  RepairReport report = co_await repairer.repair_tree();
+  // The suspects may have been transactions in progress.
+  if (report.status.has_error(Error::kUnsupported)) {
+    const FsckReport fsck_report = co_await run_fsck(loop, caller, map, options);
+    if (fsck_report.is_consistent()) report.status = {};
+  }
+  co_return report;
 }
 
 }  // namespace tetherfs::verify

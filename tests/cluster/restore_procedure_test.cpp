@@ -1,0 +1,58 @@
+// The steps of "Back up and restore the cluster" in docs/operations.md.
+#include <filesystem>
+#include <string>
+
+#include <gmock/gmock.h>
+
+#include "cluster/cluster_access.h"
+#include "cluster/key_commands.h"
+#include "cluster/known_issue.h"
+#include "cluster/membership_fixture.h"
+#include "cluster/restore_fixture.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+TEST(RestoreProcedureTest, UndoesLaterChangesAndTheRemovalOfAServer) {
+  RestorableCluster cluster(4, {"--partitions", "4"});
+  const SavedFiles files(cluster);
+  cluster.stop();
+  cluster.back_up_data({1, 2, 3, 4});
+  cluster.start();
+  const ObjectId later =
+      get_value(create_client(cluster)->create_file(kRootId, "later")).attributes.id;
+  cluster.expect_success({"remove-server", "2"});
+
+  cluster.stop();
+  cluster.restore_data({1, 2, 3, 4});
+  ASSERT_NO_FATAL_FAILURE(cluster.start_servers({1, 2, 3, 4}));
+  cluster.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster.wait_until_settled();
+  cluster.expect_success({"fsck"});
+  files.expect_intact();
+  EXPECT_EQ(get_status(cluster)["servers"].size(), 4);
+  EXPECT_TRUE(create_client(cluster)->get_attributes(later).has_error(Error::kStale));
+}
+
+TEST(KnownIssueRevocationTest, KeyWorksAgainIfEveryRecordOfItIsRestored) {
+  RestorableCluster cluster(1, {"--partitions", "1"});
+  const std::filesystem::path key = issue_key(cluster, "guest.key");
+  const std::filesystem::path backup_path = cluster.get_server_directory(1) / "server.backup";
+  cluster.stop();
+  cluster.back_up_data({1});
+  const std::string old_backup = read_text_file(backup_path);
+  cluster.start();
+  require_key_command(cluster, {"revoke", get_key_id(key)});
+
+  cluster.stop();
+  cluster.restore_data({1});
+  write_text_file(backup_path, old_backup);
+  ASSERT_NO_FATAL_FAILURE(cluster.start_servers({1}));
+  cluster.expect_success({"force-recovery", "--accept-data-loss"});
+  const CommandResult listing =
+      run_tetherfs({"fs", "ls", "--config", write_config_for_key(cluster, key), "/"});
+  expect_known_issue(listing.exit_status == 0, "the revoked key is accepted");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
