@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <utility>
 #include <variant>
@@ -40,10 +39,11 @@ class ChunkDirectory {
         key, [disk = disk_, chunk = std::move(chunk)] { return write_chunk_file(*disk, *chunk); });
   }
 
-  runtime::Future<Result<void>> write_partial_file(PartialChunk chunk) {
+  runtime::Future<Result<bool>> merge_into_file(PartialChunk chunk, std::uint64_t checksum,
+                                                MergePolicy policy) {
     const ChunkKey key = get_key(chunk.id);
-    return run_in_order(key, [disk = disk_, chunk = std::move(chunk)] {
-      return write_partial_chunk_file(*disk, chunk);
+    return run_in_order(key, [disk = disk_, chunk = std::move(chunk), checksum, policy] {
+      return merge_into_chunk_file(*disk, chunk, checksum, policy);
     });
   }
 
@@ -54,10 +54,9 @@ class ChunkDirectory {
     });
   }
 
-  runtime::Future<std::optional<std::string>> read_whole_file(ChunkKey key) {
-    return run_on_reader([disk = disk_, id = make_chunk_id(group_, key)] {
-      return read_whole_chunk_file(*disk, id);
-    });
+  runtime::Future<Result<PartialChunk>> read_blocks(ChunkKey key) {
+    return run_on_reader(
+        [disk = disk_, id = make_chunk_id(group_, key)] { return read_intact_blocks(*disk, id); });
   }
 
   runtime::Future<bool> has_file(ChunkKey key) {

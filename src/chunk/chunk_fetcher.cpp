@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <tuple>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -59,7 +60,7 @@ Task<void> ChunkFetcher::fetch_queued_chunks() {
       continue;
     }
     if (status.error() == Error::kCorrupt) status = co_await copy_intact_blocks(key);
-    if (status) {
+    if (status || status.error() == Error::kCorrupt) {
       record_lost_chunk(key);
       continue;
     }
@@ -87,9 +88,10 @@ Task<void> ChunkFetcher::retry_lost_chunks() {
   for (ChunkKey key; !lost_chunks_.empty();) {
     const auto next = lost_chunks_.upper_bound(key);
     key = next == lost_chunks_.end() ? *lost_chunks_.begin() : *next;
-    if (!co_await restore_chunk(key)) {
-      co_await runtime::sleep_for(shard_.loop, kLostChunkRetryInterval);
-    }
+    const Result<void> status = co_await restore_chunk(key);
+    if (status) continue;
+    if (status.error() == Error::kCorrupt) std::ignore = co_await copy_intact_blocks(key);
+    co_await runtime::sleep_for(shard_.loop, kLostChunkRetryInterval);
   }
 }
 
@@ -151,32 +153,44 @@ Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
   co_return SharedChunk(std::move(chunk));
 }
 
-// Keeps the intact blocks of a lost chunk readable after all of its replicas have moved.
+// Keeps the remaining blocks of a lost chunk on every replica.
 Task<Result<void>> ChunkFetcher::copy_intact_blocks(ChunkKey key) {
   const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
-  if (!record || co_await directory_.has_file(key)) co_return {};
+  if (!record) co_return {};
   // Only a file with an intact header gives Error::kInvalidArgument for a range past its end. One
   // read thus replaces one per block if no replica has such a file.
   const Result<std::string> probe = co_await read_range(key, record->length(), 1);
   if (probe.has_error(Error::kCorrupt)) co_return {};
+  const Result<PartialChunk> stored = co_await directory_.read_blocks(key);
+  // A file that cannot be opened may have the only copy of a block, so it is not replaced.
+  if (stored.has_error(Error::kUnavailable)) co_return {};
 
-  PartialChunk chunk{.id = make_chunk_id(group_, key)};
-  for (std::uint32_t offset = 0; offset < record->length(); offset += kChunkBlockBytes) {
-    const auto length = std::min<std::uint32_t>(kChunkBlockBytes, record->length() - offset);
-    const Result<std::string> block = co_await read_range(key, offset, length);
+  PartialChunk chunk = make_partial_chunk(make_chunk_id(group_, key), record->length());
+  for (std::size_t index = 0; index < chunk.get_block_count(); ++index) {
+    if (stored && stored->has_block(index)) continue;
+    const Result<std::string> block =
+        co_await read_range(key, index * kChunkBlockBytes, chunk.get_block(index).size());
     if (block) {
-      chunk.data += *block;
-    } else if (block.error() == Error::kCorrupt) {
-      chunk.data.append(length, '\0');
-      chunk.missing_block_indexes.push_back(offset / kChunkBlockBytes);
-    } else {
+      chunk.set_block(index, *block);
+    } else if (block.error() != Error::kCorrupt) {
       co_return block.error();
     }
   }
-  if (!catalog_.is_listed(key) || !missing_chunks_.contains(key)) co_return {};
-  // With Defect::kAbsent, the partial file would count as a complete copy.
+  if (!chunk.has_any_block()) co_return {};
+  co_return co_await merge_blocks(std::move(chunk), MergePolicy::kAllowPartial);
+}
+
+Task<Result<void>> ChunkFetcher::merge_blocks(PartialChunk chunk, MergePolicy policy) {
+  const ChunkKey key = get_key(chunk.id);
+  const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
+  if (!record || !missing_chunks_.contains(key)) co_return {};
+  // With Defect::kAbsent, a partial file would count as a complete copy.
   missing_chunks_[key] = Defect::kDamaged;
-  co_return co_await directory_.write_partial_file(std::move(chunk));
+  const Result<bool> is_complete =
+      co_await directory_.merge_into_file(std::move(chunk), record->checksum(), policy);
+  if (!is_complete) co_return is_complete.error();
+  if (*is_complete) remove_chunk(key);
+  co_return {};
 }
 
 Task<Result<std::string>> ChunkFetcher::read_range(ChunkKey key, std::uint32_t offset,

@@ -19,7 +19,7 @@ namespace tetherfs::chunk {
 // limited rate. It retries a chunk until it succeeds or the chunk is no longer listed.
 //
 // A chunk that no replica can supply is *lost*. It remains missing, but neither delays other chunks
-// nor keeps the group from moving. A replica without its file first copies the intact blocks.
+// nor keeps the group from moving. Those of its blocks that some replica has are still copied.
 class ChunkFetcher {
  public:
   // The references must outlive the fetcher.
@@ -32,6 +32,9 @@ class ChunkFetcher {
   void remove_chunk(ChunkKey key);
   // Keeps a chunk that was added as damaged.
   void remove_if_absent(ChunkKey key);
+  // Adds blocks to the file of a missing chunk, as merge_into_chunk_file does. `chunk` must have
+  // the listed length.
+  Task<Result<void>> merge_blocks(PartialChunk chunk, MergePolicy policy);
 
   [[nodiscard]] bool is_missing(ChunkKey key) const { return missing_chunks_.contains(key); }
   [[nodiscard]] bool is_lost(ChunkKey key) const { return lost_chunks_.contains(key); }

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <system_error>
 #include <tuple>
@@ -100,6 +101,11 @@ Result<void> try_write_step(runtime::Disk& disk, ChunkKey key, absl::FunctionRef
   }
 }
 
+bool has_identity(std::string_view header, const proto::ChunkId& id) {
+  const std::uint64_t length = get_word(header, kLengthWord);
+  return length <= kMaxChunkBytes && header.starts_with(encode_identity(id, length));
+}
+
 // Returns nothing unless `file` has the header of chunk `id`.
 std::optional<std::string> read_header(runtime::File& file, const proto::ChunkId& id) {
   std::string header(kChunkHeaderBytes, '\0');
@@ -111,10 +117,7 @@ std::optional<std::string> read_header(runtime::File& file, const proto::ChunkId
                                         "supports only version {}",
                                         version, kFormatVersion));
   }
-  const std::uint64_t length = get_word(header, kLengthWord);
-  if (length > kMaxChunkBytes || !header.starts_with(encode_identity(id, length))) {
-    return std::nullopt;
-  }
+  if (!has_identity(header, id)) return std::nullopt;
   return header;
 }
 
@@ -179,12 +182,55 @@ Result<void> replace_file(runtime::Disk& disk, ChunkKey key, std::string_view he
                         [&] { disk.rename_file(temporary_name, get_chunk_file_name(key)); });
 }
 
+Result<void> write_partial_file(runtime::Disk& disk, const PartialChunk& chunk) {
+  const ChunkKey key = get_key(chunk.id);
+  std::string header = encode_header(chunk.id, chunk.data);
+  for (const std::size_t index : chunk.missing_block_indexes) {
+    header[(kFirstBlockWord + index) * kWordBytes] ^= 1;
+  }
+  // A restart would count a file without the marker as a complete copy.
+  Result<void> status = write_damage_marker(disk, key);
+  if (status) status = replace_file(disk, key, header, chunk.data);
+  if (status) disk.sync_directory();
+  return status;
+}
+
+// Returns false if `read` fails with EIO.
+bool try_read_step(absl::FunctionRef<void()> read) {
+  try {
+    read();
+    return true;
+  } catch (const std::system_error& error) {
+    if (error.code().value() == EIO) return false;
+    throw;
+  }
+}
+
+// The content of a block that is unreadable, or beyond the end of `file`, is unspecified.
+std::string read_unverified_data(runtime::File& file, std::size_t length) {
+  std::string data(length, '\0');
+  if (try_read_step([&] { file.read_uncached_at(kChunkHeaderBytes, data); })) return data;
+  for (std::size_t offset = 0; offset < length; offset += kChunkBlockBytes) {
+    const auto block = std::span(data).subspan(offset, std::min(kChunkBlockBytes, length - offset));
+    try_read_step([&] { file.read_at(kChunkHeaderBytes + offset, block); });
+  }
+  return data;
+}
+
 }  // namespace
 
 std::string get_group_directory_name(GroupId group) { return std::to_string(to_underlying(group)); }
 
 std::string get_chunk_file_name(ChunkKey key) {
   return fmt::format("{}-{}", key.term, key.counter);
+}
+
+PartialChunk make_partial_chunk(const proto::ChunkId& id, std::size_t length) {
+  PartialChunk chunk{.id = id, .data = std::string(length, '\0')};
+  for (std::size_t index = 0; index < chunk.get_block_count(); ++index) {
+    chunk.missing_block_indexes.insert(index);
+  }
+  return chunk;
 }
 
 Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkRequest& chunk) {
@@ -200,18 +246,37 @@ Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkReques
   return {};
 }
 
-Result<void> write_partial_chunk_file(runtime::Disk& disk, const PartialChunk& chunk) {
-  const ChunkKey key = get_key(chunk.id);
-  if (has_chunk_file(disk, key)) return {};
-  std::string header = encode_header(chunk.id, chunk.data);
-  for (const std::size_t index : chunk.missing_block_indexes) {
-    header[(kFirstBlockWord + index) * kWordBytes] ^= 1;
+Result<bool> merge_into_chunk_file(runtime::Disk& disk, const PartialChunk& chunk,
+                                   std::uint64_t checksum, MergePolicy policy) {
+  Result<PartialChunk> stored = read_intact_blocks(disk, chunk.id);
+  if (stored.has_error(Error::kUnavailable)) return Error::kUnavailable;
+  PartialChunk merged = stored && stored->data.size() == chunk.data.size()
+                            ? std::move(*stored)
+                            : make_partial_chunk(chunk.id, chunk.data.size());
+  const std::size_t missing_count = merged.missing_block_indexes.size();
+  for (std::size_t index = 0; index < chunk.get_block_count(); ++index) {
+    if (!chunk.has_block(index)) continue;
+    if (merged.has_block(index) && merged.get_block(index) != chunk.get_block(index)) {
+      return Error::kCorrupt;
+    }
+    merged.set_block(index, chunk.get_block(index));
   }
-  // A restart would count a file without the marker as a complete copy.
-  Result<void> status = write_damage_marker(disk, key);
-  if (status) status = replace_file(disk, key, header, chunk.data);
-  if (status) disk.sync_directory();
-  return status;
+
+  const bool is_complete = merged.missing_block_indexes.empty();
+  Result<void> status;
+  if (is_complete) {
+    proto::StoreChunkRequest request;
+    *request.mutable_chunk() = merged.id;
+    request.set_checksum(checksum);
+    request.set_data(std::move(merged.data));
+    status = write_chunk_file(disk, request);
+  } else if (policy == MergePolicy::kRequireComplete) {
+    status = Error::kCorrupt;
+  } else if (merged.missing_block_indexes.size() < missing_count) {
+    status = write_partial_file(disk, merged);
+  }
+  if (!status) return status.error();
+  return is_complete;
 }
 
 Result<void> write_damage_marker(runtime::Disk& disk, ChunkKey key) {
@@ -236,18 +301,25 @@ Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChun
   }
 }
 
-std::optional<std::string> read_whole_chunk_file(runtime::Disk& disk, const proto::ChunkId& id) {
+Result<PartialChunk> read_intact_blocks(runtime::Disk& disk, const proto::ChunkId& id) {
   try {
     const auto file = disk.open_for_reading(get_chunk_file_name(get_key(id)));
-    const std::optional<std::string> header = read_header(*file, id);
-    if (!header) return std::nullopt;
-    const std::size_t length = get_word(*header, kLengthWord);
-    std::string data = read_intact_bytes(*file, *header, 0, length, CacheMode::kBypass);
-    if (data.size() == length) return data;
+    std::string header(kChunkHeaderBytes, '\0');
+    try_read_step([&] { file->read_at(0, header); });
+    const std::uint64_t length = has_identity(header, id) ? get_word(header, kLengthWord) : 0;
+    const PartialChunk unverified{.data = read_unverified_data(*file, length)};
+    PartialChunk chunk = make_partial_chunk(id, length);
+    for (std::size_t index = 0; index < chunk.get_block_count(); ++index) {
+      const std::string_view block = unverified.get_block(index);
+      if (compute_block_checksum(header, index, block) == get_word(header, kFirstBlockWord + index))
+        chunk.set_block(index, block);
+    }
+    return chunk;
   } catch (const std::system_error& error) {
+    if (error.code().value() == ENOENT) return Error::kNotFound;
     spdlog::error("{}", error.what());
+    return Error::kUnavailable;
   }
-  return std::nullopt;
 }
 
 bool has_chunk_file(runtime::Disk& disk, ChunkKey key) {

@@ -59,11 +59,16 @@ Task<Result<void>> ChunkGroup::restore_chunk(proto::RestoreChunkRequest& request
     co_return Error::kNotFound;
   }
   if (request.data().size() != record->length()) co_return Error::kInvalidArgument;
-  proto::StoreChunkRequest chunk;
-  *chunk.mutable_chunk() = request.chunk();
-  chunk.set_checksum(record->checksum());
-  chunk.set_data(std::move(*request.mutable_data()));
-  co_return co_await store_chunk(chunk);
+  const auto& missing_indexes = request.missing_block_indexes();
+  if (std::cmp_greater(missing_indexes.size(), kMaxChunkBytes / kChunkBlockBytes)) {
+    co_return Error::kInvalidArgument;
+  }
+  PartialChunk chunk{request.chunk(),
+                     std::move(*request.mutable_data()),
+                     {missing_indexes.begin(), missing_indexes.end()}};
+  const MergePolicy policy =
+      request.allows_partial_result() ? MergePolicy::kAllowPartial : MergePolicy::kRequireComplete;
+  co_return co_await files_.merge_blocks(std::move(chunk), policy);
 }
 
 Result<proto::OfferChunksReply> ChunkGroup::answer_offer(

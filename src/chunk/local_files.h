@@ -30,6 +30,10 @@ class LocalFiles {
   // Succeeds once the chunk's file is durable. Error::kChunkExpired means that the chunk will never
   // be listed. The write proceeds even if the Future is dropped.
   runtime::Future<Result<void>> store_chunk(SharedChunk chunk);
+  // As in ChunkFetcher.
+  Task<Result<void>> merge_blocks(PartialChunk chunk, MergePolicy policy) {
+    return fetcher_.merge_blocks(std::move(chunk), policy);
+  }
   // Gives Error::kNotFound if the first byte is damaged or missing. Any defect starts a repair.
   Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range);
   // Returns true, and starts a repair, if the chunk is listed and `range` is damaged or absent.

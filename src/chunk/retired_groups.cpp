@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <set>
 #include <span>
-#include <string>
 #include <utility>
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
@@ -24,6 +25,8 @@ using namespace std::chrono_literals;
 constexpr runtime::Duration kCallTimeout = 10s;
 constexpr runtime::Duration kMinBackoff = 100ms;
 constexpr runtime::Duration kMaxBackoff = 1s;
+// A chunk may remain lost after a partial copy, so its replicas keep requesting that copy.
+constexpr runtime::Duration kPartialCopyInterval = 10min;
 
 class RetiredGroup {
  public:
@@ -105,16 +108,32 @@ class RetiredGroup {
   }
 
   Task<void> send_copy(ServerId host, ChunkKey key) {
-    std::optional<std::string> data = co_await directory_.read_whole_file(key);
-    if (!data) co_return;
-    co_await runtime::sleep_for(shard_.loop, shard_.rate_limiters.fetch.reserve_bandwidth(
-                                                 shard_.loop.get_monotonic_time(), data->size()));
+    const auto retry_time = copy_retry_times_.find({host, key});
+    if (retry_time != copy_retry_times_.end() &&
+        shard_.loop.get_monotonic_time() < retry_time->second) {
+      co_return;
+    }
+    Result<PartialChunk> chunk = co_await directory_.read_blocks(key);
+    if (!chunk || !chunk->has_any_block()) co_return;
+    co_await runtime::sleep_for(
+        shard_.loop, shard_.rate_limiters.fetch.reserve_bandwidth(shard_.loop.get_monotonic_time(),
+                                                                  chunk->data.size()));
+    const std::set<std::size_t>& missing_indexes = chunk->missing_block_indexes;
     proto::Request request;
-    *request.mutable_restore_chunk()->mutable_chunk() = make_chunk_id(group_, key);
-    request.mutable_restore_chunk()->set_data(std::move(*data));
-    if (co_await call_replica(host, request)) {
-      spdlog::info("restored the lost chunk {} on server {}", directory_.get_path(key),
-                   to_underlying(host));
+    proto::RestoreChunkRequest& restore = *request.mutable_restore_chunk();
+    *restore.mutable_chunk() = chunk->id;
+    restore.set_data(std::move(chunk->data));
+    restore.mutable_missing_block_indexes()->Add(missing_indexes.begin(), missing_indexes.end());
+    restore.set_allows_partial_result(
+        !missing_indexes.empty() &&
+        !protocol::is_server_removed(shard_.cluster_map, shard_.server));
+    const Result<proto::Response> response = co_await call_replica(host, request);
+    if (response) {
+      spdlog::info("restored the intact blocks of the lost chunk {} on server {}",
+                   directory_.get_path(key), to_underlying(host));
+    }
+    if (!missing_indexes.empty() && (response || response.has_error(Error::kCorrupt))) {
+      copy_retry_times_[{host, key}] = shard_.loop.get_monotonic_time() + kPartialCopyInterval;
     }
   }
 
@@ -127,6 +146,7 @@ class RetiredGroup {
   ShardContext& shard_;
   GroupId group_;
   ChunkDirectory directory_;
+  absl::btree_map<std::pair<ServerId, ChunkKey>, runtime::MonotonicTime> copy_retry_times_;
 };
 
 Task<void> remove_group_files(ShardContext& shard, GroupId group) {

@@ -7,7 +7,6 @@
 #include "chunk/chunk_file.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
-#include "cluster/known_issue.h"
 #include "protocol/storage.pb.h"
 #include "storage/rocksdb_store.h"
 #include "storage/store_keys.h"
@@ -179,17 +178,14 @@ TEST_F(LostChunkCommandTest, IntactBlocksStayReadableAfterAllReplicasMove) {
   EXPECT_TRUE(wait_for_lost_chunk());
 }
 
-using KnownIssueLostChunkTest = LostChunkCommandTest;
-
-TEST_F(KnownIssueLostChunkTest, RecoverableBlockIsNotRepaired) {
+TEST_F(LostChunkCommandTest, RecoverableBlockIsRepaired) {
   const fs::path path = find_chunk_file(1);
   std::string content = read_text_file(path);
   content.back() ^= 1;
   write_text_file(path, content);
   ASSERT_EQ(run_scrub().exit_status, 1);
   ASSERT_EQ(get_value(create_client(cluster_)->read(file_, data_.size() - 1, 1)).data, "x");
-  expect_known_issue(read_text_file(path) == content,
-                     "the scrub leaves a block damaged that other replicas have");
+  EXPECT_TRUE(wait_until([&] { return read_text_file(path).ends_with('x'); }));
 }
 
 TEST_F(ScrubCommandTest, NeedsTheAdminKey) {

@@ -35,6 +35,13 @@ class ChunkFileTest : public testing::Test {
     return read_chunk_file(*directory_, range);
   }
 
+  Result<bool> merge_all_except(std::set<std::size_t> missing_indexes,
+                                MergePolicy policy = MergePolicy::kAllowPartial) {
+    return merge_into_chunk_file(*directory_,
+                                 {chunk_.chunk(), chunk_.data(), std::move(missing_indexes)},
+                                 chunk_.checksum(), policy);
+  }
+
   std::unique_ptr<runtime::File> open_file() {
     return directory_->open_file(get_chunk_file_name(kKey));
   }
@@ -58,7 +65,7 @@ TEST_F(ChunkFileTest, LackOfDescriptorsIsNotDamage) {
 }
 
 TEST_F(ChunkFileTest, PartialFileIsMarkedAndNeverReturnsAMissingBlock) {
-  ASSERT_TRUE(write_partial_chunk_file(*directory_, {chunk_.chunk(), chunk_.data(), {1}}));
+  ASSERT_TRUE(merge_all_except({1}));
   EXPECT_THAT(list_chunk_files(*directory_).damage_markers, ElementsAre(kKey));
   EXPECT_EQ(read_range(0, kLength)->reply.data(), chunk_.data().substr(0, kChunkBlockBytes));
   EXPECT_EQ(read_range(kChunkBlockBytes, 1)->defect, Defect::kDamaged);
@@ -67,9 +74,31 @@ TEST_F(ChunkFileTest, PartialFileIsMarkedAndNeverReturnsAMissingBlock) {
 
 TEST_F(ChunkFileTest, PartialFileReplacesNoExistingFile) {
   ASSERT_TRUE(write_chunk_file(*directory_, chunk_));
-  ASSERT_TRUE(write_partial_chunk_file(*directory_, {chunk_.chunk(), chunk_.data(), {1}}));
+  ASSERT_TRUE(merge_all_except({1}));
   EXPECT_EQ(read_range(0, kLength)->defect, Defect::kNone);
   EXPECT_THAT(list_chunk_files(*directory_).damage_markers, IsEmpty());
+}
+
+TEST_F(ChunkFileTest, MergeKeepsTheBlocksOfBothCopies) {
+  EXPECT_EQ(merge_all_except({0, 1, 3}), false);
+  EXPECT_EQ(merge_all_except({1, 2}), false);
+  for (const std::size_t index : {0, 2, 3}) {
+    EXPECT_EQ(read_range(index * kChunkBlockBytes, 1)->defect, Defect::kNone) << index;
+  }
+  EXPECT_EQ(merge_all_except({0, 2, 3}, MergePolicy::kRequireComplete), true);
+  EXPECT_EQ(read_range(0, kLength)->reply.data(), chunk_.data());
+  EXPECT_THAT(list_chunk_files(*directory_).damage_markers, IsEmpty());
+}
+
+TEST_F(ChunkFileTest, RefusedMergeChangesNothing) {
+  ASSERT_TRUE(merge_all_except({1, 2}));
+  EXPECT_TRUE(merge_all_except({1}, MergePolicy::kRequireComplete).has_error(Error::kCorrupt));
+  const std::string expected_block = chunk_.data().substr(0, kChunkBlockBytes);
+  chunk_.set_data(make_data(kLength, 1));
+  EXPECT_TRUE(merge_all_except({1}).has_error(Error::kCorrupt));     // Blocks 0 and 3 differ.
+  EXPECT_TRUE(merge_all_except({0, 3}).has_error(Error::kCorrupt));  // The checksum differs.
+  EXPECT_EQ(read_range(0, kLength)->reply.data(), expected_block);
+  EXPECT_EQ(read_range(2 * kChunkBlockBytes, 1)->defect, Defect::kDamaged);
 }
 
 TEST_F(ChunkFileTest, ReturnsEveryRangeAroundBlockBoundaries) {

@@ -67,6 +67,22 @@ TEST_F(ChunkRepairTest, BlockThatIsDamagedEverywhereIsCorruptAndTheOthersStayRea
   EXPECT_EQ(cluster_.get_status(1).missing_chunk_count(), 1);
 }
 
+TEST_F(ChunkRepairTest, BlockOfALostChunkSurvivesDamageOnEachReplicaInTurn) {
+  for (std::uint32_t server = 1; server <= kServerCount; ++server) {
+    cluster_.flip_byte(server, chunk_, get_block_offset(0));
+  }
+  EXPECT_TRUE(cluster_.read_chunk(chunk_).has_error(Error::kCorrupt));
+  for (const std::size_t file_offset : {get_block_offset(2), std::size_t{0}}) {
+    for (std::uint32_t server = 1; server <= kServerCount; ++server) {
+      cluster_.flip_byte(server, chunk_, file_offset);
+      cluster_.run_for(10s);
+    }
+    EXPECT_TRUE(cluster_.read_range(chunk_, kChunkBlockBytes, kLength - kChunkBlockBytes) ==
+                data_.substr(kChunkBlockBytes));
+  }
+  EXPECT_TRUE(cluster_.read_chunk(chunk_).has_error(Error::kCorrupt));
+}
+
 TEST_F(ChunkRepairTest, ChunkIsUnavailableWhileItsOnlyIntactReplicaIsDown) {
   cluster_.remove_file(1, chunk_);
   cluster_.flip_byte(2, chunk_, 0);

@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "chunk/chunk_file.h"
 #include "protocol/cluster_map.h"
 #include "simulated_cluster.h"
 
@@ -33,15 +34,20 @@ class LostChunkTest : public testing::Test {
     return cluster_.get_simulation().run_task(client_->read({}, file, 0, kFileBytes, Via::kHandle));
   }
 
+  std::unique_ptr<runtime::Disk> open_chunk_directory(std::uint32_t server,
+                                                      const proto::GroupPlacement& group) {
+    return cluster_.get_disk(server)
+        .open_subdirectory(kChunkDirectoryName)
+        ->open_subdirectory(std::to_string(group.group()));
+  }
+
   void write_and_remove_chunks(const std::vector<std::uint32_t>& servers) {
     for (std::size_t index = 0; index < kLostFileCount; ++index)
       lost_files_.push_back(write_file(std::to_string(index)));
     const proto::ClusterMap map = cluster_.get_map();
     for (const std::uint32_t server : servers) {
       for (const proto::GroupPlacement& group : map.chunk_groups()) {
-        const auto directory = cluster_.get_disk(server)
-                                   .open_subdirectory(kChunkDirectoryName)
-                                   ->open_subdirectory(std::to_string(group.group()));
+        const auto directory = open_chunk_directory(server, group);
         for (const std::string& name : directory->list_files()) directory->remove_file(name);
         directory->sync_directory();
       }
@@ -162,6 +168,71 @@ TEST_F(LostChunkTest, DeletedReplicaKeepsItsFilesAcrossRestartsUntilItsGroupAnsw
   cluster_.restart_server(2);
   cluster_.restart_server(4);
   expect_restoration_by_server_3();
+}
+
+// The file has three blocks. Only server 3, which is down, has block 0, and it lacks block 1.
+class PartialCopyTest : public LostChunkTest {
+ protected:
+  PartialCopyTest() {
+    cluster_.stop_server(3);
+    damage_block({1, 2}, 0);
+    damage_block({3}, 1);
+  }
+
+  void damage_block(const std::vector<std::uint32_t>& servers, std::size_t block_index) {
+    const proto::ClusterMap map = cluster_.get_map();
+    for (const std::uint32_t server : servers) {
+      for (const proto::GroupPlacement& group : map.chunk_groups()) {
+        const auto directory = open_chunk_directory(server, group);
+        for (const chunk::ChunkKey key : chunk::list_chunk_files(*directory).chunks) {
+          const auto file = directory->open_file(chunk::get_chunk_file_name(key));
+          file->write_at(chunk::kChunkHeaderBytes + block_index * chunk::kChunkBlockBytes,
+                         "damage");
+          file->sync();
+        }
+      }
+    }
+  }
+
+  Result<FileContent> read_first_block() {
+    return cluster_.get_simulation().run_task(
+        client_->read({}, file_, 0, chunk::kChunkBlockBytes, Via::kHandle));
+  }
+
+  void restart_after_replacement() {
+    const auto has_replica = [](const proto::GroupPlacement& group) {
+      return protocol::has_replica_on(group, ServerId{3});
+    };
+    for (int minute = 0; std::ranges::any_of(cluster_.get_map().chunk_groups(), has_replica);
+         ++minute) {
+      ASSERT_LT(minute, 30);
+      cluster_.get_simulation().run_for(1min);
+    }
+    ASSERT_TRUE(read_first_block().has_error(Error::kCorrupt));
+    cluster_.restart_server(3);
+    cluster_.get_simulation().run_for(1min);
+    cluster_.stop_server(3);
+  }
+
+  const ObjectId file_ = write_file("file");
+};
+
+TEST_F(PartialCopyTest, RemovedServerCompletesTheChunk) {
+  cluster_.add_server();
+  cluster_.remove_server(3);
+  restart_after_replacement();
+  const Result<FileContent> content = read_file(file_);
+  EXPECT_TRUE(content && content->data == std::string(kFileBytes, 'x'));
+  EXPECT_EQ(count_chunk_files(3), 0);
+}
+
+TEST_F(PartialCopyTest, LostServerSuppliesABlockOfAChunkThatRemainsLost) {
+  damage_block({1, 2, 3}, 2);
+  cluster_.add_server();
+  restart_after_replacement();
+  const Result<FileContent> content = read_first_block();
+  EXPECT_TRUE(content && content->data == std::string(chunk::kChunkBlockBytes, 'x'));
+  EXPECT_FALSE(read_file(file_));
 }
 
 }  // namespace
