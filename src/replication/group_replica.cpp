@@ -492,7 +492,7 @@ void GroupReplica::apply_entry(LogIndex index, std::string_view effects) {
   if (entry.has_membership()) store_.set_replica_metadata(entry.membership().SerializeAsString());
   store_.set_applied_position({index, entry.term()});
   ++shard_.counters.entries_applied;
-  if (entry.has_scrub()) scrubber_.start_digest();
+  if (entry.has_scrub()) scrubber_.start_digest(entry.scrub().verifies_chunks());
   if (entry.scrub().verifies_chunks()) state_machine_->start_chunk_verification();
 
   if (!proposals_.empty() && proposals_.front().index == index) {

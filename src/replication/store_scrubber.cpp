@@ -10,6 +10,7 @@ namespace {
 
 // For a leader that is overloaded, and a group that is electing one.
 constexpr int kMaxProposalAttempts = 100;
+constexpr int kMaxLogVerificationsPerPeriod = 16;
 
 }  // namespace
 
@@ -17,7 +18,11 @@ StoreScrubber::StoreScrubber(ReplicaParts replica) : replica_(replica) {
   schedule_.spawn(propose_periodically());
 }
 
-void StoreScrubber::start_digest() {
+void StoreScrubber::start_digest(bool is_requested_by_admin) {
+  ShardContext& shard = replica_.shard;
+  const runtime::Duration min_interval = shard.options.scrub_period / kMaxLogVerificationsPerPeriod;
+  shard.log.request_verification(shard.loop.get_monotonic_time(),
+                                 is_requested_by_admin ? runtime::Duration() : min_interval);
   digest_.cancel_all();
   status_.Clear();
   status_.set_index(replica_.store.get_applied_position().index);
@@ -58,6 +63,9 @@ Task<void> StoreScrubber::compute_digest(std::unique_ptr<storage::SnapshotReader
     co_await runtime::sleep_for(
         shard.loop, shard.limiters.digests.reserve_bandwidth(shard.loop.get_monotonic_time(),
                                                              progress.byte_count));
+  }
+  while (shard.log.is_verifying() || shard.log.has_damaged_segment()) {
+    co_await runtime::sleep_for(shard.loop, shard.options.tick_interval);
   }
   status_.set_digest(progress.digest);
   status_.set_has_digest(true);

@@ -15,8 +15,10 @@ class StoreScrubber {
  public:
   explicit StoreScrubber(ReplicaParts replica);
 
-  // Starts on the digest of the applied state, in place of any unfinished one.
-  void start_digest();
+  // Starts on the digest of the applied state, in place of any unfinished one. Also verifies the
+  // write-ahead log, for a periodic scrub only if no other group did so recently. The status gets
+  // the digest only once that log is intact, so that a finished scrub includes its repair.
+  void start_digest(bool is_requested_by_admin);
   // Stops for good.
   void cancel();
 

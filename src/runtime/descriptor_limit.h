@@ -31,4 +31,16 @@ inline std::size_t raise_descriptor_limit() {
 // Returns true after a short sleep if `error` is such a shortage. The caller then tries again.
 [[nodiscard]] bool pause_if_descriptor_shortage(std::error_code error);
 
+// Repeats `operation` while it throws for such a shortage.
+template <typename Operation>
+auto retry_for_descriptor(Operation operation) {
+  while (true) {
+    try {
+      return operation();
+    } catch (const std::system_error& error) {
+      if (!pause_if_descriptor_shortage(error.code())) throw;
+    }
+  }
+}
+
 }  // namespace tetherfs::runtime

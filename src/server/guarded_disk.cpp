@@ -10,16 +10,7 @@
 namespace tetherfs::server {
 namespace {
 
-template <typename Operation>
-auto retry_for_descriptor(Operation operation) {
-  while (true) {
-    try {
-      return operation();
-    } catch (const std::system_error& error) {
-      if (!runtime::pause_if_descriptor_shortage(error.code())) throw;
-    }
-  }
-}
+using runtime::retry_for_descriptor;
 
 class GuardedFile final : public runtime::File {
  public:

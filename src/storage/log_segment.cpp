@@ -44,6 +44,13 @@ std::uint64_t compute_checksum(std::string_view data, std::uint64_t salt, std::u
   return XXH3_64bits_withSeed(data.data(), data.size(), salt + offset);
 }
 
+std::string encode_file_header(std::uint64_t salt) {
+  std::string header(kMagic);
+  append_big_endian(header, kFormatVersion);
+  append_big_endian(header, salt);
+  return header;
+}
+
 std::string encode_frame(std::string_view body, std::uint64_t salt, std::uint64_t offset) {
   std::string frame;
   frame.reserve(get_frame_bytes(body.size()));
@@ -88,9 +95,7 @@ bool parse_body(std::string_view body, google::protobuf::MessageLite& message) {
 
 void LogSegment::format_file(runtime::Disk& disk, const std::string& name, std::uint64_t salt,
                              const proto::WalCheckpoint& checkpoint) {
-  std::string bytes(kMagic);
-  append_big_endian(bytes, kFormatVersion);
-  append_big_endian(bytes, salt);
+  std::string bytes = encode_file_header(salt);
   bytes.resize(kCheckpointOffset);
   bytes += encode_frame(checkpoint.SerializeAsString(), salt, kCheckpointOffset);
 
@@ -169,6 +174,16 @@ void LogSegment::write_sync_marker() {
 void LogSegment::read_frames(ByteRange range, FrameVisitor visitor) const {
   const std::uint64_t valid_end = visit_valid_frames(read_bytes(range), range.begin, visitor);
   if (valid_end != range.end) throw_damage(valid_end, "a synced frame fails its checksum");
+}
+
+bool LogSegment::is_content_intact(std::string_view bytes) const {
+  if (bytes.size() < frames_.end || !bytes.starts_with(encode_file_header(salt_))) return false;
+  for (std::uint64_t offset = kCheckpointOffset; offset < frames_.end;) {
+    const std::optional<std::string_view> body = decode_frame(bytes.substr(offset), salt_, offset);
+    if (!body || body->empty()) return false;
+    offset += get_frame_bytes(body->size());
+  }
+  return true;
 }
 
 ByteRange LogSegment::get_next_frame(std::string_view body) const {

@@ -51,6 +51,9 @@ class LogSegment {
   // Visits the frames that make up `range`.
   void read_frames(ByteRange range, FrameVisitor visitor) const;
 
+  // Returns whether a restart would find all of get_frames in `bytes`, the start of the file.
+  [[nodiscard]] bool is_content_intact(std::string_view bytes) const;
+
   // Returns the range that append_frame would give to `body`.
   [[nodiscard]] ByteRange get_next_frame(std::string_view body) const;
 

@@ -4,15 +4,19 @@
 
 #include <algorithm>
 #include <iterator>
+#include <span>
+#include <system_error>
 #include <utility>
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/check.h"
 #include "base/damage.h"
 #include "base/limits.h"
 #include "base/probe.h"
+#include "runtime/descriptor_limit.h"
 
 namespace tetherfs::storage {
 namespace {
@@ -39,6 +43,9 @@ constexpr std::size_t kMinShortenedSegmentBytes = 256 * kKibibyte;
 
 // A group's copies must share a frame, since the first discards the later originals.
 constexpr std::size_t kMaxRelocatedBytes = 512 * kMebibyte;
+
+// Other reads wait behind each read of a verification.
+constexpr std::size_t kVerificationReadBytes = kMebibyte;
 
 // A log position is a segment number followed by an offset of this many bits.
 constexpr int kOffsetBits = 32;
@@ -275,19 +282,21 @@ void SegmentedLog::release_segments() {
     if (spare.second > max_spare_bytes) disk_.remove_file(spare.first);
     return spare.second > max_spare_bytes;
   });
-  for (int count = 0; (needs_space || count < kMaxReleasesPerCommit) && segments_.size() > 1;
+  const bool is_damaged = has_damaged_segment();
+  for (int count = 0;
+       (needs_space || is_damaged || count < kMaxReleasesPerCommit) && segments_.size() > 1;
        ++count) {
     const SegmentNumber number = segments_.begin()->first;
     if (number == first_read_segment_ || !catalog_.find_entries_up_to(number).empty()) return;
 
     const std::uint64_t file_bytes = segments_.extract(number).mapped().get_file_bytes();
     const std::string name = make_name(kSegmentPrefix, number);
-    if (file_bytes <= max_spare_bytes &&
+    if (!is_damaged && file_bytes <= max_spare_bytes &&
         (is_disk_full() || spare_bytes_by_name_.size() < budget_segment_count_ + kExtraFileCount)) {
       const std::string spare_name = make_name(kSparePrefix, number);
       disk_.rename_file(name, spare_name);
       spare_bytes_by_name_[spare_name] = file_bytes;
-    } else {
+    } else if (disk_.has_file(name)) {
       disk_.remove_file(name);
     }
     // Otherwise a crash could keep a later release and leave a gap.
@@ -295,12 +304,54 @@ void SegmentedLog::release_segments() {
   }
 }
 
+std::optional<SegmentVerification> SegmentedLog::start_verification(SegmentNumber end_number) {
+  const auto end = segments_.lower_bound(end_number);
+  if (end == segments_.begin()) return std::nullopt;
+  const auto& [number, segment] = *std::prev(end);
+  SegmentVerification verification{.number = number, .segment = segment};
+  try {
+    verification.file = runtime::retry_for_descriptor(
+        [&] { return disk_.open_for_reading(make_name(kSegmentPrefix, verification.number)); });
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
+  }
+  return verification;
+}
+
+std::optional<bool> SegmentVerification::read_next_part() {
+  if (!file) return false;
+  const std::size_t offset = bytes.size();
+  bytes.resize(offset + kVerificationReadBytes);
+  try {
+    bytes.resize(offset + file->read_uncached_at(offset, std::span(bytes).subspan(offset)));
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
+    return false;
+  }
+  if (bytes.size() > offset && bytes.size() < segment.get_frames().end) return std::nullopt;
+  return segment.is_content_intact(bytes);
+}
+
+void SegmentedLog::retire_damaged_segment(SegmentNumber number) {
+  if (!segments_.contains(number)) return;
+  spdlog::warn("{} is damaged; deleting it once the store has its entries",
+               disk_.get_path(make_name(kSegmentPrefix, number)));
+  last_damaged_number_ = std::max(last_damaged_number_, number);
+  sync();
+  if (number == get_newest_number()) add_segment();
+  release_segments();
+}
+
 std::vector<CompactionRequest> SegmentedLog::get_compaction_requests() const {
   // Compaction also flushes the deletions that free the store's space.
   if (is_disk_full()) return catalog_.find_entries_up_to(get_newest_number());
-  if (segments_.size() <= budget_segment_count_) return {};
-  hit_probe<"storage.log_budget_exceeded">();
-  return catalog_.find_entries_up_to(get_newest_number() - budget_segment_count_);
+  SegmentNumber last_number = last_damaged_number_;
+  if (segments_.size() > budget_segment_count_) {
+    hit_probe<"storage.log_budget_exceeded">();
+    last_number = std::max(last_number, get_newest_number() - budget_segment_count_);
+  }
+  if (last_number < segments_.begin()->first) return {};
+  return catalog_.find_entries_up_to(last_number);
 }
 
 bool SegmentedLog::can_retain_entries() const {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -31,6 +32,18 @@ struct LogRead {
   GroupId group{};
   std::vector<Run> runs;
   std::map<SegmentNumber, LogSegment> segments;
+};
+
+// Compares the file of one segment with its checksums, bypassing the page cache. Like a LogRead,
+// it may run on any thread.
+struct SegmentVerification {
+  // Reads the next part of the file. After the last part, returns whether the file is intact.
+  [[nodiscard]] std::optional<bool> read_next_part();
+
+  SegmentNumber number = 0;
+  LogSegment segment;
+  std::unique_ptr<runtime::File> file;  // Null if it cannot be opened.
+  std::string bytes;
 };
 
 // The files of a WriteAheadLog: consecutively numbered segments, and spare files that were
@@ -65,6 +78,15 @@ class SegmentedLog {
   // Turns segments without live entries into spare files. Every frame must have been synced.
   void release_segments();
 
+  // Returns the verification of the newest segment below `end_number`, if there is one.
+  [[nodiscard]] std::optional<SegmentVerification> start_verification(SegmentNumber end_number);
+  // Syncs and seals segment `number`, and requests the compaction of all entries up to it. Ignores
+  // a segment that has been released, whose file may have been reused during its verification.
+  void retire_damaged_segment(SegmentNumber number);
+  [[nodiscard]] bool has_damaged_segment() const {
+    return segments_.begin()->first <= last_damaged_number_;
+  }
+
   [[nodiscard]] std::vector<CompactionRequest> get_compaction_requests() const;
   [[nodiscard]] bool can_retain_entries() const;
   [[nodiscard]] bool is_disk_full() const { return get_available_bytes_() == 0; }
@@ -89,6 +111,7 @@ class SegmentedLog {
   std::map<SegmentNumber, LogSegment> segments_;
   std::map<std::string, std::uint64_t> spare_bytes_by_name_;
   std::optional<SegmentNumber> first_read_segment_;
+  SegmentNumber last_damaged_number_ = 0;
   LogCatalog catalog_;
   proto::WalRecords parsed_records_;  // Reused, so that an append allocates nothing per record.
 };

@@ -113,6 +113,49 @@ void WriteAheadLog::request_relocation(GroupId group, LogIndex base_index) {
   next_commit_.relocations[group] = base_index;
 }
 
+void WriteAheadLog::request_verification(runtime::MonotonicTime now,
+                                         runtime::Duration min_interval) {
+  {
+    const std::scoped_lock lock(mutex_);
+    // Another thread may have passed a later time.
+    now = std::max(now, last_verification_time_);
+    if (now < last_verification_time_ + min_interval) return;
+    // Otherwise passes that outlast `min_interval` would follow each other without a pause.
+    if (min_interval > runtime::Duration() && is_verifying()) return;
+    last_verification_time_ = now;
+  }
+  if (verification_request_count_++ == 0) {
+    executor_.post([this] { verify_segments_below(UINT64_MAX, verification_request_count_); });
+  }
+}
+
+void WriteAheadLog::verify_segments_below(std::uint64_t end_number, std::size_t request_count) {
+  if (std::optional<SegmentVerification> verification = log_->start_verification(end_number)) {
+    continue_verification(std::move(*verification), request_count);
+  } else if (const std::size_t later_count = verification_request_count_ -= request_count) {
+    executor_.post([this, later_count] { verify_segments_below(UINT64_MAX, later_count); });
+  }
+}
+
+void WriteAheadLog::continue_verification(SegmentVerification verification,
+                                          std::size_t request_count) {
+  read_executor_.post([this, verification = std::move(verification), request_count]() mutable {
+    const std::optional<bool> is_intact = verification.read_next_part();
+    if (!is_intact) return continue_verification(std::move(verification), request_count);
+    executor_.post([this, number = verification.number, is_damaged = !*is_intact, request_count] {
+      if (is_damaged) {
+        const std::uint64_t position = log_->get_end_position();
+        log_->retire_damaged_segment(number);
+        if (on_position_durable_ && log_->get_end_position() != position) {
+          on_position_durable_(log_->get_end_position());
+        }
+        publish_state();
+      }
+      verify_segments_below(number, request_count);
+    });
+  });
+}
+
 void WriteAheadLog::write_commit() {
   if (const runtime::Duration interval = commit_interval_; interval > runtime::Duration()) {
     executor_.sleep_until_phase(interval / kSyncsPerInterval, interval / kIntervalPerSyncOffset);
@@ -147,14 +190,17 @@ void WriteAheadLog::sync_commit() {
   notify_waiters();
 
   log_->release_segments();
+  publish_state();
+  continue_committing();
+}
+
+void WriteAheadLog::publish_state() {
+  has_damaged_segment_ = log_->has_damaged_segment();
   std::vector<CompactionRequest> requests = log_->get_compaction_requests();
   can_retain_entries_ = log_->can_retain_entries();
   is_disk_full_ = log_->is_disk_full();
-  {
-    const std::scoped_lock lock(mutex_);
-    compaction_requests_.swap(requests);
-  }
-  continue_committing();
+  const std::scoped_lock lock(mutex_);
+  compaction_requests_.swap(requests);
 }
 
 void WriteAheadLog::continue_committing() {

@@ -22,6 +22,7 @@
 namespace tetherfs::storage {
 
 class SegmentedLog;
+struct SegmentVerification;
 
 struct LogOptions {
   // A segment ends with the first frame that reaches this offset.
@@ -106,6 +107,14 @@ class WriteAheadLog {
   // so repeat the call with each compaction request.
   void request_relocation(GroupId group, LogIndex base_index);
 
+  // Verifies all segments in the background, unless a request was accepted less than `min_interval`
+  // before `now`. The entries of a damaged segment get compaction requests, and it is then deleted.
+  // A restart would instead discard the whole log, and the applied state in memory.
+  void request_verification(runtime::MonotonicTime now, runtime::Duration min_interval);
+  // Call these two in this order, or a verification may end between them.
+  [[nodiscard]] bool is_verifying() const { return verification_request_count_ > 0; }
+  [[nodiscard]] bool has_damaged_segment() const { return has_damaged_segment_; }
+
  private:
   struct Waiter {
     runtime::EventLoop* loop;
@@ -132,6 +141,10 @@ class WriteAheadLog {
   void notify_waiters();
   void continue_committing();
   void start_next_read();
+  void publish_state();
+  // A pass serves `request_count` requests, and visits the segments in descending order.
+  void verify_segments_below(std::uint64_t end_number, std::size_t request_count);
+  void continue_verification(SegmentVerification verification, std::size_t request_count);
 
   runtime::Executor& executor_;
   runtime::Executor& read_executor_;
@@ -143,8 +156,11 @@ class WriteAheadLog {
   std::atomic<runtime::Duration> commit_interval_{};
   std::atomic<bool> can_retain_entries_ = true;
   std::atomic<bool> is_disk_full_ = false;
+  std::atomic<bool> has_damaged_segment_ = false;
+  std::atomic<std::size_t> verification_request_count_ = 0;  // Those not yet served.
 
-  mutable std::mutex mutex_;  // Guards the next four members.
+  mutable std::mutex mutex_;  // Guards the next five members.
+  runtime::MonotonicTime last_verification_time_ = runtime::MonotonicTime::min();
   std::map<GroupId, RecoveredLog> recovered_logs_;
   std::vector<CompactionRequest> compaction_requests_;
   Commit next_commit_;
