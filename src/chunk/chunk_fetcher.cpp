@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 
 constexpr runtime::Duration kDownloadTimeout = 10s;
 constexpr runtime::Duration kSnapshotPollInterval = 100ms;
+constexpr runtime::Duration kWindowPollInterval = 5ms;
+static_assert(FetchWindow::kUnitBytes % kChunkBlockBytes == 0);
 // After a failure, such as a full disk.
 constexpr runtime::Duration kMinBackoff = 10ms;
 constexpr runtime::Duration kMaxBackoff = 5s;
@@ -143,13 +145,18 @@ Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
   }
   co_await runtime::sleep_for(shard_.loop, shard_.rate_limiters.fetch.reserve_bandwidth(
                                                shard_.loop.get_monotonic_time(), record.length()));
-  Result<std::string> data = co_await read_range(key, 0, record.length());
-  if (!data) co_return data.error();
+  std::string data;
+  while (data.size() < record.length()) {
+    Result<std::string> part =
+        co_await read_within_window(key, data.size(), record.length() - data.size());
+    if (!part) co_return part.error();
+    data = std::move(data) + std::move(*part);
+  }
 
   auto chunk = std::make_shared<proto::StoreChunkRequest>();
   *chunk->mutable_chunk() = make_chunk_id(group_, key);
   chunk->set_checksum(record.checksum());
-  chunk->set_data(std::move(*data));
+  chunk->set_data(std::move(data));
   co_return SharedChunk(std::move(chunk));
 }
 
@@ -169,7 +176,7 @@ Task<Result<void>> ChunkFetcher::copy_intact_blocks(ChunkKey key) {
   for (std::size_t index = 0; index < chunk.get_block_count(); ++index) {
     if (stored && stored->has_block(index)) continue;
     const Result<std::string> block =
-        co_await read_range(key, index * kChunkBlockBytes, chunk.get_block(index).size());
+        co_await read_within_window(key, index * kChunkBlockBytes, chunk.get_block(index).size());
     if (block) {
       chunk.set_block(index, *block);
     } else if (block.error() != Error::kCorrupt) {
@@ -191,6 +198,19 @@ Task<Result<void>> ChunkFetcher::merge_blocks(PartialChunk chunk, MergePolicy po
   if (!is_complete) co_return is_complete.error();
   if (*is_complete) remove_chunk(key);
   co_return {};
+}
+
+Task<Result<std::string>> ChunkFetcher::read_within_window(ChunkKey key, std::uint32_t offset,
+                                                           std::uint32_t max_bytes) {
+  FetchWindow& window = shard_.rate_limiters.fetch_window;
+  while (true) {
+    if (const auto read = window.try_start_read(shard_.loop.get_monotonic_time(), max_bytes)) {
+      Result<std::string> data = co_await read_range(key, offset, read->byte_count);
+      window.finish_read(shard_.loop.get_monotonic_time(), *read, data.has_value());
+      co_return data;
+    }
+    co_await runtime::sleep_for(shard_.loop, kWindowPollInterval);
+  }
 }
 
 Task<Result<std::string>> ChunkFetcher::read_range(ChunkKey key, std::uint32_t offset,

@@ -55,6 +55,9 @@ class ChunkFetcher {
   Task<Result<void>> restore_chunk(ChunkKey key);
   Task<Result<SharedChunk>> download_chunk(ChunkKey key, const proto::ChunkRecord& record);
   Task<Result<void>> copy_intact_blocks(ChunkKey key);
+  // Reads as many of `max_bytes` as the server's FetchWindow admits.
+  Task<Result<std::string>> read_within_window(ChunkKey key, std::uint32_t offset,
+                                               std::uint32_t max_bytes);
   Task<Result<std::string>> read_range(ChunkKey key, std::uint32_t offset, std::uint32_t length);
 
   ShardContext& shard_;

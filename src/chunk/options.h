@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/limits.h"
+#include "chunk/fetch_window.h"
 #include "runtime/event_loop.h"
 #include "runtime/rate_limiter.h"
 
@@ -49,6 +50,7 @@ struct RateLimiters {
       : fetch(options.fetch_bytes_per_second), scrub(options.scrub_bytes_per_second) {}
 
   runtime::RateLimiter fetch;
+  FetchWindow fetch_window;
   runtime::RateLimiter scrub;
 };
 

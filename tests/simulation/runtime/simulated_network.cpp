@@ -218,6 +218,12 @@ void SimulatedNetwork::send_frame(const SocketPointer& receiver, std::string_vie
   if (receiver->close_time) return;
   Random& random = scheduler_.get_random();
   Duration arrival_time = generate_arrival_time(*receiver);
+  if (const auto found = downlinks_.find(receiver->address); found != downlinks_.end()) {
+    Downlink& link = found->second;
+    link.idle_time = std::max(link.idle_time, arrival_time) +
+                     Duration(frame.size() * std::nano::den / link.bytes_per_second);
+    arrival_time = receiver->last_arrival_time = link.idle_time;
+  }
   if (std::exchange(receiver->is_handshake_sent, true)) {
     if (random.generate_bool(options_.loss_probability)) return;
     if (random.generate_bool(options_.duplication_probability)) {

@@ -70,6 +70,11 @@ class SimulatedNetwork {
   void set_options(const NetworkOptions& options) { options_ = options; }
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
+  // Makes all frames to `address` pass one unbounded FIFO queue at that rate.
+  void limit_downlink(const std::string& address, std::uint64_t bytes_per_second) {
+    downlinks_[address].bytes_per_second = bytes_per_second;
+  }
+
   // Holds back what `source` sends to `target`. As with TCP, it arrives after heal_partitions.
   void block_direction(const std::string& source, const std::string& target);
   // Blocks both directions between each address of `first` and each address of `second`.
@@ -100,6 +105,11 @@ class SimulatedNetwork {
   struct Socket;
   using SocketPointer = std::shared_ptr<Socket>;
 
+  struct Downlink {
+    std::uint64_t bytes_per_second = 0;
+    Duration idle_time{};  // When its queue becomes empty.
+  };
+
   static SocketPointer get_peer(const SocketPointer& socket);
 
   [[nodiscard]] runtime::Principal get_principal(const std::string& address) const;
@@ -129,6 +139,7 @@ class SimulatedNetwork {
   std::uint64_t sent_bytes_ = 0;
   std::map<std::string, std::vector<NetworkEndpoint*>> hosts_;
   std::map<std::string, runtime::Principal> principals_;
+  std::map<std::string, Downlink> downlinks_;
   std::set<std::string> powered_off_hosts_;
   std::map<std::string, std::set<std::string>> blocked_targets_by_source_;
   std::map<std::uint64_t, SocketPointer> open_sockets_;
