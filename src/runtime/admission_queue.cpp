@@ -9,6 +9,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/descriptor_limit.h"
 #include "runtime/tcp_format.h"
 #include "runtime/tcp_socket.h"
 #include "runtime/timer.h"
@@ -28,6 +29,8 @@ struct AdmissionQueue::Candidate {
 
   Id id;
   FileDescriptor socket;  // Closed once the candidate has been discarded.
+  std::string source = get_peer_address(socket).host;
+  bool has_started = false;
   std::optional<DescriptorWatcher> watcher;
   Timer timeout;
   Preamble preamble;
@@ -39,7 +42,7 @@ AdmissionQueue::AdmissionQueue(EpollEventLoop& loop, std::vector<TcpNetwork*> sh
                                ListenerOptions options)
     : loop_(loop),
       shards_(std::move(shards)),
-      options_(options),
+      configured_options_(options),
       idle_thread_count_((shards_.size() + kShardsPerThread - 1) / kShardsPerThread),
       threads_(idle_thread_count_) {}
 
@@ -54,9 +57,12 @@ void AdmissionQueue::add_connection(FileDescriptor descriptor) {
   candidate->watcher.emplace(loop_, candidate->socket.get(), Readiness{.is_readable = true},
                              on_readable);
   candidates_.emplace(id, candidate);
-  unstarted_ids_.insert(id);
+  unstarted_ids_.insert_id(candidate->source, id);
   candidate->timeout.start_after(options_.authentication_timeout, [this, id] { discard(id); });
-  if (unstarted_ids_.size() > options_.max_pending_connections) discard(*unstarted_ids_.begin());
+  // Another process can change the limit.
+  options_ = configured_options_.clamp_to_descriptor_limit(get_descriptor_limit());
+  while (unstarted_ids_.get_size() > options_.max_pending_connections)
+    discard(unstarted_ids_.get_victim());
 }
 
 void AdmissionQueue::close() {
@@ -90,13 +96,18 @@ bool AdmissionQueue::read_handshake_input(Candidate& candidate) {
   if (byte_count <= 0) return byte_count < 0 && errno == EAGAIN;
   candidate.session->commit_input(byte_count);
   candidate.watcher->set_interest({});
-  runnable_.emplace(started_ids_.contains(candidate.id), candidate.id);
+  runnable_.emplace(candidate.source, candidate.has_started, candidate.id);
   return true;
 }
 
 void AdmissionQueue::start_handshake_steps() {
   while (idle_thread_count_ > 0 && !runnable_.empty()) {
-    const Id id = runnable_.extract(std::prev(runnable_.end())).value().second;
+    auto end = runnable_.lower_bound({last_served_source_, false, 0});
+    if (end == runnable_.begin()) end = runnable_.end();
+    const Id id = std::get<Id>(runnable_.extract(std::prev(end)).value());
+    Candidate& next = *candidates_.at(id);
+    last_served_source_ = next.source;
+    next.has_started = true;
     --idle_thread_count_;
     // The references move back to the loop, which alone may destroy sockets and timers.
     asio::post(threads_, [self = shared_from_this(), candidate = candidates_.at(id)]() mutable {
@@ -108,9 +119,9 @@ void AdmissionQueue::start_handshake_steps() {
         self->start_handshake_steps();
       });
     });
-    unstarted_ids_.erase(id);
-    started_ids_.insert(id);
-    if (started_ids_.size() > options_.max_handshakes) discard(*started_ids_.begin());
+    unstarted_ids_.erase_id(next.source, id);
+    started_ids_.insert_id(next.source, id);
+    while (started_ids_.get_size() > options_.max_handshakes) discard(started_ids_.get_victim());
   }
 }
 
@@ -139,16 +150,16 @@ void AdmissionQueue::finish_handshake_step(const CandidatePointer& candidate) {
 
 void AdmissionQueue::log_refusal(Candidate& candidate, const std::string& cause) {
   if (!refusal_log_.try_acquire(loop_.get_monotonic_time())) return;
-  spdlog::warn("refused a connection from {}: {}", get_peer_address(candidate.socket).host, cause);
+  spdlog::warn("refused a connection from {}: {}", candidate.source, cause);
 }
 
 void AdmissionQueue::discard(Id id) {
   const auto node = candidates_.extract(id);
   if (!node) return;
-  runnable_.erase({started_ids_.contains(id), id});
-  unstarted_ids_.erase(id);
-  started_ids_.erase(id);
   Candidate& candidate = *node.mapped();
+  runnable_.erase({candidate.source, candidate.has_started, id});
+  unstarted_ids_.erase_id(candidate.source, id);
+  started_ids_.erase_id(candidate.source, id);
   candidate.timeout.cancel();
   candidate.watcher.reset();
   candidate.socket = {};

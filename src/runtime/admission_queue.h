@@ -1,15 +1,16 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <asio/thread_pool.hpp>
 
+#include "runtime/eviction_queue.h"
 #include "runtime/log_throttle.h"
 #include "runtime/tcp_listener.h"
 
@@ -18,9 +19,10 @@ namespace tetherfs::runtime {
 // The accepted connections of a TcpListener that have not authenticated yet. It reads the preamble,
 // performs the TLS handshake and passes the connection to its shard.
 //
-// Its I/O runs on `loop`, and its cryptography on threads of its own. Those serve handshakes that
-// have begun first, and otherwise the newest connection: under overload, the opener of an old one
-// has probably given up. Pending operations share its ownership.
+// Its I/O runs on `loop`, and its cryptography on threads of its own. Those serve the source
+// addresses in turn. Of one address they serve handshakes that have begun first, and otherwise the
+// newest connection: under overload, the opener of an old one has probably timed out. Pending
+// operations share its ownership.
 class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
  public:
   AdmissionQueue(EpollEventLoop& loop, std::vector<TcpNetwork*> shards, ListenerOptions options);
@@ -32,7 +34,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
  private:
   struct Candidate;
   using CandidatePointer = std::shared_ptr<Candidate>;
-  using Id = std::uint64_t;  // Rises with the time of arrival.
+  using Id = EvictionQueue::Id;
 
   // Each returns false if the connection must close.
   [[nodiscard]] bool read_preamble(Candidate& candidate);
@@ -45,16 +47,18 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
 
   EpollEventLoop& loop_;
   std::vector<TcpNetwork*> shards_;
-  ListenerOptions options_;
+  ListenerOptions configured_options_;
+  ListenerOptions options_;  // For the descriptor limit at the last accept.
   std::size_t idle_thread_count_;
   asio::thread_pool threads_;
 
   Id last_id_ = 0;
   absl::btree_map<Id, CandidatePointer> candidates_;
-  absl::btree_set<Id> unstarted_ids_;  // These have no TLS state yet.
-  absl::btree_set<Id> started_ids_;
-  // The candidates that have input and wait for a thread, by (has started, id).
-  absl::btree_set<std::pair<bool, Id>> runnable_;
+  EvictionQueue unstarted_ids_;  // These have no TLS state yet.
+  EvictionQueue started_ids_;
+  // The candidates that have input and wait for a thread, by (source, has started, id).
+  absl::btree_set<std::tuple<std::string, bool, Id>> runnable_;
+  std::string last_served_source_;
   LogThrottle refusal_log_;
 };
 

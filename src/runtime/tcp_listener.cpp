@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <utility>
@@ -27,6 +28,12 @@ FileDescriptor open_listening_socket(const std::string& address) {
 }
 
 }  // namespace
+
+ListenerOptions ListenerOptions::clamp_to_descriptor_limit(std::size_t descriptor_limit) const {
+  return {.authentication_timeout = authentication_timeout,
+          .max_pending_connections = std::min(max_pending_connections, descriptor_limit / 10),
+          .max_handshakes = std::min(max_handshakes, descriptor_limit / 16)};
+}
 
 TcpListener::TcpListener(EpollEventLoop& loop, const std::string& address,
                          std::vector<TcpNetwork*> shards, ListenerOptions options)

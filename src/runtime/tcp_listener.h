@@ -15,14 +15,16 @@ namespace tetherfs::runtime {
 
 class AdmissionQueue;
 
-// The bounds on connections that have not authenticated. Above a count the oldest is closed, so
-// idle connections cannot keep a new one out.
+// The bounds on connections that have not authenticated. Above a count the oldest of the source
+// address with the most is closed, so idle connections cannot keep a new one out.
 struct ListenerOptions {
   Duration authentication_timeout = std::chrono::seconds(5);
   // Connections whose TLS handshake has not begun. Each holds about 3 KiB.
   std::size_t max_pending_connections = 4096;
   // Connections within the TLS handshake.
   std::size_t max_handshakes = 1024;
+
+  [[nodiscard]] ListenerOptions clamp_to_descriptor_limit(std::size_t descriptor_limit) const;
 };
 
 // A server's only port. Authenticates each connection, with I/O on `loop`, which may also be a

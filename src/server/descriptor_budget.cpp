@@ -30,10 +30,7 @@ DescriptorBudget divide_descriptors(std::size_t descriptor_limit, std::size_t sh
   }
   // RocksDB exceeds its limit by the files that iterators and compactions hold.
   const std::size_t store_count = descriptor_limit / 4;
-  runtime::ListenerOptions listener;
-  listener.max_pending_connections =
-      std::min(listener.max_pending_connections, descriptor_limit / 10);
-  listener.max_handshakes = std::min(listener.max_handshakes, descriptor_limit / 16);
+  const auto listener = runtime::ListenerOptions().clamp_to_descriptor_limit(descriptor_limit);
   return {.max_store_files = static_cast<int>(store_count / 2),
           .max_connections = descriptor_limit - fixed_count - store_count -
                              listener.max_pending_connections - listener.max_handshakes,

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <filesystem>
@@ -101,30 +102,40 @@ class TcpNetworkTest : public testing::Test {
     return run_until(loop, [&] { return peer.close_count == 1; });
   }
 
-  tcp::socket connect_raw_socket() {
-    tcp::socket socket(raw_socket_context);
+  tcp::socket connect_raw_socket(const std::string& source = "127.0.0.1") {
+    tcp::socket socket(raw_socket_context, tcp::endpoint(asio::ip::make_address(source), 0));
     socket.connect({asio::ip::address_v4::loopback(), listener->get_port()});
     socket.non_blocking(true);
     return socket;
   }
 
-  // Sends the preamble and the first handshake message, and waits for the answer.
-  std::unique_ptr<TlsSession> start_handshake(tcp::socket& socket) {
+  // Sends the preamble and the first handshake message.
+  std::unique_ptr<TlsSession> send_client_hello(tcp::socket& socket) const {
     auto session =
         std::make_unique<TlsSession>(network.get_tls_context(), TlsSession::Side::kOpener);
     write_object(socket, Preamble());
     session->advance_handshake();
     write_output(socket, *session);
+    return session;
+  }
+
+  // Also waits for the answer.
+  std::unique_ptr<TlsSession> start_handshake(tcp::socket& socket) {
+    std::unique_ptr<TlsSession> session = send_client_hello(socket);
     EXPECT_TRUE(run_until(loop, [&] { return socket.available() > 0; }));
     return session;
   }
 
+  static void finish_handshake(tcp::socket& socket, TlsSession& session) {
+    const std::span<char> space = session.prepare_input(kMaxHandshakeBytes);
+    session.commit_input(socket.read_some(asio::buffer(space.data(), space.size())));
+    session.advance_handshake();
+    write_output(socket, session);
+  }
+
   std::unique_ptr<TlsSession> authenticate_socket(tcp::socket& socket) {
     std::unique_ptr<TlsSession> session = start_handshake(socket);
-    const std::span<char> space = session->prepare_input(kMaxHandshakeBytes);
-    session->commit_input(socket.read_some(asio::buffer(space.data(), space.size())));
-    session->advance_handshake();
-    write_output(socket, *session);
+    finish_handshake(socket, *session);
     return session;
   }
 
@@ -392,6 +403,35 @@ TEST(TcpAddressTest, SplitsHostAndPort) {
   for (const char* malformed : {"", "server", "server:", ":1", "server:65536", "server:1x"}) {
     EXPECT_FALSE(parse_tcp_address(malformed)) << malformed;
   }
+}
+
+TEST_F(TcpNetworkTest, ConnectionsOfOneAddressEvictNoneOfAnother) {
+  start_listener(
+      {.authentication_timeout = 1min, .max_pending_connections = 4, .max_handshakes = 4});
+  tcp::socket socket = connect_raw_socket();
+  std::deque<tcp::socket> other_sockets;
+  while (other_sockets.size() < 8) other_sockets.push_back(connect_raw_socket("127.0.0.2"));
+  ASSERT_TRUE(wait_for_close(other_sockets.front()));
+  const std::unique_ptr<TlsSession> session = start_handshake(socket);
+  while (other_sockets.size() < 16)
+    start_handshake(other_sockets.emplace_back(connect_raw_socket("127.0.0.2")));
+  finish_handshake(socket, *session);
+  wait_for_accept();
+}
+
+TEST_F(TcpNetworkTest, HandshakeDoesNotWaitForAllNewerOnesOfAnotherAddress) {
+  start_listener({.authentication_timeout = 1min});
+  std::deque<tcp::socket> sockets;
+  constexpr std::size_t kSocketCount = 200;
+  constexpr std::size_t kClientIndex = 10;
+  while (sockets.size() < kSocketCount) {
+    send_client_hello(sockets.emplace_back(
+        connect_raw_socket(sockets.size() == kClientIndex ? "127.0.0.1" : "127.0.0.2")));
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return sockets[kClientIndex].available() > 0; }));
+  EXPECT_LT(std::ranges::count_if(sockets,
+                                  [](const tcp::socket& socket) { return socket.available() > 0; }),
+            kSocketCount / 2);
 }
 
 }  // namespace

@@ -1,0 +1,14 @@
+# A flood of handshakes kept new connections out
+
+**Found by** a review of the design (a model). An independent tester (a model) saw `status` kept out after a descriptor limit was lowered.
+
+**Cause.** The listener evicted the oldest unauthenticated connection and served the newest, whoever had opened them. Its bounds also dated from
+the start, so below a lowered limit such connections could hold every descriptor. Whether the tester's run had that cause is not known.
+
+**Fix.** It evicts from the source address with the most connections, serves the addresses in turn, and reads the limit at each accept. A flood
+from the client's own address, or from more addresses than the bounds have connections, is indistinguishable from clients before the handshake.
+
+**Tests.** `TcpNetworkTest.ConnectionsOfOneAddressEvictNoneOfAnother`, `TcpNetworkTest.HandshakeDoesNotWaitForAllNewerOnesOfAnotherAddress`,
+`LoweredDescriptorLimitTest.IdleConnectionsKeepNoAdminOut`.
+
+**Cost.** Two system calls per connection; not measured.
