@@ -7,6 +7,7 @@
 #include <absl/functional/function_ref.h>
 #include <rocksdb/file_system.h>
 
+#include "base/limits.h"
 #include "runtime/descriptor_limit.h"
 
 namespace tetherfs::storage {
@@ -15,6 +16,9 @@ namespace {
 using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
+
+// A file keeps its unsynced bytes in memory, and syncs once it has this many.
+constexpr std::size_t kMaxUnsyncedBytes = 4 * kMebibyte;
 
 // An IOStatus has no code for this error.
 IOStatus retry_for_descriptor(absl::FunctionRef<IOStatus()> operation) {
@@ -46,8 +50,11 @@ class RetryingFile final : public rocksdb::FSWritableFileOwnerWrapper {
                   IODebugContext* context) override {
     before_write_();
     const std::uint64_t offset = GetFileSize(options, context);
-    return retry_when_full(make_room_,
-                           [&] { return PositionedAppend(data, offset, options, context); });
+    IOStatus status = retry_when_full(
+        make_room_, [&] { return PositionedAppend(data, offset, options, context); });
+    if (!status.ok()) return status;
+    unsynced_data_.append(data.ToStringView());
+    return unsynced_data_.size() < kMaxUnsyncedBytes ? status : Sync(options, context);
   }
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
@@ -56,9 +63,35 @@ class RetryingFile final : public rocksdb::FSWritableFileOwnerWrapper {
     return Append(data, options, context);
   }
 
+  // Linux does not write the pages of a failed sync again unless they are modified again.
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    const std::uint64_t offset = GetFileSize(options, context) - unsynced_data_.size();
+    IOStatus status = retry_when_full(make_room_, [&] {
+      if (std::exchange(needs_rewrite_, true)) {
+        IOStatus write_status = PositionedAppend(unsynced_data_, offset, options, context);
+        if (!write_status.ok()) return write_status;
+      }
+      return target()->Sync(options, context);
+    });
+    needs_rewrite_ = false;
+    unsynced_data_.clear();
+    return status;
+  }
+
+  // This only starts the writeback, so the next Sync can handle a lack of space.
+  IOStatus RangeSync(std::uint64_t offset, std::uint64_t byte_count, const IOOptions& options,
+                     IODebugContext* context) override {
+    IOStatus status = target()->RangeSync(offset, byte_count, options, context);
+    if (!status.IsNoSpace()) return status;
+    needs_rewrite_ = true;
+    return IOStatus::OK();
+  }
+
  private:
   std::function<bool()> make_room_;
   std::function<void()> before_write_;
+  std::string unsynced_data_;
+  bool needs_rewrite_ = false;
 };
 
 class RetryingFileSystem final : public rocksdb::FileSystemWrapper {

@@ -3,16 +3,18 @@
 
 #include <deque>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <tuple>
+#include <utility>
 
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
 #include "cluster/build_paths.h"
 #include "cluster/cluster_access.h"
-#include "cluster/known_issue.h"
 #include "cluster/raw_connection.h"
+#include "runtime/descriptor_limit.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -27,12 +29,15 @@ Arguments make_failing_server_command(const TestCluster& cluster, const std::str
   return command;
 }
 
-TEST(KnownIssueStoreSyncTest, NoSpaceFromASyncStopsTheServer) {
+class NoSpaceStoreSyncTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(NoSpaceStoreSyncTest, ServerKeepsServingAndItsFilesAreIntact) {
   const TestCluster cluster(1);
   cluster.stop();
   set_config_value(cluster, 1, "wal_mebibytes", "1");
   const std::filesystem::path trigger = cluster.get_scratch_directory() / "trigger";
-  const Process server(make_failing_server_command(cluster, trigger, ".sst"));
+  std::optional<Process> server(std::in_place,
+                                make_failing_server_command(cluster, trigger, GetParam()));
   get_value(create_client(cluster)->create_file(kRootId, "first"));
   write_text_file(trigger, "");
   const auto client = create_client(cluster, kAnyServer, std::chrono::seconds(1));
@@ -42,11 +47,18 @@ TEST(KnownIssueStoreSyncTest, NoSpaceFromASyncStopsTheServer) {
                                       {.content = std::string(kMaxInlineBytes, 'x')});
     return !std::filesystem::exists(trigger);
   }));
-  const bool has_stopped = wait_until([&] { return !is_process_running(server.get_pid()); });
+  // The log releases its first segment only after the flush has succeeded.
+  ASSERT_TRUE(wait_until([&] {
+    return !std::filesystem::exists(cluster.get_server_directory(1) / "data" / "wal-000000000001");
+  }));
+  get_value(create_client(cluster)->create_file(kRootId, "last"));
+  server.reset();
   cluster.start();
-  get_value(create_client(cluster)->lookup(kRootId, "first"));
-  expect_known_issue(has_stopped, "ENOSPC from a sync of the store stops the server");
+  for (const char* name : {"first", "last"})
+    get_value(create_client(cluster)->lookup(kRootId, name));
 }
+
+INSTANTIATE_TEST_SUITE_P(Files, NoSpaceStoreSyncTest, testing::Values(".sst", "/MANIFEST"));
 
 class NoSpaceSyncTest : public testing::TestWithParam<std::string> {};
 
@@ -89,8 +101,31 @@ TEST(LoweredDescriptorLimitTest, ServerClosesConnectionsAndKeepsServing) {
                                 {.content = std::string(kMaxInlineBytes, 'x')}));
   }
   cluster.wait_until_replicated();
+  proto::Request request;
+  request.mutable_get_cluster_map();
+  rlim_t open_count = 0;
+  for (RawConnection& connection : connections) {
+    if (connection.send_request(request)) ++open_count;
+  }
+  EXPECT_GT(open_count, 0);
+  EXPECT_LT(open_count, kLimit / 2);
   connections.clear();
   EXPECT_EQ(get_value(create_client(cluster)->lookup(kRootId, "99")).size, kMaxInlineBytes);
+}
+
+TEST(LoweredDescriptorLimitTest, IdleConnectionsKeepNoAdminOut) {
+  const TestCluster cluster(1);
+  for (const rlim_t descriptor_count : {1024, 600, 300}) {
+    const rlimit limit{descriptor_count, descriptor_count};
+    ASSERT_EQ(prlimit(cluster.get_pid(1), RLIMIT_NOFILE, &limit, nullptr), 0);
+  }
+  // If only the authentication timeout closed these, they would hold all descriptors for 25 s.
+  ASSERT_GE(runtime::raise_descriptor_limit(), 2048);
+  std::deque<RawConnection> connections;
+  while (connections.size() < 1500) connections.emplace_back(cluster);
+  const CommandResult result =
+      run_tetherfs({"status", "--config", cluster.get_admin_config(), "--wait", "--timeout", "15"});
+  EXPECT_EQ(result.exit_status, 0) << result;
 }
 
 }  // namespace
