@@ -26,6 +26,8 @@ namespace {
 
 constexpr const char* kBallastFileName = "ballast";
 constexpr std::uint64_t kBallastStepBytes = kMebibyte;
+// Bounds the duration of one refresh.
+constexpr std::uint64_t kMaxBallastGrowthBytes = 64 * kMebibyte;
 // Empty files, each of which holds an inode.
 constexpr int kBallastInodeCount = 24;
 constexpr std::chrono::milliseconds kRetryDelay(100);
@@ -43,9 +45,22 @@ struct Supply {
 };
 
 struct DiskUsage {
-  Supply bytes;
+  Supply bytes;  // The bytes that are kept for compactions are not free.
   Supply inodes;
+  std::uint64_t unallocated_bytes = 0;
 };
+
+// Returns 0 for a missing file.
+std::uint64_t get_file_size(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::uint64_t size = std::filesystem::file_size(path, error);
+  return error ? 0 : size;
+}
+
+// The ballast has this size plus the bytes that are kept for compactions.
+std::uint64_t get_base_ballast_bytes(std::uint64_t reserve_bytes) {
+  return std::min(reserve_bytes / 2, 64 * kMebibyte);
+}
 
 std::optional<DiskUsage> measure_disk(const std::filesystem::path& directory,
                                       std::uint64_t compaction_bytes) {
@@ -53,19 +68,19 @@ std::optional<DiskUsage> measure_disk(const std::filesystem::path& directory,
   if (::statvfs(directory.c_str(), &status) != 0) return std::nullopt;
   const std::uint64_t total_bytes = status.f_blocks * status.f_frsize;
   const std::uint64_t free_bytes = status.f_bavail * status.f_frsize;
+  const std::uint64_t reserve_bytes =
+      std::clamp(total_bytes / 32, 16 * kMebibyte, 1024 * kMebibyte);
+  const std::uint64_t base_bytes = get_base_ballast_bytes(reserve_bytes);
+  const std::uint64_t full_bytes = base_bytes + compaction_bytes;
+  const std::uint64_t missing_bytes =
+      full_bytes - std::clamp(get_file_size(directory / kBallastFileName), base_bytes, full_bytes);
   // A file system that has no limit on inodes reports 0 of them.
   const std::uint64_t free_inodes = status.f_files == 0 ? UINT64_MAX : status.f_favail;
-  return DiskUsage{.bytes = {total_bytes, free_bytes - std::min(free_bytes, compaction_bytes),
-                             std::clamp(total_bytes / 32, 16 * kMebibyte, 1024 * kMebibyte)},
-                   .inodes = {status.f_files, free_inodes,
-                              std::clamp<std::uint64_t>(status.f_files / 32, 128, 8192)}};
-}
-
-// Returns 0 for a missing file.
-std::uint64_t get_file_size(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::uint64_t size = std::filesystem::file_size(path, error);
-  return error ? 0 : size;
+  return DiskUsage{
+      .bytes = {total_bytes, free_bytes - std::min(free_bytes, missing_bytes), reserve_bytes},
+      .inodes = {status.f_files, free_inodes,
+                 std::clamp<std::uint64_t>(status.f_files / 32, 128, 8192)},
+      .unallocated_bytes = free_bytes};
 }
 
 std::filesystem::path get_inode_ballast_path(const std::filesystem::path& directory, int index) {
@@ -77,17 +92,20 @@ runtime::FileDescriptor try_create_file(const std::filesystem::path& path) {
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
 }
 
-std::uint64_t get_full_ballast_bytes(const DiskUsage& usage) {
-  return std::min(usage.bytes.reserve / 2, 64 * kMebibyte);
-}
-
 // After a failure, the next call tries again.
-void restore_ballast(const std::filesystem::path& directory, const DiskUsage& usage) {
-  const std::uint64_t ballast_bytes = get_full_ballast_bytes(usage);
+void restore_ballast(const std::filesystem::path& directory, const DiskUsage& usage,
+                     std::uint64_t full_bytes) {
   const std::filesystem::path ballast = directory / kBallastFileName;
-  if (get_file_size(ballast) < ballast_bytes && usage.bytes.has_room(ballast_bytes)) {
+  const std::uint64_t size = get_file_size(ballast);
+  if (size < full_bytes && usage.unallocated_bytes >= usage.bytes.reserve + kBallastStepBytes) {
+    const std::uint64_t growth_bytes = std::min(
+        {full_bytes - size, usage.unallocated_bytes - usage.bytes.reserve, kMaxBallastGrowthBytes});
     const runtime::FileDescriptor file = try_create_file(ballast);
-    if (file.is_open()) ::posix_fallocate(file.get(), 0, static_cast<off_t>(ballast_bytes));
+    if (file.is_open())
+      ::posix_fallocate(file.get(), static_cast<off_t>(size), static_cast<off_t>(growth_bytes));
+  } else if (size > full_bytes) {
+    std::error_code error;
+    std::filesystem::resize_file(ballast, full_bytes, error);
   }
   // File 0 is the last to be created and the first to be removed.
   if (::access(get_inode_ballast_path(directory, 0).c_str(), F_OK) == 0 ||
@@ -133,7 +151,8 @@ DiskReserve::DiskReserve(std::filesystem::path directory)
 void DiskReserve::refresh() {
   const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_);
   if (!usage) return;
-  const auto& [bytes, inodes] = *usage;
+  const Supply& bytes = usage->bytes;
+  const Supply& inodes = usage->inodes;
   total_bytes_ = bytes.total;
   lacks_inodes_ = !inodes.has_room(1);
   available_bytes_ = lacks_inodes_ ? 0 : bytes.free - std::min(bytes.free, bytes.reserve);
@@ -145,8 +164,13 @@ void DiskReserve::refresh() {
                  is_full ? "is" : "is no longer", bytes.free, std::min(inodes.free, inodes.total));
   }
   const std::scoped_lock lock(ballast_mutex_);
-  restore_ballast(directory_, *usage);
-  remaining_bytes_ = bytes.free + get_file_size(directory_ / kBallastFileName);
+  const std::filesystem::path ballast = directory_ / kBallastFileName;
+  const std::uint64_t base_bytes = get_base_ballast_bytes(bytes.reserve);
+  // `compaction_bytes_` is unknown until the store is open.
+  restore_ballast(directory_, *usage,
+                  phase_ == Phase::kServing ? base_bytes + compaction_bytes_
+                                            : std::max(base_bytes, get_file_size(ballast)));
+  remaining_bytes_ = bytes.free + std::min(get_file_size(ballast), base_bytes);
 }
 
 // The log frees its space about a second after a write. Refusing writes instead could deadlock,
@@ -197,7 +221,7 @@ std::uint64_t DiskReserve::measure_room_for_store() const {
   const std::optional<DiskUsage> usage = measure_disk(directory_, /*compaction_bytes=*/0);
   if (!usage) return UINT64_MAX;
   const std::uint64_t byte_count = usage->bytes.free + get_file_size(directory_ / kBallastFileName);
-  return byte_count - std::min(byte_count, get_full_ballast_bytes(*usage) / 2);
+  return byte_count - std::min(byte_count, get_base_ballast_bytes(usage->bytes.reserve) / 2);
 }
 
 void DiskReserve::make_room_for_store() {

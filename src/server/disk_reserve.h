@@ -19,9 +19,9 @@ namespace tetherfs::server {
 //
 // Chunks may not use the last 1/32 of the bytes (16 MiB to 1 GiB) or of the inodes (128 to 8,192),
 // and metadata may not grow in the last half of that. As many bytes as the store has, up to 1 GiB,
-// are kept for its compactions and do not count as free. Since another program can still take the
-// rest, the server also owns ballast files, which it shrinks or removes when a write of the log or
-// the store fails.
+// are kept for its compactions and do not count as free. Since another program can take any free
+// space, ballast files hold those bytes and some more. The server shrinks or removes them when a
+// write of the log or the store fails.
 class DiskReserve {
  public:
   explicit DiskReserve(std::filesystem::path directory);

@@ -221,6 +221,39 @@ TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {
   EXPECT_EQ(try_rename(a / "staging", a / "final"), 0);
 }
 
+class LargeStoreFullDiskTest : public FullDiskTest {
+ protected:
+  LargeStoreFullDiskTest() { mount_options_ = "size=512m"; }
+};
+
+TEST_F(LargeStoreFullDiskTest, DeletingHalfOfTheInlineFilesReturnsSpace) {
+  constexpr int kFileCount = 1200;
+  cluster->stop();
+  // A small log makes the stores flush before the disk is full.
+  for (int server = 1; server <= 3; ++server)
+    set_config_value(*cluster, server, "wal_mebibytes", "2");
+  cluster->start();
+  const auto client = create_client(*cluster, kAnyServer, std::chrono::seconds(30));
+  for (int index = 0; index < kFileCount; ++index) {
+    get_value(client->create_file(kRootId, std::to_string(index),
+                                  {.content = make_random_bytes(kMaxInlineBytes, index)}));
+  }
+  int probe_count = 0;
+  const auto create_probe = [&] {
+    return client->create_file(kRootId, "probe" + std::to_string(++probe_count));
+  };
+  ASSERT_TRUE(wait_until([&] {
+    fill_disk();
+    return create_probe().has_error(Error::kNoSpace);
+  }));
+  fill_disk();
+  for (int index = 0; index < kFileCount; index += 2)
+    get_value(client->unlink(kRootId, std::to_string(index)));
+  EXPECT_TRUE(wait_until([&] {
+    return fs::space(disk_).available > kFileCount * kMaxInlineBytes * 3 / 2 && create_probe();
+  })) << run_command({"du", "-k", disk_}).output;
+}
+
 class FewInodesTest : public FullDiskTest {
  protected:
   static constexpr std::size_t kFileBytes = 40'000;  // Stored as a chunk.
