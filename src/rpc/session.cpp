@@ -42,7 +42,8 @@ bool is_lock_wait(const proto::Request& request) {
 // and returns the last copies of chunks.
 bool is_permitted_after_removal(const proto::Request& request) {
   return request.has_get_cluster_map() || request.has_get_shard_status() ||
-         request.has_offer_chunks() || request.has_restore_chunk();
+         request.has_offer_chunks() ||
+         (request.has_restore_chunk() && !request.restore_chunk().allows_partial_result());
 }
 
 }  // namespace
