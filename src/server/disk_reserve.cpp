@@ -92,6 +92,14 @@ runtime::FileDescriptor try_create_file(const std::filesystem::path& path) {
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
 }
 
+// A copy of the ballast may have its size without its blocks.
+void discard_sparse_ballast(const std::filesystem::path& directory) {
+  const std::filesystem::path ballast = directory / kBallastFileName;
+  struct stat status{};
+  if (::stat(ballast.c_str(), &status) == 0 && status.st_blocks * S_BLKSIZE < status.st_size)
+    std::filesystem::resize_file(ballast, 0);
+}
+
 // After a failure, the next call tries again.
 void restore_ballast(const std::filesystem::path& directory, const DiskUsage& usage,
                      std::uint64_t full_bytes) {
@@ -145,6 +153,7 @@ std::uint64_t compute_volume_id(const std::filesystem::path& directory) {
 
 DiskReserve::DiskReserve(std::filesystem::path directory)
     : directory_(std::move(directory)), volume_id_(compute_volume_id(directory_)) {
+  discard_sparse_ballast(directory_);
   refresh();
 }
 

@@ -71,7 +71,10 @@ bool SpaceReclaimer::update_automatic_compactions() {
   std::uint64_t table_bytes = 0;
   database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
   table_bytes_ = table_bytes;
-  options_.reserve_bytes(std::min(table_bytes, kMaxCompactionBytes));
+  std::uint64_t memtable_bytes = 0;
+  database_->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &memtable_bytes);
+  // A memtable needs space for its flush, and again for its compaction.
+  options_.reserve_bytes(std::min(table_bytes + 2 * memtable_bytes, kMaxCompactionBytes));
   const bool has_space = options_.measure_free_bytes() >=
                          std::min(kAssumedStoreCount * table_bytes, kMaxCompactionBytes);
   if (std::exchange(has_automatic_compactions_, has_space) != has_space) {

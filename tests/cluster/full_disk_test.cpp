@@ -238,6 +238,10 @@ TEST_F(LargeStoreFullDiskTest, DeletingHalfOfTheInlineFilesReturnsSpace) {
     get_value(client->create_file(kRootId, std::to_string(index),
                                   {.content = make_random_bytes(kMaxInlineBytes, index)}));
   }
+  for (int server = 1; server <= 3; ++server) {
+    const fs::path ballast = cluster->get_server_directory(server) / "data" / "ballast";
+    EXPECT_TRUE(wait_until([&] { return fs::file_size(ballast) > kFileCount * kMaxInlineBytes; }));
+  }
   int probe_count = 0;
   const auto create_probe = [&] {
     return client->create_file(kRootId, "probe" + std::to_string(++probe_count));

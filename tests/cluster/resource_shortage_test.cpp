@@ -123,8 +123,8 @@ TEST(LoweredDescriptorLimitTest, IdleConnectionsKeepNoAdminOut) {
   ASSERT_GE(runtime::raise_descriptor_limit(), 2048);
   std::deque<RawConnection> connections;
   while (connections.size() < 1500) connections.emplace_back(cluster);
-  const CommandResult result =
-      run_tetherfs({"status", "--config", cluster.get_admin_config(), "--wait", "--timeout", "15"});
+  const CommandResult result = run_tetherfs(
+      {"status", "--config", cluster.get_admin_config(), "--wait", "--timeout-seconds", "15"});
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
