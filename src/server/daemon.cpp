@@ -14,10 +14,12 @@
 #include <memory>
 #include <string>
 #include <system_error>
+#include <tuple>
 #include <vector>
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
@@ -26,6 +28,7 @@
 #include "protocol/cluster_map.h"
 #include "runtime/descriptor_limit.h"
 #include "runtime/epoll_event_loop.h"
+#include "runtime/pinned_directory.h"
 #include "runtime/posix_disk.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
@@ -47,8 +50,23 @@ constexpr std::size_t kStoreReadThreadCount = 8;
 
 constexpr timespec kSpaceCheckInterval{.tv_nsec = 100'000'000};
 
+// Writes a message with the configured paths of the server's directories.
+class MessageFormatter final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, const std::tm& /*time*/,
+              spdlog::memory_buf_t& output) override {
+    output.append(
+        runtime::translate_pinned_paths({message.payload.data(), message.payload.size()}));
+  }
+  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<MessageFormatter>();
+  }
+};
+
 void configure_logging(spdlog::level::level_enum level) {
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %v");
+  auto formatter = std::make_unique<spdlog::pattern_formatter>();
+  formatter->add_flag<MessageFormatter>('v').set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %v");
+  spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(level);
 }
 
@@ -246,11 +264,8 @@ class Threads {
   ExecutorPool chunk_readers_{"chunk-read", kChunkThreadCount};
 };
 
-}  // namespace
-
-void run_daemon(const ServerConfig& config) {
-  restart_with_allocator_options(config);
-  configure_logging(config.log_level);
+// `config.data_directory` is the path of `pinned_data`.
+void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinned_data) {
   const DescriptorBudget descriptors =
       divide_descriptors(runtime::raise_descriptor_limit(), config.shard_count);
   std::signal(SIGPIPE, SIG_IGN);
@@ -276,8 +291,10 @@ void run_daemon(const ServerConfig& config) {
   store_options.max_open_files = descriptors.max_store_files;
   ServerOptions options = config.options;
   reserve.configure_storage(options.log, store_options);
+  std::ignore = disk->open_subdirectory(kStoreDirectoryName);
+  const runtime::PinnedDirectory pinned_store(directory.get_store_path());
   const std::unique_ptr<storage::KeyValueStore> store =
-      storage::open_rocksdb_store(directory.get_store_path(), store_options);
+      storage::open_rocksdb_store(pinned_store.get_path(), store_options);
   Threads threads(config, descriptors);
   ServerRuntime runtime = threads.make_runtime(*disk, *store, reserve);
   runtime.old_disk_evidence = directory.get_old_disk_evidence();
@@ -300,12 +317,43 @@ void run_daemon(const ServerConfig& config) {
   reserve.set_phase(DiskReserve::Phase::kServing);
   int signal_number = 0;
   while ((signal_number = sigtimedwait(&termination_signals, nullptr, &kSpaceCheckInterval)) < 0) {
+    if (pinned_data.is_replaced() || pinned_store.is_replaced()) {
+      // Waiting for the threads could block on a full disk. For the data this is a crash.
+      spdlog::critical(
+          "{}: the directory or its store was replaced or mounted over while the server was "
+          "running; "
+          "start the server again, and only after its disk is mounted",
+          config.data_directory.string());
+      spdlog::default_logger()->flush();
+      std::_Exit(EXIT_FAILURE);
+    }
     reserve.refresh();
     threads.follow_descriptor_limit();
     directory.refresh_witness();
   }
   reserve.set_phase(DiskReserve::Phase::kStopping);
   spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));
+}
+
+}  // namespace
+
+void run_daemon(const ServerConfig& config) {
+  restart_with_allocator_options(config);
+  configure_logging(config.log_level);
+  if (!std::filesystem::exists(config.data_directory)) {
+    // This throws unless the server can recover into a new directory.
+    const DataDirectory new_directory(config.data_directory, get_backup_path(config.path),
+                                      config.file_system, config.server);
+  }
+  // Otherwise a disk that is mounted late would get the writes and removals of another store.
+  const runtime::PinnedDirectory pinned_data(config.data_directory);
+  ServerConfig pinned_config = config;
+  pinned_config.data_directory = pinned_data.get_path();
+  try {
+    run_server(pinned_config, pinned_data);
+  } catch (const std::runtime_error& error) {
+    throw SetupError(runtime::translate_pinned_paths(error.what()));
+  }
 }
 
 }  // namespace tetherfs::server

@@ -18,6 +18,7 @@
 
 #include "base/check.h"
 #include "base/damage.h"
+#include "runtime/pinned_directory.h"
 #include "storage/retrying_env.h"
 #include "storage/space_reclaimer.h"
 #include "tetherfs/result.h"
@@ -98,7 +99,7 @@ void check_status(const rocksdb::DB& database, const rocksdb::Status& status,
   const std::string cause =
       fmt::format("{}: {} failed: {}", database.GetName(), operation, status.ToString());
   if (is_damage(status)) report_damage(cause);
-  abort_process(cause);
+  abort_process(runtime::translate_pinned_paths(cause));
 }
 
 // A null `snapshot` reads the current state.
