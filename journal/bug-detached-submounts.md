@@ -7,7 +7,9 @@ Found by an independent tester (a model): after a rename on another mount, `stat
 `d_invalidate` detaches the mounts below a dentry whose revalidation fails, wherever that dentry is by then. `fuse_dentry_revalidate` keeps it only
 for three replies: the same node, `EINTR` and `ENOMEM`.
 
-## Fix
+## Withdrawn fix
+
+Commits 64aeba2 and f894211 have the code.
 
 Before such a reply, the daemon reads the mount tables. If the directory has a mount and still exists, it moves the dentry to its new entry. The reply must
 still keep the dentry:
@@ -16,18 +18,14 @@ still keep the dentry:
   the call, and the old name is then no longer cached. This covers every path through the directory, and `stat`, `access`, `chdir` and a reading `open` of it.
 - Any other call gets `EINTR`, and so does each if the directory is itself a mountpoint. The old node would make `mkdir` give `EEXIST`, or let the walk enter the mount.
 
-A revalidation that arrives up to 1 s after the move is treated alike. Without that limit, a removed file with the old name got `EINTR` for ever.
+With six threads that polled the old name, 20 of 25 renames had lost the mount, and none did with this change. Another tester (a model) then found:
 
-After 16 consecutive failures to move the dentry, the mounts are detached, so that a caller which repeats after `EINTR` ends.
-A mount on a file is still detached, because the daemon records no dentries of files. By reading, so is one in a directory whose entry the daemon needs
-for another directory, as after `RENAME_EXCHANGE`.
+- `mv` takes `EINTR` to mean that its target is no directory. It replaced a symbolic link, lost a file and exited 0. That is worse than the bug.
+- The mount table of a `chroot` omits the device of its root, so an unrelated one caused that `EINTR`.
+- With 1,000 processes in 50 mount namespaces, the lookup of any remotely removed directory took 21 to 27 ms instead of 0.5 ms.
+
+The first reply alone would keep that cost, and its `ESTALE` would reach a call that the kernel is already repeating.
 
 ## Test
 
-`MountSubmountTest`. `KnownIssueSubmountTest` shows the `EINTR` and the mount on a file.
-With six threads that poll the old name, 20 of 25 renames lost the mount before, and none afterwards.
-
-## Cost
-
-The first lookup of a cached directory's name after another client has renamed or removed it scans `/proc` for mount namespaces.
-On a loaded machine with 18 visible processes it took 1.45 ms instead of 0.44 ms. The time grows with the number of processes.
+`LookupOfAnOldNameDetachesTheMountsInside` is the expected failure.

@@ -6,6 +6,9 @@ The `fuse_` functions were read in mainline Linux at commit b2128290c299, and th
 | Symptom | Why it remains |
 | --- | --- |
 | `getcwd` gives the old path after a remote move | It reads dentries and sends no upcall. Servers tell an idle client nothing, and polling would only shorten the time |
+| A lookup of the old name detaches the mounts inside | [The attempt](bug-detached-submounts.md) gave false errors |
+| The root's handle opens on another file system | [The attempt](bug-root-handle.md) made stored handles stale |
+| `..` of a directory that was moved and then removed is its old parent | Servers erase the parent link at removal. A refusal would break `rm -rf`, which opens `..` of removed directories. Keeping the link changes the stored state, and was not tried |
 | A directory in use gets a second inode, and `getcwd` fails in the first | The caller holds the lock that the move needs. With the first inode as the reply, `__d_unalias` gives `ESTALE` whenever another rename runs |
 | The handle of a ninth such inode is stale elsewhere | A handle's lookup carries only the node id, which has 7 spare bits. Released mounts define their meaning |
 | A removed file's handle opens with `O_PATH` | The kernel finds the cached inode without an upcall, and `O_PATH` checks no permission |

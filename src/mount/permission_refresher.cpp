@@ -180,7 +180,7 @@ Task<std::optional<PermissionRefresher::Permissions>> PermissionRefresher::refre
 InodeIdentity PermissionRefresher::get_identity(fuse_ino_t node) const {
   const Handle handle = client_.get_handle(nodes_.get_object(node));
   const fuse_entry_param entry = to_entry({.id = handle.id}, handle.file_system);
-  return {threads_.get_mount_device().value_or(0), entry.attr.st_ino, nodes_.get_kernel_node(node),
+  return {threads_.get_mount_device().value_or(0), entry.attr.st_ino, node,
           static_cast<std::uint32_t>(entry.generation)};
 }
 

@@ -23,6 +23,15 @@ TEST_F(KnownIssueNameTest, GetcwdGivesTheOldPathAfterARemoteMove) {
   });
 }
 
+TEST_F(KnownIssueNameTest, LookupOfAnOldNameDetachesTheMountsInside) {
+  create_directories({"old/scratch", "source"});
+  const auto scratch = create_bind_mount(b / "source", a / "old/scratch");
+  fs::rename(b / "old", b / "new");
+  ASSERT_EQ(try_stat(a / "old"), ENOENT);
+  ASSERT_EQ(try_stat(a / "new/scratch"), 0);
+  expect_known_issue(!is_mounted(a / "new/scratch"), "the mount is detached");
+}
+
 TEST_F(KnownIssueNameTest, SecondInodeMakesGetcwdFailInTheFirst) {
   create_directories({"old/job", "new"});
   run_in_directory(a / "old/job", [&] {
@@ -73,6 +82,13 @@ TEST_F(KnownIssueNameTest, LinkFailsIfALocalUnlinkRemovesItsReplacedSource) {
                                fs::remove(a / "link");
                              });
   expect_known_race(error == ENOENT, "link gives ENOENT");
+}
+
+TEST_F(KnownIssueNameTest, RootHandleOpensOnAnotherFileSystem) {
+  const TestCluster other_cluster(1);
+  const TestMount other_mount(other_cluster, "other");
+  expect_known_issue(KernelHandle(a).open_on(other_mount.get_path()).is_open(),
+                     "the handle opens the other root");
 }
 
 TEST_F(KnownIssueNameTest, NewOwnerCannotFchmodAnEarlierDescriptor) {

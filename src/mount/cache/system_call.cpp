@@ -155,21 +155,6 @@ bool SystemCall::is_replacing_rename() const {
   return is_rename && (number != SYS_renameat2 || static_cast<int>(arguments[4]) == 0);
 }
 
-bool SystemCall::checks_resolved_directory() const {
-  if (!number) return false;
-#ifdef SYS_stat
-  if (number == SYS_stat || number == SYS_lstat || number == SYS_access) return true;
-#endif
-  if (number == SYS_newfstatat) return (arguments[3] & AT_STATX_DONT_SYNC) == 0;
-  if (number == SYS_statx) {
-    return (arguments[2] & AT_STATX_DONT_SYNC) == 0 && (arguments[3] & STATX_BASIC_STATS) != 0;
-  }
-  if (const auto flags = find_open_flags(*number, arguments)) {
-    return (*flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_PATH)) == O_RDONLY;
-  }
-  return number == SYS_faccessat || number == SYS_faccessat2 || number == SYS_chdir;
-}
-
 std::optional<mode_t> SystemCall::find_new_mode() const {
   constexpr long kFchmodat2 = 452;  // From Linux 6.6 on.
 #ifdef SYS_chmod
@@ -239,11 +224,9 @@ std::optional<KernelStack> parse_kernel_stack(std::string_view stack) {
   const auto has_frame = [stack](std::string_view name) {
     return stack.find(name) != std::string_view::npos;
   };
-  const bool is_revalidation = has_frame(" fuse_dentry_revalidate+");
-  if (!is_revalidation && !parse_permission_check(stack).has_value()) return std::nullopt;
+  if (!parse_permission_check(stack).has_value()) return std::nullopt;
   return KernelStack{.is_path_walk = has_frame(" link_path_walk"),
-                     .is_32_bit_call = absl::c_any_of(kFramesOf32BitCalls, has_frame),
-                     .is_revalidation = is_revalidation};
+                     .is_32_bit_call = absl::c_any_of(kFramesOf32BitCalls, has_frame)};
 }
 
 std::optional<KernelStack> read_kernel_stack(pid_t thread) {

@@ -23,8 +23,6 @@ struct SystemCall {
   [[nodiscard]] bool is_link_of_name() const;
   // True only for a rename(2) without flags.
   [[nodiscard]] bool is_replacing_rename() const;
-  // True only if the call sends GETATTR for a directory that its whole path names.
-  [[nodiscard]] bool checks_resolved_directory() const;
   // Returns the mode that a chmod(2) sets.
   [[nodiscard]] std::optional<mode_t> find_new_mode() const;
 
@@ -57,13 +55,12 @@ struct SystemCall {
 // Never blocks. Returns nothing without CAP_SYS_ADMIN. `thread` must have been seen asleep.
 [[nodiscard]] std::optional<bool> read_permission_check(pid_t thread);
 
-// What /proc/TID/stack shows of a thread that waits for the reply to a GETATTR or a revalidation.
+// What /proc/TID/stack shows of a thread that waits for the reply to a GETATTR.
 struct KernelStack {
   // The thread is about to look up a name or to follow "..". It holds no directory lock then.
   bool is_path_walk = false;
   // The only sign of such a call in a 64-bit process. Its numbers have other meanings.
   bool is_32_bit_call = false;
-  bool is_revalidation = false;  // The upcall is a LOOKUP for a cached dentry.
 };
 
 [[nodiscard]] std::optional<KernelStack> parse_kernel_stack(std::string_view stack);

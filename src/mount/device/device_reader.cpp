@@ -9,7 +9,8 @@
 #include <utility>
 
 #include "base/limits.h"
-#include "mount/root_binding.h"
+#include "mount/device/init_flags.h"
+#include "mount/device/read_ahead.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -50,8 +51,10 @@ void DeviceReader::read_upcalls() {
       device_.set_interest({});
       return on_unmount_();
     }
-    const fuse_ino_t root_node = state_.nodes.get_kernel_node(FUSE_ROOT_ID);
-    if (!translate_root_node(state_.session, root_node, buffer_)) continue;
+    const bool is_init = !std::exchange(has_read_init_, true);
+    if (is_init && negotiate_init_flags(state_.session, buffer_)) {
+      state_.page_cache.enable_direct_mmap();
+    }
     byte_count += result;
     state_.poller.record_upcall();
     const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
@@ -62,6 +65,7 @@ void DeviceReader::read_upcalls() {
     }
     state_.current_header = {header.opcode, header.nodeid};
     fuse_session_process_buf(&state_.session, &buffer_);
+    if (is_init) raise_read_ahead(state_.mountpoint);
   }
 }
 

@@ -7,7 +7,6 @@
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
-#include "mount/tree/submount_guard.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -143,11 +142,8 @@ Task<Result<Attributes>> reconcile_operand_types(const Upcall& upcall, Attribute
   co_return Error::kNotFound;
 }
 
-// `is_repeated` is true if the thread's previous upcall was a LOOKUP of `entry`. Returns
-// Error::kInterrupted if the reply must not invalidate `cached_node`, which is the directory that
-// the LOOKUP may revalidate.
-Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, bool is_repeated,
-                                             std::optional<fuse_ino_t>& cached_node) {
+// `is_repeated` is true if the thread's previous upcall was a LOOKUP of `entry`.
+Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, bool is_repeated) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   DentryTable::NodeList moved_nodes;
@@ -157,14 +153,6 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
   for (int remaining_count = kMaxPreparationCount;; is_repeated = true) {
     ObservationId observation = dentries.start_observation();
     auto object = co_await lookup_object(upcall, entry);
-    const bool is_absent = !object && to_entry_error(object.error()) == Error::kNotFound;
-    if (is_absent && !cached_node) {
-      cached_node = co_await find_moved_dentry_with_submounts(upcall, entry);
-    }
-    if (cached_node && (object ? object->id != state.nodes.get_object(*cached_node) : is_absent)) {
-      const bool has_submounts = co_await move_dentry_with_submounts(upcall, entry, *cached_node);
-      if (has_submounts) co_return Error::kInterrupted;
-    }
     if (object && (is_repeated || upcall.get_call().get_source_lookup())) {
       const ObjectId current_id = object->id;
       object = co_await reconcile_operand_types(upcall, *object);
@@ -232,11 +220,7 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
     upcall.get_call().finish_lookup(/*directory=*/0, cached_node.value_or(0));
     co_return Error::kStale;
   }
-  std::optional<fuse_ino_t> revalidated_node = cached_node;
-  auto reply = co_await resolve_entry(upcall, entry, is_repeated, revalidated_node);
-  if (revalidated_node && reply.has_error(Error::kInterrupted)) {
-    co_return co_await restart_lookup(upcall, entry, *revalidated_node);
-  }
+  auto reply = co_await resolve_entry(upcall, entry, is_repeated);
   // Such callers share a CallState, which cannot recognize their repetitions.
   if (upcall.get_thread() == kUnknownThread) dentries.suspect_entry(entry, reply ? reply->ino : 0);
   const ObjectId object{reply ? reply->attr.st_ino : 0};

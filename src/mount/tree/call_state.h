@@ -70,8 +70,6 @@ class CallState {
   // other one directly preceded them, so it is of a rename's source.
   [[nodiscard]] Lookup& get_lookup() { return lookup_; }
   [[nodiscard]] const std::optional<Lookup>& get_source_lookup() const { return source_lookup_; }
-  // Call if the LOOKUP gets a directory that has left the entry. The next upcall gets ESTALE.
-  void record_outdated_result() { has_visited_outdated_parent_ = true; }
   // `invalidated_node` is a directory that this reply makes the kernel unhash, or 0.
   void finish_lookup(fuse_ino_t directory, fuse_ino_t invalidated_node);
   // The kernel repeats a lookup that invalidated a dentry. Returns that node once, or 0.

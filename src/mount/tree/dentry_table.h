@@ -13,8 +13,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "mount/fuse.h"
-#include "mount/threads/mount_table.h"
-#include "runtime/event_loop.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::mount {
@@ -54,12 +52,6 @@ struct Dentry {
   bool is_pinned = false;
   // Was given to one system call, and must be given to no other.
   bool is_private = false;
-  // What the mount tables showed when a lookup last had another result, and the consecutive
-  // failures to move the dentry for that reason. See submount_guard.h.
-  Submounts submounts = Submounts::kNone;
-  int failed_move_count = 0;
-  // Until then, a revalidation of its previous entry is assumed to be of this dentry.
-  runtime::MonotonicTime revalidation_deadline{};
   // Nodes that were above it before a move, the earliest first.
   std::vector<fuse_ino_t> former_ancestors;
   // The thread whose system call may be changing `entry` or `is_hashed`.
