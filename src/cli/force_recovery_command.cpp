@@ -18,7 +18,6 @@
 #include "control/membership_change.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
-#include "protocol/recovery_epoch.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::cli {
@@ -77,7 +76,7 @@ std::vector<ForcedRecovery> plan_recoveries(const ClusterHealth& health,
   validate_lost_servers(health, arguments);
   control::ForcedRecoveryPlan plan = control::plan_forced_recovery(
       health, arguments.lost_servers,
-      protocol::get_recovery_epoch(health.map->parameters(), std::chrono::system_clock::now()));
+      control::choose_recovery_epoch(*health.map, std::chrono::system_clock::now()));
   if (!plan.awaited_servers.empty()) {
     throw SetupError(fmt::format(
         "server {} does not answer and may have newer data; start it, or pass --lost-server {} if "

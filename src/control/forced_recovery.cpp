@@ -117,6 +117,19 @@ std::set<std::uint32_t> list_unqueried_removed_servers(const ClusterHealth& heal
 
 }  // namespace
 
+std::uint64_t choose_recovery_epoch(const proto::ClusterMap& map, Timestamp now) {
+  using protocol::kRecoveryMargin;
+  const std::uint64_t epoch = protocol::get_recovery_epoch(map.parameters(), now);
+  Term last_term = 0;
+  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
+    last_term = std::max(last_term, group->recovery_term());
+  }
+  if (epoch > last_term + kRecoveryMargin) return epoch;
+  // skip_lost_values would add only its fixed margin. The counters are within one of `last_term`.
+  const std::uint64_t later_epoch = last_term + 2 * kRecoveryMargin + epoch % kRecoveryMargin;
+  return later_epoch <= protocol::kMaxRecoveryEpoch ? later_epoch : epoch;
+}
+
 ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
                                         const std::set<std::uint32_t>& lost_servers,
                                         std::uint64_t epoch) {

@@ -316,11 +316,17 @@ void plan_replicas(proto::ClusterMap& map, const Topology& topology,
   metadata.repair_groups(metadata_groups);
   chunks.repair_groups(chunk_groups);
 
-  const auto server_count = std::ranges::count_if(map.servers(), is_permanent);
-  metadata.add_groups(*map.mutable_partitions(), kRootPartition,
-                      get_partition_count(map, server_count));
-  chunks.add_groups(*map.mutable_chunk_groups(), kFirstChunkGroup,
-                    std::max(map.partitions_size(), static_cast<int>(server_count)));
+  // A new group would start without a majority if most of its servers were recovering.
+  const auto is_recovering = [&](const proto::ServerInfo& server) {
+    return topology.is_usable(server.id()) && observation.get_server(server.id()).is_recovering;
+  };
+  if (std::ranges::none_of(map.servers(), is_recovering)) {
+    const auto server_count = std::ranges::count_if(map.servers(), is_permanent);
+    metadata.add_groups(*map.mutable_partitions(), kRootPartition,
+                        get_partition_count(map, server_count));
+    chunks.add_groups(*map.mutable_chunk_groups(), kFirstChunkGroup,
+                      std::max(map.partitions_size(), static_cast<int>(server_count)));
+  }
 
   metadata.balance_groups(metadata_groups);
   chunks.balance_groups(chunk_groups);
