@@ -14,10 +14,7 @@ unless a suite is named.
 | With that fix, a start aborted in 1 of 1,200 seeds of the simulator | It retained a replica whose store was already erased | A deletion removes the log's entries first | `RetainedReplicaTest` |
 | With that fix, the copy of a removed server kept its lost chunks | It waited for status responses, which it cannot get | It does not wait | `LostChunkTest` |
 
-## Open
-
-If the restored server was removed after its backup, and later servers are started empty, their map hides it from `force-recovery`, which
-shows `EMPTY` logs (`KnownIssueBackupTest`). The documented procedure does not start those servers.
+[bug-removed-server-backup.md](bug-removed-server-backup.md) has since replaced the last fix.
 
 ## Cost
 

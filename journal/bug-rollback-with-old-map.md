@@ -28,7 +28,7 @@ covers servers that share no group, as with `--replicas 1`. A starting server ta
 
 ## Tests
 
-`StateExchangeTest`, `ServerRecoversFromBeforeItsPeersWereAdded`, `StartOnAnEmptyMountPointLeavesSingleReplicasIntact`.
+`StateExchangeTest`, `EarlierReleasePeerTest`, `ServerRecoversFromBeforeItsPeersWereAdded`, `StartOnAnEmptyMountPointLeavesSingleReplicasIntact`.
 
 ## Cost
 

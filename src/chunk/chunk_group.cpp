@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/error_table.h"
-#include "storage/record.h"
 
 namespace tetherfs::chunk {
 
@@ -134,9 +133,10 @@ void ChunkGroup::load() {
 }
 
 std::any ChunkGroup::apply(LogIndex /*index*/, std::string_view command) {
+  proto::ChunkCommand decoded;
+  if (!decoded.ParseFromArray(command.data(), static_cast<int>(command.size()))) return false;
   const Catalog::Changes changes =
-      catalog_.apply(storage::parse_record<proto::ChunkCommand>(command),
-                     replica_.get_applied_membership().version());
+      catalog_.apply(decoded, replica_.get_applied_membership().version());
   files_.follow_changes(changes);
   return changes.added_chunk.has_value();
 }

@@ -43,7 +43,7 @@ class InboundHandler {
   [[nodiscard]] virtual std::vector<ServerId> list_silent_servers() const { return {}; }
 
   // The handler receives no peer batch from a removed server, and only the requests
-  // get_cluster_map, offer_chunks and restore_chunk.
+  // get_cluster_map, get_shard_status, offer_chunks and restore_chunk.
   [[nodiscard]] virtual bool is_server_removed(ServerId /*server*/) const { return false; }
 };
 

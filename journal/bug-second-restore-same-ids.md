@@ -1,0 +1,17 @@
+# Two restores of a recovered backup issued the same ids
+
+**Found by** an independent tester (a model).
+
+**Symptom.** At feature version 2, the handle of a discarded file resolved to a new one. Terms and map versions repeated at every
+version.
+
+**Cause.** A recovery moves each counter to the age of the file system, or by a fixed margin if that is more. For 17 minutes after one
+recovery, the margin decided, and it was the same each time.
+
+**Fix.** In that case the command chooses an epoch beyond the margin, with a part that depends on the time. Servers apply it as before,
+so no feature version is needed. Adding the whole age would also work, but would consume the serials of an old file system in a few
+recoveries.
+
+**Tests.** `RepeatedRecoveryTest.EachRestoreOfARecoveredBackupSkipsToOtherValues`.
+
+**Cost.** Such a recovery consumes up to 52 minutes' worth of serials instead of 17.
