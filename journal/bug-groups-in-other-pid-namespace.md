@@ -17,8 +17,8 @@ With `default_permissions`, an upcall proves that the kernel's check passed. If 
 | `FUSE_CREATE_SUPP_GROUP` | It covers only creations, from Linux 6.3 on |
 | Adding the group of every operand | The servers would admit a non-member after a `chmod`, and keep setgid for one |
 
-Two cases remain, by reading. A setgid file that is created in a world-writable setgid directory loses the bit, because no check needed the group.
-A call that races a change of its operand's permissions can get `EACCES`, because the daemon does not know which ones the kernel used.
+A member still loses setgid when it creates, writes or truncates a file, if the upcall implies no group. Another tester (a model) showed that, and
+`KnownIssueImpliedGroupTest` expects it. By reading, a call that races a change of its operand's permissions can get `EACCES`, because the daemon does not know which ones the kernel used.
 
 ## Test
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/known_issue.h"
 #include "cluster/mount_name_fixture.h"
 #include "cluster/run_as.h"
 
@@ -72,6 +73,17 @@ TEST_F(MountImpliedGroupTest, OnlyAMemberSetsTheGroupAndSetgid) {
   EXPECT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 0755);
   run_as(kMember, set_setgid);
   EXPECT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 02755);
+}
+
+using KnownIssueImpliedGroupTest = MountImpliedGroupTest;
+
+// The owner passes the kernel's check without the group.
+TEST_F(KnownIssueImpliedGroupTest, TruncationByAMemberClearsSetgid) {
+  write_text_file(b / "file", "data");
+  set_permissions("file", kMember.uid, 3000, 02660);
+  ASSERT_EQ(get_stat(a / "file").st_mode & ALLPERMS, 02660);
+  run_as(kMember, [&] { ASSERT_EQ(get_errno(truncate((a / "file").c_str(), 0)), 0); });
+  expect_known_issue((get_stat(b / "file").st_mode & ALLPERMS) == 0660, "setgid is cleared");
 }
 
 }  // namespace
