@@ -28,6 +28,23 @@ source showed no remedy. `invalidate_inode_pages2` ignores references to a page,
 descriptor with direct I/O, without asking the daemon. `invalidate_mapping_pages` keeps referenced pages, but also all
 mapped ones, so it cannot replace the daemon's own evictions.
 
+A rough patch avoided the drops instead. Four processes each read a local file with `O_DIRECT` into a part of one output:
+
+| While the file has an `O_RDWR` descriptor, a further `OPEN` | Corrupt outputs of 60 |
+| --- | --- |
+| Is unchanged | 49 |
+| Keeps the pages | 33 |
+| Also gets no direct I/O, once a page has been read | 3 |
+| Also gets no direct I/O at all | 0 |
+
+None is on main. Keeping the pages hides other mounts' writes from that `open`, because a change time does not show whose
+commit advanced it. Without direct I/O, the kernel splits `RWF_APPEND` at a page boundary, and an extending `write` keeps
+the padding over a remote append. Those would affect far more programs. A second `mmap` of the first descriptor, a lock
+and any `ftruncate` that changes the size would still drop the pages.
+
+The read of `/proc/PID/pagemap` takes the caller's mmap lock. So a direct `read` waits while another thread of its process
+is blocked in an `mmap` (`DirectReadWaitsForABlockedMmapOfItsProcess`). Answering without the check could lose the data.
+
 **Test.** `ReadIntoAMappingSurvivesOpensOfTheMappedFile`.
 
 **Cost.** Direct reads of 4 KiB are [half as fast](inode-sizes.md#cost). Each now goes through `/proc` and a worker

@@ -73,8 +73,8 @@ Task<Result<void>> WalIndexGuard::admit_lmdb_user(Context context, ObjectId file
                                                   std::uint64_t descriptor) {
   const auto content =
       co_await client_.read(context, file, /*offset=*/0, sizeof kLmdbMagicNumber, Via::kDescriptor);
-  if (content.has_error(Error::kAccessDenied)) co_return {};
-  if (!content) co_return content.error();
+  // LMDB cannot use an unreadable lock file, and another program must still get its lock.
+  if (!content) co_return {};
   std::uint32_t magic_number = 0;
   std::memcpy(&magic_number, content->data.data(), content->data.size());
   if (magic_number != kLmdbMagicNumber) co_return {};

@@ -47,6 +47,8 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
   const auto status =
       co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
   if (!status || !WalIndexGuard::is_lmdb_user_lock(range)) co_return status;
+  // The grant has refreshed the size.
+  if (state.sizes.get_size(upcall.get_header().node) == 0) co_return status;
   const auto admitted =
       co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh);
   if (!admitted) {
