@@ -14,7 +14,11 @@ until it has applied the reply. So before the next change of size, a thread of t
 may itself hold the lock cannot wait for that. A `GETATTR` without a descriptor leaves the kernel's size unchanged after
 250 ms. One with a direct descriptor is of `lseek`, and so proves that the lock was released.
 
-**Open.** With a cached descriptor, `lseek` and `read` send the same upcall, which proceeds after 2 s. The daemon does
+The first version deadlocked under a tester's load. The `LINK` of an alias holds the alias's lock, so its reply could be
+sent during an `lseek`, which then waited for its own lock (`SeekFinishesWhileAnotherNameOfTheFileIsLinked`).
+
+**Open.** With a cached descriptor, `lseek` and `read` send the same upcall, which proceeds after 2 s. The wait for the
+lock of an alias has that limit too. The daemon does
 not wait if it cannot reach the inode.
 
 **Test.** `DelayedCallerOfUtimensatDoesNotRestoreAnOldSize`, in both kinds of PID namespace, and

@@ -147,6 +147,22 @@ TEST_F(MountUnnamedCallerSizeTest, CallsUnderTheInodeLockFinishAfterARemoteAppen
   EXPECT_EQ(lseek(file.get(), 0, SEEK_END), 4);
 }
 
+TEST_F(MountUnnamedCallerSizeTest, SeekFinishesWhileAnotherNameOfTheFileIsLinked) {
+  const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
+  ASSERT_EQ(try_write(appender, "x"), 0);
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  const SharedMapping mapping(file, 1);
+  std::filesystem::create_hard_link(a / "f", a / "alias");
+  const std::jthread linker = start_loop([&, count = 0]() mutable {
+    EXPECT_EQ(get_errno(link((b / "alias").c_str(), (b / std::to_string(++count)).c_str())), 0);
+  });
+  for (off_t size = 2; size < 100; ++size) {
+    ASSERT_EQ(try_write(appender, "x"), 0);
+    mapping.store(size % 2 == 0 ? "y" : "z");  // Prolongs the eviction in the GETATTR.
+    ASSERT_EQ(lseek(file.get(), 0, SEEK_END), size);
+  }
+}
+
 TEST_F(MountUnnamedCallerSizeTest, TruncationToTheOldSizeRemovesARemoteAppend) {
   write_text_file(a / "f", "a");
   const FileDescriptor file = open_file(b / "f", O_WRONLY);

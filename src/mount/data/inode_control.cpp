@@ -285,7 +285,7 @@ Task<void> InodeControl::run_write_back(fuse_ino_t node) {
 
 // A regular file has no default ACL, so its removal takes the lock and sends no upcall.
 Task<void> InodeControl::run_lock_barrier(fuse_ino_t node, runtime::Callback on_finished) {
-  if (const SyscallThreadPool::Handle thread = co_await threads_.acquire()) {
+  if (const SyscallThreadPool::Handle thread = threads_.try_acquire()) {
     const int inode = co_await refresher_.open_node(*thread, node);
     const auto take_lock = [inode] {
       return removexattr(get_descriptor_path(inode).c_str(), "system.posix_acl_default");

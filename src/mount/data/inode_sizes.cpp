@@ -118,6 +118,10 @@ struct InodeSizes::Inode {
   std::uint64_t unobserved_reply_count = 0;
   std::uint64_t confirmed_reply_count = 0;
   bool has_lock_barrier = false;
+  // Of such callers that hold the lock of an alias instead. A rename may hold that lock while it
+  // waits for this inode's, so the wait for them has a deadline.
+  std::uint64_t alias_link_count = 0;
+  runtime::MonotonicTime alias_link_deadline = runtime::MonotonicTime::min();
   std::vector<std::uint64_t> size_history;
   bool is_size_history_current = false;
   // read(2) takes its pages before it reads the size, so these may have an evicted page.
@@ -175,6 +179,16 @@ Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid
     }
     guard.reset();
     co_await runtime::sleep_for(loop_, kRetryInterval);
+  }
+}
+
+// A CREATE, or the LINK of an alias, can be answered meanwhile.
+Task<Result<void>> InodeSizes::synchronize_under_lock(fuse_ino_t node, Attributes file,
+                                                      pid_t thread) {
+  while (true) {
+    record_inode_lock(node);
+    const auto status = co_await synchronize(node, file, thread, loop_.get_monotonic_time());
+    if (!status.has_error(Error::kWouldBlock)) co_return status;
   }
 }
 
@@ -244,6 +258,14 @@ Task<std::uint64_t> InodeSizes::prepare_mutation(fuse_ino_t node, std::uint64_t 
   }
   if (!has_inode_lock || !inode->is_exact()) add_installer(*inode, thread);
   co_return inode->size;
+}
+
+void InodeSizes::record_link_reply(fuse_ino_t node, fuse_ino_t source_node, pid_t thread) {
+  if (source_node == node || can_observe(thread) || !page_cache_.is_open(node)) return;
+  const InodePointer inode = get_inode(node);
+  ++inode->alias_link_count;
+  inode->alias_link_deadline = loop_.get_monotonic_time() + kResizeTimeout;
+  control_.start_lock_barrier(source_node, [inode] { --inode->alias_link_count; });
 }
 
 Task<Result<Attributes>> InodeSizes::run_truncation(fuse_ino_t node, std::uint64_t size,
@@ -412,11 +434,19 @@ void InodeSizes::set_lock_holder(Inode& inode, pid_t thread, LockedCall call) {
 }
 
 bool InodeSizes::has_installers(const Inode& inode) const {
-  return !inode.installers.empty() || control_.is_dropping_pages(inode.node);
+  return !inode.installers.empty() || control_.is_dropping_pages(inode.node) ||
+         has_alias_links(inode);
+}
+
+bool InodeSizes::has_alias_links(const Inode& inode) const {
+  return inode.alias_link_count > 0 && loop_.get_monotonic_time() < inode.alias_link_deadline;
 }
 
 Task<void> InodeSizes::wait_for_installers(InodePointer inode, runtime::MonotonicTime deadline) {
   if (!co_await control_.wait_for_dropped_pages(inode->node, deadline)) co_return;
+  while (has_alias_links(*inode) && loop_.get_monotonic_time() < deadline) {
+    co_await runtime::sleep_for(loop_, kRetryInterval);
+  }
   const std::uint64_t initial_count = inode->added_installer_count;
   for (int idle_count = 0; idle_count < kMaxIdlePollCount;) {
     co_await control_.wait_for_threads(inode->installers);

@@ -48,6 +48,8 @@ class InodeSizes {
   // inode. If `thread` may hold that, pass a `lock_deadline`, which gives Error::kWouldBlock.
   Task<Result<void>> synchronize(fuse_ino_t node, Attributes file, pid_t thread,
                                  runtime::MonotonicTime lock_deadline = runtime::kNoDeadline);
+  // Like synchronize, for a `thread` that holds that lock.
+  Task<Result<void>> synchronize_under_lock(fuse_ino_t node, Attributes file, pid_t thread);
   // Like synchronize, with the current attributes of `file`.
   Task<Result<void>> refresh_size(fuse_ino_t node, ObjectId file, pid_t thread,
                                   runtime::MonotonicTime lock_deadline = runtime::kNoDeadline);
@@ -75,6 +77,8 @@ class InodeSizes {
   // SETATTR has the kernel's lock of the inode.
   Task<std::uint64_t> prepare_mutation(fuse_ino_t node, std::uint64_t size, pid_t thread,
                                        bool has_inode_lock);
+  // Call before prepare_mutation for a LINK, whose caller has the kernel's lock of `source_node`.
+  void record_link_reply(fuse_ino_t node, fuse_ino_t source_node, pid_t thread);
   // Runs `truncation`, which sets the file's size to `size`.
   Task<Result<Attributes>> run_truncation(fuse_ino_t node, std::uint64_t size, pid_t thread,
                                           Task<Result<Attributes>> truncation);
@@ -114,6 +118,7 @@ class InodeSizes {
   void add_installer(Inode& inode, pid_t thread);
   void set_lock_holder(Inode& inode, pid_t thread, LockedCall call);
   [[nodiscard]] bool has_installers(const Inode& inode) const;
+  [[nodiscard]] bool has_alias_links(const Inode& inode) const;
   // An installer may wait for a held READ, so the caller must not have the mutex.
   Task<void> wait_for_installers(InodePointer inode,
                                  runtime::MonotonicTime deadline = runtime::kNoDeadline);

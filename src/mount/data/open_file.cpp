@@ -218,8 +218,7 @@ Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::ui
     if (!file) co_return file.error();
     if (file->size > offset) {
       // A repetition of the write gets the new size, and so has the right effect in either case.
-      sizes_.record_inode_lock(node_);
-      std::ignore = co_await sizes_.synchronize(node_, *file, thread);
+      std::ignore = co_await sizes_.synchronize_under_lock(node_, *file, thread);
       // Clients that write disjoint parts of a file find a hole.
       const auto data_offset = co_await file_->seek(get_context(), offset, SeekTarget::kData);
       if (!data_offset) co_return data_offset.error();

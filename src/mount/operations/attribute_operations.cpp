@@ -44,8 +44,7 @@ Task<Result<void>> synchronize_for_descriptor(MountState& state, fuse_ino_t node
         node, file, thread, state.loop.get_monotonic_time() + kSeekLockTimeout);
     if (!status.has_error(Error::kWouldBlock)) co_return status;
   }
-  state.sizes.record_inode_lock(node);
-  co_return co_await state.sizes.synchronize(node, file, thread);
+  co_return co_await state.sizes.synchronize_under_lock(node, file, thread);
 }
 
 // lseek(2), read(2) and at times stat(2) use the kernel's size, also if it discards the reply.

@@ -82,6 +82,8 @@ Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std:
   const ObjectId object = upcall.get_state().nodes.get_object(node);
   const auto [source, refused_object] = operands.start_link(upcall.get_thread(), object);
   const auto linked = co_await link_node(upcall, node, directory, name);
+  if (linked)
+    upcall.get_state().sizes.record_link_reply(to_underlying(object), node, upcall.get_thread());
   if (!linked.has_error(Error::kStale) || refused_object == object) {
     co_return upcall.make_mutation_reply(linked);
   }
