@@ -23,8 +23,8 @@ constexpr std::size_t kMinClockCount = 3;
 constexpr Duration kRequestTimeout = std::chrono::milliseconds(500);
 constexpr Duration kInterval = std::chrono::seconds(2);
 
-// Returns the clock of `server` minus the local one.
-Task<std::optional<Duration>> measure_offset(runtime::EventLoop& loop, rpc::Router& router,
+// Returns the wall time of `server` at local monotonic time zero.
+Task<std::optional<Timestamp>> measure_epoch(runtime::EventLoop& loop, rpc::Router& router,
                                              ServerId server) {
   proto::Request request;
   request.mutable_get_wall_time();
@@ -32,7 +32,8 @@ Task<std::optional<Duration>> measure_offset(runtime::EventLoop& loop, rpc::Rout
   const auto response = co_await router.call_endpoint({server, 0}, std::move(request), deadline);
   // A response that waited while this process was paused is too old.
   if (!response || loop.get_monotonic_time() > deadline) co_return std::nullopt;
-  co_return protocol::decode_time(response->wall_time()) - loop.get_wall_time();
+  co_return protocol::decode_time(response->wall_time()) -
+      loop.get_monotonic_time().time_since_epoch();
 }
 
 // Returns the servers that follow `server` in the map, cyclically.
@@ -55,12 +56,15 @@ std::vector<ServerId> sample_peers(const std::vector<ServerId>& peers, std::uint
 // Returns the offsets of the clocks that answer, and that of the local one, in ascending order.
 Task<std::vector<Duration>> measure_offsets(runtime::EventLoop& loop, rpc::Router& router,
                                             std::vector<ServerId> peers) {
-  std::vector<Task<std::optional<Duration>>> measurements;
+  std::vector<Task<std::optional<Timestamp>>> measurements;
   measurements.reserve(peers.size());
-  for (const ServerId peer : peers) measurements.push_back(measure_offset(loop, router, peer));
+  for (const ServerId peer : peers) measurements.push_back(measure_epoch(loop, router, peer));
+  const auto epochs = co_await runtime::when_all(loop, std::move(measurements));
+  // The local wall clock may have been set during the measurements.
+  const Timestamp local_epoch = loop.get_wall_time() - loop.get_monotonic_time().time_since_epoch();
   std::vector<Duration> offsets = {Duration::zero()};
-  for (const auto& offset : co_await runtime::when_all(loop, std::move(measurements))) {
-    if (offset) offsets.push_back(*offset);
+  for (const auto& epoch : epochs) {
+    if (epoch) offsets.push_back(*epoch - local_epoch);
   }
   std::ranges::sort(offsets);
   co_return offsets;

@@ -30,5 +30,22 @@ TEST(ClockCorrectionTest, MinorityOfWrongClocksWithConsecutiveIdsIsCorrected) {
   }
 }
 
+TEST(ClockCorrectionTest, ClockThatIsRepairedDuringAMeasurementIsNotCorrectedAgain) {
+  SimulatedCluster cluster(1, {}, /*server_count=*/5);
+  simulation::Simulation& simulation = cluster.get_simulation();
+  const auto client = cluster.create_client();
+  cluster.stop_server(5);  // Each measurement waits for its timeout.
+  for (int count = 0; count < 20; ++count) {
+    cluster.step_wall_clock(1, -1h);
+    simulation.run_for(6100ms);
+    cluster.step_wall_clock(1, {});
+    simulation.run_for(600ms);
+    const auto file =
+        simulation.run_task(client->create_file({}, kRootId, std::to_string(count), {}));
+    const Timestamp now = cluster.get_client_loop().get_wall_time();
+    ASSERT_LT(std::chrono::abs(now - file.value().attributes.change_time), 1s) << count;
+  }
+}
+
 }  // namespace
 }  // namespace tetherfs::server

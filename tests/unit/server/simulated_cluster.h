@@ -68,6 +68,9 @@ class SimulatedCluster {
   void set_wall_offset(std::uint32_t server, runtime::Duration offset) {
     machines_.at(server).wall_offset = offset;
   }
+  void step_wall_clock(std::uint32_t server, runtime::Duration offset) {
+    machines_.at(server).process->get_clock().set_wall_offset(offset);
+  }
   void set_client_wall_offset(runtime::Duration offset) {
     client_.get_clock().set_wall_offset(offset);
   }
