@@ -90,7 +90,11 @@ GroupId DirectoryPlacement::get_next_partition() {
   if (std::exchange(spread_map_version_, cluster_map.version()) != cluster_map.version()) {
     spread_order_ = interleave_partitions(cluster_map);
   }
-  return spread_order_[++spread_index_ % spread_order_.size()];
+  for (std::size_t count = 0; count < spread_order_.size(); ++count) {
+    const GroupId partition = spread_order_[++spread_index_ % spread_order_.size()];
+    if (!term_.shard.partition_monitor.is_unavailable(partition)) return partition;
+  }
+  return term_.state.partition;
 }
 
 proto::GetLoadReply DirectoryPlacement::measure_load() {

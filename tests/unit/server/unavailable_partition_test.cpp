@@ -114,6 +114,16 @@ TEST_F(UnavailablePartitionTest, PathsAreResolvedInBatchesAfterAnOutage) {
   EXPECT_LT(client_->get_counters().request_count - initial_count, handles.size() / 4);
 }
 
+TEST_F(UnavailablePartitionTest, NewDirectoriesAvoidIt) {
+  run_for(3s);
+  cluster_.stop_server(3);
+  for (int count = 0; count < 12; ++count) {
+    // One of the first three calls detects the failure.
+    const Context context{.timeout = count < 3 ? 10s : 1s};
+    EXPECT_TRUE(run(client_->create_directory(context, kRootId, std::to_string(count), {})));
+  }
+}
+
 TEST_F(UnavailablePartitionTest, MoveDoesNotWaitForAFormerAncestor) {
   const ObjectId former_parent = create_directory(incoming_, "former", 2);
   const ObjectId target = create_directory(former_parent, "target", 0);
