@@ -2,8 +2,8 @@
 
 **Found by** reading the code.
 
-**Symptom.** A peer with a server key could abort a server with a map whose ids are out of range, a command that does not parse, or the
-commit of a step whose check had failed. A stored map or a logged command aborted each restart too.
+**Symptom.** A peer with a server key could abort a server with a map whose ids are out of range, a command that does not parse, or
+a staged commit with an inapplicable step. A stored map or a logged command aborted each restart too.
 
 **Cause.** These inputs reached checks of invariants, or indexed tables.
 

@@ -43,7 +43,7 @@ One case remains: a copy that equals the witness as a power loss left it. That n
 
 ## Tests
 
-`RestoreDetectionTest`, `IntactDiskTest`, `DataDirectoryTest`, `LocalFileSystemTest`, `BackupThatIsCopiedOverNewerFilesIsKept`.
+`RestoreDetectionTest`, `IntactDiskTest`, `DataDirectoryTest`, `BtrfsPowerLossTest`, `BackupThatIsCopiedOverNewerFilesIsKept`.
 
 ## Cost
 

@@ -1,9 +1,10 @@
-// Commands and transaction messages that only a faulty server sends.
+// Commands that only a faulty server sends.
 #include <string>
 #include <vector>
 
 #include <gtest/gtest.h>
 
+#include "metadata/operations/steps.h"
 #include "metadata/state/tables.h"
 #include "protocol/partition.pb.h"
 #include "unit/metadata/partition_fixture.h"
@@ -29,7 +30,7 @@ TEST_F(MalformedCommandTest, CommittedCommandHasNoEffect) {
   EXPECT_TRUE(send(make_remove(kRootId, "file")));
 }
 
-TEST_F(MalformedCommandTest, CommitOfAFailedStepHasNoEffect) {
+TEST_F(MalformedCommandTest, InapplicableStepOfAStagedCommitHasNoEffect) {
   const ObjectId file = create(make_create(kRootId, "file"));
   std::vector<proto::Step> steps(4);
   for (proto::Step& step : steps) step.set_object(to_underlying(file));
@@ -38,15 +39,12 @@ TEST_F(MalformedCommandTest, CommitOfAFailedStepHasNoEffect) {
   steps[1].mutable_remove_link()->mutable_link()->set_name("absent");
   steps[2].mutable_set_entry()->set_target(to_underlying(kRootId));
 
+  EntryHistory history({});
+  PartitionState state(kRootPartition, replicas_.front().get_store(), cluster_map_.parameters(),
+                       history);
+  state.load();
   for (const proto::Step& step : steps) {
-    proto::Request request;
-    *request.mutable_prepare()->mutable_step() = step;
-    request.mutable_prepare()->mutable_attempt()->set_home(1);
-    const proto::PrepareReply prepared = send(request).value().prepare();
-    ASSERT_NE(prepared.result().error(), 0);
-    request.mutable_resolve()->mutable_attempt()->set_home(1);
-    request.mutable_resolve()->mutable_decision()->add_intent_indexes(prepared.intent_index());
-    ASSERT_TRUE(send(request));
+    apply_step(state, decode(step), {});
     const Attributes attributes = get_attributes(file).value();
     EXPECT_EQ(attributes.link_count, 1);
     EXPECT_EQ(attributes.size, 0);
