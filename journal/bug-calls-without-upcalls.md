@@ -16,6 +16,9 @@ its repetition is right in either case. After 7 conflicts that left the size unc
 condition, or writers of other parts would starve it. The same rule for callers that `/proc` does not show was rejected:
 each of their extending writes would be synchronous, and two hosts that run `echo >f` would get errors.
 
+A tester lost appends when a `stat` raised the size before the `WRITE` arrived. So a size that another thread has replaced
+within 2 s counts as the end too, unless a write, a lock or the descriptor's `open` has followed.
+
 The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends.
 
 **Open.** Removing the early ends would need every append to wait until each mount with the file open has raised its size, which
@@ -37,6 +40,6 @@ These are the paths from `sync` to a daemon, in `fs/fuse/{inode,file}.c` of the 
 **Test.** `AppendFlagKeepsARemoteAppend`, `NoAppendFlagOverwrites`, `LockLowersTheSizeAfterARemoteTruncation`,
 `DirectReadRaisesTheSize`, `MountAsyncCallTest`, and `KnownIssueMountDataTest` for what is open.
 
-**Cost.** Writes of 4 KiB are [about 10% slower](inode-sizes.md#cost). Not measured: an extending io_uring write costs a query
-more than one with `O_DSYNC`, each AIO upcall reads its whole batch, and a mount with open files sends up to one query
-per partition and second.
+**Cost.** Writes of 4 KiB are [about 10% slower](inode-sizes.md#cost). On a loaded machine, a tester measured 171 to 361
+extending io_uring writes/s, against 5,400 to 6,500 before. Each AIO upcall reads its whole batch, and a mount with open files sends up to one query
+per partition and second. With 50,000 open files, a tester measured 2.5 MB/s and 0.1 cores in all, and 0.3 MB/s after a minute.

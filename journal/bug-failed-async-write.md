@@ -17,7 +17,9 @@ that attribute. For such a caller the read now refreshes the kernel's size, and 
 has had since then only sets the times. That is right for `ftruncate` too, which takes effect at the instant when the
 file had that size. Refusing the ambiguous call was rejected, because it would fail `ftruncate(fd, 0)` of a shared log.
 
-**Open.** Before Linux 6.6, each `write` reads the attribute, so the second rule is off.
+**Open.** Before Linux 6.6, each `write` reads the attribute, so the second rule is off. It is also off if the refresh
+[waits 20 ms for the inode's lock](bug-restored-old-size.md), which a `chown` or `fallocate` holds itself. Refusing the truncation then
+failed real ones (`ConcurrentTruncationsAndAllocationsSucceed`).
 
 **Test.** `FailedWriteKeepsARemoteAppend`, `WriteOfAnUnreadableBufferKeepsARemoteAppend`.
 

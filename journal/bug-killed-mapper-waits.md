@@ -1,4 +1,4 @@
-# SIGKILL did not end a process with a modified mapping
+# SIGKILL does not end a process with a modified mapping
 
 Found by an independent tester (a model).
 
@@ -7,13 +7,11 @@ Found by an independent tester (a model).
 **Cause.** Its exit writes the pages back and waits without a signal check. The daemon answers a write-back only once it
 is [committed](bug-munmap-stores-nothing.md).
 
-**Fix.** Every 2 s of that wait, the daemon checks the thread that the `WRITE` names. If it has a fatal signal, the bytes
-stay buffered [as those of any killed writer](bug-killed-writer-overwrites-rerun.md), and the `WRITE` is answered. A plain
-timeout was rejected, because the `munmap` of a live process would return without having stored.
+**Attempt.** Commit 0e7741f answered a `WRITE` after 2 s if its thread had a fatal signal, and left the bytes buffered
+[as those of any killed writer](bug-killed-writer-overwrites-rerun.md). It was undone, because a tester showed three losses:
 
-**Open.** The exit still waits for a write-back that another thread or the kernel started, and where the `WRITE` names no
-thread.
+- A killed process writes back the stores of all processes, so a live writer's `munmap` returned without storing.
+- A live writer's buffered bytes were discarded with those of the killed one.
+- The killed job's stores were committed into the output of its rerun.
 
-**Test.** `ProcessWithAModifiedMappingExitsDuringAnOutage`.
-
-**Cost.** None without an outage.
+**Test.** `KilledProcessWithAModifiedMappingWaitsForServers`, an expected failure.

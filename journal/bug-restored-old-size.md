@@ -12,7 +12,7 @@ reply is never queued, because its sleeping caller would count as having run.
 `/proc` does not show a caller in another PID namespace. But the caller of a `SETATTR` or `LINK` holds the inode's lock
 until it has applied the reply. So before the next change of size, a thread of the daemon takes that lock. An upcall that
 may itself hold the lock cannot wait for that. A `GETATTR` without a descriptor leaves the kernel's size unchanged after
-250 ms. One with a direct descriptor is of `lseek`, and so proves that the lock was released.
+500 ms. One with a direct descriptor is of `lseek`, and so proves that the lock was released.
 
 The first version deadlocked under a tester's load. The `LINK` of an alias holds the alias's lock, so its reply could be
 sent during an `lseek`, which then waited for its own lock (`SeekFinishesWhileAnotherNameOfTheFileIsLinked`).

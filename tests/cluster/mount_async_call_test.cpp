@@ -37,10 +37,11 @@ TEST_F(MountAsyncCallTest, AioAppendKeepsARemoteAppend) {
 
 TEST_F(MountAsyncCallTest, ConcurrentIoUringAppendsKeepEveryAcknowledgedByte) {
   if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
-  constexpr int kAppendCount = 40;
+  constexpr int kAppendCount = 200;
   write_text_file(a / "f", "");
   const std::array files{open_file(a / "f", O_WRONLY | O_DSYNC),
                          open_file(b / "f", O_WRONLY | O_DSYNC)};
+  const std::jthread observer = start_loop([&] { EXPECT_EQ(try_stat(b / "f"), 0); });
   run_concurrently(2, [&](int index) {
     const std::string data = index == 0 ? "a" : "b";
     for (int count = 0; count < kAppendCount;) {
@@ -61,6 +62,16 @@ TEST_F(MountAsyncCallTest, IoUringWriteBelowTheBytesOfAnotherMountSucceeds) {
   const FileDescriptor file = open_file(a / "f", O_CREAT | O_WRONLY | O_DSYNC);
   ASSERT_EQ(pwrite(open_file(b / "f", O_WRONLY).get(), "b", 1, 1), 1);
   EXPECT_EQ(run_io_uring(IORING_OP_WRITE, file, std::string("a")), 1);
+  EXPECT_EQ(read_content(b / "f"), "ab");
+}
+
+TEST_F(MountAsyncCallTest, IoUringOverwritesARemoteAppendAfterAnOpen) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  const FileDescriptor earlier_file = open_file(a / "f", O_CREAT | O_WRONLY);
+  write_text_file(b / "f", "bb");
+  EXPECT_EQ(run_io_uring(IORING_OP_WRITE, open_file(a / "f", O_WRONLY | O_DSYNC), std::string("a"),
+                         0, 0, /*uses_worker=*/true),
+            1);
   EXPECT_EQ(read_content(b / "f"), "ab");
 }
 

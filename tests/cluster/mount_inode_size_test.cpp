@@ -163,6 +163,16 @@ TEST_F(MountUnnamedCallerSizeTest, SeekFinishesWhileAnotherNameOfTheFileIsLinked
   }
 }
 
+TEST_F(MountUnnamedCallerSizeTest, ConcurrentTruncationsAndAllocationsSucceed) {
+  const FileDescriptor file = open_file(a / "f", O_CREAT | O_RDWR);
+  run_concurrently(4, [&](int /*index*/) {
+    for (int round = 0; round < 20; ++round) {
+      for (const off_t size : {0, 10'000}) ASSERT_EQ(get_errno(ftruncate(file.get(), size)), 0);
+      ASSERT_EQ(get_errno(fallocate(file.get(), 0, 0, 10'000)), 0);
+    }
+  });
+}
+
 TEST_F(MountUnnamedCallerSizeTest, TruncationToTheOldSizeRemovesARemoteAppend) {
   write_text_file(a / "f", "a");
   const FileDescriptor file = open_file(b / "f", O_WRONLY);

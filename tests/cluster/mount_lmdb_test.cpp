@@ -57,12 +57,12 @@ TEST_F(MountLmdbTest, WriterExcludesOtherMountsUntilItCloses) {
   EXPECT_TRUE(wait_until([&] { return Environment(b, O_RDWR).get_error() == 0; }));
 }
 
-TEST_F(MountLmdbTest, ReadersOnTwoMountsExcludeAWriter) {
-  const Environment first_reader(a, O_RDONLY);
-  const Environment second_reader(b, O_RDONLY);
-  EXPECT_EQ(first_reader.get_error(), 0);
-  EXPECT_EQ(second_reader.get_error(), 0);
-  EXPECT_EQ(Environment(a, O_RDWR).get_error(), EAGAIN);
+TEST_F(MountLmdbTest, ReaderExcludesOtherMounts) {
+  const Environment reader(a, O_RDONLY);
+  ASSERT_EQ(reader.get_error(), 0);
+  EXPECT_EQ(Environment(b, O_RDONLY).get_error(), EAGAIN);
+  EXPECT_EQ(Environment(b, O_RDWR).get_error(), EAGAIN);
+  EXPECT_EQ(Environment(a, O_RDWR).get_error(), 0);
 }
 
 TEST_F(MountLmdbTest, LockFileWithOtherContentIsShared) {

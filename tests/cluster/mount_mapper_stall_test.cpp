@@ -12,47 +12,24 @@
 namespace tetherfs::cluster_test {
 namespace {
 
-using MountKilledMapperTest = MountTest;
+using KnownIssueMapperStallTest = MountTest;
 
-TEST_F(MountKilledMapperTest, ProcessWithAModifiedMappingExitsDuringAnOutage) {
+TEST_F(KnownIssueMapperStallTest, KilledProcessWithAModifiedMappingWaitsForServers) {
   write_text_file(a / "f", "a");
   const SharedMapping mapping(open_file(a / "f", O_RDWR), 1);
-  ASSERT_EQ(mapping.get_bytes(), "a");
+  mapping.store("b");
   for (const int server : {1, 2, 3}) cluster->pause_server(server);
   const pid_t child = fork();
   if (child == 0) {
-    mapping.store("b");
+    mapping.store("c");
     kill(getpid(), SIGKILL);
   }
-  EXPECT_TRUE(wait_until([&] { return waitpid(child, nullptr, WNOHANG) != 0; }));
+  const bool has_exited =
+      wait_until([&] { return waitpid(child, nullptr, WNOHANG) != 0; }, std::chrono::seconds(3));
   for (const int server : {1, 2, 3}) cluster->resume_server(server);
   ASSERT_GT(child, 0);
   waitpid(child, nullptr, 0);
-  ASSERT_EQ(mapping.sync(), 0);
-  EXPECT_EQ(read_content(b / "f"), "b");
-}
-
-using KnownIssueMapperStallTest = MountTest;
-
-// Reaps `child` if it exits within `timeout`.
-bool wait_for_exit(pid_t child, std::chrono::seconds timeout) {
-  return wait_until([&] { return waitpid(child, nullptr, WNOHANG) != 0; }, timeout);
-}
-
-TEST_F(KnownIssueMapperStallTest, KilledProcessWaitsForTheWriteBackOfAnother) {
-  write_text_file(a / "f", "a");
-  const FileDescriptor file = open_file(a / "f", O_RDWR);
-  const SharedMapping mapping(file, 1);
-  mapping.store("b");
-  for (const int server : {1, 2, 3}) cluster->pause_server(server);
-  EXPECT_EQ(get_errno(sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE)), 0);
-  const pid_t child = fork();
-  if (child == 0) kill(getpid(), SIGKILL);
-  const bool has_exited = wait_for_exit(child, std::chrono::seconds(6));
-  for (const int server : {1, 2, 3}) cluster->resume_server(server);
-  ASSERT_GT(child, 0);
-  waitpid(child, nullptr, 0);
-  expect_known_race(!has_exited, "a killed process waits for a write-back that it did not start");
+  expect_known_issue(!has_exited, "SIGKILL does not end a process with a modified mapping");
 }
 
 TEST_F(KnownIssueMapperStallTest, DirectReadWaitsForABlockedMmapOfItsProcess) {

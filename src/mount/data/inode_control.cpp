@@ -22,7 +22,6 @@
 #include <fmt/core.h>
 
 #include "mount/cache/system_call.h"
-#include "mount/device/signal_watcher.h"
 #include "mount/threads/thread_progress.h"
 
 namespace tetherfs::mount {
@@ -212,11 +211,6 @@ Task<bool> InodeControl::is_in_page_fault(pid_t thread) {
     return is_outside_system_call(thread) ||
            absl::c_linear_search(kCallsWithoutCachedReads, read_system_call(thread).number);
   });
-}
-
-Task<bool> InodeControl::is_killed(pid_t thread) {
-  return inspect_threads(
-      [thread] { return has_own_proc_file_system() && has_pending_fatal_signal(thread); });
 }
 
 // Those files of /proc wait for an execve(2), whose close(2) may wait for the caller's upcall.

@@ -58,7 +58,6 @@ class InodeControl {
   // Call afterwards. Returns whether one of them may instead have slept on a page, of any file.
   Task<bool> has_page_wait(std::vector<pid_t> threads);
   Task<bool> is_in_page_fault(pid_t thread);
-  Task<bool> is_killed(pid_t thread);
 
  private:
   struct Refresh;

@@ -20,7 +20,11 @@ namespace {
 constexpr std::chrono::seconds kResizeTimeout{2};
 // A wait that lasts this long while an inode has no READ or WRITE of pages is for another file.
 constexpr int kMaxIdlePollCount = 50;
-constexpr std::chrono::milliseconds kLockTimeout{250};
+constexpr std::chrono::milliseconds kLockTimeout{500};
+// Each chown(2) and fallocate(2) that waits for its own lock takes this long.
+constexpr std::chrono::milliseconds kSizeHistoryLockTimeout{20};
+// From the kernel's read of the size for an append until the WRITE arrives.
+constexpr std::chrono::seconds kMaxWriteDelay{2};
 constexpr std::size_t kMaxSizeHistoryLength = 64;
 constexpr std::chrono::microseconds kRetryInterval{200};
 // Each further attempt needs a truncation by another client, or a discarded reply. A local
@@ -123,7 +127,12 @@ struct InodeSizes::Inode {
   std::uint64_t alias_link_count = 0;
   runtime::MonotonicTime alias_link_deadline = runtime::MonotonicTime::min();
   std::vector<std::uint64_t> size_history;
-  bool is_size_history_current = false;
+  struct ReplacedSize {
+    std::uint64_t size = 0;
+    pid_t thread = 0;
+    runtime::MonotonicTime time;
+  };
+  std::list<ReplacedSize> replaced_sizes;  // By synchronize, since the last write.
   // read(2) takes its pages before it reads the size, so these may have an evicted page.
   std::vector<pid_t> readers;
   std::list<std::pair<std::uint64_t, std::uint64_t>> held_reads;  // Begin and end offsets.
@@ -135,10 +144,18 @@ struct InodeSizes::Inode {
 
 std::uint64_t InodeSizes::get_size(fuse_ino_t node) { return get_inode(node)->size; }
 
-bool InodeSizes::may_have_size(fuse_ino_t node, std::uint64_t size) {
+bool InodeSizes::may_have_had_size(fuse_ino_t node, std::uint64_t size, pid_t thread,
+                                   runtime::MonotonicTime open_time) {
   const InodePointer inode = get_inode(node);
+  const auto min_time = std::max(open_time, loop_.get_monotonic_time() - kMaxWriteDelay);
   return size == inode->size || size == inode->max_size ||
-         (size == inode->min_size && inode->is_growing);
+         std::ranges::any_of(inode->replaced_sizes, [&](const auto& replaced) {
+           return replaced.size == size && replaced.thread != thread && replaced.time > min_time;
+         });
+}
+
+void InodeSizes::clear_replaced_sizes(fuse_ino_t node) {
+  if (contains(node)) get_inode(node)->replaced_sizes.clear();
 }
 
 Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid_t thread,
@@ -163,6 +180,10 @@ Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid
     const std::uint64_t query_number = ++inode->query_count;
     const auto current = co_await client_.get_attributes(kDaemonContext, file.id, Via::kDescriptor);
     if (!current) co_return current.error();
+    const runtime::MonotonicTime now = loop_.get_monotonic_time();
+    auto& replaced_sizes = inode->replaced_sizes;
+    replaced_sizes.push_back({inode->size, thread, now});
+    while (replaced_sizes.front().time < now - kMaxWriteDelay) replaced_sizes.pop_front();
     Step step = Step::kDone;
     if (current->size < inode->max_size) step = co_await lower_size(inode, current->size, thread);
     if (current->size > inode->size && (!has_evicted || has_installers(*inode))) {
@@ -188,15 +209,9 @@ Task<Result<void>> InodeSizes::synchronize_under_lock(fuse_ino_t node, Attribute
   while (true) {
     record_inode_lock(node);
     const auto status = co_await synchronize(node, file, thread, loop_.get_monotonic_time());
+    clear_replaced_sizes(node);
     if (!status.has_error(Error::kWouldBlock)) co_return status;
   }
-}
-
-Task<Result<void>> InodeSizes::refresh_size(fuse_ino_t node, ObjectId file, pid_t thread,
-                                            runtime::MonotonicTime lock_deadline) {
-  const auto current = co_await client_.get_attributes(kDaemonContext, file, Via::kDescriptor);
-  if (!current) co_return current.error();
-  co_return co_await synchronize(node, *current, thread, lock_deadline);
 }
 
 runtime::MonotonicTime InodeSizes::get_lock_deadline() const {
@@ -205,17 +220,18 @@ runtime::MonotonicTime InodeSizes::get_lock_deadline() const {
 
 Task<void> InodeSizes::start_size_history(fuse_ino_t node, ObjectId file, pid_t thread) {
   const InodePointer inode = get_inode(node);
-  const auto status = co_await refresh_size(node, file, thread, get_lock_deadline());
-  inode->is_size_history_current = static_cast<bool>(status);
-  inode->size_history = {inode->size};
-  if (!status) inode->size_history.push_back(inode->max_size);
+  const auto current = co_await client_.get_attributes(kDaemonContext, file, Via::kDescriptor);
+  Result<void> status;
+  if (current && current->size != inode->size) {
+    status = co_await synchronize(node, *current, thread,
+                                  loop_.get_monotonic_time() + kSizeHistoryLockTimeout);
+  }
+  inode->size_history.clear();
+  if (current && status) inode->size_history.push_back(inode->size);
 }
 
-Result<bool> InodeSizes::is_in_size_history(fuse_ino_t node, std::uint64_t size) {
-  const InodePointer inode = get_inode(node);
-  if (std::ranges::count(inode->size_history, size) == 0) return false;
-  if (!inode->is_size_history_current) return Error::kUnavailable;
-  return true;
+bool InodeSizes::is_in_size_history(fuse_ino_t node, std::uint64_t size) {
+  return std::ranges::count(get_inode(node)->size_history, size) > 0;
 }
 
 Task<void> InodeSizes::wait_for_lowering(fuse_ino_t node) {
@@ -255,6 +271,8 @@ Task<std::uint64_t> InodeSizes::prepare_mutation(fuse_ino_t node, std::uint64_t 
   if (has_inode_lock) {
     inode->finish_locked_call();
     set_lock_holder(*inode, thread, LockedCall::kSetAttributes);
+  } else if (!can_observe(thread)) {
+    ++inode->unobserved_reply_count;
   }
   if (!has_inode_lock || !inode->is_exact()) add_installer(*inode, thread);
   co_return inode->size;
@@ -325,6 +343,7 @@ void InodeSizes::prepare_cached_write(fuse_ino_t node, std::uint64_t end_offset,
   const InodePointer inode = get_inode(node);
   if (inode->locked_call != LockedCall::kWrite) inode->finish_locked_call();
   inode->set_size(std::max(inode->size, end_offset));
+  inode->replaced_sizes.clear();
   set_lock_holder(*inode, thread, LockedCall::kWrite);
 }
 
@@ -414,10 +433,7 @@ void InodeSizes::track_reply(pid_t thread) {
 }
 
 void InodeSizes::add_installer(Inode& inode, pid_t thread) {
-  if (!can_observe(thread)) {
-    ++inode.unobserved_reply_count;
-    return;
-  }
+  if (!can_observe(thread)) return;
   add_thread(inode.installers, thread);
   ++inode.added_installer_count;
   track_reply(thread);

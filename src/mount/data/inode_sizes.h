@@ -38,8 +38,12 @@ class InodeSizes {
   void remove_node(fuse_ino_t node) { inodes_.erase(node); }
   [[nodiscard]] bool contains(fuse_ino_t node) const { return inodes_.contains(node); }
   [[nodiscard]] std::uint64_t get_size(fuse_ino_t node);
-  // Returns whether the kernel may have `size` now.
-  [[nodiscard]] bool may_have_size(fuse_ino_t node, std::uint64_t size);
+  // Returns whether `size` may have been the kernel's when `thread` began a write, through a
+  // descriptor that was opened at `open_time`.
+  [[nodiscard]] bool may_have_had_size(fuse_ino_t node, std::uint64_t size, pid_t thread,
+                                       runtime::MonotonicTime open_time);
+  // Call when each later write must find the current size.
+  void clear_replaced_sizes(fuse_ino_t node);
 
   // Gives the inode `file.size`, which must be current, or a newer size. Fails with
   // Error::kUnavailable if the inode may keep a larger one.
@@ -50,17 +54,12 @@ class InodeSizes {
                                  runtime::MonotonicTime lock_deadline = runtime::kNoDeadline);
   // Like synchronize, for a `thread` that holds that lock.
   Task<Result<void>> synchronize_under_lock(fuse_ino_t node, Attributes file, pid_t thread);
-  // Like synchronize, with the current attributes of `file`.
-  Task<Result<void>> refresh_size(fuse_ino_t node, ObjectId file, pid_t thread,
-                                  runtime::MonotonicTime lock_deadline = runtime::kNoDeadline);
   // Returns a `lock_deadline` for an upcall that can do without the change.
   [[nodiscard]] runtime::MonotonicTime get_lock_deadline() const;
 
-  // Refreshes the size, and from then on records each size of the inode.
+  // Refreshes the size. If that succeeds, records each size of the inode from then on.
   Task<void> start_size_history(fuse_ino_t node, ObjectId file, pid_t thread);
-  // Returns whether the kernel may have had `size` since start_size_history. Fails instead of
-  // returning true if that could not refresh the size.
-  [[nodiscard]] Result<bool> is_in_size_history(fuse_ino_t node, std::uint64_t size);
+  [[nodiscard]] bool is_in_size_history(fuse_ino_t node, std::uint64_t size);
 
   // Await this before the upcall that precedes an fallocate is answered. The kernel accepts no
   // smaller size during that call, so consecutive ones would starve synchronize.

@@ -30,7 +30,7 @@ constexpr std::uintptr_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 // Each further attempt needs an eviction during the copy of the same page.
 constexpr int kMaxCopyAttempts = 100;
 // Each upcall of an io_submit(2) reads all of its requests.
-constexpr std::size_t kMaxAsyncRequestCount = 1024;
+constexpr std::size_t kMaxAsyncRequestCount = IOV_MAX;
 
 // A range of the caller's memory, with the layout of iovec.
 struct AddressRange {
@@ -135,12 +135,18 @@ std::vector<iocb> list_async_requests(pid_t thread, const SystemCall& call, Obje
   std::vector<std::uintptr_t> addresses(call.arguments[1]);
   const AddressRange array{call.arguments[2], addresses.size() * sizeof(std::uintptr_t)};
   if (transfer_bytes(process_vm_readv, thread, array, addresses.data()) != 0) return {};
+  std::vector<iovec> ranges;
+  ranges.reserve(addresses.size());
   for (const std::uintptr_t address : addresses) {
-    iocb request{};
-    if (transfer_bytes(process_vm_readv, thread, {address, sizeof request}, &request) != 0 ||
-        !predicate(request)) {
-      continue;
-    }
+    ranges.push_back(std::bit_cast<iovec>(AddressRange{address, sizeof(iocb)}));
+  }
+  std::vector<iocb> batch(addresses.size());
+  const iovec local{batch.data(), batch.size() * sizeof(iocb)};
+  const ssize_t byte_count =
+      process_vm_readv(thread, &local, 1, ranges.data(), ranges.size(), /*flags=*/0);
+  if (std::cmp_not_equal(byte_count, local.iov_len)) return {};
+  for (const iocb& request : batch) {
+    if (!predicate(request)) continue;
     const auto [entry, is_new] = is_of_file.try_emplace(static_cast<int>(request.aio_fildes));
     if (is_new) entry->second = read_position(thread, entry->first, file).has_value();
     if (entry->second) requests.push_back(request);

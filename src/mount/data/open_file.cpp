@@ -10,7 +10,6 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::seconds kInheritedCloseTimeout{2};
-constexpr std::chrono::seconds kKilledWriterTimeout{2};
 // Clients that keep overwriting other parts of a file must not starve a write at its end.
 constexpr int kMaxConditionalWriteAttempts = 8;
 constexpr std::uint64_t kMaxSinglePageCount = 16;
@@ -32,6 +31,7 @@ Task<void> refresh_size(OpenFile::Services services, ObjectId id) {
   if (!file) co_return;
   for (const fuse_ino_t node : services.page_cache.list_open_nodes(id)) {
     std::ignore = co_await services.sizes.synchronize(node, *file, /*thread=*/0);
+    services.sizes.clear_replaced_sizes(node);
   }
 }
 
@@ -47,6 +47,7 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
       id_(file.id),
       credentials_(std::move(credentials)),
       mode_at_open_(file.mode),
+      open_time_(services.loop.get_monotonic_time()),
       is_writable_((flags & O_ACCMODE) != O_RDONLY),
       can_modify_pages_((flags & O_ACCMODE) == O_RDWR),
       uses_direct_io_(should_use_direct_io(file, flags, page_cache_.has_direct_mmap(),
@@ -91,7 +92,7 @@ Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t 
   unconfirmed_version_.reset();
   page_cache_.get_versions().clear_version(id_);
   writers_.add(request.writepage ? 0 : thread);
-  if (request.writepage) return write_back_pages(thread, offset, std::move(data));
+  if (request.writepage) return write_back_pages(offset, std::move(data));
   if (uses_direct_io_) {
     return write_directly(std::move(context), thread, offset, std::move(data), request,
                           may_be_append);
@@ -131,8 +132,7 @@ Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offse
 //
 // The client records a loss and reports it in FLUSH and FSYNC. After an error here, close(2) would
 // send no FLUSH, and so would release no lock.
-Task<Result<void>> OpenFile::write_back_pages(pid_t thread, std::uint64_t offset,
-                                              std::string data) {
+Task<Result<void>> OpenFile::write_back_pages(std::uint64_t offset, std::string data) {
   const auto page_upcall = page_cache_.track_page_upcall(node_);
   // An eviction writes one page at a time, which would take a commit per page.
   const bool is_single_page =
@@ -147,28 +147,13 @@ Task<Result<void>> OpenFile::write_back_pages(pid_t thread, std::uint64_t offset
       co_await file_->write_changes(get_context(), offset, std::move(baseline), std::move(data));
   // The stores may be those of a descriptor that ignores an earlier loss.
   if (!buffered) client_.record_lost_write(id_, buffered.error());
-  co_return co_await commit_write_backs(thread);
-}
-
-// No signal interrupts the wait of `thread` for its write-back.
-Task<Result<void>> OpenFile::commit_write_backs(pid_t thread) {
   const std::uint64_t number = ++write_back_count_;
   const FifoMutex::Guard guard = co_await commit_mutex_.lock();
   if (committed_write_back_count_ >= number) co_return {};
   const std::uint64_t buffered_count = write_back_count_;
-  const Context context{.credentials = credentials_, .timeout = kKilledWriterTimeout};
-  // A killed thread waits once, and not for each of its write-backs.
-  for (bool has_waited = thread == killed_thread_;; has_waited = true) {
-    if (has_waited) {
-      if (co_await inode_control_.is_killed(thread)) break;
-    }
-    const auto status = co_await client_.drain_writes(context, id_);
-    if (status) committed_write_back_count_ = buffered_count;
-    if (!status.has_error(Error::kUnavailable)) co_return status;
-  }
-  killed_thread_ = thread;
-  client_.abandon_writes(id_);
-  co_return {};
+  const auto status = co_await client_.drain_writes(get_context(), id_);
+  if (status) committed_write_back_count_ = buffered_count;
+  co_return status;
 }
 
 Task<Result<void>> OpenFile::write_through_pages(Context context, pid_t thread,

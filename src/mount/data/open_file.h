@@ -42,6 +42,7 @@ class OpenFile {
   [[nodiscard]] ObjectId get_id() const { return id_; }
   [[nodiscard]] File& get_file() const { return *file_; }
   [[nodiscard]] std::uint32_t get_mode_at_open() const { return mode_at_open_; }
+  [[nodiscard]] runtime::MonotonicTime get_open_time() const { return open_time_; }
   // Read-ahead and write-back name no user, and no upcall has the supplementary groups.
   [[nodiscard]] Context get_context() const {
     return {.credentials = credentials_, .timeout = std::nullopt};
@@ -62,8 +63,7 @@ class OpenFile {
 
  private:
   Task<Result<std::string>> fill_pages(pid_t thread, std::uint64_t offset, std::uint32_t length);
-  Task<Result<void>> write_back_pages(pid_t thread, std::uint64_t offset, std::string data);
-  Task<Result<void>> commit_write_backs(pid_t thread);
+  Task<Result<void>> write_back_pages(std::uint64_t offset, std::string data);
   Task<Result<void>> write_through_pages(Context context, pid_t thread, std::uint64_t offset,
                                          std::string data, fuse_file_info request);
   Task<Result<void>> write_directly(Context context, pid_t thread, std::uint64_t offset,
@@ -82,6 +82,7 @@ class OpenFile {
   const ObjectId id_;
   const Credentials credentials_;
   const std::uint32_t mode_at_open_;
+  const runtime::MonotonicTime open_time_;
   const bool is_writable_;
   const bool can_modify_pages_;
   const bool uses_direct_io_;
@@ -91,7 +92,6 @@ class OpenFile {
   FifoMutex commit_mutex_;
   std::uint64_t write_back_count_ = 0;
   std::uint64_t committed_write_back_count_ = 0;
-  std::optional<pid_t> killed_thread_;
   std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.
   // The file at the open, until an upcall proves that the kernel has dropped older pages.
   std::optional<Attributes> unconfirmed_version_;

@@ -59,11 +59,6 @@ std::vector<fuse_ino_t> PageCache::list_nodes_opened_before(runtime::MonotonicTi
   return nodes;
 }
 
-bool PageCache::has_read_write_descriptor(ObjectId file) const {
-  return std::ranges::any_of(list_open_nodes(file),
-                             [this](fuse_ino_t node) { return find_node(node)->writer_count > 0; });
-}
-
 bool PageCache::can_cache_reads(const Attributes& file, int flags, pid_t thread) const {
   // InodeSizes could not wait for a read(2) of `thread` that has an evicted page.
   if (!has_own_proc_ || thread == 0) return false;

@@ -43,7 +43,6 @@ class PageCache {
   [[nodiscard]] bool has_open_nodes() const { return !open_nodes_.empty(); }
   [[nodiscard]] ObjectId get_file(fuse_ino_t node) const { return nodes_.get_object(node); }
   [[nodiscard]] bool is_open(fuse_ino_t node) const { return open_nodes_.contains(node); }
-  [[nodiscard]] bool has_read_write_descriptor(ObjectId file) const;
 
   // Returns whether a descriptor that `thread` opens with `flags` can do without direct I/O.
   [[nodiscard]] bool can_cache_reads(const Attributes& file, int flags, pid_t thread) const;

@@ -27,8 +27,6 @@ constexpr std::uint64_t make_signal_mask(std::initializer_list<int> signals) {
 constexpr std::uint64_t kNonFatalSignals =
     make_signal_mask({SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH});
 
-}  // namespace
-
 // The kernel turns a fatal signal into a pending SIGKILL only if it dumps no core and the thread
 // has no other signal pending.
 bool has_pending_fatal_signal(pid_t thread) {
@@ -49,6 +47,8 @@ bool has_pending_fatal_signal(pid_t thread) {
   }
   return (pending_signals & ~non_fatal_signals) != 0;
 }
+
+}  // namespace
 
 SignalWatcher::SignalWatcher(runtime::EventLoop& loop, fuse_req_t request, CancelOn cancel_on,
                              runtime::Callback on_cancel)

@@ -15,8 +15,6 @@ enum class CancelOn : std::uint8_t {
   kAnySignal,
 };
 
-[[nodiscard]] bool has_pending_fatal_signal(pid_t thread);
-
 // Detects that the thread which waits for an upcall has received a signal that cancels it. The
 // kernel reports only the first signal and not its number, so from then on the watcher polls the
 // thread's pending signals for a fatal one.

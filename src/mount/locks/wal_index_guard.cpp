@@ -84,23 +84,10 @@ Task<Result<void>> WalIndexGuard::admit_lmdb_user(Context context, ObjectId file
   Index& index = indexes_[file];
   index.database_files = *database_files;
   index.descriptors.insert(descriptor);
-  if (!index.lmdb_mutex) index.lmdb_mutex = std::make_shared<FifoMutex>(loop_);
-  const bool is_first_user = index.lmdb_mode == LockMode::kUnlocked;
-  auto status = co_await raise_lmdb_lock(file, LockMode::kShared);
+  const auto status = co_await lock_for_mount(file, LockMode::kExclusive);
+  if (!status) co_return status;
   // This lock refreshes the data file, and fences its writes if the mount's locks expire.
-  if (status && is_first_user)
-    status = co_await lock_for_mount(database_files->front(), LockMode::kShared);
-  if (!status || !page_cache_.has_read_write_descriptor(database_files->front())) co_return status;
-  co_return co_await raise_lmdb_lock(file, LockMode::kExclusive);
-}
-
-Task<Result<void>> WalIndexGuard::admit_lmdb_writer(ObjectId file) {
-  for (const auto& [lock_file, index] : indexes_) {
-    if (index.lmdb_mode == LockMode::kShared && index.database_files.front() == file) {
-      co_return co_await raise_lmdb_lock(lock_file, LockMode::kExclusive);
-    }
-  }
-  co_return {};
+  co_return co_await lock_for_mount(database_files->front(), LockMode::kShared);
 }
 
 Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descriptor) {
@@ -130,19 +117,6 @@ Task<Result<void>> WalIndexGuard::lock_for_mount(ObjectId file, LockMode mode) {
   if (status) co_return status;
   co_return co_await client_.set_lock(kRootContext, file, kMountOwner, {mode},
                                       OnLockConflict::kFail);
-}
-
-Task<Result<void>> WalIndexGuard::raise_lmdb_lock(ObjectId file, LockMode mode) {
-  const std::shared_ptr<FifoMutex> mutex = indexes_.at(file).lmdb_mutex;
-  const FifoMutex::Guard guard = co_await mutex->lock();
-  auto index = indexes_.find(file);
-  if (index == indexes_.end() || index->second.lmdb_mode == LockMode::kExclusive) co_return {};
-  const auto status = co_await lock_for_mount(file, mode);
-  index = indexes_.find(file);
-  // The last user may have left during the open of a program that takes no lock.
-  if (index == indexes_.end()) co_return co_await lock_for_mount(file, LockMode::kUnlocked);
-  if (status) index->second.lmdb_mode = mode;
-  co_return status;
 }
 
 Task<Result<std::vector<ObjectId>>> WalIndexGuard::search_database_files(Context context,

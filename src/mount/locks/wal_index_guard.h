@@ -19,8 +19,7 @@ namespace tetherfs::mount {
 // mappings on two hosts are not coherent. Each user locks one fixed byte of that file first. That
 // lock therefore also needs an exclusive lock which belongs to the whole mount.
 //
-// LMDB uses its lock file in the same way. Several mounts may use such a database while none has
-// opened it for writing.
+// LMDB uses its lock file in the same way.
 class WalIndexGuard {
  public:
   WalIndexGuard(runtime::EventLoop& loop, Client& client, PageCache& page_cache)
@@ -33,25 +32,19 @@ class WalIndexGuard {
                                 OnLockConflict on_conflict);
   // Returns whether an fcntl lock on `range` must await admit_lmdb_user once it is granted.
   [[nodiscard]] static bool is_lmdb_user_lock(const LockRange& range);
-  // Each fails with Error::kWouldBlock if two mounts would use an LMDB database that one of them
-  // can write. The second is for an open of `file` with O_RDWR, whose descriptor must be added
-  // before the caller suspends again.
+  // Fails with Error::kWouldBlock if `file` is an LMDB lock file which another mount uses.
   Task<Result<void>> admit_lmdb_user(Context context, ObjectId file, std::uint64_t descriptor);
-  Task<Result<void>> admit_lmdb_writer(ObjectId file);
   Task<void> release_descriptor(ObjectId file, std::uint64_t descriptor);
 
  private:
   struct Index {
-    std::vector<ObjectId> database_files;      // The database and its log.
-    std::set<std::uint64_t> descriptors;       // That have asked for the lock.
-    LockMode lmdb_mode = LockMode::kUnlocked;  // Of the mount's lock.
-    std::shared_ptr<FifoMutex> lmdb_mutex;     // Serializes the changes of that lock.
+    std::vector<ObjectId> database_files;  // The database and its log.
+    std::set<std::uint64_t> descriptors;   // That have asked for the lock.
   };
   // Maps the name of an index to the names of its database files, and any other name to none.
   using NameFunction = std::vector<std::string> (*)(std::string_view index_name);
 
   Task<Result<void>> lock_for_mount(ObjectId file, LockMode mode);
-  Task<Result<void>> raise_lmdb_lock(ObjectId file, LockMode mode);
   // Like find_database_files, which it repeats after a rename.
   Task<Result<std::vector<ObjectId>>> search_database_files(Context context, ObjectId file,
                                                             NameFunction list_names);

@@ -76,7 +76,9 @@ Task<std::optional<int>> read_write_flags(const Upcall& upcall, ObjectId file, i
 
 Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
                        std::string data) {
-  const bool is_at_end = upcall.get_state().sizes.may_have_size(node, offset);
+  const bool is_at_end = !file.writepage && upcall.get_state().sizes.may_have_had_size(
+                                                node, offset, upcall.get_thread(),
+                                                get_open_file(upcall, file.fh).get_open_time());
   if (data.size() >= LargeWriteQueue::kMinWriteBytes) {
     co_await upcall.get_state().large_writes.wait_for_iteration();
   }

@@ -68,10 +68,6 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
     // large, their READs fail.
     std::ignore = co_await state.sizes.synchronize(node, *object, upcall.get_thread());
     co_await state.page_cache.revalidate(*object);
-    if ((flags & O_ACCMODE) == O_RDWR) {
-      const auto admitted = co_await state.wal_indexes.admit_lmdb_writer(id);
-      if (!admitted) co_return admitted.error();
-    }
   }
   co_return add_descriptor(upcall, node, *object, flags, context);
 }

@@ -35,8 +35,8 @@ Task<Result<bool>> should_keep_size(const Upcall& upcall, fuse_ino_t node, std::
   if (call.number) co_return false;
   // After a failed write, `size` is one that the kernel had. If the file had it during an
   // ftruncate(2), that call can take effect at that instant. Neither then changes the size.
-  const Result<bool> had_size = state.sizes.is_in_size_history(node, size);
-  if (!had_size || !*had_size || size != 0) co_return had_size;
+  if (!state.sizes.is_in_size_history(node, size)) co_return false;
+  if (size != 0) co_return true;
   // Only a real truncation to zero clears the error of a lost write.
   const OpenFile& file = state.descriptors.get_open_file(descriptor);
   if (!state.client.has_lost_write(file.get_id())) co_return true;
