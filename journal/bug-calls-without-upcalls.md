@@ -17,7 +17,8 @@ condition, or writers of other parts would starve it. The same rule for callers 
 each of their extending writes would be synchronous, and two hosts that run `echo >f` would get errors.
 
 A tester lost appends when a `stat` raised the size before the `WRITE` arrived. So a size that another thread has replaced
-within 2 s counts as the end too, unless a write, a lock or the descriptor's `open` has followed.
+within 2 s counts as the end too, unless a write, a lock or the descriptor's `open` has followed. The condition
+needs feature version 3, which the mounts of a new cluster lack for a moment. That failed 12 of 48 runs of the test until it waited.
 
 The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends.
 

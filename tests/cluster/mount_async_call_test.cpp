@@ -7,11 +7,13 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "cluster/cluster_access.h"
 #include "cluster/io_uring_calls.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
 #include "cluster/shared_mapping.h"
+#include "protocol/features.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -38,6 +40,17 @@ TEST_F(MountAsyncCallTest, AioAppendKeepsARemoteAppend) {
 TEST_F(MountAsyncCallTest, ConcurrentIoUringAppendsKeepEveryAcknowledgedByte) {
   if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
   constexpr int kAppendCount = 200;
+  // A new cluster starts without conditional writes, and its mounts learn of them late.
+  ASSERT_TRUE(wait_until([&] {
+    const nlohmann::json status = get_status(*cluster);
+    return status["feature_version"] == protocol::kMaxFeatureVersion &&
+           std::ranges::all_of(status["servers"], [&](const nlohmann::json& server) {
+             return server.contains("map_version") &&
+                    server["map_version"] == status["map_version"];
+           });
+  }));
+  a = mount_a.emplace(*cluster, "a").get_path();
+  remount_b();
   write_text_file(a / "f", "");
   const std::array files{open_file(a / "f", O_WRONLY | O_DSYNC),
                          open_file(b / "f", O_WRONLY | O_DSYNC)};

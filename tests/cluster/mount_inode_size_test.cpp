@@ -132,6 +132,15 @@ TEST_F(MountUnnamedCallerSizeTest, DelayedCallerOfUtimensatDoesNotRestoreAnOldSi
   }));
 }
 
+TEST_F(MountUnnamedCallerSizeTest, DelayedCallerOfUtimensatDoesNotUndoAStat) {
+  EXPECT_FALSE(is_old_size_restored(a, b, [](const FileDescriptor& file) {
+    // fstat(2) waits for the delayed caller only for a limited time.
+    off_t size = get_file_size(file);
+    while (get_kernel_size(file) < size) size = get_file_size(file);
+    return size;
+  }));
+}
+
 TEST_F(MountUnnamedCallerSizeTest, CallsUnderTheInodeLockFinishAfterARemoteAppend) {
   write_text_file(a / "f", "a");
   const FileDescriptor file = open_file(b / "f", O_RDWR);
