@@ -239,10 +239,9 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
     }
   }
   // Another server may reach replicas that this host cannot.
-  if ((options_.no_forward && !route.round.has_failed_link) || route.round.has_response ||
-      std::exchange(route.round.has_left_group, true)) {
-    return std::nullopt;
-  }
+  const bool may_leave_group =
+      route.round.has_failed_link || (!options_.no_forward && !route.round.has_response);
+  if (!may_leave_group || std::exchange(route.round.has_left_group, true)) return std::nullopt;
   hit_probe<"rpc.request_routed_outside_group">();
   ++any_server_index_;
   return choose_any_server(route);

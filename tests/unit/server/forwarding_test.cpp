@@ -69,5 +69,36 @@ TEST_P(CutLinkTest, RenamesBetweenTwoLeadersProceedWhileTheirLinkIsCut) {
 
 INSTANTIATE_TEST_SUITE_P(, CutLinkTest, testing::Values(1, 3));
 
+TEST(ForwardingTest, LeaderWithAnIsolatedReplicaOfTheTargetPartitionUsesAnotherServer) {
+  SimulatedCluster cluster(1, {}, /*server_count=*/5, {.replica_count = 3, .partition_count = 10});
+  simulation::Simulation& simulation = cluster.get_simulation();
+  const auto client = cluster.create_client();
+  simulation.run_for(5s);
+  // The root's leader is the only server that hosts both partitions.
+  const proto::ClusterMap map = cluster.get_map();
+  const auto target = std::ranges::find_if(map.partitions(), [&](const auto& placement) {
+    return placement.servers(0) != 1 &&
+           std::ranges::all_of(map.partitions(0).servers(), [&](std::uint32_t server) {
+             return protocol::has_replica_on(placement, ServerId{server}) == (server == 1);
+           });
+  });
+  ASSERT_NE(target, map.partitions().end());
+  const auto partition = static_cast<std::uint32_t>(target - map.partitions().begin());
+  const ObjectId directory =
+      simulation.run_task(client->create_directory({}, kRootId, "d", {.partition = partition}))
+          .value()
+          .id;
+  ASSERT_TRUE(simulation.run_task(client->create_file({}, kRootId, "file", {})));
+  for (const std::uint32_t server : target->servers()) {
+    if (server == 1) continue;
+    simulation.get_network().partition_hosts({SimulatedCluster::get_address(1)},
+                                             {SimulatedCluster::get_address(server)});
+  }
+  EXPECT_TRUE(simulation.run_task(
+      client->rename({}, kRootId, "file", directory, "file", RenameMode::kReplace)));
+  EXPECT_TRUE(simulation.run_task(
+      client->rename({}, directory, "file", kRootId, "file", RenameMode::kReplace)));
+}
+
 }  // namespace
 }  // namespace tetherfs::server
