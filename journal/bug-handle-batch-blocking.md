@@ -13,12 +13,14 @@ While those answer nothing, up to 16 handles wait in requests of their own, wher
 earlier releases keep the old behavior. The first version skipped a partition after 250 ms and sent 16 batches at once.
 A second tester showed that this collapsed under load, with over half of 800,000 paths failing, and that blocked handles
 used up the time of later ones. A batch now skips only a partition that has timed out or failed its probe.
-A third tester showed that sending every skipped handle singly made 76% of 800,000 paths time out after an outage of 3 s.
+A third tester showed that sending every skipped handle singly made 76% of 800,000 paths time out after an outage of 3 s,
+and as many while a common ancestor was renamed every 10 ms. A batch therefore also confirms a changed path up to 8 times,
+and waits for an intent on a directory unless that is 500 ms old.
 
 **Test.** `UnavailablePartitionTest.BatchOpensTheHandlesThatItsIntentsDoNotLock`,
 `BatchResolvesThePathsThatDoNotPassIt`, `PathsAreResolvedInBatchesAfterAnOutage`,
 `ManyBlockedHandlesDoNotUseUpTheTimeoutOfALaterOne` and
-`PathBatchTest.BusyPartitionIsNotSkipped`.
+`PathBatchTest`.
 
 **Cost.** Further requests for blocked handles only. Batches of paths wait for the first 2 s of an outage. The starved
 call now takes 0.2 s.

@@ -14,6 +14,10 @@
 namespace tetherfs::metadata {
 namespace {
 
+// Confirmations after which a batch skips a path. The client's next batch collects it from the
+// start.
+constexpr int kMaxBatchRoundCount = 8;
+
 Result<std::string> format_path(const Chain& chain) {
   std::string path;
   for (const auto link : std::views::reverse(chain.links)) {
@@ -61,7 +65,7 @@ Task<Result<proto::ResolvePathsReply>> resolve_paths(ShardContext& shard,
   auto earlier = co_await collector.collect(objects);
   if (!earlier) co_return earlier.error();
   const runtime::MonotonicTime deadline = shard.make_deadline();
-  while (shard.loop.get_monotonic_time() < deadline) {
+  for (int round = 1;; ++round) {
     auto later = co_await collector.collect_again(*earlier);
     if (!later) co_return later.error();
     const std::vector<int> indexes = std::exchange(unresolved, {});
@@ -78,10 +82,15 @@ Task<Result<proto::ResolvePathsReply>> resolve_paths(ShardContext& shard,
         reply.mutable_items(index)->set_path(std::move(*path));
       }
     }
-    if (unresolved.empty() || request.skips_blocked_objects()) co_return reply;
+    const bool has_timed_out = shard.loop.get_monotonic_time() >= deadline;
+    if (unresolved.empty() ||
+        (request.skips_blocked_objects() &&
+         (has_timed_out || round == kMaxBatchRoundCount || *earlier == *later))) {
+      co_return reply;
+    }
+    if (has_timed_out) co_return Error::kUnavailable;
     earlier = std::move(later);
   }
-  co_return Error::kUnavailable;
 }
 
 }  // namespace tetherfs::metadata

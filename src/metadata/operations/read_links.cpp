@@ -1,3 +1,4 @@
+#include <chrono>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -19,6 +20,17 @@ Result<Object> read_past_intents(View& view, ObjectId id, proto::ReadLinksReply:
   return view.get_state().objects.find(id);
 }
 
+// A batch waits for a recent intent on a directory, because all of its paths may pass that one.
+bool must_skip(const proto::ReadLinksRequest& request, const PartitionState& state, ObjectId id) {
+  constexpr std::chrono::nanoseconds kMaxIntentAge = std::chrono::milliseconds(500);
+  if (!request.skips_blocked_objects()) return false;
+  const auto object = state.objects.find(id);
+  return !object || !object->is_directory() ||
+         state.intents.has_holder({id, Lock::Scope::kLinks, {}}, [&](const auto& intent) {
+           return intent.priority.time < request.priority().time() - kMaxIntentAge.count();
+         });
+}
+
 }  // namespace
 
 Result<void> read_links(const proto::ReadLinksRequest& request, View& view,
@@ -35,7 +47,7 @@ Result<void> read_links(const proto::ReadLinksRequest& request, View& view,
     item.set_object(queue[index]);
     auto object = view.read_object({id, Lock::Scope::kLinks, {}}, Via::kHandle);
     if (object.has_error(Error::kConflict)) {
-      if (request.skips_blocked_objects()) {
+      if (must_skip(request, state, id)) {
         view.forget_conflict();
         reply.mutable_items()->RemoveLast();
         continue;
