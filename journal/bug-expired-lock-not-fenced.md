@@ -12,13 +12,15 @@ unlocked.
 that, a read, a publication of the file or a conflict waits for the next renewal, and fails if the lease is gone. A
 grant that took a whole period is requested again.
 
-A mount also refuses `rename`, `link`, `unlink` and `rmdir` to the thread that took the lock and to its descendants or,
-if it has exited as `flock 9` does, to the processes that have the file open. Refusing them to the whole mount or user
-would let one idle holder stop all jobs. Other threads of the process, which may work on unrelated files, are not
-fenced. Nor is a call that is delayed past the expiry after this check, which would need a condition across partitions.
+A mount at first refused only changes to names, and only to the locking thread and its descendants. Other threads then
+published files, and SQLite wrote a stale journal that undid the next holder's commits. Now one rule covers every mutation
+and buffered write: none is transmitted for a holder of a lock that may have expired. Each attempt has the lease's end as
+its deadline, which the servers check, and is repeated under the same request id after a renewal. Holders are the threads
+that have the file open, the locking thread and the descendants of its process. Refusing the whole mount or user would let
+one idle holder stop all jobs.
 
 **Test.** `ExpiredLockFencesReadsAndPublicationBeforeTheNextRenewal`, `ConflictAfterAnExpiryIsReportedAsALostLock`,
-`StoredGrantThatIsOlderThanTheLeaseIsRequestedAgain`, `MountExpiredLockTest`. `KnownIssueExpiredLockTest` shows the
-remainder.
+`StoredGrantThatIsOlderThanTheLeaseIsRequestedAgain`, `MountExpiredLockTest`. `MountBlockedHolderTest`
+has calls in progress. `KnownIssueUnstoredWritesTest` shows that the library fences only the locked file.
 
 **Cost.** No process of the mount can read the file until the holder unlocks.

@@ -9,9 +9,10 @@ Found by an independent tester (a model). A regression of [an earlier fix](bug-k
 **Fix.** It does so only if the killed process may have written through that open file description. A writer that the
 kernel did not name, or an exited thread other than a main thread, may be part of any process.
 
-A file has one buffer, and a block may mix processes. If the killed process has written too, and another client changes
-the file first, a running process still loses its buffered writes and gets `EIO`.
+A conflict at first also discarded the writes of running processes. Each block now belongs to one open file description,
+and only those of the killed writer's are discarded. Descriptions that write in turn therefore make smaller blocks.
 
-**Test.** `ChildWithAnInheritedDescriptorKeepsTheWritesOfItsParent`. `KnownIssueKilledCallerTest` shows the remainder.
+**Test.** `ChildWithAnInheritedDescriptorKeepsTheWritesOfItsParent`.
+`WritesOfAnotherProcessAreStoredWithoutThoseOfAKilledWriter`.
 
 **Cost.** Not measured: one system call per writing thread and open file description.

@@ -17,10 +17,11 @@ otherwise count as lost. The change time alone would have discarded them after a
 Each transmission of a mutation expires after 2 s on the server's clock, and the daemon releases the process only when
 all unanswered ones have expired.
 
-A server that has already accepted the mutation does not cancel it. If it waits for a lock or another server there, it
-can still be applied after the process has been reaped.
+A rename that arrived just before its expiry and waited for a silent reader's lease was still applied later. The
+coordinator now checks the expiry before it commits, and a forwarding server converts it to the leader's clock. The
+exceptions are a directory move whose ancestors are validated, which may take any time, and an entry that is already in the log.
 
-**Test.** `MountKilledCallerTest`, `CancelledMutationThatArrivesLateIsNotApplied`.
+**Test.** `MountKilledCallerTest`, `CancelledMutationThatArrivesLateIsNotApplied`, `CancelledMutationTest`.
 
 **Cost.** In an outage, a killed process takes 1 to 4.5 s to exit. A request that is in transit for over 2 s is sent
 again.

@@ -13,4 +13,4 @@ original. The condition lasts until the blocks that were buffered at the kill ar
 
 **Test.** `WritesBehindAnAppliedCommitWithALostReplyAreStored`, `AbandonedWritesStayConditionalAfterALaterWrite`.
 
-**Cost.** A conflict also discards the writes that are buffered behind the killed writer's. Their writers get `EIO`.
+**Cost.** A conflict also discards later writes through the same open file description, with `EIO`.

@@ -8,10 +8,15 @@ zeros that the file never had.
 **Cause.** A read laid a copy of the buffer over committed bytes from a later instant. Buffered bytes get their time
 only at the commit.
 
-**Fix.** The overlay is deleted. A read first stores the buffer if that affects its result.
+**Failed fix.** Every such read first stored the buffer. GNU ld alternates 9,247 times between writing and reading its
+output, and a tester measured 21 to 25 s for a static link, against 2.1 to 2.4 s before.
 
-**Test.** `OutputIsNotOlderThanBufferedBytesThatItsWriterRead`, `ReadThatOverlapsATruncationReturnsNoZeros`.
+**Fix.** A descriptor reads its own buffered writes without a commit, unless the file changes during the read. The
+client then stores them before it creates an object or commits a later write to another file, waiting up to 2 s. Other
+descriptors still store the buffer first.
 
-**Cost.** A commit for each read of bytes written in the last second. A tester measured 21 to 25 s for GNU ld to link a
-static C++ program, against 2.1 to 2.4 s before (three runs each, on a loaded machine). ld alternates 9,247 times between
-writing and reading its output; gold and lld take 0.2 s. The slowdown was attributed to this fix by reading, not by bisection.
+**Test.** `FileReadsItsOwnBufferedBytesWithoutACommit`, `BufferedBytesThatWereReadAreStoredBeforeLaterOutputs`,
+`OutputIsNotOlderThanBufferedBytesThatItsWriterRead`, `ReadThatOverlapsATruncationReturnsNoZeros`.
+
+**Cost.** A commit for a read of another descriptor's buffered bytes. A process that reads back its own unflushed bytes
+can still write an older output through another mount, or while the input's partition is down.

@@ -20,11 +20,9 @@ discarded. No call failed.
 | The daemon's shutdown times out | Exit status 1 |
 | The client is killed or destroyed | Not recorded. The file has a prefix of its blocks |
 
-The record is local, so another client can still publish the file. A mark on the servers was considered and not built.
-Set after the loss, it misses a killed or cut-off writer, which is how a lock expires. Set before the first buffered
-write, it costs a commit per file, and leaves each file of a crashed host impossible to rename.
+[Other clients](bug-lost-write-published.md) learn of a loss from the file.
 
 **Test.** `WriteBackThatIsRefusedAfterTheExpiryBlocksPublication`, `WriteBackThatTimesOutBlocksPublication`,
-`TruncationKeepsTheErrorOfAWriteThatIsLostMeanwhile`. `KnownIssueLostWriteTest` shows the remainder.
+`TruncationKeepsTheErrorOfAWriteThatIsLostMeanwhile`.
 
 **Cost.** None.

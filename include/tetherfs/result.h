@@ -31,9 +31,11 @@ enum class Error : std::uint32_t {
   kWouldBlock = 19,      // Another owner holds a conflicting file lock.
   kLockLost = 20,        // The file lock that guarded this call has expired.
   kTooManyLocks = 21,
-  kNoAttribute = 22,   // The object has no extended attribute with that name.
-  kCorrupt = 23,       // Every replica of the data fails its checksum.
-  kSnapshotLost = 24,  // The servers no longer have the state that a listing began to show.
+  kNoAttribute = 22,    // The object has no extended attribute with that name.
+  kCorrupt = 23,        // Every replica of the data fails its checksum.
+  kSnapshotLost = 24,   // The servers no longer have the state that a listing began to show.
+  kWriteLost = 25,      // A client has lost a write to the file, which is therefore not published.
+  kWritesPending = 26,  // A client has buffered writes to the file and does not store them.
 
   // The library retries the following errors and never returns them.
   kNotLeader = 100,

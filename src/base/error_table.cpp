@@ -39,6 +39,8 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kNoAttribute, ENODATA, "no such attribute"},
     {Error::kCorrupt, EIO, "every replica of the data is damaged"},
     {Error::kSnapshotLost, EIO, "the snapshot of the listing is no longer available"},
+    {Error::kWriteLost, EIO, "a write to the file was lost"},
+    {Error::kWritesPending, EIO, "a client has not stored its writes to the file"},
     {Error::kNotLeader, EIO, "server is not the leader", RetryClass::kNotApplied},
     {Error::kOverloaded, EIO, "server is overloaded", RetryClass::kNotApplied},
     {Error::kInterrupted, EIO, "request interrupted", RetryClass::kMaybeApplied},

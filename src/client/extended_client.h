@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -30,7 +31,13 @@ struct ChunkFingerprint {
   std::uint64_t hash = 0;
 };
 
+// What another client must not have done to a file for buffered writes to be stored. Each includes
+// the one before it.
+enum class WriteCondition : std::uint8_t { kNone, kNotTruncated, kUnchangedContent };
+
 using HeldLock = std::pair<ObjectId, LockOwner>;
+// Fails with Error::kLockLost if `thread` holds an expired lock.
+using LockConfirmer = std::function<Task<Result<void>>(std::int32_t thread)>;
 
 // Adds the operations that only the mount needs. They are not part of the public API.
 class ExtendedClient : public Client {
@@ -46,14 +53,16 @@ class ExtendedClient : public Client {
   // Returns how often accepted writes to any file were lost.
   [[nodiscard]] virtual std::uint64_t get_lost_write_count() const = 0;
 
-  // For a writer that is killed before its buffered writes to `file` are stored. They, and the
-  // writes that are buffered behind them, count as lost if another client changes the file's
-  // content first.
-  virtual void abandon_writes(ObjectId file) = 0;
+  // For a writer that may be run again before its writes through `file`, which is from open_file,
+  // are stored. They count as lost unless `condition` holds then.
+  virtual void abandon_writes(File& file, WriteCondition condition) = 0;
   // Returns when no server accepts a delayed request of an already cancelled mutation any longer.
   virtual Task<void> wait_for_cancelled_mutations() = 0;
 
   [[nodiscard]] virtual bool holds_lock(const HeldLock& lock) const = 0;
+  // Makes each write and mutation that has a Context::thread depend on `confirmer`: at its start,
+  // and again whenever a lock may have expired before it is stored.
+  virtual void set_lock_confirmer(LockConfirmer confirmer) = 0;
   // Returns the locks that have expired or may have, unless their unlock has been requested.
   [[nodiscard]] virtual std::vector<HeldLock> list_unconfirmed_locks() const = 0;
   // Fails with Error::kLockLost if this client's locks on `file` have expired.

@@ -61,35 +61,40 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<CreateResult>> create_file(Context context, ObjectId directory, std::string name,
                                          CreateOptions options) override {
+    const Call call = start_call(context);
+    co_await files_.drain_inputs(call.deadline);
     const std::uint64_t sequence = files_.get_sequence();
-    auto result = co_await client::create_file(session_, start_call(context), directory,
-                                               std::move(name), std::move(options));
+    auto result = co_await client::create_file(session_, call, directory, std::move(name),
+                                               std::move(options));
     if (result) files_.merge_attributes(result->attributes, sequence);
     co_return result;
   }
   Task<Result<Attributes>> create_directory(Context context, ObjectId directory, std::string name,
                                             DirectoryOptions options) override {
-    return client::create_directory(session_, start_call(context), directory, std::move(name),
-                                    options);
+    const Call call = start_call(context);
+    co_await files_.drain_inputs(call.deadline);
+    co_return co_await client::create_directory(session_, call, directory, std::move(name),
+                                                options);
   }
   Task<Result<Attributes>> create_symlink(Context context, ObjectId directory, std::string name,
                                           std::string target) override {
-    return client::create_symlink(session_, start_call(context), directory, std::move(name),
-                                  std::move(target));
+    const Call call = start_call(context);
+    co_await files_.drain_inputs(call.deadline);
+    co_return co_await client::create_symlink(session_, call, directory, std::move(name),
+                                              std::move(target));
   }
   Task<Result<Attributes>> create_special_file(Context context, ObjectId directory,
                                                std::string name,
                                                SpecialFileOptions options) override {
-    return client::create_special_file(session_, start_call(context), directory, std::move(name),
-                                       options);
+    const Call call = start_call(context);
+    co_await files_.drain_inputs(call.deadline);
+    co_return co_await client::create_special_file(session_, call, directory, std::move(name),
+                                                   options);
   }
   Task<Result<Attributes>> create_link(Context context, ObjectId object, ObjectId directory,
                                        std::string name) override {
-    const Call call = start_call(context);
-    const auto flushed = co_await files_.flush_for_publication(call, object);
-    if (!flushed) co_return flushed.error();
-    co_return co_await merge_attributes(
-        client::create_link(session_, call, object, directory, std::move(name)));
+    return merge_attributes(flush_and_link(session_, files_, start_call(context), object,
+                                           {directory, std::move(name)}));
   }
   Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) override {
     return client::remove_entry(session_, start_call(context), {directory, std::move(name)},
@@ -262,9 +267,15 @@ class ClusterClient final : public ExtendedClient {
   [[nodiscard]] std::uint64_t get_lost_write_count() const override {
     return files_.get_failure_count();
   }
-  void abandon_writes(ObjectId file) override { files_.abandon_writes(file); }
+  void abandon_writes(File& file, WriteCondition condition) override {
+    client::abandon_writes(file, condition);
+  }
   Task<void> wait_for_cancelled_mutations() override {
     return session_.wait_for_cancelled_mutations();
+  }
+  void set_lock_confirmer(LockConfirmer confirmer) override {
+    session_.set_mutation_fence(
+        {std::move(confirmer), [this] { return files_.get_lock_leases().get_next_expiry_time(); }});
   }
   [[nodiscard]] bool holds_lock(const HeldLock& lock) const override {
     return locks_.holds_lock(lock);

@@ -63,7 +63,7 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
       decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr) {}
 
 Call Session::start_call(Context context) const {
-  Call call{.credentials = std::move(context.credentials)};
+  Call call{.credentials = std::move(context.credentials), .thread = context.thread};
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   const auto max_timeout =
       std::chrono::floor<std::chrono::milliseconds>(runtime::kNoDeadline - now);
@@ -176,10 +176,38 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   proto::Request request;
   request.set_group(to_underlying(partition));
   *request.mutable_mutation() = std::move(mutation);
-  auto response = co_await leases_.send_mutation(std::move(request), call.deadline);
+  auto response = co_await (call.thread != 0 && fence_.confirm_locks
+                                ? send_fenced_mutation(call, std::move(request))
+                                : leases_.send_mutation(std::move(request), call.deadline));
   retained.reservation.reset();
   if (!response) co_return response.error();
   co_return std::move(*response->mutable_mutation());
+}
+
+Task<Result<void>> Session::confirm_caller_locks(const Call& call) const {
+  if (call.thread == 0 || !fence_.confirm_locks) co_return {};
+  co_return co_await fence_.confirm_locks(call.thread);
+}
+
+// Each attempt ends, in the servers too, before any lock can expire.
+Task<Result<proto::Response>> Session::send_fenced_mutation(const Call& call,
+                                                            proto::Request request) {
+  while (true) {
+    const runtime::MonotonicTime expiry_time = fence_.get_next_expiry_time();
+    if (const auto status = co_await confirm_caller_locks(call); !status) {
+      co_return request.may_be_applied() ? Error::kOutcomeUnknown : status.error();
+    }
+    // The confirmation may have waited for a renewal.
+    if (fence_.get_next_expiry_time() < expiry_time) continue;
+    if (expiry_time >= call.deadline)
+      co_return co_await leases_.send_mutation(std::move(request), call.deadline);
+    auto response = co_await leases_.send_mutation(request, expiry_time);
+    const bool is_unknown = response.has_error(Error::kOutcomeUnknown);
+    const bool has_timed_out = response.has_error(Error::kUnavailable) ||
+                               (is_unknown && loop_.get_monotonic_time() >= expiry_time);
+    if (!has_timed_out) co_return response;
+    if (is_unknown) request.set_may_be_applied(true);
+  }
 }
 
 Task<void> Session::record_hit() {

@@ -12,6 +12,7 @@
 #include "client/cache/prefetch_policy.h"
 #include "client/config.h"
 #include "client/data/transfer_window.h"
+#include "client/extended_client.h"
 #include "client/mutation_window.h"
 #include "client/request_sequencer.h"
 #include "protocol/features.h"
@@ -40,6 +41,14 @@ struct Call {
   Credentials credentials;
   runtime::MonotonicTime deadline = runtime::kNoDeadline;
   RetainedRequestId* retained_id = nullptr;  // Only for one mutation at a time.
+  std::int32_t thread = 0;                   // As in Context.
+};
+
+// No mutation is transmitted for a thread whose locks may have expired.
+struct MutationFence {
+  LockConfirmer confirm_locks;
+  // Returns the earliest future time at which a lock expires unless it is renewed.
+  std::function<runtime::MonotonicTime()> get_next_expiry_time;
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.
@@ -116,8 +125,12 @@ class Session {
                                              proto::Query query);
   Task<Result<proto::MutationReply>> send_mutation(const Call& call, GroupId partition,
                                                    proto::Mutation mutation);
+  void set_mutation_fence(MutationFence fence) { fence_ = std::move(fence); }
+  // Fails with Error::kLockLost if the thread of `call` holds an expired lock.
+  Task<Result<void>> confirm_caller_locks(const Call& call) const;
 
  private:
+  Task<Result<proto::Response>> send_fenced_mutation(const Call& call, proto::Request request);
   [[nodiscard]] bool has_cluster_map() const;
   // Counts a request, and loads the map that it needs.
   Task<Result<void>> start_request(GroupId partition, runtime::MonotonicTime deadline);
@@ -136,6 +149,7 @@ class Session {
   TransferWindow small_upload_window_{loop_};
   TransferWindow large_upload_window_{loop_};
   RequestSequencer sequencer_;
+  MutationFence fence_;
   std::map<GroupId, MutationWindow> mutation_windows_;
   runtime::Notifier window_opened_{loop_};  // That of `sequencer_`, in any partition.
   runtime::Notifier map_fetch_ended_{loop_};

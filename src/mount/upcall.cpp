@@ -66,20 +66,11 @@ void keep_extra_link(const Upcall& upcall, Reply& reply) {
   }
 }
 
-bool is_fenced_by_locks(std::uint32_t opcode) {
-  return opcode == FUSE_RENAME || opcode == FUSE_RENAME2 || opcode == FUSE_LINK ||
-         opcode == FUSE_UNLINK || opcode == FUSE_RMDIR;
-}
-
 Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result) {
   MountState& state = upcall.get_state();
   NodeTable& nodes = state.nodes;
   if (upcall.get_header().opcode == FUSE_GETATTR && has_saved_state(upcall)) {
     co_await discard_state_of_earlier_call(upcall);
-  }
-  if (is_fenced_by_locks(upcall.get_header().opcode)) {
-    const auto confirmed = co_await state.lock_holders.confirm_locks(upcall.get_thread());
-    if (!confirmed) co_return result.set_value(confirmed.error());
   }
   Reply reply = co_await handler;
   // The handle of a removed FIFO is stale, and its open sends only a GETATTR.
@@ -195,7 +186,9 @@ Context Upcall::get_context() const {
 
 Context Upcall::get_context_without_groups() const {
   const fuse_ctx& caller = *fuse_req_ctx(request_);
-  return {.credentials = {.uid = caller.uid, .gid = caller.gid}, .timeout = std::nullopt};
+  return {.credentials = {.uid = caller.uid, .gid = caller.gid},
+          .timeout = std::nullopt,
+          .thread = caller.pid};
 }
 
 Context Upcall::get_permitted_context(ObjectId object, std::uint32_t access_mask) const {

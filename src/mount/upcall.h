@@ -61,7 +61,7 @@ struct MountState {
   absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};
   KernelLocks locks{loop, client, descriptors, syscall_threads};
   WalIndexGuard wal_indexes{loop, client, page_cache};
-  LockHolders lock_holders{client, workers, locks};
+  LockHolders lock_holders{client, workers, locks, syscall_threads.get_mount_device()};
   KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};
   OperandTracker operands{};

@@ -30,6 +30,8 @@ enum class Feature : std::uint32_t {
   kLoggedFeatureVersion = 4,  // PartitionCommand.feature_version, which enables the next two.
   kStoredUndoRecords = 4,     // EntryUndoRecord.
   kSquashedLockCheck = 4,     // A root-squashed caller cannot lock what only root may open.
+  kBufferReports = 4,         // WriteRequest.buffer_report, and write_barrier_time.
+  kForwardedExpiry = 4,       // A forwarding server converts Request.expiry_milliseconds.
 };
 
 // The range of ClusterMap.feature_version that this release supports.

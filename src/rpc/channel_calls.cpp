@@ -118,8 +118,12 @@ void Channel::send_call(PendingCall& call, MonotonicTime now) {
 void Channel::transmit(PendingCall& call, MonotonicTime now) {
   call.request.set_call_id(call.call_id);
   call.request.set_deadline_milliseconds(server_clock_.encode_deadline(call.deadline));
-  if (call.request.has_mutation() && !pool_.identity_.endpoint) {
-    call.expiry_time = now + kMutationLifetime;
+  if (call.request.has_mutation()) {
+    if (!pool_.identity_.endpoint) {
+      call.expiry_time = std::min(call.deadline, now + kMutationLifetime);
+    } else if (!call.transmit_time) {
+      call.expiry_time = decode_deadline(call.request.expiry_milliseconds());
+    }
     call.request.set_expiry_milliseconds(server_clock_.encode_deadline(call.expiry_time));
   }
   if (!send_request(*connection_, call.request)) return finish_call(call, Error::kInvalidArgument);

@@ -32,7 +32,8 @@ bool is_small_request(const proto::Request& request) {
 // may have moved ahead, and answers with that time. Only for a mutation that no server has
 // executed.
 bool restamp_refused_mutation(proto::Request& request, const proto::Response& response) {
-  if (!request.has_mutation() || response.error() != to_underlying(Error::kOutcomeUnknown) ||
+  if (!request.has_mutation() || request.may_be_applied() ||
+      response.error() != to_underlying(Error::kOutcomeUnknown) ||
       response.time() <= request.mutation().id().first_send_time()) {
     return false;
   }

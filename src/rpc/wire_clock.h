@@ -14,6 +14,13 @@ namespace tetherfs::rpc {
   return time.time_since_epoch() / std::chrono::milliseconds(1) + 1;
 }
 
+// For a time on the local clock. Returns kNoDeadline for 0 and for a value that is out of range.
+[[nodiscard]] inline runtime::MonotonicTime decode_deadline(std::uint64_t milliseconds) {
+  if (milliseconds == 0 || milliseconds >= encode_clock(runtime::kNoDeadline))
+    return runtime::kNoDeadline;
+  return runtime::MonotonicTime(std::chrono::milliseconds(milliseconds));
+}
+
 // For the receiver of `request`. The result is at most an hour, also if there is no deadline.
 [[nodiscard]] inline runtime::Duration get_remaining_time(const proto::Request& request,
                                                           runtime::MonotonicTime now) {

@@ -1,10 +1,10 @@
-// Changes to names after a lock has expired.
+// Changes to names and files after a lock has expired.
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <future>
 
-#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -53,27 +53,50 @@ TEST_F(MountExpiredLockTest, FenceEndsWithTheClose) {
     expire_lock_of_a("lock");
     ASSERT_EQ(try_rename(a / "first", a / "second"), EIO);
     const std::string text(8 << 20, 'x');
-    ASSERT_EQ(write(log.get(), text.data(), text.size()), std::ssize(text));
+    ASSERT_EQ(get_errno(write(log.get(), text.data(), text.size())), EIO);
   }
   EXPECT_EQ(try_rename(a / "first", a / "second"), 0);
   EXPECT_EQ(try_rename(a / "lock", a / "old_lock"), 0);
 }
 
-using KnownIssueExpiredLockTest = MountExpiredLockTest;
-
-TEST_F(KnownIssueExpiredLockTest, ThreadThatSharesTheLockIsNotFenced) {
+TEST_F(MountExpiredLockTest, ThreadThatSharesTheLockIsFenced) {
   write_text_file(a / "out.tmp", "output");
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
   expire_lock_of_a("lock");
   auto error = std::async(std::launch::async, [&] { return try_rename(a / "out.tmp", a / "out"); });
-  expect_known_issue(error.get() == 0,
-                     "a rename succeeds under an expired lock that another thread took");
+  EXPECT_EQ(error.get(), EIO);
 }
 
-using KnownIssueLostWriteTest = MountExpiredLockTest;
+TEST_F(MountExpiredLockTest, HolderChangesNoOtherFile) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor data = open_file(a / "data", O_WRONLY);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  expire_lock_of_a("lock");
+  EXPECT_EQ(get_errno(write(data.get(), "new", 3)), EIO);
+  EXPECT_EQ(get_errno(ftruncate(data.get(), 0)), EIO);
+  EXPECT_EQ(get_errno(mkdir((a / "done").c_str(), 0755)), EIO);
+  EXPECT_EQ(get_errno(fsync(data.get())), 0);
+  EXPECT_EQ(read_content(b / "data"), "old");
+}
 
-TEST_F(KnownIssueLostWriteTest, AnotherMountPublishesAFileWithALostWrite) {
+TEST_F(MountExpiredLockTest, ProcessThatHasTheFileOpenOnAnotherMountIsNotFenced) {
+  auto holder = std::async(std::launch::async, [&] {
+    return run_command(
+        {"flock", a / "lock", "bash", "-c",
+         R"(mkdir "$1/locked"; until [ -d "$2/done" ]; do sleep 0.05; done; mkdir "$1/late")",
+         "holder", a, b});
+  });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+  expire_lock_of_a("lock");
+  const FileDescriptor lock = open_file(b / "lock", O_RDONLY);
+  EXPECT_EQ(try_rename(a / "locked", a / "renamed"), 0);
+  std::filesystem::create_directory(b / "done");
+  EXPECT_NE(holder.get().exit_status, 0);
+}
+
+TEST_F(MountExpiredLockTest, AnotherMountDoesNotPublishAFileWithALostWrite) {
   write_text_file(a / "out.tmp", "old");
   const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
@@ -82,8 +105,9 @@ TEST_F(KnownIssueLostWriteTest, AnotherMountPublishesAFileWithALostWrite) {
   expire_lock_of_a("out.tmp");
   mapping.store("new");
   ASSERT_EQ(mapping.sync(), EIO);
-  expect_known_issue(try_rename(b / "out.tmp", b / "out") == 0 && read_content(b / "out") == "old",
-                     "another mount publishes a file whose write was lost");
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
+  write_text_file(b / "out.tmp", "rerun");
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
 }
 
 }  // namespace

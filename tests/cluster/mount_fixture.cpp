@@ -14,6 +14,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include "cluster/cluster_access.h"
+#include "protocol/features.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::cluster_test {
@@ -118,6 +120,15 @@ void MountTest::SetUp() {
     GTEST_SKIP() << "a new PID namespace requires root";
   }
   cluster.emplace(server_count, options_);
+  // A new cluster raises its feature version shortly after it has started to serve.
+  ASSERT_TRUE(wait_until([&] {
+    const auto status = get_status(*cluster);
+    const auto has_newest_map = [&](const auto& server) {
+      return server.value("map_version", 0) == status["map_version"];
+    };
+    return status["feature_version"] == protocol::kMaxFeatureVersion &&
+           std::ranges::all_of(status["servers"], has_newest_map);
+  }));
   a = mount_a.emplace(*cluster, "a", Arguments(), pid_namespace).get_path();
   remount_b();
 }

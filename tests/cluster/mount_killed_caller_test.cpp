@@ -10,12 +10,15 @@
 #include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
 namespace {
 
 class MountKilledCallerTest : public MountTest {
  protected:
+  using MountTest::MountTest;
+
   void SetUp() override {
     MountTest::SetUp();
     if (IsSkipped()) return;
@@ -26,7 +29,12 @@ class MountKilledCallerTest : public MountTest {
       if (is_reply_blocked) {
         return frame.envelope.response().mutation().attributes().size() == kBlockedData.size();
       }
-      return is_commit_blocked && !extents.empty() && extents[0].data().starts_with(kBlockedData);
+      const bool is_blocked =
+          is_commit_blocked && !extents.empty() && extents[0].data().starts_with(kBlockedData);
+      if (frame.envelope.request().mutation().write().has_max_truncation_time())
+        has_conditional_commit = true;
+      if (is_blocked) has_blocked_commit = true;
+      return is_blocked;
     });
   }
 
@@ -59,6 +67,8 @@ class MountKilledCallerTest : public MountTest {
 
   static constexpr std::string_view kBlockedData = "killed";
   std::atomic<bool> is_commit_blocked = true;
+  std::atomic<bool> has_blocked_commit = false;
+  std::atomic<bool> has_conditional_commit = false;
   std::atomic<bool> is_reply_blocked = false;
 
  private:
@@ -73,11 +83,12 @@ TEST_F(MountKilledCallerTest, BufferedWritesDoNotOverwriteTheRerun) {
   EXPECT_EQ(read_content(b / "out.tmp"), "rerun output");
 }
 
-TEST_F(MountKilledCallerTest, BufferedWritesAreStoredIfTheFileWasOnlyRenamed) {
+TEST_F(MountKilledCallerTest, BufferedWritesAreStoredIfOnlyTheModeHasChanged) {
   run_killed_job();
-  ASSERT_EQ(try_rename(b / "out.tmp", b / "out.failed"), 0);
+  std::filesystem::permissions(b / "out.tmp", std::filesystem::perms::owner_all);
   is_commit_blocked = false;
-  EXPECT_EQ(get_errno(fsync(open_file(a / "out.failed", O_WRONLY).get())), 0);
+  EXPECT_EQ(get_errno(fsync(open_file(a / "out.tmp", O_WRONLY).get())), 0);
+  ASSERT_EQ(try_rename(b / "out.tmp", b / "out.failed"), 0);
   EXPECT_EQ(read_content(b / "out.failed"), "killed");
 }
 
@@ -105,7 +116,30 @@ TEST_F(MountKilledCallerTest, ChildWithAnInheritedDescriptorKeepsTheWritesOfItsP
   EXPECT_EQ(get_errno(fsync(open_file(a / "out.tmp.child", O_WRONLY).get())), 0);
 }
 
+TEST_F(MountKilledCallerTest, ProcessThatIsBlockedInItsExitDoesNotOverwriteTheRerun) {
+  auto job = std::async(std::launch::async, [&] {
+    return run_command({"bash", "-c", R"(exec > "$1"; printf killed)", "job", a / "out.tmp"});
+  });
+  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
+  write_text_file(b / "out.tmp", "rerun output");
+  is_commit_blocked = false;
+  job.wait();
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
+  EXPECT_EQ(read_content(b / "out"), "rerun output");
+}
+
 using MountUnlockOrderTest = MountKilledCallerTest;
+
+TEST_F(MountUnlockOrderTest, UnlockStoresTheMappedStoresToAnotherFile) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  const FileDescriptor data = open_file(a / "data", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  mapping.store("new");
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  EXPECT_EQ(read_content(b / "data"), "new");
+}
 
 TEST_F(MountUnlockOrderTest, UnlockWaitsForAnUnavailableFileOfTheHolder) {
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
@@ -166,18 +200,44 @@ TEST_F(KnownIssueUnlockOrderTest, UnlockWaitsForAnUnavailableFileOfAnotherProces
                      "an unlock waits for the unavailable file of an unrelated writer");
 }
 
-using KnownIssueKilledCallerTest = MountKilledCallerTest;
-
-TEST_F(KnownIssueKilledCallerTest, WritesOfAnotherProcessAreDiscardedWithThoseOfAKilledWriter) {
+TEST_F(MountKilledCallerTest, WritesOfAnotherProcessAreStoredWithoutThoseOfAKilledWriter) {
   const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
   run_killed_job();
   ASSERT_EQ(pwrite(file.get(), "alive", 5, 10), 5);
   ASSERT_EQ(write(open_file(b / "out.tmp", O_WRONLY).get(), "rerun", 5), 5);
   is_commit_blocked = false;
-  ASSERT_EQ(get_errno(fsync(file.get())), EIO);
-  expect_known_issue(read_content(b / "out.tmp") == "rerun",
-                     "a running process loses its buffered writes with those of a killed writer");
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(read_content(b / "out.tmp"), "rerun" + std::string(5, '\0') + "alive");
 }
+
+class MountBlockedHolderTest : public MountKilledCallerTest {
+ protected:
+  MountBlockedHolderTest() : MountKilledCallerTest({"--lock-lease-seconds", "3"}) {}
+
+  // Lets the lock expire while a write to another file is in progress, or buffered.
+  void expect_fenced_write(int flags) {
+    const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT | flags);
+    const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+    ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+    auto error = std::async(std::launch::async, [&] {
+      return write(data.get(), "killed", 6) < 0 ? errno : get_errno(fsync(data.get()));
+    });
+    EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
+    kill(mount_a->get_pid(), SIGSTOP);
+    EXPECT_EQ(get_errno(flock(open_file(b / "lock", O_RDONLY).get(), LOCK_EX)), 0);
+    write_text_file(b / "data", "successor");
+    is_commit_blocked = false;
+    kill(mount_a->get_pid(), SIGCONT);
+    EXPECT_EQ(error.get(), EIO);
+    EXPECT_EQ(read_content(b / "data"), "successor");
+  }
+};
+
+TEST_F(MountBlockedHolderTest, ExpiredLockFencesABufferedWriteToAnotherFile) {
+  expect_fenced_write(0);
+}
+
+TEST_F(MountBlockedHolderTest, ExpiredLockFencesACallInProgress) { expect_fenced_write(O_APPEND); }
 
 }  // namespace
 }  // namespace tetherfs::cluster_test

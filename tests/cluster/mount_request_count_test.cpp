@@ -125,7 +125,7 @@ TEST_P(MountRequestCountTest, WarmImportBeforeAndAfterTheLeasesHaveLapsed) {
 }
 
 TEST_P(MountRequestCountTest, CreateWriteCloseAndRename) {
-  expect_requests(5.5, [](const fs::path& path) {
+  expect_requests(6.5, [](const fs::path& path) {
     const std::string temporary = path.string() + ".tmp";
     EXPECT_EQ(try_write(open_file(temporary, O_WRONLY | O_CREAT | O_TRUNC), "data"), 0);
     EXPECT_EQ(try_rename(temporary, path.string() + ".out"), 0);

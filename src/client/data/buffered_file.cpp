@@ -85,6 +85,10 @@ class BufferedFile final : public File {
     co_return co_await content_.seek(call, id_, offset, target);
   }
 
+  void abandon_writes(WriteCondition condition) {
+    state_->buffer.abandon_writes(*writer_, condition, state_->committed.attributes);
+  }
+
  private:
   Call start_call(Context& context) const { return session_.start_call(std::move(context)); }
 
@@ -94,11 +98,23 @@ class BufferedFile final : public File {
 
   Task<Result<std::string>> read_range(const Call& call, std::uint64_t offset,
                                        std::uint32_t length) {
-    // Buffered bytes are stored before they are read, because only then do they have a time and an
-    // order relative to truncations.
-    if (!state_->buffer.has_overlap(offset, length)) {
-      const std::uint64_t buffered_end_offset =
-          std::min(state_->buffer.get_end_offset(), offset + length);
+    const WriteBuffer& buffer = state_->buffer;
+    const std::uint64_t buffered_end_offset =
+        std::clamp(buffer.get_end_offset(), offset, offset + length);
+    if (!buffer.is_empty() && buffer.has_only_writes_of(*writer_)) {
+      const std::uint64_t cache_epoch = state_->cache_epoch;
+      const std::vector<WriteBuffer::Piece> pieces = buffer.copy_range(offset, length);
+      auto data = co_await reader_.read(call, offset, length, cache_epoch);
+      if (!data || (pieces.empty() && offset + data->size() >= buffered_end_offset)) co_return data;
+      // After a commit or a truncation, `data` may be newer than `pieces`.
+      if (state_->cache_epoch == cache_epoch) {
+        data->resize(std::max(data->size(), buffered_end_offset - offset));
+        for (const auto& piece : pieces)
+          data->replace(piece.offset - offset, piece.data.size(), piece.data);
+        files_.record_buffered_read(id_);
+        co_return data;
+      }
+    } else if (!buffer.has_overlap(offset, length)) {
       auto data = co_await reader_.read(call, offset, length, state_->cache_epoch);
       if (!data || offset + data->size() >= buffered_end_offset) co_return data;
     }
@@ -108,7 +124,8 @@ class BufferedFile final : public File {
 
   Result<void> report_failure() {
     auto& failure = state_->failure;
-    if (!failure || failure->sequence == ignored_failure_) return {};
+    if (!failure || failure->sequence == ignored_failure_ || !failure->affects_writer(*writer_))
+      return {};
     failure->is_reported = true;
     return failure->error;
   }
@@ -118,7 +135,7 @@ class BufferedFile final : public File {
     if (!is_valid_range(offset, data.size())) co_return Error::kFileTooLarge;
     if (const auto status = report_failure(); !status) co_return status;
     const Call call = start_call(context);
-    auto status = co_await files_.write(call, state_, offset, data, baseline);
+    auto status = co_await files_.write(call, state_, writer_, offset, data, baseline);
     // The commit may clear these bits, and a stat after the write must show that.
     if (status && (state_->committed.attributes.mode & (S_ISUID | S_ISGID)) != 0) {
       status = co_await files_.drain(call, id_);
@@ -129,7 +146,8 @@ class BufferedFile final : public File {
 
   Task<Result<void>> flush(const Call& call) {
     const auto drained = co_await files_.drain(call, id_);
-    co_return drained ? report_failure() : drained;
+    const auto status = report_failure();
+    co_return status ? drained : status;
   }
 
   Task<Result<void>> mutate(const Call& call, Task<Result<Attributes>> mutation) {
@@ -143,6 +161,7 @@ class BufferedFile final : public File {
   ContentReader& content_;
   const ObjectId id_;
   const std::shared_ptr<FileState> state_;
+  const std::shared_ptr<Writer> writer_ = std::make_shared<Writer>();
   std::optional<FileTable::CacheRegistration> cache_registration_;
   std::uint64_t ignored_failure_ = 0;  // A WriteFailure::sequence.
   FileReader reader_{content_, id_};
@@ -154,6 +173,10 @@ std::unique_ptr<File> open_buffered_file(Session& session, FileTable& files, Con
                                          const Attributes& file,
                                          std::optional<ExternalCache> cache) {
   return std::make_unique<BufferedFile>(session, files, content, file, std::move(cache));
+}
+
+void abandon_writes(File& file, WriteCondition condition) {
+  dynamic_cast<BufferedFile&>(file).abandon_writes(condition);
 }
 
 }  // namespace tetherfs::client

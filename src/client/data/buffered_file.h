@@ -15,4 +15,7 @@ namespace tetherfs::client {
                                                        const Attributes& file,
                                                        std::optional<ExternalCache> cache);
 
+// Implements ExtendedClient::abandon_writes. `file` must be from open_buffered_file.
+void abandon_writes(File& file, WriteCondition condition);
+
 }  // namespace tetherfs::client

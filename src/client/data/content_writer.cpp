@@ -30,6 +30,10 @@ proto::Mutation make_write(const WriteTarget& target) {
   if (target.attribute_changes != nullptr) {
     *request.mutable_attribute_changes() = *target.attribute_changes;
   }
+  if (target.max_truncation_time) {
+    request.set_max_truncation_time(protocol::encode_time(*target.max_truncation_time));
+  }
+  if (target.buffer_report != nullptr) *request.mutable_buffer_report() = *target.buffer_report;
   return mutation;
 }
 

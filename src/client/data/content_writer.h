@@ -20,6 +20,8 @@ struct WriteTarget {
   bool appends = false;
   std::optional<Timestamp> expected_change_time;                   // See WriteRequest.
   const proto::SetAttributesRequest* attribute_changes = nullptr;  // See WriteRequest.
+  std::optional<Timestamp> max_truncation_time{};                  // See WriteRequest.
+  const proto::BufferReport* buffer_report = nullptr;              // See WriteRequest.
 };
 
 // Ranges of one file whose bytes are stored together: inline, or as one chunk.

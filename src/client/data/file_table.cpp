@@ -1,6 +1,7 @@
 #include "client/data/file_table.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -17,6 +18,8 @@ namespace {
 // A query would have to be overtaken by commits to this many other files to miss one of them.
 constexpr std::size_t kCommitsPerGeneration = 4096;
 constexpr std::chrono::seconds kFailurePollInterval{10};
+// Outlasts a failover. A longer outage of an input does not stop other files.
+constexpr std::chrono::seconds kInputDrainTimeout{2};
 
 // Returns whether `known` arrived after the start of the request that returned `reply`, and is
 // newer.
@@ -96,11 +99,11 @@ void FileTable::remove_external_cache(FileState& state, CacheRegistration regist
 }
 
 Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState> state,
-                                    std::uint64_t offset, std::string_view data,
-                                    std::string_view baseline) {
+                                    std::shared_ptr<Writer> writer, std::uint64_t offset,
+                                    std::string_view data, std::string_view baseline) {
   const bool is_write_back =
       has_writable_cache(*state) && (!baseline.empty() || state->eviction_count > 0);
-  const auto status = co_await buffer_write(call, state, offset, data, baseline);
+  const auto status = co_await buffer_write(call, state, std::move(writer), offset, data, baseline);
   if (!status && is_write_back && !data.empty()) {
     // From a flush, Error::kUnavailable would mean that the bytes are still buffered.
     record_failure(state->id,
@@ -110,8 +113,10 @@ Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState>
 }
 
 Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<FileState> state,
-                                           std::uint64_t offset, std::string_view data,
-                                           std::string_view baseline) {
+                                           std::shared_ptr<Writer> writer, std::uint64_t offset,
+                                           std::string_view data, std::string_view baseline) {
+  if (const auto status = co_await session_.confirm_caller_locks(call); !status) co_return status;
+  if (call.thread != 0) writer->thread = call.thread;
   const std::uint64_t lease = lock_leases_.get_lease(state->id);
   if (lease == kExpiredLease) co_return Error::kLockLost;
   const LockLeases::Pin lease_pin = lock_leases_.pin_lease(state->id);
@@ -119,17 +124,33 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
   while (!data.empty()) {
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     // `data` must not be stored behind the gap that discarded writes have left.
-    if (state->failure && state->failure_count != failure_count) co_return state->failure->error;
+    if (state->failure && state->failure_count != failure_count &&
+        state->failure->affects_writer(*writer))
+      co_return state->failure->error;
     const std::size_t byte_count =
-        state->buffer.write(call.credentials, lease, offset, data, baseline);
+        state->buffer.write(writer, call.credentials, lease, offset, data, baseline);
     state->write_sequence = ++sequence_;
+    buffered_inputs_.erase(state->id);
     if (lease_pin) state->lease_pin = LockLeases::copy_pin(lease_pin);
     offset += byte_count;
     data.remove_prefix(byte_count);
     if (!baseline.empty()) baseline.remove_prefix(byte_count);
     if (!state->is_writing_back) scope_.spawn(write_back(state));
   }
+  if (state->buffer.get_reporter().has_unreported_writes())
+    co_await wait_for_report(*state, call.deadline);
   co_return {};
+}
+
+Task<void> FileTable::wait_for_report(FileState& state, runtime::MonotonicTime deadline) {
+  const GroupId partition = get_partition(state.id);
+  const auto overdue = find(overdue_reports_[partition]);
+  if (overdue && overdue->buffer.get_reporter().is_overdue()) co_return;
+  deadline =
+      std::min(deadline, session_.get_loop().get_monotonic_time() + BufferReporter::kTimeout);
+  if (!co_await state.buffer.get_reporter().wait_until_reported(deadline)) {
+    overdue_reports_[partition] = state.id;
+  }
 }
 
 Task<Result<void>> FileTable::drain(const Call& call, ObjectId file) const {
@@ -150,20 +171,27 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
   co_return {};
 }
 
-Task<void> FileTable::drain_files_written_since(std::uint64_t sequence) const {
+Task<void> FileTable::drain_files_written_since(std::uint64_t sequence) {
   const Call call;
   std::vector<Task<Result<void>>> drains;
   for (const ObjectId file : unflushed_) {
     const auto state = find(file);
-    if (state && state->write_sequence > sequence) drains.push_back(drain(call, file));
+    if (state && (state->write_sequence > sequence || has_writable_cache(*state))) {
+      drains.push_back(evict_and_drain(call, file, EvictedCaches::kWritable, sequence));
+    }
   }
   co_await runtime::when_all(session_.get_loop(), std::move(drains));
 }
 
-void FileTable::abandon_writes(ObjectId file) const {
-  const auto state = find(file);
-  if (state && session_.is_feature_active(protocol::Feature::kConditionalWrite)) {
-    state->buffer.require_unchanged_content(state->committed.attributes);
+Task<void> FileTable::drain_inputs(runtime::MonotonicTime deadline, const FileState* output) {
+  deadline = std::min(deadline, session_.get_loop().get_monotonic_time() + kInputDrainTimeout);
+  for (const ObjectId file : std::vector(buffered_inputs_.begin(), buffered_inputs_.end())) {
+    const auto input = find(file);
+    if (!input || !buffered_inputs_.contains(file)) continue;
+    const std::uint64_t write_sequence = input->write_sequence;
+    if (output != nullptr && write_sequence >= output->write_sequence) continue;
+    std::ignore = co_await input->buffer.drain(deadline);
+    if (input->write_sequence == write_sequence) buffered_inputs_.erase(file);
   }
 }
 
@@ -179,6 +207,7 @@ Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
                                            Task<Result<Attributes>> mutation) {
   const LockLeases::Pin lease_pin = lock_leases_.pin_lease(file);
   if (const auto drained = co_await drain(call, file); !drained) co_return drained.error();
+  co_await drain_inputs(call.deadline);
   const std::uint64_t start_sequence = sequence_;
   auto attributes = co_await mutation;
   if (const auto state = find(file)) {
@@ -217,8 +246,8 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
   co_return attributes;
 }
 
-Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file,
-                                              EvictedCaches caches) {
+Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches,
+                                              std::uint64_t skipped_sequence) {
   const auto state = find(file);
   if (!state) co_return {};
   ++state->eviction_count;
@@ -232,6 +261,7 @@ Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file,
     if (!co_await evicted.wait(call.deadline)) co_return Error::kUnavailable;
   }
   std::move(finish_eviction).Invoke();
+  if (skipped_sequence != 0 && state->write_sequence <= skipped_sequence) co_return {};
   co_return co_await state->buffer.drain(call.deadline);
 }
 
@@ -250,14 +280,20 @@ void FileTable::record_commit(FileState& state, const Attributes& attributes,
   new_commits_[state.id] = {attributes, ++sequence_};
 }
 
-void FileTable::record_failure(ObjectId file, Error error) {
+void FileTable::record_failure(ObjectId file, Error error, bool has_only_abandoned_writes) {
   const auto state = find(file);
   if (!state) return;
   get_logger().warn("buffered writes to object {} were lost: {}", to_underlying(file),
                     get_message(error));
   ++failure_count_;
   ++state->cache_epoch;
-  state->failure = {.error = error, .sequence = ++state->failure_count};
+  if (state->failure && !state->failure->has_only_abandoned_writes)
+    has_only_abandoned_writes = false;
+  state->failure = {.error = error,
+                    .sequence = ++state->failure_count,
+                    .has_only_abandoned_writes = has_only_abandoned_writes};
+  state->buffer.record_loss();
+  if (!state->is_writing_back) scope_.spawn(write_back(state));
   if (!state->is_watching_failure) scope_.spawn(watch_failure(state));
   update_unflushed(*state);
 }
@@ -274,15 +310,26 @@ void FileTable::update_unflushed(const FileState& state) {
 Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
   state->is_writing_back = true;
   update_unflushed(*state);
-  while (!state->buffer.is_empty()) {
+  WriteBuffer& buffer = state->buffer;
+  buffer.get_reporter().set_base_change_time(state->committed.attributes.change_time);
+  while (!buffer.is_empty() || buffer.has_unreported_loss()) {
+    if (buffer.has_unreported_loss()) {
+      co_await buffer.report_loss();
+      continue;
+    }
+    co_await buffer.wait_for_batch();
+    co_await drain_inputs(runtime::kNoDeadline, state.get());
     const std::uint64_t start_sequence = sequence_;
-    const auto attributes = co_await state->buffer.commit_next_batch();
+    const auto attributes = co_await buffer.commit_next_batch();
     if (attributes) {
       record_commit(*state, *attributes, start_sequence);
+    } else if (attributes.error() == Error::kWouldBlock) {
+      record_failure(state->id, Error::kOutcomeUnknown, /*has_only_abandoned_writes=*/true);
     } else {
       record_failure(state->id, attributes.error());
     }
   }
+  buffered_inputs_.erase(state->id);
   state->is_writing_back = false;
   state->lease_pin.reset();
   update_unflushed(*state);

@@ -29,6 +29,11 @@ struct FileState {
     Error error{};
     std::uint64_t sequence = 0;  // `failure_count` after this failure.
     bool is_reported = false;    // A File has returned it.
+    bool has_only_abandoned_writes = false;
+
+    [[nodiscard]] bool affects_writer(const Writer& writer) const {
+      return !has_only_abandoned_writes || writer.has_discarded_writes || !writer.has_written;
+    }
   };
 
   const ObjectId id;
@@ -87,20 +92,24 @@ class FileTable {
   // Returns how often writes to any file were lost.
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
   // Records that accepted writes to `file` were lost. Does nothing if `file` has no state.
-  void record_failure(ObjectId file, Error error);
+  void record_failure(ObjectId file, Error error, bool has_only_abandoned_writes = false);
 
   // Buffers `data` as WriteBuffer::write does. Fails at the deadline, with Error::kLockLost for
   // kExpiredLease, or with the error of an earlier write that is lost meanwhile. If `data` is from
   // an external cache, which does not keep it, a failure counts as a lost write.
-  Task<Result<void>> write(const Call& call, std::shared_ptr<FileState> state, std::uint64_t offset,
+  Task<Result<void>> write(const Call& call, std::shared_ptr<FileState> state,
+                           std::shared_ptr<Writer> writer, std::uint64_t offset,
                            std::string_view data, std::string_view baseline);
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
   Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
-  // For the files that were written after get_sequence returned `sequence`.
-  Task<void> drain_files_written_since(std::uint64_t sequence) const;
-  // See ExtendedClient::abandon_writes.
-  void abandon_writes(ObjectId file) const;
+  // For the files that were written after get_sequence returned `sequence`, or in an external
+  // cache.
+  Task<void> drain_files_written_since(std::uint64_t sequence);
+  // Buffered bytes get their time at the commit, and an output must not be older than an input.
+  // So if they are read, drain_inputs stores them before any later write or creation.
+  void record_buffered_read(ObjectId file) { buffered_inputs_.insert(file); }
+  Task<void> drain_inputs(runtime::MonotonicTime deadline, const FileState* output = nullptr);
   // Stores the writes in external caches and buffers. Fails if any write to `file` was lost, or its
   // locks have expired.
   Task<Result<void>> flush_for_publication(const Call& call, ObjectId file);
@@ -114,10 +123,13 @@ class FileTable {
  private:
   enum class EvictedCaches : std::uint8_t { kAll, kWritable };
 
-  Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches);
+  // Does not wait for a buffer that has no write after `skipped_sequence`, unless that is 0.
+  Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches,
+                                     std::uint64_t skipped_sequence = 0);
   Task<Result<void>> buffer_write(const Call& call, std::shared_ptr<FileState> state,
-                                  std::uint64_t offset, std::string_view data,
-                                  std::string_view baseline);
+                                  std::shared_ptr<Writer> writer, std::uint64_t offset,
+                                  std::string_view data, std::string_view baseline);
+  Task<void> wait_for_report(FileState& state, runtime::MonotonicTime deadline);
   void update_attributes(FileState& state, const Attributes& attributes,
                          std::uint64_t start_sequence);
   void record_commit(FileState& state, const Attributes& attributes, std::uint64_t start_sequence);
@@ -132,6 +144,9 @@ class FileTable {
   BufferBudget budget_{Notifier(session_.get_loop())};
   absl::flat_hash_map<ObjectId, std::weak_ptr<FileState>> states_;
   absl::btree_set<ObjectId> unflushed_;
+  absl::btree_set<ObjectId> buffered_inputs_;  // Read after their last write, which is buffered.
+  // The last file of each partition whose BufferReport has timed out.
+  absl::flat_hash_map<GroupId, ObjectId> overdue_reports_;
   // The replies to the latest commits, in two generations. They outlive their FileStates.
   absl::flat_hash_map<ObjectId, CommittedAttributes> new_commits_;
   absl::flat_hash_map<ObjectId, CommittedAttributes> old_commits_;

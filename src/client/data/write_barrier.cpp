@@ -1,5 +1,6 @@
 #include "client/data/write_barrier.h"
 
+#include <algorithm>
 #include <chrono>
 #include <optional>
 #include <utility>
@@ -12,6 +13,7 @@
 #include "client/operations/lookups.h"
 #include "client/operations/queries.h"
 #include "client/run_concurrently.h"
+#include "runtime/timer.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::client {
@@ -21,6 +23,9 @@ using LostWrites = absl::btree_map<ObjectId, Error>;
 
 // After this many changes of a moved entry during one rename, all files are flushed instead.
 constexpr int kMaxConditionalAttempts = 8;
+constexpr runtime::Duration kPendingWriteTimeout = std::chrono::seconds(10);
+constexpr runtime::Duration kMinPollInterval = std::chrono::milliseconds(2);
+constexpr runtime::Duration kMaxPollInterval = std::chrono::milliseconds(200);
 
 // Returns the error of a file below `root` that is in `lost_writes`. The search goes down and not
 // up from each file, because it then finds every hard link.
@@ -150,17 +155,47 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
   co_return co_await flush_directory(session, files, call, entry->id);
 }
 
-}  // namespace
+// Waits for other clients' buffered writes between the attempts of one rename or link.
+class WriteBarrier {
+ public:
+  // See RenameRequest.write_barrier_time.
+  [[nodiscard]] Timestamp get_time() const { return time_; }
+  [[nodiscard]] bool has_time() const { return time_ != Timestamp::max(); }
 
-Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
-                                    RenamedEntry source, RenamedEntry target, RenameMode mode) {
+  // A commit after the change time of `operand` shows that its client is still storing writes.
+  void add_operand(const Result<Attributes>& operand) {
+    if (!operand || operand->type != ObjectType::kFile) return;
+    time_ = has_time() ? std::max(time_, operand->change_time) : operand->change_time;
+  }
+
+  // Returns false at the timeout, which excludes the attempts, because an outage delays writers
+  // too.
+  Task<bool> wait_for_retry(runtime::EventLoop& loop, runtime::MonotonicTime deadline) {
+    const runtime::Duration interval =
+        std::clamp(wait_duration_, kMinPollInterval, kMaxPollInterval);
+    wait_duration_ += interval;
+    if (wait_duration_ > kPendingWriteTimeout ||
+        loop.get_monotonic_time() + 2 * interval > deadline)
+      co_return false;
+    co_await runtime::sleep_for(loop, interval);
+    co_return true;
+  }
+
+ private:
+  Timestamp time_ = Timestamp::max();
+  runtime::Duration wait_duration_{};
+};
+
+Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& call,
+                              RenamedEntry source, RenamedEntry target, RenameMode mode,
+                              Timestamp write_barrier_time) {
   for (int attempt = 0;; ++attempt) {
     if (attempt >= kMaxConditionalAttempts) {
       const auto lost_writes = co_await flush_all_files(session, files, call);
       if (!lost_writes) co_return lost_writes.error();
       if (lost_writes->empty()) {
         source.expected_object = target.expected_object = std::nullopt;
-        co_return co_await rename(session, call, source, target, mode);
+        co_return co_await rename(session, call, source, target, mode, write_barrier_time);
       }
     }
     const bool is_first_attempt = attempt == 0;
@@ -169,9 +204,41 @@ Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call cal
       status = co_await flush_entry(session, files, call, target, /*may_expect_change_time=*/false);
     }
     if (!status) co_return status;
-    status = co_await rename(session, call, source, target, mode);
+    status = co_await rename(session, call, source, target, mode, write_barrier_time);
     if (!status.has_error(Error::kWouldBlock)) co_return status;
     if (target.required_object && !source.expected_change_time) co_return status;
+  }
+}
+
+}  // namespace
+
+Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
+                                    RenamedEntry source, RenamedEntry target, RenameMode mode) {
+  for (WriteBarrier barrier;;) {
+    const auto status =
+        co_await try_rename(session, files, call, source, target, mode, barrier.get_time());
+    if (!status.has_error(Error::kWritesPending)) co_return status;
+    if (!barrier.has_time()) {
+      barrier.add_operand(co_await lookup(session, call, source.directory, source.name));
+      if (mode == RenameMode::kExchange) {
+        barrier.add_operand(co_await lookup(session, call, target.directory, target.name));
+      }
+    }
+    if (!co_await barrier.wait_for_retry(session.get_loop(), call.deadline)) co_return status;
+  }
+}
+
+Task<Result<Attributes>> flush_and_link(Session& session, FileTable& files, Call call,
+                                        ObjectId object, EntryOperand entry) {
+  for (WriteBarrier barrier;;) {
+    const auto flushed = co_await files.flush_for_publication(call, object);
+    if (!flushed) co_return flushed.error();
+    const auto linked = co_await create_link(session, call, object, entry.directory, entry.name,
+                                             barrier.get_time());
+    if (!linked.has_error(Error::kWritesPending)) co_return linked;
+    if (!barrier.has_time())
+      barrier.add_operand(co_await get_attributes(session, call, object, Via::kHandle));
+    if (!co_await barrier.wait_for_retry(session.get_loop(), call.deadline)) co_return linked;
   }
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/probe.h"
 #include "client/data/change_merger.h"
 #include "client/operations/queries.h"
@@ -22,18 +24,46 @@ constexpr std::chrono::seconds kSealDelay{1};
 
 }  // namespace
 
-bool WriteBuffer::has_overlap(std::uint64_t offset, std::uint64_t length) const {
-  const auto is_overlapping = [&](std::uint64_t range_offset, std::uint64_t range_length) {
-    return range_offset < offset + length && offset < range_offset + range_length;
+void WriteBuffer::visit_range(
+    std::uint64_t offset, std::uint64_t length,
+    absl::FunctionRef<void(std::uint64_t, std::string_view)> visitor) const {
+  const auto visit_overlap = [&](std::uint64_t range_offset, std::string_view data) {
+    const std::uint64_t begin = std::max(offset, range_offset);
+    const std::uint64_t end = std::min(offset + length, range_offset + data.size());
+    if (begin < end) visitor(begin, data.substr(begin - range_offset, end - begin));
   };
   for (const SealedBlock& sealed : sealed_blocks_) {
+    std::string_view data = sealed.block.data.get_view();
     for (const WriteBlock::Range& range : sealed.block.ranges) {
-      if (is_overlapping(range.offset, range.length)) return true;
+      visit_overlap(range.offset, data.substr(0, range.length));
+      data.remove_prefix(range.length);
     }
   }
-  return std::ranges::any_of(open_block_.get_ranges(), [&](const auto& range) {
-    return is_overlapping(range.first, range.second.size());
+  for (const auto& [range_offset, data] : open_block_.get_ranges())
+    visit_overlap(range_offset, data);
+}
+
+bool WriteBuffer::has_overlap(std::uint64_t offset, std::uint64_t length) const {
+  bool has_piece = false;
+  visit_range(offset, length, [&](std::uint64_t, std::string_view) { has_piece = true; });
+  return has_piece;
+}
+
+bool WriteBuffer::has_only_writes_of(const Writer& writer) const {
+  return writer_.get() == &writer && open_baseline_.empty() &&
+         std::ranges::all_of(sealed_blocks_, [&](const SealedBlock& sealed) {
+           return sealed.writer.get() == &writer && sealed.baseline.empty() &&
+                  sealed.condition == WriteCondition::kNone && !sealed.is_discarded;
+         });
+}
+
+std::vector<WriteBuffer::Piece> WriteBuffer::copy_range(std::uint64_t offset,
+                                                        std::uint64_t length) const {
+  std::vector<Piece> pieces;
+  visit_range(offset, length, [&](std::uint64_t piece_offset, std::string_view data) {
+    pieces.push_back({piece_offset, std::string(data)});
   });
+  return pieces;
 }
 
 void WriteBuffer::apply_to(Attributes& attributes) const {
@@ -55,16 +85,19 @@ Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
   co_return true;
 }
 
-std::size_t WriteBuffer::write(const Credentials& credentials, std::uint64_t lease,
+std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
+                               const Credentials& credentials, std::uint64_t lease,
                                std::uint64_t offset, std::string_view data,
                                std::string_view baseline) {
   // The baselines of a block are concatenated in the order of their offsets.
   const bool fits_baseline =
       baseline.empty() ? open_baseline_.empty()
                        : !open_baseline_.empty() && offset >= open_block_.get_end_offset();
-  if (credentials.uid != credentials_.uid || lease != lease_ || !fits_baseline) seal();
+  if (writer != writer_ || credentials.uid != credentials_.uid || lease != lease_ || !fits_baseline)
+    seal();
   if (open_block_.is_empty()) {
     credentials_ = credentials;
+    writer_ = writer;
     lease_ = lease;
     seal_timer_.start_after(kSealDelay, [this] { seal(); });
   }
@@ -78,6 +111,10 @@ std::size_t WriteBuffer::write(const Credentials& credentials, std::uint64_t lea
   partition_bytes_ += added_bytes;
   end_offset_ = std::max(end_offset_, offset + data.size());
   last_write_time_ = session_.estimate_server_time();
+  writer->has_written = true;
+  // A write-back was accepted long before, and is committed at once.
+  if (baseline.empty()) reporter_.record_write();
+  if (reporter_.has_unreported_writes()) progress_.notify_all();
   if (open_block_.get_free_bytes() == 0) seal();
   return data.size();
 }
@@ -85,7 +122,7 @@ std::size_t WriteBuffer::write(const Credentials& credentials, std::uint64_t lea
 Task<Result<void>> WriteBuffer::drain(runtime::MonotonicTime deadline) {
   seal();
   const std::uint64_t block_count = removed_block_count_ + sealed_blocks_.size();
-  while (removed_block_count_ < block_count) {
+  while (removed_block_count_ < block_count || has_unreported_loss_) {
     if (!co_await progress_.wait(deadline)) co_return Error::kUnavailable;
   }
   co_return {};
@@ -106,34 +143,79 @@ Task<Result<std::optional<Attributes>>> WriteBuffer::drain_with_changes(
   co_return attached->result;
 }
 
-void WriteBuffer::require_unchanged_content(const Attributes& file) {
-  if (is_empty()) return;
+void WriteBuffer::abandon_writes(const Writer& writer, WriteCondition condition,
+                                 const Attributes& file) {
+  if (!session_.is_feature_active(protocol::Feature::kConditionalWrite)) return;
   seal();
-  conditional_block_count_ = removed_block_count_ + sealed_blocks_.size();
-  if (!expected_file_) expected_file_ = file;
+  for (SealedBlock& sealed : sealed_blocks_) {
+    if (sealed.writer.get() == &writer) sealed.condition = std::max(sealed.condition, condition);
+  }
+  if (!expected_file_ && get_condition() == WriteCondition::kUnchangedContent)
+    expected_file_ = file;
   progress_.notify_all();
 }
 
+WriteCondition WriteBuffer::get_condition() const {
+  WriteCondition condition = WriteCondition::kNone;
+  for (const SealedBlock& sealed : sealed_blocks_) {
+    if (!sealed.is_discarded) condition = std::max(condition, sealed.condition);
+  }
+  return condition;
+}
+
+// Includes the later blocks of their writers, which must not be stored behind a gap.
+void WriteBuffer::discard_conditional_blocks(WriteCondition condition) {
+  seal();
+  absl::flat_hash_set<const Writer*> writers;
+  for (SealedBlock& sealed : sealed_blocks_) {
+    if (sealed.condition >= condition) writers.insert(sealed.writer.get());
+    if (writers.contains(sealed.writer.get()))
+      sealed.is_discarded = sealed.writer->has_discarded_writes = true;
+  }
+  expected_file_.reset();
+}
+
+Task<void> WriteBuffer::wait_for_batch() {
+  while (sealed_blocks_.empty() || !sealed_blocks_.front().upload_status) {
+    if (reporter_.has_unreported_writes()) {
+      co_await reporter_.send_report(credentials_, proto::BufferReport::PENDING);
+    } else {
+      co_await progress_.wait();
+    }
+  }
+}
+
 Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
-  while (sealed_blocks_.empty() || !sealed_blocks_.front().upload_status) co_await progress_.wait();
-  const SealedBlock& first = sealed_blocks_.front();
-  const std::vector<WriteBlock*> batch = select_batch();
-  const Result<void> upload_status = first.upload_status.value();
-  Result<Attributes> attributes;
-  if (upload_status) {
-    attributes = co_await commit_or_restart(batch);
-    commit_id_.reservation.reset();
+  while (!sealed_blocks_.front().is_discarded) {
+    const std::vector<WriteBlock*> batch = select_batch();
+    const Result<void> upload_status = sealed_blocks_.front().upload_status.value();
+    Result<Attributes> attributes;
+    if (upload_status) {
+      attributes = co_await commit_with_report(batch);
+    } else {
+      attributes = upload_status.error();
+    }
+    if (attributes.has_error(Error::kWouldBlock)) {
+      discard_conditional_blocks(commit_condition_);
+      continue;
+    }
     if (attributes && expected_file_) expected_file_ = *attributes;
-  } else {
-    attributes = upload_status.error();
+    if (!attributes) {
+      hit_probe<"client.buffered_writes_discarded">();
+      seal();
+      uploads_.cancel_all();
+    }
+    remove_blocks(attributes ? batch.size() : sealed_blocks_.size());
+    co_return attributes;
   }
-  if (!attributes) {
-    hit_probe<"client.buffered_writes_discarded">();
-    seal();
-    uploads_.cancel_all();
-  }
-  remove_blocks(attributes ? batch.size() : sealed_blocks_.size());
-  co_return attributes;
+  remove_blocks(1);
+  co_return Error::kWouldBlock;
+}
+
+Task<void> WriteBuffer::report_loss() {
+  co_await reporter_.send_report(credentials_, proto::BufferReport::LOST);
+  has_unreported_loss_ = false;
+  progress_.notify_all();
 }
 
 void WriteBuffer::seal() {
@@ -142,7 +224,8 @@ void WriteBuffer::seal() {
   sealed_blocks_.push_back({.block = open_block_.take_block(),
                             .baseline = std::exchange(open_baseline_, {}),
                             .credentials = credentials_,
-                            .lease = lease_});
+                            .lease = lease_,
+                            .writer = writer_});
   uploads_.spawn(upload(sealed_blocks_.back()));
 }
 
@@ -166,9 +249,10 @@ std::vector<WriteBlock*> WriteBuffer::select_batch() {
   for (SealedBlock& sealed : sealed_blocks_) {
     extent_count += sealed.block.ranges.size();
     if (sealed.block.is_inline()) inline_bytes += sealed.block.data.size();
-    if (!sealed.upload_status || !*sealed.upload_status || !sealed.baseline.empty() ||
-        sealed.lease != first.lease || sealed.credentials.uid != first.credentials.uid ||
-        extent_count > kMaxExtentsPerWrite || inline_bytes > kMaxInlineBytes) {
+    if (sealed.is_discarded || !sealed.upload_status || !*sealed.upload_status ||
+        !sealed.baseline.empty() || sealed.lease != first.lease ||
+        sealed.credentials.uid != first.credentials.uid || extent_count > kMaxExtentsPerWrite ||
+        inline_bytes > kMaxInlineBytes) {
       break;
     }
     batch.push_back(&sealed.block);
@@ -177,16 +261,47 @@ std::vector<WriteBlock*> WriteBuffer::select_batch() {
   return batch;
 }
 
+WriteTarget WriteBuffer::get_write_target() const {
+  WriteTarget target{
+      .file = file_, .lease = sealed_blocks_.front().lease, .buffer_report = commit_report_};
+  if (commit_condition_ != WriteCondition::kNone && reporter_.is_enabled()) {
+    target.max_truncation_time = reporter_.get_base_change_time();
+  }
+  return target;
+}
+
+Task<Result<Attributes>> WriteBuffer::commit_with_report(std::span<WriteBlock* const> batch) {
+  const auto is_last_batch = [&] {
+    return batch.size() == sealed_blocks_.size() && open_block_.is_empty();
+  };
+  // A write-back may take several mutations, so its report follows them.
+  const bool is_write_back = !sealed_blocks_.front().baseline.empty();
+  const auto state = is_last_batch() ? proto::BufferReport::EMPTY : proto::BufferReport::PENDING;
+  commit_report_ = is_write_back ? nullptr : reporter_.start_report(state);
+  const auto attributes = co_await commit_or_restart(batch);
+  commit_id_.reservation.reset();
+  if (!attributes) co_return attributes;
+  reporter_.set_base_change_time(attributes->change_time);
+  if (!is_write_back) {
+    reporter_.finish_report();
+  } else if (reporter_.is_pending() && is_last_batch()) {
+    co_await reporter_.send_report(credentials_, proto::BufferReport::EMPTY);
+  }
+  co_return attributes;
+}
+
 Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> batch) {
   const SealedBlock& first = sealed_blocks_.front();
-  const Call call{.credentials = first.credentials, .retained_id = &commit_id_};
-  const WriteTarget target{.file = file_, .lease = first.lease};
+  const Call call{
+      .credentials = first.credentials, .retained_id = &commit_id_, .thread = first.writer->thread};
+  const WriteTarget target = get_write_target();
   if (!first.baseline.empty()) {
     co_return co_await commit_changes(session_, content_, call, target, first.block,
                                       first.baseline);
   }
   if (const auto changes = sealed_blocks_[batch.size() - 1].changes.lock()) {
-    const Call changing_call{.credentials = changes->credentials, .retained_id = &commit_id_};
+    const Call changing_call{
+        .credentials = changes->credentials, .retained_id = &commit_id_, .thread = call.thread};
     WriteTarget changed_target = target;
     changed_target.attribute_changes = &changes->request;
     changes->may_be_applied = true;
@@ -201,41 +316,42 @@ Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> 
 }
 
 Task<Result<Attributes>> WriteBuffer::commit_or_restart(std::span<WriteBlock* const> batch) {
-  // The kernel always waits for the write-back of a mapping.
-  const bool is_write_back = !sealed_blocks_.front().baseline.empty();
   std::optional<Result<Attributes>> result;
-  runtime::TaskScope commit;
-  if (is_write_back || !expected_file_) commit.spawn(store_commit_result(batch, result));
   while (!result) {
-    if (!is_write_back && expected_file_) {
-      commit.cancel_all();
-      co_return co_await commit_if_unchanged(batch, *expected_file_);
-    }
-    co_await progress_.wait();
+    commit_condition_ = get_condition();
+    runtime::TaskScope commit;
+    commit.spawn(store_commit_result(batch, result));
+    while (!result && get_condition() == commit_condition_) co_await progress_.wait();
   }
   co_return *result;
 }
 
 Task<void> WriteBuffer::store_commit_result(std::span<WriteBlock* const> batch,
                                             std::optional<Result<Attributes>>& result) {
-  result = co_await commit_batch(batch);
+  // A write-back may take several mutations, which would conflict with each other.
+  if (expected_file_ && sealed_blocks_.front().baseline.empty()) {
+    result = co_await commit_if_unchanged(batch, *expected_file_);
+  } else {
+    result = co_await commit_batch(batch);
+  }
   progress_.notify_all();
 }
 
 Task<Result<Attributes>> WriteBuffer::commit_if_unchanged(std::span<WriteBlock* const> batch,
                                                           Attributes expected) {
   const Call call{.credentials = sealed_blocks_.front().credentials, .retained_id = &commit_id_};
-  WriteTarget target{.file = file_,
-                     .lease = sealed_blocks_.front().lease,
-                     .expected_change_time = expected.change_time};
+  WriteTarget target = get_write_target();
+  target.expected_change_time = expected.change_time;
   while (true) {
     auto file = co_await commit_blocks(session_, call, target, batch);
     if (!file.has_error(Error::kWouldBlock)) co_return file;
     // A rename or chmod moves only the change time.
     file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
     if (!file) co_return file;
-    if (file->modification_time != expected.modification_time || file->size != expected.size) {
-      co_return Error::kOutcomeUnknown;
+    const bool is_truncated = file->change_time == target.expected_change_time;
+    if (is_truncated || file->modification_time != expected.modification_time ||
+        file->size != expected.size) {
+      co_return Error::kWouldBlock;
     }
     target.expected_change_time = file->change_time;
   }
@@ -250,7 +366,7 @@ void WriteBuffer::remove_blocks(std::size_t block_count) {
     sealed_blocks_.pop_front();
   }
   removed_block_count_ += block_count;
-  if (removed_block_count_ >= conditional_block_count_) expected_file_.reset();
+  if (get_condition() != WriteCondition::kUnchangedContent) expected_file_.reset();
   end_offset_ = open_block_.get_end_offset();
   for (const SealedBlock& sealed : sealed_blocks_) {
     const WriteBlock::Range& last = sealed.block.ranges.back();

@@ -10,6 +10,9 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
+#include "client/data/buffer_reporter.h"
 #include "client/data/content_reader.h"
 #include "client/data/dirty_ranges.h"
 #include "client/notifier.h"
@@ -24,6 +27,13 @@ struct BufferBudget {
   std::map<GroupId, std::size_t> partition_bytes{};
 };
 
+// Identifies the File of a buffered write.
+struct Writer {
+  bool has_written = false;
+  std::int32_t thread = 0;            // Context::thread of the last write that had one.
+  bool has_discarded_writes = false;  // Because of their WriteCondition.
+};
+
 // The uncommitted writes of one client to one file.
 //
 // Writes collect in an open block. It is sealed when it is full, a second after its first write, or
@@ -31,6 +41,11 @@ struct BufferBudget {
 // holds a prefix of the blocks. A failure discards every block.
 class WriteBuffer {
  public:
+  struct Piece {
+    std::uint64_t offset = 0;
+    std::string data;
+  };
+
   WriteBuffer(Session& session, ContentReader& content, BufferBudget& budget, ObjectId file)
       : session_(session), content_(content), budget_(budget), file_(file) {}
 
@@ -38,6 +53,10 @@ class WriteBuffer {
   // Returns the end of the last buffered byte, or 0.
   [[nodiscard]] std::uint64_t get_end_offset() const { return end_offset_; }
   [[nodiscard]] bool has_overlap(std::uint64_t offset, std::uint64_t length) const;
+  // Returns whether every buffered byte is from File::write of `writer`, and not abandoned.
+  [[nodiscard]] bool has_only_writes_of(const Writer& writer) const;
+  // Returns the buffered bytes within a range, oldest first.
+  [[nodiscard]] std::vector<Piece> copy_range(std::uint64_t offset, std::uint64_t length) const;
   // Changes committed attributes to what they will be after the buffered writes.
   void apply_to(Attributes& attributes) const;
 
@@ -45,24 +64,33 @@ class WriteBuffer {
   Task<bool> wait_for_space(runtime::MonotonicTime deadline);
   // Buffers a prefix of `data` and returns its length. `lease` is that of WriteRequest. `baseline`
   // is empty, or as in File::write_changes.
-  std::size_t write(const Credentials& credentials, std::uint64_t lease, std::uint64_t offset,
-                    std::string_view data, std::string_view baseline);
+  std::size_t write(const std::shared_ptr<Writer>& writer, const Credentials& credentials,
+                    std::uint64_t lease, std::uint64_t offset, std::string_view data,
+                    std::string_view baseline);
 
-  // Waits until the writes so far are committed or discarded. Fails only at `deadline`.
+  [[nodiscard]] BufferReporter& get_reporter() { return reporter_; }
+  void record_loss() { has_unreported_loss_ = true; }
+  [[nodiscard]] bool has_unreported_loss() const { return has_unreported_loss_; }
+
+  // Waits until the writes so far are committed, or discarded and reported. Fails only at
+  // `deadline`.
   Task<Result<void>> drain(runtime::MonotonicTime deadline);
   // Like drain, but commits `changes` in the mutation of the last block. Returns nothing if they
   // were not applied, because every block was already sealed or that mutation was refused.
   Task<Result<std::optional<Attributes>>> drain_with_changes(Call call,
                                                              proto::SetAttributesRequest changes);
 
-  // Makes the commit of the writes so far fail if another client has changed the content of `file`.
-  // A commit in progress is sent again with that condition, under the same request id.
-  void require_unchanged_content(const Attributes& file);
-  [[nodiscard]] bool requires_unchanged_content() const { return expected_file_.has_value(); }
+  // Discards the writes of `writer` if `file` has not met `condition` when they commit. A commit in
+  // progress is sent again with that condition, under the same request id.
+  void abandon_writes(const Writer& writer, WriteCondition condition, const Attributes& file);
 
-  // Commits the oldest blocks once they are uploaded, and waits without limit for servers. The
-  // owner calls it, one call at a time, while the buffer is not empty.
+  // The owner calls these one at a time. Each waits without limit for servers.
+
+  // Waits until the oldest block is uploaded. The buffer must not be empty.
+  Task<void> wait_for_batch();
+  // Commits the oldest blocks. Error::kWouldBlock means that only an abandoned one was discarded.
   Task<Result<Attributes>> commit_next_batch();
+  Task<void> report_loss();
 
  private:
   struct AttachedChanges {
@@ -77,13 +105,24 @@ class WriteBuffer {
     std::string baseline;  // If not empty, only the changes against it are stored.
     Credentials credentials;
     std::uint64_t lease = 0;
+    std::shared_ptr<Writer> writer;
+    WriteCondition condition = WriteCondition::kNone;
+    bool is_discarded = false;
     std::optional<Result<void>> upload_status;
     std::weak_ptr<AttachedChanges> changes;  // Expires when their caller stops waiting.
   };
 
+  // Calls `visitor` with the offset and bytes of each buffered part of a range, oldest first.
+  void visit_range(std::uint64_t offset, std::uint64_t length,
+                   absl::FunctionRef<void(std::uint64_t, std::string_view)> visitor) const;
   void seal();
   Task<void> upload(SealedBlock& sealed);
   [[nodiscard]] std::vector<WriteBlock*> select_batch();
+  // Returns the strictest condition of any block. The commit of an earlier block checks it too.
+  [[nodiscard]] WriteCondition get_condition() const;
+  void discard_conditional_blocks(WriteCondition condition);
+  [[nodiscard]] WriteTarget get_write_target() const;
+  Task<Result<Attributes>> commit_with_report(std::span<WriteBlock* const> batch);
   Task<Result<Attributes>> commit_batch(std::span<WriteBlock* const> batch);
   Task<Result<Attributes>> commit_or_restart(std::span<WriteBlock* const> batch);
   Task<void> store_commit_result(std::span<WriteBlock* const> batch,
@@ -100,7 +139,8 @@ class WriteBuffer {
 
   DirtyRanges open_block_;
   std::string open_baseline_;
-  Credentials credentials_;  // Of the writes in `open_block_`, as is `lease_`.
+  Credentials credentials_;  // Of the writes in `open_block_`, as are the next two.
+  std::shared_ptr<Writer> writer_;
   std::uint64_t lease_ = 0;
   runtime::Timer seal_timer_{session_.get_loop()};
 
@@ -109,10 +149,12 @@ class WriteBuffer {
   std::size_t byte_count_ = 0;
   std::uint64_t end_offset_ = 0;
   Timestamp last_write_time_;
-  // See require_unchanged_content. Set until `removed_block_count_` is `conditional_block_count_`.
-  std::optional<Attributes> expected_file_;
-  std::uint64_t conditional_block_count_ = 0;
+  std::optional<Attributes> expected_file_;  // Set while the condition is kUnchangedContent.
+  WriteCondition commit_condition_ = WriteCondition::kNone;
   RetainedRequestId commit_id_;
+  BufferReporter reporter_{session_, file_};
+  const proto::BufferReport* commit_report_ = nullptr;
+  bool has_unreported_loss_ = false;
   Notifier progress_{session_.get_loop()};
   runtime::TaskScope uploads_;
 };

@@ -32,14 +32,7 @@ class LockLeases {
 
   // Later writes and truncations of `file` fail with Error::kLockLost unless `lease` is still the
   // client's lock lease. Buffered writes keep the lease that they had. 0 removes the condition.
-  void set_lease(ObjectId file, std::uint64_t lease) {
-    if (lease == 0) {
-      leases_.erase(file);
-    } else {
-      leases_[file] = lease;
-    }
-    changed_.notify_all();
-  }
+  void set_lease(ObjectId file, std::uint64_t lease);
 
   [[nodiscard]] std::uint64_t get_lease(ObjectId file) const {
     const auto entry = leases_.find(file);
@@ -59,7 +52,10 @@ class LockLeases {
   void record_renewal(GroupId partition, std::uint64_t lease, runtime::MonotonicTime expiry_time);
   // Returns whether `file` has no locks, or locks that cannot have expired yet.
   [[nodiscard]] bool is_lease_confirmed(ObjectId file) const;
+  // Also counts the files that are being unlocked.
   [[nodiscard]] bool has_unconfirmed_lease() const;
+  // See MutationFence.
+  [[nodiscard]] runtime::MonotonicTime get_next_expiry_time() const;
   // Waits for a renewal unless is_lease_confirmed. Fails with Error::kLockLost after an expiry.
   Task<Result<void>> confirm_lease(ObjectId file, runtime::MonotonicTime deadline);
 
@@ -92,10 +88,14 @@ class LockLeases {
     runtime::MonotonicTime expiry_time = runtime::MonotonicTime::min();
   };
 
+  [[nodiscard]] bool is_renewed(GroupId partition, std::uint64_t lease) const;
+
   runtime::EventLoop& loop_;
   Notifier changed_{loop_};
   absl::flat_hash_map<GroupId, Renewal> renewals_;
   absl::flat_hash_map<ObjectId, std::uint64_t> leases_;
+  // By partition and lease. None is 0.
+  absl::flat_hash_map<std::pair<GroupId, std::uint64_t>, std::size_t> file_counts_;
   absl::flat_hash_set<ObjectId> unlocking_files_;
   absl::node_hash_map<GroupId, std::size_t> pin_counts_;
 };

@@ -128,6 +128,7 @@ bool LockManager::holds_lock(const HeldLock& lock) const {
 
 std::vector<HeldLock> LockManager::list_unconfirmed_locks() const {
   std::vector<HeldLock> locks;
+  if (!files_.get_lock_leases().has_unconfirmed_lease()) return locks;
   for (const auto& [partition, files] : partitions_) {
     for (const auto& [id, file] : files) {
       if (files_.get_lock_leases().is_lease_confirmed(id)) continue;

@@ -33,6 +33,13 @@ Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId
   co_return {};
 }
 
+template <typename Request>
+void set_write_barrier_time(const Session& session, Timestamp time, Request& request) {
+  if (session.is_feature_active(protocol::Feature::kBufferReports)) {
+    request.set_write_barrier_time(protocol::encode_time(time));
+  }
+}
+
 }  // namespace
 
 Task<Result<Attributes>> mutate_object(Session& session, const Call& call, ObjectId home,
@@ -104,13 +111,17 @@ Task<Result<Attributes>> create_special_file(Session& session, Call call, Object
 }
 
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
-                                     ObjectId directory, std::string name) {
+                                     ObjectId directory, std::string name,
+                                     Timestamp write_barrier_time) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
   proto::Mutation mutation;
   proto::LinkRequest& request = *mutation.mutable_link();
   request.set_directory(to_underlying(directory));
   request.set_name(std::move(name));
   request.set_object(to_underlying(object));
+  if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
+    co_return loaded.error();
+  set_write_barrier_time(session, write_barrier_time, request);
   co_return co_await mutate_object(session, call, directory, std::move(mutation));
 }
 
@@ -127,7 +138,7 @@ Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry,
 }
 
 Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, RenamedEntry target,
-                          RenameMode mode) {
+                          RenameMode mode, Timestamp write_barrier_time) {
   if (std::max(source.name.size(), target.name.size()) > kMaxNameBytes) {
     co_return Error::kNameTooLong;
   }
@@ -144,6 +155,9 @@ Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, Rena
     request.set_source_change_time(protocol::encode_time(*source.expected_change_time));
   }
   request.set_required_target(to_underlying(target.required_object.value_or(ObjectId{})));
+  if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
+    co_return loaded.error();
+  set_write_barrier_time(session, write_barrier_time, request);
   co_return co_await mutate_directory(session, call, source.directory, std::move(mutation));
 }
 

@@ -20,7 +20,8 @@ Task<Result<Attributes>> create_symlink(Session& session, Call call, ObjectId di
 Task<Result<Attributes>> create_special_file(Session& session, Call call, ObjectId directory,
                                              std::string name, SpecialFileOptions options);
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
-                                     ObjectId directory, std::string name);
+                                     ObjectId directory, std::string name,
+                                     Timestamp write_barrier_time);
 // Implements unlink and remove_directory.
 Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry, bool is_directory);
 struct RenamedEntry : EntryOperand {
@@ -29,7 +30,7 @@ struct RenamedEntry : EntryOperand {
   std::optional<Timestamp> expected_change_time{};  // Only for the source, as in RenameRequest.
 };
 Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, RenamedEntry target,
-                          RenameMode mode);
+                          RenameMode mode, Timestamp write_barrier_time);
 Task<Result<Attributes>> clear_privilege_bits(Session& session, Call call, ObjectId object);
 [[nodiscard]] proto::SetAttributesRequest make_attribute_request(ObjectId object,
                                                                  const AttributeChanges& changes,

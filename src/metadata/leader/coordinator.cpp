@@ -8,6 +8,7 @@
 #include "metadata/apply.h"
 #include "metadata/leader/known_fields.h"
 #include "metadata/operations/mutations.h"
+#include "rpc/wire_clock.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -21,6 +22,15 @@ constexpr int kMaxOutdatedRecalls = 2;
 constexpr runtime::Duration kMinBackoff = std::chrono::milliseconds(1);
 constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(32);
 
+runtime::MonotonicTime get_expiry_time(const proto::Request& request,
+                                       const proto::ClusterMap& map) {
+  const bool is_on_local_clock =
+      request.forwarding_server() == 0 ||
+      protocol::is_feature_active(map, protocol::Feature::kForwardedExpiry);
+  return is_on_local_clock ? rpc::decode_deadline(request.expiry_milliseconds())
+                           : runtime::kNoDeadline;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const proto::Request& request,
@@ -32,6 +42,7 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const prot
       leases_(request.leases()),
       plan_(*command_.mutable_mutate()->mutable_plan()),
       deadline_(term.shard.make_deadline()),
+      expiry_time_(get_expiry_time(request, term.shard.cluster_map)),
       priority_(priority),
       waiter_(term.wait_queue, priority_, deadline_),
       cycle_detector_(term.shard, priority_),
@@ -63,6 +74,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
   std::optional<Lock> blocking_lock;
   bool is_just_validated = false;  // A validation may outlast the deadline.
   while (term_.is_active()) {
+    if (is_expired()) co_return Error::kUnavailable;
     if (auto reply =
             staged_attempt_ ? staged_attempt_->try_commit(command_.mutate()) : std::nullopt) {
       plan_.clear_attempt();
@@ -85,6 +97,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
       const auto status = co_await change_.wait_until_ready();
       if (!status) co_return status.error();
+      if (is_expired()) co_return Error::kUnavailable;
     }
 
     auto applied = co_await term_.propose(command_);
@@ -97,6 +110,11 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     if (!blocking_lock && plan_.has_recalled()) count_outdated_recall();
   }
   co_return Error::kNotLeader;
+}
+
+// A validation of ancestors may take longer than any request is valid.
+bool Coordinator::is_expired() const {
+  return term_.shard.loop.get_monotonic_time() >= expiry_time_ && plan_.ancestor_checks().empty();
 }
 
 Task<Result<void>> Coordinator::abort_attempt() {

@@ -44,6 +44,7 @@ class Coordinator {
   // Fails with Error::kInterrupted if a later leader may still commit the attempt.
   Task<Result<void>> abort_attempt();
   void end_attempt();
+  [[nodiscard]] bool is_expired() const;
 
   // Begins the recall if nothing else is needed, or if the attempt is to be staged.
   [[nodiscard]] Prerequisites find_prerequisites();
@@ -66,6 +67,8 @@ class Coordinator {
   const google::protobuf::RepeatedPtrField<proto::LeaseRequest>& leases_;
   proto::Plan& plan_;  // Part of command_.
   runtime::MonotonicTime deadline_;
+  // After this the caller may have been killed and run again, so the mutation must not commit.
+  const runtime::MonotonicTime expiry_time_;
   Priority priority_;
   WaitQueue::Waiter waiter_;
   CycleDetector cycle_detector_;

@@ -7,11 +7,12 @@ namespace {
 class LinkMove {
  public:
   LinkMove(Execution& execution, const EntryState& entry, const Link& old_link,
-           const Link& new_link, std::optional<std::int64_t> expected_change_time = std::nullopt)
+           const Link& new_link, std::optional<std::int64_t> write_barrier_time,
+           std::optional<std::int64_t> expected_change_time = std::nullopt)
       : execution_(execution) {
     const EntryTarget moved = *entry.target;
-    Step step{moved.id,
-              Step::MoveLink{old_link, new_link, entry.requires_owner, expected_change_time}};
+    Step step{moved.id, Step::MoveLink{old_link, new_link, entry.requires_owner,
+                                       expected_change_time, write_barrier_time}};
     if (moved.is_directory() && old_link.directory != new_link.directory) {
       directory_move_ = {moved.id, new_link.directory};
       result_ = execution.mark_directory(std::move(step));
@@ -68,7 +69,7 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   // Both steps run before either result is used, so that they are prepared in one round.
   const auto target_step =
       execution.run_step({target.directory, Step::SetEntry{target.name, moved}});
-  const LinkMove move(execution, *source_entry, source, target,
+  const LinkMove move(execution, *source_entry, source, target, get_write_barrier_time(request),
                       request.has_source_change_time() ? std::optional(request.source_change_time())
                                                        : std::nullopt);
   if (!target_step) return target_step.error();
@@ -94,7 +95,8 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   if (const auto status = move.check_step_result(); !status) return status.error();
 
   if (mode == RenameMode::kExchange) {
-    const LinkMove reverse_move(execution, target_entry, target, source);
+    const LinkMove reverse_move(execution, target_entry, target, source,
+                                get_write_barrier_time(request));
     if (const auto status = reverse_move.check_step_result(); !status) return status.error();
     if (const auto status = reverse_move.check_no_cycle(); !status) return status.error();
     execution.set_entry(source, displaced);

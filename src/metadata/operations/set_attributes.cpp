@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "metadata/operations/buffer_reports.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
 #include "protocol/conversions.h"
@@ -70,6 +71,10 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
     const auto status = mutation.state.trims.resize(*object, request.size(), mutation.point.index);
     if (!status) return status.error();
     mark_modified(*object, mutation.point.time);
+    if (request.size() == 0 &&
+        mutation.state.header.has_feature(protocol::Feature::kBufferReports)) {
+      clear_buffer_reports(*object);
+    }
   } else {
     mark_changed(*object, mutation.point.time);
   }

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/limits.h"
+#include "metadata/operations/buffer_reports.h"
 #include "metadata/operations/permissions.h"
 #include "protocol/conversions.h"
 
@@ -29,6 +30,9 @@ Result<StepResult> check_add_link(View& view, const Step& step) {
   if (!object) return object.error();
   if (object->is_directory()) return Error::kNotPermitted;
   if (object->link_count >= kMaxLinkCount) return Error::kTooManyLinks;
+  const auto stored =
+      check_writes_stored(*object, step.get_if<Step::AddLink>()->write_barrier_time);
+  if (!stored) return stored.error();
   return StepResult{{}, static_cast<const Attributes&>(*object)};
 }
 
@@ -63,6 +67,8 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
   if (changes_dot_dot && !has_access(view.get_caller(), *object, kAccessWrite)) {
     return Error::kAccessDenied;
   }
+  const auto stored = check_writes_stored(*object, move.write_barrier_time);
+  if (!stored) return stored.error();
   return {};
 }
 

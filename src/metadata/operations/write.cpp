@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/limits.h"
+#include "metadata/operations/buffer_reports.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
 #include "protocol/conversions.h"
@@ -18,11 +19,23 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
       request.expected_change_time() != protocol::encode_time(file->change_time)) {
     return Error::kWouldBlock;
   }
+  if (request.has_max_truncation_time() && file->truncation_time != Timestamp() &&
+      file->truncation_time > protocol::decode_time(request.max_truncation_time())) {
+    return Error::kWouldBlock;
+  }
   if (request.has_attribute_changes()) {
     const auto permitted = check_set_attributes(request.attribute_changes(), mutation);
     if (!permitted) return permitted.error();
   }
-  if (request.extents().empty()) return make_attributes_reply(*file);
+  const bool has_report =
+      request.has_buffer_report() && state.header.has_feature(protocol::Feature::kBufferReports);
+  if (request.extents().empty()) {
+    if (has_report) {
+      apply_buffer_report(request, *file);
+      state.objects.put(*file);
+    }
+    return make_attributes_reply(*file);
+  }
 
   const std::uint64_t base_offset = request.appends() ? file->size : 0;
   std::uint64_t size = file->size;
@@ -41,6 +54,7 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
   const proto::Credentials& caller = mutation.execution.get_caller();
   if (!is_root(caller)) clear_privilege_bits(caller, *file);
   mark_modified(*file, mutation.point.time);
+  if (has_report) apply_buffer_report(request, *file);
   state.objects.put(*file);
   if (request.has_attribute_changes()) {
     return apply_set_attributes(request.attribute_changes(), mutation);

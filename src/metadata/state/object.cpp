@@ -28,7 +28,8 @@ Timestamp decode_offset(std::uint64_t offset, std::uint64_t base) {
 void encode_record(const Object& object, unsigned number_bits,
                    absl::FunctionRef<void(std::string_view)> store_bytes) {
   const std::uint64_t change_time = protocol::encode_time(object.change_time);
-  storage::RecordWriter record(Record::kIsDeletedFieldNumber, object.first_link.name.size());
+  storage::RecordWriter record(Record::kPendingWritersFieldNumber,
+                               object.first_link.name.size() + object.pending_writers.size());
   record.add_varint(Record::kGenerationFieldNumber,
                     (to_underlying(object.id) & kMaxSerial) >> number_bits);
   record.add_varint(Record::kTypeFieldNumber, to_underlying(object.type));
@@ -52,6 +53,10 @@ void encode_record(const Object& object, unsigned number_bits,
   record.add_varint(Record::kEntryVersionFieldNumber, object.entry_version);
   record.add_varint(Record::kHasDeadExtentsFieldNumber, object.has_dead_extents ? 1 : 0);
   record.add_varint(Record::kIsDeletedFieldNumber, object.is_deleted ? 1 : 0);
+  record.add_fixed64(Record::kTruncationTimeFieldNumber,
+                     protocol::encode_time(object.truncation_time));
+  record.add_varint(Record::kHasLostWriteFieldNumber, object.has_lost_write ? 1 : 0);
+  record.add_bytes(Record::kPendingWritersFieldNumber, object.pending_writers);
   store_bytes(record.get_bytes());
 }
 
@@ -82,6 +87,10 @@ void decode_record(std::string_view bytes, ObjectId first_id, unsigned number_bi
   object.entry_version = record.read_varint(Record::kEntryVersionFieldNumber);
   object.has_dead_extents = record.read_varint(Record::kHasDeadExtentsFieldNumber) != 0;
   object.is_deleted = record.read_varint(Record::kIsDeletedFieldNumber) != 0;
+  object.truncation_time =
+      decode_offset(0, record.read_fixed64(Record::kTruncationTimeFieldNumber));
+  object.has_lost_write = record.read_varint(Record::kHasLostWriteFieldNumber) != 0;
+  object.pending_writers = record.read_bytes(Record::kPendingWritersFieldNumber);
   record.check_end();
 }
 

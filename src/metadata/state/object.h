@@ -31,6 +31,10 @@ struct Object : Attributes {
   bool has_dead_extents = false;
   // The object was collected and is stale. The record keeps its number until its cells are erased.
   bool is_deleted = false;
+  // As in ObjectRecord.
+  bool has_lost_write = false;
+  Timestamp truncation_time{};
+  std::string pending_writers{};
 
   [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
   [[nodiscard]] bool is_orphan() const { return link_count == 0; }

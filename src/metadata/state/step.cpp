@@ -30,7 +30,9 @@ struct StepEncoder {
     encode_target(change.target, *message.mutable_set_entry());
   }
   void operator()(const Step::AddLink& addition) const {
-    encode(addition.link, *message.mutable_add_link()->mutable_link());
+    proto::Step::AddLink& body = *message.mutable_add_link();
+    encode(addition.link, *body.mutable_link());
+    if (addition.write_barrier_time) body.set_write_barrier_time(*addition.write_barrier_time);
   }
   void operator()(const Step::RemoveLink& removal) const {
     encode(removal.link, *message.mutable_remove_link()->mutable_link());
@@ -42,6 +44,7 @@ struct StepEncoder {
     encode(move.new_link, *body.mutable_new_link());
     body.set_requires_owner(move.requires_owner);
     if (move.expected_change_time) body.set_expected_change_time(*move.expected_change_time);
+    if (move.write_barrier_time) body.set_write_barrier_time(*move.write_barrier_time);
   }
   void operator()(const Step::CreateDirectory& creation) const {
     proto::Step::CreateDirectory& body = *message.mutable_create_directory();
@@ -56,7 +59,8 @@ struct StepEncoder {
 Step::MoveLink decode_move(const proto::Step::MoveLink& body) {
   return {
       decode(body.old_link()), decode(body.new_link()), body.requires_owner(),
-      body.has_expected_change_time() ? std::optional(body.expected_change_time()) : std::nullopt};
+      body.has_expected_change_time() ? std::optional(body.expected_change_time()) : std::nullopt,
+      get_write_barrier_time(body)};
 }
 
 }  // namespace
@@ -89,7 +93,8 @@ Step decode(const proto::Step& message) {
       return {object,
               Step::SetEntry{message.set_entry().name(), decode_target(message.set_entry())}};
     case proto::Step::kAddLink:
-      return {object, Step::AddLink{decode(message.add_link().link())}};
+      return {object, Step::AddLink{decode(message.add_link().link()),
+                                    get_write_barrier_time(message.add_link())}};
     case proto::Step::kRemoveLink:
       return {object, Step::RemoveLink{decode(message.remove_link().link()),
                                        message.remove_link().requires_owner()}};

@@ -30,6 +30,7 @@ struct Step {
   };
   struct AddLink {
     Link link;
+    std::optional<std::int64_t> write_barrier_time{};
 
     bool operator==(const AddLink&) const = default;
   };
@@ -44,6 +45,7 @@ struct Step {
     Link new_link;
     bool requires_owner;
     std::optional<std::int64_t> expected_change_time;
+    std::optional<std::int64_t> write_barrier_time{};
 
     bool operator==(const MoveLink&) const = default;
   };
@@ -100,5 +102,11 @@ void encode(const Step& step, proto::Step& message);
 // `result` is that of `step`.
 void encode(const Step& step, const Result<StepResult>& result, proto::StepResult& message);
 Result<StepResult> decode(const proto::StepResult& message);
+
+template <typename Message>
+[[nodiscard]] std::optional<std::int64_t> get_write_barrier_time(const Message& message) {
+  if (!message.has_write_barrier_time()) return std::nullopt;
+  return message.write_barrier_time();
+}
 
 }  // namespace tetherfs::metadata

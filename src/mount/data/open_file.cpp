@@ -107,6 +107,8 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   const auto status = co_await file_->flush(
       {.credentials = context.credentials, .timeout = kInheritedCloseTimeout});
   if (!status.has_error(Error::kUnavailable)) co_return status;
+  // An exiting process receives no SIGKILL, so its rerun may start while it waits here.
+  client_.abandon_writes(*file_, client::WriteCondition::kNotTruncated);
   // A child closes the descriptors that it inherited, and may be the program that restarts the
   // servers. The writers still wait in their own close.
   if (writers_.has_only_other_processes(thread)) co_return {};
@@ -114,7 +116,8 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
 }
 
 void OpenFile::abandon_writes(pid_t thread) {
-  if (writers_.may_include_process(thread)) client_.abandon_writes(id_);
+  if (writers_.may_include_process(thread))
+    client_.abandon_writes(*file_, client::WriteCondition::kUnchangedContent);
 }
 
 Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offset,

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <limits>
 #include <string>
 #include <string_view>
@@ -12,6 +13,7 @@
 #include <fmt/core.h>
 
 #include "base/ids.h"
+#include "mount/threads/mount_table.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -32,24 +34,42 @@ pid_t read_parent(pid_t thread) {
   return static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", thread), "PPid:"));
 }
 
+struct LockedFile {
+  std::optional<dev_t> device;
+  ObjectId id;
+};
+
 // Sends no upcall. Linux shows the inode number from 5.14 on.
-bool has_descriptor(pid_t thread, ObjectId file) {
+bool has_descriptor(pid_t thread, const LockedFile& file) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread), error);
        !error && entry != end(entry); entry.increment(error)) {
-    if (read_field(entry->path(), "ino:") == to_underlying(file)) return true;
+    if (read_field(entry->path(), "ino:") != to_underlying(file.id)) continue;
+    const auto mount_id = static_cast<int>(read_field(entry->path(), "mnt_id:"));
+    if (!file.device || !has_other_device(thread, mount_id, *file.device)) return true;
   }
   return false;
 }
 
-bool is_holder(pid_t thread, pid_t locking_thread, ObjectId file) {
-  // `flock 9` exits, and leaves the lock to the processes that share the descriptor.
-  if (read_parent(locking_thread) == 0) return has_descriptor(thread, file);
-  while (thread != 0 && thread != locking_thread) thread = read_parent(thread);
-  return thread != 0;
+bool is_holder(pid_t thread, pid_t locking_thread, const LockedFile& file) {
+  const auto locking_process =
+      static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", locking_thread), "Tgid:"));
+  for (pid_t ancestor = thread; ancestor != 0; ancestor = read_parent(ancestor)) {
+    // `locking_thread` may have a descriptor table of its own.
+    if (ancestor == locking_thread ||
+        (ancestor == locking_process && has_descriptor(ancestor, file)))
+      return true;
+  }
+  return has_descriptor(thread, file);
 }
 
 }  // namespace
+
+LockHolders::LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks,
+                         std::optional<dev_t> device)
+    : client_(client), workers_(workers), locks_(locks), device_(device) {
+  client_.set_lock_confirmer(std::bind_front(&LockHolders::confirm_locks, this));
+}
 
 void LockHolders::record_lock(const client::HeldLock& lock, pid_t thread) {
   if (threads_.size() > prune_threshold_) {
@@ -63,7 +83,8 @@ Task<Result<void>> LockHolders::confirm_locks(pid_t thread) {
   for (const client::HeldLock& lock : client_.list_unconfirmed_locks()) {
     const auto entry = threads_.find(lock);
     if (entry == threads_.end()) continue;
-    const auto check_thread = [thread, locking_thread = entry->second, file = lock.first] {
+    const auto check_thread = [thread, locking_thread = entry->second,
+                               file = LockedFile{device_, lock.first}] {
       return is_holder(thread, locking_thread, file) ? 1 : 0;
     };
     if (co_await workers_.start(check_thread) == 0) continue;

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <map>
+#include <optional>
 
 #include "client/extended_client.h"
 #include "mount/data/worker_pool.h"
@@ -11,22 +12,26 @@
 
 namespace tetherfs::mount {
 
-// The thread that took each lock. A lock often guards names, so after its expiry that thread and
-// the processes that descend from it must not change any. If it has exited, that applies to the
-// processes that have the file open.
+// A lock may guard any name or file, so after its expiry its holders must change nothing. They are
+// the threads that have the file open, the thread that took the lock, and the descendants of that
+// thread's process.
 class LockHolders {
  public:
-  LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks)
-      : client_(client), workers_(workers), locks_(locks) {}
+  LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks,
+              std::optional<dev_t> device);
+  LockHolders(const LockHolders&) = delete;
+  LockHolders& operator=(const LockHolders&) = delete;
+  ~LockHolders() { client_.set_lock_confirmer(nullptr); }
 
   void record_lock(const client::HeldLock& lock, pid_t thread);
-  // Fails with Error::kLockLost if `thread` or one of its ancestors holds an expired lock.
-  Task<Result<void>> confirm_locks(pid_t thread);
 
  private:
+  Task<Result<void>> confirm_locks(pid_t thread);
+
   client::ExtendedClient& client_;
   WorkerPool& workers_;
   KernelLocks& locks_;
+  const std::optional<dev_t> device_;
   std::map<client::HeldLock, pid_t> threads_;  // May include released locks.
   std::size_t prune_threshold_ = 0;
 };

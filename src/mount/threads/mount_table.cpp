@@ -81,6 +81,11 @@ std::vector<std::string> list_mountpoints(dev_t device) {
   return mountpoints;
 }
 
+bool has_other_device(pid_t thread, int mount_id, dev_t device) {
+  const auto mounts = read_mount_table(device, fmt::format("/proc/{}", thread));
+  return mounts.contains(mount_id) && !mounts.at(mount_id).has_device;
+}
+
 Submounts find_submounts(dev_t device, const std::string& directory) {
   std::set<std::filesystem::path> namespaces;
   std::error_code error;

@@ -54,14 +54,18 @@ class LockReleaseRound final : public Round {
   void set_up(MountCaller& caller) override { directory_ = create_top_directory(caller); }
 
   void run() override {
-    run_workers(get_mount_count(), [this](const Worker& worker) {
-      const Entry entry{worker.caller.get_top(), fmt::format("{}/{}", directory_, worker.index)};
-      worker.caller.create_file(entry);
-      for (int count = 0; count < kLocksPerWorker; ++count) {
-        check_release(worker.caller, entry,
-                      kLockMethods[worker.random.draw_below(kLockMethods.size())]);
-      }
-    });
+    run_workers(
+        get_mount_count(),
+        [this](const Worker& worker) {
+          const Entry entry{worker.caller.get_top(),
+                            fmt::format("{}/{}", directory_, worker.index)};
+          worker.caller.create_file(entry);
+          for (int count = 0; count < kLocksPerWorker; ++count) {
+            check_release(worker.caller, entry,
+                          kLockMethods[worker.random.draw_below(kLockMethods.size())]);
+          }
+        },
+        /*has_private_descriptors=*/true);
   }
 
   void audit(MountCaller& caller) override { caller.stat({caller.get_top(), directory_}); }

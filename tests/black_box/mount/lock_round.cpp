@@ -31,21 +31,24 @@ class LockRound final : public Round {
   }
 
   void run() override {
-    run_workers(get_mount_count() + 1, [this](const Worker& worker) {
-      ContactMonitor contact;
-      const OpenObject file = *worker.caller.open({worker.caller.get_top(), path_}, O_RDWR);
-      for (int count = 0; count < kIncrementsPerWorker; ++count) {
-        const WallTime start = get_wall_time();
-        const bool is_incremented = try_increment(worker, file);
-        contact.record_answer(start);
-        if (is_incremented) continue;
-        if (!has_fault_since(file.opened_at) ||
-            !contact.may_have_missed(get_context().lock_lease)) {
-          get_log().report_violation("a lock expired although its mount was in contact", path_);
-        }
-        return get_log().get_state().add_count("expired_locks");
-      }
-    });
+    run_workers(
+        get_mount_count() + 1,
+        [this](const Worker& worker) {
+          ContactMonitor contact;
+          const OpenObject file = *worker.caller.open({worker.caller.get_top(), path_}, O_RDWR);
+          for (int count = 0; count < kIncrementsPerWorker; ++count) {
+            const WallTime start = get_wall_time();
+            const bool is_incremented = try_increment(worker, file);
+            contact.record_answer(start);
+            if (is_incremented) continue;
+            if (!has_fault_since(file.opened_at) ||
+                !contact.may_have_missed(get_context().lock_lease)) {
+              get_log().report_violation("a lock expired although its mount was in contact", path_);
+            }
+            return get_log().get_state().add_count("expired_locks");
+          }
+        },
+        /*has_private_descriptors=*/true);
   }
 
   void audit(MountCaller& caller) override {

@@ -11,6 +11,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "verify/history_format.h"
 
 namespace tetherfs::black_box::mount {
@@ -68,10 +69,14 @@ std::string Round::create_top_directory(MountCaller& caller) {
   return name;
 }
 
-void Round::run_workers(std::size_t worker_count, const WorkerFunction& function) {
+void Round::run_workers(std::size_t worker_count, const WorkerFunction& function,
+                        bool has_private_descriptors) {
   const std::size_t first_mount = random_.draw_below(get_mount_count());
   std::latch all_connected(static_cast<std::ptrdiff_t>(worker_count));
   const auto run_worker = [&](std::size_t index, Random random) {
+    if (has_private_descriptors) {
+      check(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0, "close_range failed");
+    }
     std::optional<MountCaller> caller;
     try {
       {

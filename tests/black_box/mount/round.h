@@ -90,7 +90,10 @@ class Round {
   using WorkerFunction = std::function<void(const Worker&)>;
   // Runs `function` on each of `worker_count` threads, which start together. OutcomeUnknown ends
   // only the thread that throws it.
-  void run_workers(std::size_t worker_count, const WorkerFunction& function);
+  // Workers that lock files need `has_private_descriptors`, because an expired lock fences every
+  // thread that has the file open.
+  void run_workers(std::size_t worker_count, const WorkerFunction& function,
+                   bool has_private_descriptors = false);
   // The readers repeat `read` until every writer has ended, and once more after that.
   void run_writers_and_readers(std::size_t writer_count, const WorkerFunction& write,
                                std::size_t reader_count, const WorkerFunction& read);

@@ -218,9 +218,10 @@ TEST_F(BufferedFileTest, ManyChangesAreMergedIntoTheCurrentBytesAndRepeatedAfter
 TEST_F(BufferedFileTest, AbandonedWritesStayConditionalAfterALaterWrite) {
   feature_version = protocol::kMaxFeatureVersion;
   ASSERT_TRUE(write(*file) && flush(*file) && write(*file));
-  client->abandon_writes(kFile);
+  mutations.clear();
+  client->abandon_writes(*file, WriteCondition::kUnchangedContent);
   ASSERT_TRUE(write(*file) && flush(*file));
-  EXPECT_TRUE(mutations.at(1).write().has_expected_change_time());
+  EXPECT_TRUE(mutations.at(0).write().has_expected_change_time());
   ASSERT_TRUE(write(*file) && flush(*file));
   EXPECT_FALSE(mutations.back().write().has_expected_change_time());
 }

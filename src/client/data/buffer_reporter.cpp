@@ -1,0 +1,71 @@
+#include "client/data/buffer_reporter.h"
+
+#include <utility>
+
+#include "client/data/content_writer.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::client {
+
+void BufferReporter::set_base_change_time(Timestamp change_time) {
+  report_.set_base_change_time(protocol::encode_time(change_time));
+}
+
+Timestamp BufferReporter::get_base_change_time() const {
+  return protocol::decode_time(report_.base_change_time());
+}
+
+void BufferReporter::record_write() {
+  if (is_pending_ || !is_enabled()) return;
+  if (!has_unreported_writes()) first_write_time_ = session_.get_loop().get_monotonic_time();
+  ++write_count_;
+}
+
+Task<bool> BufferReporter::wait_until_reported(runtime::MonotonicTime deadline) {
+  const std::uint64_t write_count = write_count_;
+  while (reported_write_count_ < write_count) {
+    if (co_await reported_.wait(deadline)) continue;
+    is_overdue_ = has_unreported_writes();
+    co_return false;
+  }
+  co_return true;
+}
+
+const proto::BufferReport* BufferReporter::start_report(State state) {
+  report_.set_client(session_.get_client_id());
+  report_.set_state(is_enabled() ? state : proto::BufferReport::EMPTY);
+  if (report_.state() != proto::BufferReport::PENDING) is_pending_ = false;
+  started_write_count_ = write_count_;
+  return is_enabled() ? &report_ : nullptr;
+}
+
+void BufferReporter::finish_report() {
+  is_pending_ = report_.state() == proto::BufferReport::PENDING;
+  reported_write_count_ = is_pending_ ? write_count_ : started_write_count_;
+  is_overdue_ = false;
+  reported_.notify_all();
+}
+
+Task<void> BufferReporter::send_report(Credentials credentials, State state) {
+  const Call call{.credentials = std::move(credentials)};
+  const WriteTarget target{.file = file_, .buffer_report = start_report(state)};
+  // A partition that refuses the report also refuses the writes, whose callers get that error.
+  while (target.buffer_report != nullptr) {
+    const auto file = co_await commit_blocks(session_, call, target, {});
+    if (!file || state != proto::BufferReport::PENDING ||
+        file->change_time == get_base_change_time() ||
+        session_.get_loop().get_monotonic_time() >= first_write_time_ + kTimeout) {
+      break;
+    }
+    // The writes have not returned, so they follow whatever has changed the file.
+    set_base_change_time(file->change_time);
+    if (file->size != 0) break;  // Otherwise a truncation has voided the report.
+  }
+  finish_report();
+}
+
+bool BufferReporter::is_enabled() const {
+  return session_.is_feature_active(protocol::Feature::kBufferReports);
+}
+
+}  // namespace tetherfs::client

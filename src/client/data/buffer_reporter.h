@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+
+#include "client/notifier.h"
+#include "client/session.h"
+
+namespace tetherfs::client {
+
+// Keeps the partition of a file informed whether this client has unstored writes to it, so that no
+// other client publishes the file without them. Reports must be sent one at a time.
+class BufferReporter {
+ public:
+  using State = proto::BufferReport::State;
+
+  // How long a write waits for its report. It outlasts a failover.
+  static constexpr std::chrono::seconds kTimeout{1};
+
+  BufferReporter(Session& session, ObjectId file) : session_(session), file_(file) {}
+
+  // See BufferReport.base_change_time.
+  void set_base_change_time(Timestamp change_time);
+  [[nodiscard]] Timestamp get_base_change_time() const;
+  [[nodiscard]] bool is_enabled() const;
+
+  void record_write();
+  // Returns whether a recorded write is neither stored nor covered by a report.
+  [[nodiscard]] bool has_unreported_writes() const { return reported_write_count_ < write_count_; }
+  // Waits until that is false for the writes so far. Returns false at `deadline`.
+  Task<bool> wait_until_reported(runtime::MonotonicTime deadline);
+  // Returns whether such a wait has timed out since the last finish_report.
+  [[nodiscard]] bool is_overdue() const { return is_overdue_; }
+  // Returns whether the partition has stored PENDING, and no other state has been sent since.
+  [[nodiscard]] bool is_pending() const { return is_pending_; }
+
+  // Returns the report to send with a write, or null if the servers do not support reports.
+  [[nodiscard]] const proto::BufferReport* start_report(State state);
+  void finish_report();
+  // Sends a report by itself, and waits without limit for servers.
+  Task<void> send_report(Credentials credentials, State state);
+
+ private:
+  Session& session_;
+  const ObjectId file_;
+  proto::BufferReport report_;
+  bool is_pending_ = false;
+  bool is_overdue_ = false;
+  runtime::MonotonicTime first_write_time_;  // Of the unreported writes.
+  std::uint64_t write_count_ = 0;
+  std::uint64_t started_write_count_ = 0;  // `write_count_` at the last start_report.
+  std::uint64_t reported_write_count_ = 0;
+  Notifier reported_{session_.get_loop()};
+};
+
+}  // namespace tetherfs::client

@@ -1,0 +1,60 @@
+#include "metadata/operations/buffer_reports.h"
+
+#include <string_view>
+
+#include "metadata/state/tables.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr std::size_t kFieldBytes = sizeof(std::uint64_t);
+constexpr std::size_t kWriterBytes = 2 * kFieldBytes;
+// Bounds the size of an ObjectRecord. Further writers are not recorded.
+constexpr std::size_t kMaxWriterCount = 256;
+
+std::uint64_t read_writer_field(const Object& file, std::size_t offset) {
+  return read_big_endian(std::string_view(file.pending_writers).substr(offset, kFieldBytes));
+}
+
+}  // namespace
+
+void apply_buffer_report(const proto::WriteRequest& request, Object& file) {
+  const proto::BufferReport& report = request.buffer_report();
+  for (std::size_t offset = 0; offset < file.pending_writers.size(); offset += kWriterBytes) {
+    if (read_writer_field(file, offset) != report.client()) continue;
+    file.pending_writers.erase(offset, kWriterBytes);
+    break;
+  }
+  if (request.extents().empty() &&
+      protocol::decode_time(report.base_change_time()) < file.truncation_time) {
+    return;
+  }
+  if (report.state() == proto::BufferReport::LOST) file.has_lost_write = true;
+  if (report.state() == proto::BufferReport::PENDING &&
+      file.pending_writers.size() < kMaxWriterCount * kWriterBytes) {
+    const std::uint64_t change_time = protocol::encode_time(file.change_time);
+    file.pending_writers += make_column({report.client(), change_time});
+  }
+}
+
+void clear_buffer_reports(Object& file) {
+  file.truncation_time = file.change_time;
+  file.has_lost_write = false;
+  file.pending_writers.clear();
+}
+
+Result<void> check_writes_stored(const Object& object,
+                                 std::optional<std::int64_t> write_barrier_time) {
+  // A client of an earlier release sends no time, and does not know Error::kWriteLost.
+  if (object.has_lost_write) return write_barrier_time ? Error::kWriteLost : Error::kCorrupt;
+  if (!write_barrier_time) return {};
+  for (std::size_t offset = 0; offset < object.pending_writers.size(); offset += kWriterBytes) {
+    const auto report_time =
+        static_cast<std::int64_t>(read_writer_field(object, offset + kFieldBytes));
+    if (report_time <= *write_barrier_time) return Error::kWritesPending;
+  }
+  return {};
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,226 @@
+// What one client may do with a file to which another has buffered or lost writes.
+#include <gmock/gmock.h>
+
+#include "client/data/buffered_file.h"
+#include "unit/server/remote_client.h"
+
+namespace tetherfs::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+class UnstoredWritesTest : public testing::Test {
+ protected:
+  UnstoredWritesTest() {
+    simulation_.run_for(5s);
+    results_ =
+        run_task(other_->create_directory({}, kRootId, "results", {.partition = 1})).value().id;
+    attributes_ = run_task(writer_->create_file({}, kRootId, "out", {})).value().attributes;
+    file_ = writer_->open_file(attributes_, std::nullopt);
+  }
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return simulation_.run_task(std::move(task));
+  }
+
+  void disconnect_writer() {
+    for (const std::uint32_t server : cluster_.list_running_servers()) {
+      simulation_.get_network().block_direction(writer_.get_process().get_address(),
+                                                SimulatedCluster::get_address(server));
+    }
+  }
+
+  void lose_write_at_lock_expiry() {
+    ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
+                                           OnLockConflict::kFail)));
+    disconnect_writer();
+    ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+    simulation_.run_for(20s);
+  }
+
+  Result<void> reconnect_and_flush() {
+    simulation_.get_network().heal_partitions();
+    return run_task(file_->flush({}));
+  }
+
+  Result<void> publish_file() {
+    return run_task(other_->rename({}, kRootId, "out", results_, "out", RenameMode::kReplace));
+  }
+  Result<Attributes> truncate_file() {
+    return run_task(other_->set_attributes({}, attributes_.id, {.size = 0}, Via::kHandle));
+  }
+  FileContent read_stored_file(ObjectId file) {
+    return run_task(other_->read({}, file, 0, 100, Via::kHandle)).value();
+  }
+
+  Task<void> write_repeatedly() {
+    for (std::uint64_t offset = 0;; ++offset) {
+      EXPECT_TRUE(co_await file_->write({}, offset, "x"));
+      co_await runtime::sleep_for(writer_.get_process().get_loop(), 100us);
+    }
+  }
+
+  SimulatedCluster cluster_;
+  simulation::Simulation& simulation_ = cluster_.get_simulation();
+  std::unique_ptr<Client> other_ = cluster_.create_client();
+  RemoteClient writer_{cluster_};
+  ObjectId results_{};
+  Attributes attributes_;
+  std::unique_ptr<File> file_;
+  runtime::TaskScope scope_;
+};
+
+TEST_F(UnstoredWritesTest, LostWriteBlocksPublicationByEveryClientUntilTruncation) {
+  lose_write_at_lock_expiry();
+  ASSERT_TRUE(reconnect_and_flush().has_error(Error::kLockLost));
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    cluster_.stop_server(server);
+    cluster_.restart_server(server);
+  }
+  EXPECT_FALSE(publish_file());
+  EXPECT_TRUE(run_task(other_->create_link({}, attributes_.id, results_, "link"))
+                  .has_error(Error::kWriteLost));
+  ASSERT_TRUE(run_task(other_->create_file({}, results_, "old", {})));
+  EXPECT_TRUE(run_task(other_->rename({}, results_, "old", kRootId, "out", RenameMode::kExchange))
+                  .has_error(Error::kWriteLost));
+  ASSERT_TRUE(truncate_file());
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(UnstoredWritesTest, FileWithALostWriteCanBeReplaced) {
+  lose_write_at_lock_expiry();
+  ASSERT_FALSE(reconnect_and_flush());
+  ASSERT_TRUE(run_task(other_->create_file({}, kRootId, "new", {})));
+  EXPECT_TRUE(run_task(other_->rename({}, kRootId, "new", kRootId, "out", RenameMode::kReplace)));
+}
+
+TEST_F(UnstoredWritesTest, LossThatIsReportedAfterATruncationDoesNotBlockTheRerun) {
+  lose_write_at_lock_expiry();
+  ASSERT_TRUE(truncate_file());
+  ASSERT_FALSE(reconnect_and_flush());
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(UnstoredWritesTest, SilentWriterBlocksPublicationUntilItsWritesAreStored) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  disconnect_writer();
+  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
+  ASSERT_TRUE(reconnect_and_flush());
+  disconnect_writer();
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(UnstoredWritesTest, TruncationReleasesTheFileOfASilentWriter) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  disconnect_writer();
+  ASSERT_TRUE(truncate_file());
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(UnstoredWritesTest, RenameWaitsForTheBufferedWritesOfAnotherClient) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  ASSERT_TRUE(run_task(file_->write_changes({}, 0, "r", "R")));
+  ASSERT_TRUE(publish_file());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "Result");
+}
+
+TEST_F(UnstoredWritesTest, FileOfASteadyWriterCanBeRenamed) {
+  scope_.spawn(write_repeatedly());
+  simulation_.run_for(1500ms);
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(UnstoredWritesTest, ConflictDiscardsOnlyTheWritesOfTheAbandonedFile) {
+  const auto second_file = writer_->open_file(attributes_, std::nullopt);
+  disconnect_writer();
+  ASSERT_TRUE(run_task(second_file->write({}, 5, " one")));
+  ASSERT_TRUE(run_task(file_->write({}, 0, "stale")));
+  client::abandon_writes(*file_, client::WriteCondition::kUnchangedContent);
+  ASSERT_TRUE(run_task(second_file->write({}, 9, " two")));
+  ASSERT_TRUE(run_task(other_->write({}, attributes_.id, 0, "rerun", Via::kHandle)));
+  EXPECT_FALSE(reconnect_and_flush());
+  EXPECT_TRUE(run_task(second_file->flush({})));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun one two");
+}
+
+TEST_F(UnstoredWritesTest, AbandonedWritesDoNotOverwriteAFileThatWasRestoredWithItsTime) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "saved")) && run_task(file_->flush({})));
+  const Timestamp saved_time = read_stored_file(attributes_.id).attributes.modification_time;
+  disconnect_writer();
+  ASSERT_TRUE(run_task(file_->write({}, 0, "stale")));
+  client::abandon_writes(*file_, client::WriteCondition::kUnchangedContent);
+  ASSERT_TRUE(truncate_file() &&
+              run_task(other_->write({}, attributes_.id, 0, "saved", Via::kHandle)));
+  ASSERT_TRUE(run_task(other_->set_attributes(
+      {}, attributes_.id, {.modification_time = TimeChange{saved_time}}, Via::kHandle)));
+  EXPECT_FALSE(reconnect_and_flush());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "saved");
+}
+
+TEST_F(UnstoredWritesTest, OnlyALaterTruncationViolatesTheWeakerCondition) {
+  const auto write_conditionally = [&](const std::string& data) {
+    ASSERT_TRUE(run_task(file_->write({}, 0, data)));
+    disconnect_writer();
+    client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
+  };
+  ASSERT_TRUE(truncate_file());
+  write_conditionally("one");
+  ASSERT_TRUE(run_task(other_->write({}, attributes_.id, 3, " two", Via::kHandle)));
+  EXPECT_TRUE(reconnect_and_flush());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "one two");
+  write_conditionally("stale");
+  ASSERT_TRUE(truncate_file());
+  EXPECT_FALSE(reconnect_and_flush());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "");
+}
+
+TEST_F(UnstoredWritesTest, FileReadsItsOwnBufferedBytesWithoutACommit) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "stored")) && run_task(file_->flush({})));
+  ASSERT_TRUE(run_task(file_->write({}, 1, "T")) && run_task(file_->write({}, 7, "end")));
+  EXPECT_EQ(run_task(file_->read({}, 0, 100)), std::string("sTored\0end", 10));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "stored");
+}
+
+TEST_F(UnstoredWritesTest, BufferedBytesThatWereReadAreStoredBeforeLaterOutputs) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "first")) && run_task(file_->read({}, 0, 5)));
+  const Attributes output =
+      run_task(writer_->create_file({}, results_, "output", {})).value().attributes;
+  ASSERT_TRUE(run_task(file_->flush({})));
+  EXPECT_LE(read_stored_file(attributes_.id).attributes.modification_time,
+            output.modification_time);
+
+  const auto output_file = writer_->open_file(output, std::nullopt);
+  ASSERT_TRUE(run_task(file_->write({}, 0, "later")) && run_task(file_->read({}, 0, 5)));
+  ASSERT_TRUE(run_task(output_file->write({}, 0, "later")) && run_task(output_file->flush({})));
+  ASSERT_TRUE(run_task(file_->flush({})));
+  EXPECT_LE(read_stored_file(attributes_.id).attributes.modification_time,
+            read_stored_file(output.id).attributes.modification_time);
+}
+
+// Each of these ends by expecting the wrong result of a known issue in README.md.
+using KnownIssueUnstoredWritesTest = UnstoredWritesTest;
+
+TEST_F(KnownIssueUnstoredWritesTest, FileOfAWriterThatWasAlreadyCutOffIsPublished) {
+  disconnect_writer();
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesADirectoryWithALostWrite) {
+  ASSERT_TRUE(publish_file());
+  lose_write_at_lock_expiry();
+  ASSERT_FALSE(reconnect_and_flush());
+  const auto status =
+      run_task(other_->rename({}, kRootId, "results", kRootId, "done", RenameMode::kReplace));
+  EXPECT_TRUE(status);
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, LibraryFencesOnlyTheLockedFile) {
+  lose_write_at_lock_expiry();
+  ASSERT_TRUE(reconnect_and_flush().has_error(Error::kLockLost));
+  EXPECT_TRUE(run_task(writer_->create_file({}, results_, "done", {})));
+}
+
+}  // namespace
+}  // namespace tetherfs::server
