@@ -13,8 +13,6 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
-#include "mount/root_binding.h"
-
 namespace tetherfs::mount {
 namespace {
 
@@ -36,39 +34,29 @@ std::map<int, MountRecord> read_mount_table(dev_t device, const std::filesystem:
     if (std::istringstream(line) >> id >> mount.parent_id >> number >> root >> mountpoint &&
         absl::CUnescape(root, &mount.root) && absl::CUnescape(mountpoint, &mount.mountpoint)) {
       mount.has_device = number == device_number;
-      if (mount.root.starts_with(kBoundRootPath)) mount.root.erase(0, kBoundRootPath.size());
-      if (mount.root.empty()) mount.root = "/";
       mounts.emplace(id, std::move(mount));
     }
   }
   return mounts;
 }
 
-Submounts read_submounts(const std::filesystem::path& process, dev_t device,
-                         const std::string& directory) {
+bool shows_mount_below(const std::filesystem::path& process, dev_t device,
+                       const std::string& directory) {
   const std::map<int, MountRecord> mounts = read_mount_table(device, process);
-  const std::string prefix = directory + '/';
-  Submounts result = Submounts::kNone;
-  for (const MountRecord& mount : std::views::values(mounts)) {
+  return std::ranges::any_of(std::views::values(mounts), [&](const MountRecord& mount) {
     const auto parent = mounts.find(mount.parent_id);
-    std::string path;
     if (parent == mounts.end()) {
       // After chroot(2), the table omits the mount of the root. Only the path can then be compared.
       std::error_code error;
-      path =
-          std::filesystem::read_symlink(process / "root", error).string() + mount.mountpoint + '/';
-      if (mount.mountpoint == "/" || path.find(prefix) == std::string::npos) continue;
-    } else {
-      if (!parent->second.has_device) continue;
-      const auto relative_path =
-          std::filesystem::path(mount.mountpoint).lexically_relative(parent->second.mountpoint);
-      path = (parent->second.root / relative_path / "").string();
-      if (!path.starts_with(prefix)) continue;
+      const std::string root = std::filesystem::read_symlink(process / "root", error);
+      return mount.mountpoint != "/" &&
+             (root + mount.mountpoint + '/').find(directory + '/') != std::string::npos;
     }
-    if (path.ends_with(prefix)) return Submounts::kOnDirectory;
-    result = Submounts::kBelow;
-  }
-  return result;
+    if (!parent->second.has_device) return false;
+    const auto relative_path =
+        std::filesystem::path(mount.mountpoint).lexically_relative(parent->second.mountpoint);
+    return (parent->second.root / relative_path / "").string().starts_with(directory + '/');
+  });
 }
 
 }  // namespace
@@ -86,21 +74,19 @@ bool has_other_device(pid_t thread, int mount_id, dev_t device) {
   return mounts.contains(mount_id) && !mounts.at(mount_id).has_device;
 }
 
-Submounts find_submounts(dev_t device, const std::string& directory) {
+bool has_mount_below(dev_t device, const std::string& directory) {
   std::set<std::filesystem::path> namespaces;
   std::error_code error;
-  Submounts result = Submounts::kNone;
-  const auto add_process = [&](const std::filesystem::path& process) {
-    if (namespaces.insert(std::filesystem::read_symlink(process / "ns/mnt", error)).second) {
-      result = std::max(result, read_submounts(process, device, directory));
-    }
+  const auto has_mount = [&](const std::filesystem::path& process) {
+    return namespaces.insert(std::filesystem::read_symlink(process / "ns/mnt", error)).second &&
+           shows_mount_below(process, device, directory);
   };
-  add_process("/proc/self");
+  if (has_mount("/proc/self")) return true;
   for (std::filesystem::directory_iterator process("/proc", error);
        process != std::filesystem::directory_iterator(); process.increment(error)) {
-    add_process(process->path());
+    if (has_mount(process->path())) return true;
   }
-  return result;
+  return false;
 }
 
 }  // namespace tetherfs::mount

@@ -2,7 +2,6 @@
 
 #include <sys/types.h>
 
-#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -11,14 +10,11 @@ namespace tetherfs::mount {
 // Returns the paths at which the root of `device` is mounted in the daemon's mount namespace.
 [[nodiscard]] std::vector<std::string> list_mountpoints(dev_t device);
 
-// In ascending order of precedence.
-enum class Submounts : std::uint8_t { kNone, kBelow, kOnDirectory };
-
 // Returns whether the mount table of `thread` shows `mount_id` with a device other than `device`.
 [[nodiscard]] bool has_other_device(pid_t thread, int mount_id, dev_t device);
 
 // Returns whether anything is mounted on or below `directory`, a path from the root of `device`.
 // Reads the mount table of one process in each mount namespace.
-[[nodiscard]] Submounts find_submounts(dev_t device, const std::string& directory);
+[[nodiscard]] bool has_mount_below(dev_t device, const std::string& directory);
 
 }  // namespace tetherfs::mount

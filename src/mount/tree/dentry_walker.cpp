@@ -118,9 +118,7 @@ Task<bool> DentryWalker::would_detach_mount(DentryMove move) {
 Task<bool> DentryWalker::contains_mount(NodeEntry entry) {
   const std::string path = dentries_.get_path(entry.parent) + '/' + entry.name;
   const dev_t device = threads_.get_mount_device().value_or(0);
-  SyscallThread::Function find_mount = [=] {
-    return find_submounts(device, path) != Submounts::kNone ? 1 : 0;
-  };
+  SyscallThread::Function find_mount = [=] { return has_mount_below(device, path) ? 1 : 0; };
   co_return co_await thread_->run(std::move(find_mount)) != 0;
 }
 
