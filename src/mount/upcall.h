@@ -60,7 +60,7 @@ struct MountState {
   // The kernel sends no OPEN for a FIFO, so each is retained until its FORGET.
   absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};
   KernelLocks locks{loop, client, descriptors, syscall_threads};
-  WalIndexGuard wal_indexes{loop, client, page_cache};
+  WalIndexGuard wal_indexes{loop, client, page_cache, nodes};
   LockHolders lock_holders{client, workers, locks, syscall_threads.get_mount_device()};
   KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};

@@ -23,6 +23,23 @@ class MountCredentialTest : public MountNameTest {
   }
 };
 
+TEST_F(MountCredentialTest, WalIndexBelowAnUnsearchableDirectoryAdmitsOneMount) {
+  remount_a_with_root_squash();
+  create_directories({"private/job"});
+  for (const char* name : {"db", "db-wal", "db-shm"}) {
+    write_text_file(b / "private/job" / name, "");
+    fs::permissions(b / "private/job" / name, fs::perms::all);
+  }
+  const auto try_lock_index = [](const FileDescriptor& index) {
+    struct flock lock{.l_type = F_RDLCK, .l_start = 128, .l_len = 1};
+    return get_errno(fcntl(index.get(), F_SETLK, &lock));
+  };
+  const FileDescriptor index = open_file(a / "private/job/db-shm", O_RDWR);
+  fs::permissions(b / "private", fs::perms::owner_all);
+  run_as(kUser, [&] { EXPECT_EQ(try_lock_index(index), 0); });
+  EXPECT_EQ(try_lock_index(open_file(b / "private/job/db-shm", O_RDWR)), EAGAIN);
+}
+
 TEST_F(MountCredentialTest, ExecuteOnlyProgramOfRootRunsWithRootSquash) {
   remount_a_with_root_squash();
   fs::copy_file("/bin/true", b / "true");

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <tuple>
 
+#include <absl/strings/str_split.h>
+
 #include "runtime/when_all.h"
 
 namespace tetherfs::mount {
@@ -32,6 +34,17 @@ std::vector<std::string> list_lmdb_names(std::string_view index_name) {
   if (index_name == "lock.mdb") return {"data.mdb"};
   if (!index_name.ends_with(kSuffix)) return {};
   return {std::string(index_name.substr(0, index_name.size() - kSuffix.size()))};
+}
+
+// Returns the directory that the kernel has at `path`, which may be outdated. Needs no permission.
+std::optional<ObjectId> find_cached_directory(NodeTable& nodes, const std::string& path) {
+  fuse_ino_t node = FUSE_ROOT_ID;
+  for (const auto name : absl::StrSplit(path, '/', absl::SkipEmpty())) {
+    const auto child = nodes.get_directories().find_node({node, std::string(name)});
+    if (!child) return std::nullopt;
+    node = *child;
+  }
+  return nodes.get_object(node);
 }
 
 }  // namespace
@@ -146,7 +159,14 @@ Task<Result<std::vector<ObjectId>>> WalIndexGuard::find_database_files(Context c
   const std::string name = path->substr(name_offset);
   const std::vector<std::string> database_names = list_names(name);
   if (database_names.empty()) co_return database_files;
-  const auto directory = co_await client_.lookup_directory(context, path->substr(0, name_offset));
+  const std::string directory_path = path->substr(0, name_offset);
+  auto directory = co_await client_.lookup_directory(context, directory_path);
+  if (directory.has_error(Error::kAccessDenied)) {
+    const auto cached_directory = find_cached_directory(nodes_, directory_path);
+    if (!cached_directory) co_return Error::kAccessDenied;
+    const auto entry = co_await client_.lookup_entry(context, *cached_directory, name);
+    if (entry && entry->id == file) directory = *cached_directory;
+  }
   Result<Attributes> index;
   if (directory) {
     index = co_await client_.lookup(context, *directory, name);

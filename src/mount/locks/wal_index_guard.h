@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "mount/data/page_cache.h"
+#include "mount/node_table.h"
 #include "tetherfs/client.h"
 
 namespace tetherfs::mount {
@@ -22,8 +23,8 @@ namespace tetherfs::mount {
 // LMDB uses its lock file in the same way.
 class WalIndexGuard {
  public:
-  WalIndexGuard(runtime::EventLoop& loop, Client& client, PageCache& page_cache)
-      : loop_(loop), client_(client), page_cache_(page_cache) {}
+  WalIndexGuard(runtime::EventLoop& loop, Client& client, PageCache& page_cache, NodeTable& nodes)
+      : loop_(loop), client_(client), page_cache_(page_cache), nodes_(nodes) {}
 
   // Returns whether an fcntl lock on `range` must first await admit_lock.
   [[nodiscard]] static bool is_user_lock(const LockRange& range);
@@ -57,6 +58,7 @@ class WalIndexGuard {
   runtime::EventLoop& loop_;
   Client& client_;
   PageCache& page_cache_;
+  NodeTable& nodes_;
   absl::flat_hash_map<ObjectId, Index> indexes_;
 };
 
