@@ -12,6 +12,7 @@
 #include "base/probe.h"
 #include "control/load_table.h"
 #include "protocol/group_placement.h"
+#include "storage/rocksdb_store.h"
 
 namespace tetherfs::control {
 namespace {
@@ -101,6 +102,14 @@ class KindPlanner {
                : base_bytes_ + static_cast<double>(observe(group).stored_bytes);
   }
 
+  // Returns by how much a new replica of `group` can lower a server's available bytes. A store also
+  // keeps space for compactions, and their output takes as much again until they finish.
+  [[nodiscard]] std::uint64_t get_required_bytes(const Placement& group) const {
+    const std::uint64_t stored_bytes = observe(group).stored_bytes;
+    if (is_chunk_group(GroupId{group.group()})) return stored_bytes;
+    return stored_bytes + 2 * std::min(stored_bytes, storage::kMaxCompactionBytes);
+  }
+
   // Adds `group`, as its move will leave it, `count` times to the loads and the move counts.
   void account_group(const Placement& group, int count) {
     for (const std::uint32_t server : protocol::get_target_servers(group)) {
@@ -111,7 +120,7 @@ class KindPlanner {
         has_dead_target(group))
       return;
     incoming_counts_[group.move().add_server()] += count;
-    incoming_bytes_[group.move().add_server()] += count * observe(group).stored_bytes;
+    incoming_bytes_[group.move().add_server()] += count * get_required_bytes(group);
     outgoing_counts_[get_sender(group)] += count;
   }
 
@@ -185,7 +194,7 @@ class KindPlanner {
     if (others.size() < std::max<std::size_t>(group_size_, group.servers_size()) &&
         topology_.has_spare_server(others)) {
       // Waiting for the best target keeps the repair balanced.
-      const std::uint64_t byte_count = observe(group).stored_bytes;
+      const std::uint64_t byte_count = get_required_bytes(group);
       const std::uint32_t target = find_target(others, byte_count);
       const bool has_room = !needs_space(group) || can_receive(target, byte_count);
       if (has_room && has_capacity(group, target, 1)) return start_move(group, source, target);
@@ -211,7 +220,7 @@ class KindPlanner {
             weight > 0 && sizes_.is_transfer_worthwhile(source, target, weight);
         if ((!evens_loads && old_excess == 0) || target == source ||
             !topology_.can_join(target, others) ||
-            !can_receive(target, 2 * observe(group).stored_bytes))
+            !can_receive(target, get_required_bytes(group) + observe(group).stored_bytes))
           continue;
         const int excess = topology_.get_excess_span(others, target);
         if (excess > old_excess || (excess == old_excess && !evens_loads)) continue;

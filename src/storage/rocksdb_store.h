@@ -12,6 +12,8 @@
 namespace tetherfs::storage {
 
 inline constexpr int kMaxMemtableCount = 3;
+// The largest compaction merges 8 memtables of 64 MiB into a level of 256 MiB.
+inline constexpr std::uint64_t kMaxCompactionBytes = 1024 * kMebibyte;
 
 struct RocksDbOptions {
   // Shared by all groups. Includes index and filter blocks.

@@ -17,8 +17,6 @@ constexpr std::chrono::milliseconds kPollInterval(100);
 constexpr std::chrono::seconds kMinCompactionDelay(1);
 constexpr int kCompactionDelayFactor = 3;
 
-// The largest compaction merges 8 memtables of 64 MiB into a level of 256 MiB.
-constexpr std::uint64_t kMaxCompactionBytes = 1024 * kMebibyte;
 // Replicas compact at about the same time, and their servers may share a disk.
 constexpr std::uint64_t kAssumedStoreCount = 3;
 // A canceled compaction still writes about 2 MiB in each store.

@@ -26,6 +26,21 @@ TEST_F(FullTargetTest, NoReplicaMovesToAServerWithoutSpaceForIt) {
   EXPECT_LE(cluster.count_replicas(5), replica_count);
 }
 
+TEST_F(FullTargetTest, NoPartitionMovesToAServerWithoutSpaceForItsCompaction) {
+  cluster.available_bytes[5] = 160 * kMebibyte;
+  cluster.available_bytes[6] = 160 * kMebibyte;
+  cluster.are_moves_stalled = true;
+  cluster.stop_server(4);
+  ASSERT_EQ(cluster.remove_server(4), "");
+  cluster.run_round();
+  int move_count = 0;
+  for (const proto::GroupPlacement& partition : cluster.get_map().partitions()) {
+    if (partition.has_move()) ++move_count;
+    EXPECT_LT(partition.move().add_server(), 5);
+  }
+  EXPECT_GT(move_count, 0);
+}
+
 TEST_F(FullTargetTest, MoveGetsAnotherTargetIfItsTargetBecomesFull) {
   cluster.are_moves_stalled = true;
   cluster.stop_server(4);
