@@ -14,6 +14,7 @@
 #include "cli/commands.h"
 #include "cli/membership.h"
 #include "cli/options.h"
+#include "control/digest_comparison.h"
 #include "control/membership_change.h"
 #include "protocol/cluster_map.h"
 #include "rpc/router.h"
@@ -21,8 +22,13 @@
 namespace tetherfs::cli {
 namespace {
 
-// The index of the scrub entry, by group.
-using ScrubIndexes = std::map<std::uint32_t, LogIndex>;
+struct ScrubStart {
+  LogIndex index = 0;  // Of the scrub entry.
+  proto::Divergence divergence;
+};
+
+// By group.
+using ScrubIndexes = std::map<std::uint32_t, ScrubStart>;
 
 constexpr runtime::Duration kStartTimeout = std::chrono::seconds(10);
 
@@ -53,7 +59,7 @@ Task<Result<ScrubIndexes>> start_scrubs(AdminConnection& connection, rpc::Shared
     const Result<proto::Response> response =
         co_await router.call(request, connection.loop.get_monotonic_time() + kStartTimeout);
     if (!response) co_return response.error();
-    indexes[group->group()] = response->scrub().index();
+    indexes[group->group()] = {response->scrub().index(), group->divergence()};
   }
   co_return indexes;
 }
@@ -76,12 +82,12 @@ bool add_replica(const proto::ReplicaStatus& replica, ScrubReport& report) {
   return !replica.scrub().has_digest() || replica.scrub().is_verifying_chunks();
 }
 
-void add_group(const ClusterHealth& health, const GroupHealth& group, LogIndex index,
+void add_group(const ClusterHealth& health, const GroupHealth& group, const ScrubStart& start,
                ScrubReport& report) {
   const std::string name = control::describe_group(group.placement.group());
-  const proto::Divergence& divergence = group.placement.divergence();
+  const LogIndex index = start.index;
   const std::uint32_t rebuilt_server =
-      divergence.last_scrub_index() >= index ? divergence.last_server() : 0;
+      control::find_rebuilt_server(start.divergence, group.placement.divergence(), index);
   if (rebuilt_server != 0) {
     report.rebuilt_replicas.push_back(fmt::format("{} on server {}", name, rebuilt_server));
   }

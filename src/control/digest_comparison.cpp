@@ -67,4 +67,11 @@ DigestComparison compare_digests(
   return comparison;
 }
 
+std::uint32_t find_rebuilt_server(const proto::Divergence& initial,
+                                  const proto::Divergence& current, LogIndex scrub_index) {
+  const bool is_rebuilt = current.replica_count() > initial.replica_count() &&
+                          current.last_scrub_index() >= scrub_index;
+  return is_rebuilt ? current.last_server() : 0;
+}
+
 }  // namespace tetherfs::control

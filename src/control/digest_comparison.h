@@ -23,4 +23,11 @@ struct DigestComparison {
     const proto::GroupPlacement& placement,
     const std::map<std::uint32_t, const proto::ReplicaStatus*>& replicas);
 
+// Returns the server whose replica the scrub entry at `scrub_index` has rebuilt, or 0. `initial` is
+// from before that entry. An index alone cannot order them: a diverged log has those of another
+// history.
+[[nodiscard]] std::uint32_t find_rebuilt_server(const proto::Divergence& initial,
+                                                const proto::Divergence& current,
+                                                LogIndex scrub_index);
+
 }  // namespace tetherfs::control
