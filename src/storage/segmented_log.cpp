@@ -273,6 +273,14 @@ void SegmentedLog::add_segment() {
   segments_.try_emplace(number, disk_, name);
 }
 
+// On a full disk the files are short, so the budget limits their bytes instead of their number.
+bool SegmentedLog::needs_spare_file() const {
+  if (spare_bytes_by_name_.size() < budget_segment_count_ + kExtraFileCount) return true;
+  std::uint64_t spare_bytes = 0;
+  for (const auto& [name, file_bytes] : spare_bytes_by_name_) spare_bytes += file_bytes;
+  return is_disk_full() && spare_bytes < budget_segment_count_ * segment_bytes_;
+}
+
 void SegmentedLog::release_segments() {
   const bool needs_space = get_available_bytes_() / kAvailableBytesPerBudgetByte <
                            budget_segment_count_ * segment_bytes_;
@@ -291,8 +299,7 @@ void SegmentedLog::release_segments() {
 
     const std::uint64_t file_bytes = segments_.extract(number).mapped().get_file_bytes();
     const std::string name = make_name(kSegmentPrefix, number);
-    if (!is_damaged && file_bytes <= max_spare_bytes &&
-        (is_disk_full() || spare_bytes_by_name_.size() < budget_segment_count_ + kExtraFileCount)) {
+    if (!is_damaged && file_bytes <= max_spare_bytes && needs_spare_file()) {
       const std::string spare_name = make_name(kSparePrefix, number);
       disk_.rename_file(name, spare_name);
       spare_bytes_by_name_[spare_name] = file_bytes;

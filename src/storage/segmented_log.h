@@ -95,6 +95,7 @@ class SegmentedLog {
   void open_files();
   void replay_segments();
   void add_segment();
+  [[nodiscard]] bool needs_spare_file() const;
   [[nodiscard]] LogRead plan_read(GroupId group, LogIndex first_index, LogIndex last_index) const;
   // Returns LogOptions::segment_bytes, or less if the disk is short of space.
   [[nodiscard]] std::size_t get_segment_bytes() const;

@@ -3,6 +3,7 @@
 #include <sys/mount.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
@@ -228,6 +229,7 @@ class LargeStoreFullDiskTest : public FullDiskTest {
 
 TEST_F(LargeStoreFullDiskTest, DeletingHalfOfTheInlineFilesReturnsSpace) {
   constexpr int kFileCount = 1200;
+  constexpr int kMaxSegmentCount = 10;
   cluster->stop();
   // A small log makes the stores flush before the disk is full.
   for (int server = 1; server <= 3; ++server)
@@ -239,17 +241,24 @@ TEST_F(LargeStoreFullDiskTest, DeletingHalfOfTheInlineFilesReturnsSpace) {
                                   {.content = make_random_bytes(kMaxInlineBytes, index)}));
   }
   for (int server = 1; server <= 3; ++server) {
-    const fs::path ballast = cluster->get_server_directory(server) / "data" / "ballast";
-    EXPECT_TRUE(wait_until([&] { return fs::file_size(ballast) > kFileCount * kMaxInlineBytes; }));
+    const fs::path directory = cluster->get_server_directory(server) / "data";
+    // Until the flushes have ended, the space that fill_disk takes depends on their timing.
+    ASSERT_TRUE(wait_until([&] {
+      get_value(client->set_attributes(kRootId, {.mode = 0777}));  // A commit releases segments.
+      return std::ranges::count_if(fs::directory_iterator(directory), [](const fs::path& path) {
+               return path.filename().string().starts_with("wal-0");
+             }) <= kMaxSegmentCount;
+    }));
+    EXPECT_TRUE(wait_until([&] {
+      return fs::file_size(directory / "ballast") > kFileCount * kMaxInlineBytes + 4 * kMebibyte;
+    }));
   }
   int probe_count = 0;
   const auto create_probe = [&] {
     return client->create_file(kRootId, "probe" + std::to_string(++probe_count));
   };
-  ASSERT_TRUE(wait_until([&] {
-    fill_disk();
-    return create_probe().has_error(Error::kNoSpace);
-  }));
+  // A second fill could take the ballast that a compaction releases, which is the case of
+  // KnownIssueStoreCompactionSpaceTest.
   fill_disk();
   for (int index = 0; index < kFileCount; index += 2)
     get_value(client->unlink(kRootId, std::to_string(index)));
