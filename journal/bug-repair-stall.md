@@ -25,11 +25,13 @@ Our runs shared 32 cores with other work, at a load average of up to about 70.
 
 ## Open
 
-The repair still fills a slow link, so clients that offer a fixed rate may fall behind for some seconds. Chunk files and the log of a restarted voter
-are not paced by the link.
+The repair still fills a slow link, so clients that offer a fixed rate may fall behind for some seconds. The log of a restarted voter
+is not paced by the link.
+
+## Chunks
 
 An independent tester (a model) measured the repair of chunks at 5581c9f, with 10 servers, downlinks of 50 Mbit/s and one of 5 failure domains killed.
-`ChunkFetcher::download_chunk` has only a fixed limit of 256 MiB/s.
+`ChunkFetcher::download_chunk` had only a fixed limit of 256 MiB/s.
 
 | Workload | Longest operation |
 | --- | --- |
@@ -37,7 +39,12 @@ An independent tester (a model) measured the repair of chunks at 5581c9f, with 1
 | Control: no repair | 0.02 s |
 | Control: files of 32 KiB, which have no chunks | 0.11 s |
 
+Each group had a whole chunk in flight. `FetchWindow` now bounds a server's fetches together, in units of 128 KiB, so that they add about 30 ms
+to the lowest latency. The same workload then passed its limit of 2 s in 3 of 3 runs; the longest operation of the first took 0.11 s.
+
 ## Test and cost
+
+`SlowLinkRepairTest`. Where a read of 128 KiB takes over 105 ms, a server fetches only one at a time. A fast real network was not measured.
 
 `LearnerWindowTest`. A learner whose round trip, with its sync, exceeds 25 ms gets little more than 32 KiB per round trip. The first repair with this window took
 12 s. Its duration on a fast network was not measured.

@@ -226,6 +226,39 @@ TEST_F(PartialCopyTest, RemovedServerCompletesTheChunk) {
   EXPECT_EQ(count_chunk_files(3), 0);
 }
 
+TEST_F(PartialCopyTest, RemovedServerCannotSupplyUnverifiableBlocks) {
+  damage_block({1, 2, 3}, 2);
+  cluster_.add_server();
+  cluster_.remove_server(3);
+  cluster_.get_simulation().run_for(5min);
+  const proto::ClusterMap map = cluster_.get_map();
+  ASSERT_TRUE(protocol::is_server_removed(map, ServerId{3}));
+  ASSERT_EQ(count_lost_chunks(1), 1);
+
+  proto::Request request;
+  proto::RestoreChunkRequest& restore = *request.mutable_restore_chunk();
+  for (const proto::GroupPlacement& group : map.chunk_groups()) {
+    for (const chunk::ChunkKey key :
+         chunk::list_chunk_files(*open_chunk_directory(1, group)).chunks) {
+      request.set_group(group.group());
+      *restore.mutable_chunk() = chunk::make_chunk_id(GroupId{group.group()}, key);
+    }
+  }
+  restore.set_data(std::string(kFileBytes, 'y'));
+  restore.add_missing_block_indexes(1);
+  restore.add_missing_block_indexes(2);
+  restore.set_allows_partial_result(true);
+  simulation::Process sender(cluster_.get_simulation(), SimulatedCluster::get_address(3));
+  rpc::ConnectionPool pool(sender.get_loop(), sender.get_network(),
+                           {.endpoint = rpc::Endpoint{ServerId{3}}});
+  pool.set_servers(map);
+  const Result<proto::Response> response = cluster_.get_simulation().run_task(
+      pool.call({ServerId{1}, request.group()}, request, runtime::kNoDeadline));
+  ASSERT_TRUE(response);
+  EXPECT_EQ(response->error(), to_underlying(Error::kNotLeader));
+  EXPECT_TRUE(read_first_block().has_error(Error::kCorrupt));
+}
+
 TEST_F(PartialCopyTest, LostServerSuppliesABlockOfAChunkThatRemainsLost) {
   damage_block({1, 2, 3}, 2);
   cluster_.add_server();
