@@ -88,6 +88,8 @@ class Channel final : private runtime::ConnectionHandler {
   runtime::MonotonicTime timeout_backoff_end_time_;
   runtime::MonotonicTime connect_time_;
   ServerClock server_clock_;
+  // Added to a mutation's lifetime, because `server_clock_` may be behind by this much.
+  runtime::Duration lifetime_extension_{};
   std::optional<SendWindow> window_;  // Only for a client, and a server that echoes pings.
   runtime::Timer yield_timer_{loop_};
   runtime::Timer idle_timer_{loop_};

@@ -42,6 +42,7 @@ struct Channel::PendingCall {
   MonotonicTime deadline;
   runtime::Promise<Result<proto::Response>> result;
   runtime::Timer deadline_timer;
+  MonotonicTime send_time;  // Of the first transmission.
   std::optional<MonotonicTime> transmit_time;
   MonotonicTime expiry_time = MonotonicTime::min();
 };
@@ -111,6 +112,7 @@ Channel::PendingCall& Channel::take_any_call() {
 void Channel::send_call(PendingCall& call, MonotonicTime now) {
   if (now >= call.deadline) return fail_call(call);
   call.call_id = ++last_call_id_;
+  call.send_time = now;
   sent_calls_.emplace_hint(sent_calls_.end(), call.call_id, &call);
   transmit(call, now);
 }
@@ -120,7 +122,7 @@ void Channel::transmit(PendingCall& call, MonotonicTime now) {
   call.request.set_deadline_milliseconds(server_clock_.encode_deadline(call.deadline));
   if (call.request.has_mutation()) {
     if (!pool_.identity_.endpoint) {
-      call.expiry_time = std::min(call.deadline, now + kMutationLifetime);
+      call.expiry_time = std::min(call.deadline, now + kMutationLifetime + lifetime_extension_);
     } else if (!call.transmit_time) {
       call.expiry_time = decode_deadline(call.request.expiry_milliseconds());
     }
@@ -170,6 +172,11 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
   if (entry == sent_calls_.end()) return;
   PendingCall& call = *entry->second;
   loop_.record_response(now, now - call.start_time, call.request.follows_response());
+  if (call.request.has_mutation()) {
+    const runtime::Duration latency = now - call.send_time;
+    const bool is_refused = response.error() == to_underlying(Error::kOverloaded);
+    lifetime_extension_ = is_refused ? latency : std::min(lifetime_extension_, latency);
+  }
   if (response.prefers_relay()) {
     const GroupId group{call.request.group()};
     server_.saturated_shard = get_shard(group, server_.shard_count.value_or(1));

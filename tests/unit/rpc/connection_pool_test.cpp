@@ -229,6 +229,22 @@ TEST_F(ConnectionPoolTest, StallOfTheClientIsNotSilenceOfTheServer) {
   EXPECT_THAT(results, ElementsAre(succeeds()));
 }
 
+TEST_F(ConnectionPoolTest, MutationsAreAcceptedWhileEveryResponseIsLate) {
+  ASSERT_THAT(call_once(), succeeds());
+  handler.delay = 10ms;
+  proto::Request request;
+  request.mutable_mutation();
+  for (int count = 0; count < 10; ++count) {
+    start_call(request);
+    simulation.run_for(40us);
+    client.pause();
+    simulation.run_for(3s);
+    client.resume();
+    wait_for_calls();
+  }
+  EXPECT_EQ(handler.requests.size(), 10);  // The query, and all mutations but the second.
+}
+
 TEST_F(ConnectionPoolTest, CallEndsAtItsDeadline) {
   handler.delay = 1h;
   for (const runtime::Duration timeout : {7ms, 120ms, 3333ms}) {
