@@ -74,7 +74,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
   std::optional<Lock> blocking_lock;
   bool is_just_validated = false;  // A validation may outlast the deadline.
   while (term_.is_active()) {
-    if (is_expired()) co_return Error::kUnavailable;
+    if (is_expired()) co_return Error::kOverloaded;
     if (auto reply =
             staged_attempt_ ? staged_attempt_->try_commit(command_.mutate()) : std::nullopt) {
       plan_.clear_attempt();
@@ -97,7 +97,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
       const auto status = co_await change_.wait_until_ready();
       if (!status) co_return status.error();
-      if (is_expired()) co_return Error::kUnavailable;
+      if (is_expired()) co_return Error::kOverloaded;
     }
 
     auto applied = co_await term_.propose(command_);

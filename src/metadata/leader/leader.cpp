@@ -21,6 +21,7 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr runtime::Duration kInitializeRetryDelay = std::chrono::milliseconds(10);
+constexpr int kChunkRetentionsPerGracePeriod = 10;
 
 template <typename Reply>
 Result<void> store_reply(Result<Reply> reply, Reply& body) {
@@ -223,6 +224,13 @@ Task<Result<void>> Leader::handle_query(const proto::Query& query, proto::Respon
   ++counters.queries;
   counters.name_lookups += query.has_lookup() ? 1 : 0;
   counters.handle_lookups += query.get_attributes().objects().size();
+  if (query.read().starts_snapshot()) {
+    // The time is not extended, so that steady readers cannot keep the space.
+    term_.chunk_retention_times.try_emplace(
+        ObjectId{query.read().object()},
+        term_.shard.loop.get_monotonic_time() +
+            term_.shard.get_orphan_grace_period() / kChunkRetentionsPerGracePeriod);
+  }
   auto read = read_linearizably(
       term_,
       {.caller = query.credentials(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <any>
+#include <map>
 #include <utility>
 
 #include "metadata/identifier_skip.h"
@@ -80,6 +81,8 @@ class LeaderTerm {
   SettlementQueue settlements;
   LeaseIssuer leases;
   IdentifierSkipPolicy skip_policy;
+  // By file of which a read has started again: until when its replaced chunks are not deleted.
+  std::map<ObjectId, runtime::MonotonicTime> chunk_retention_times;
 
  private:
   void add_identifier_skip(proto::PartitionCommand& command) {

@@ -33,13 +33,21 @@ Task<Result<void>> delete_chunks(LeaderTerm& term, const std::vector<proto::Owne
 
 // A group that is unavailable waits for the next pass and does not delay the others further.
 Task<void> delete_garbage(LeaderTerm& term) {
+  const runtime::MonotonicTime start_time = term.shard.loop.get_monotonic_time();
+  auto& retention_times = term.chunk_retention_times;
+  const auto is_retained = [&](ObjectId owner) {
+    const auto entry = retention_times.find(owner);
+    return entry != retention_times.end() && entry->second > start_time;
+  };
   std::uint64_t next_group = 0;
   while (true) {
-    const std::vector<proto::OwnedChunk> chunks = term.state.chunks.list_garbage(next_group);
-    if (chunks.empty()) co_return;
+    const std::vector<proto::OwnedChunk> chunks =
+        term.state.chunks.list_garbage(next_group, is_retained);
+    if (chunks.empty()) break;
     const bool has_more = co_await delete_chunks(term, chunks) && chunks.size() == kMaxChunkBatch;
     next_group = std::uint64_t{chunks.front().chunk().group()} + (has_more ? 0 : 1);
   }
+  std::erase_if(retention_times, [&](const auto& entry) { return entry.second <= start_time; });
 }
 
 }  // namespace

@@ -84,11 +84,13 @@ proto::FenceChunksReply ChunkTable::fence(const proto::FenceChunksRequest& reque
   return reply;
 }
 
-std::vector<proto::OwnedChunk> ChunkTable::list_garbage(std::uint64_t first_group) const {
+std::vector<proto::OwnedChunk> ChunkTable::list_garbage(
+    std::uint64_t first_group, absl::FunctionRef<bool(ObjectId owner)> is_skipped) const {
   std::vector<proto::OwnedChunk> items;
   store_.scan_row(kGarbageRow, make_column({first_group}),
                   [&](std::string_view /*column*/, std::string_view value) {
                     auto item = parse_record<proto::OwnedChunk>(value);
+                    if (is_skipped(ObjectId{item.owner()})) return true;
                     if (!items.empty() && item.chunk().group() != items.front().chunk().group()) {
                       return false;
                     }

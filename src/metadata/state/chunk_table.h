@@ -27,7 +27,8 @@ class ChunkTable {
   [[nodiscard]] proto::FenceChunksReply fence(const proto::FenceChunksRequest& request);
 
   // Returns up to kMaxChunkBatch garbage chunks of one group, the first from `first_group` on.
-  [[nodiscard]] std::vector<proto::OwnedChunk> list_garbage(std::uint64_t first_group) const;
+  [[nodiscard]] std::vector<proto::OwnedChunk> list_garbage(
+      std::uint64_t first_group, absl::FunctionRef<bool(ObjectId owner)> is_skipped) const;
   void forget_garbage(const proto::ForgetGarbageCommand& command);
 
  private:
