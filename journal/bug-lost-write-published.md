@@ -27,4 +27,5 @@ rename of a directory above the file by another client; mounts of earlier releas
 remainder.
 
 **Cost.** Not measured: one more commit each time a buffer stops being empty, so two per `write` and `fsync`. A file that
-a crashed host was writing cannot be renamed until it is truncated; it can be copied and removed.
+a crashed host was writing cannot be renamed until it is truncated; it can be copied and removed. With a buffered write
+to its `LOG` at the kill, RocksDB 7.8 did not open, and `logrotate` failed. LevelDB and `O_APPEND` logs were not affected.

@@ -215,7 +215,7 @@ class MountBlockedHolderTest : public MountKilledCallerTest {
   MountBlockedHolderTest() : MountKilledCallerTest({"--lock-lease-seconds", "3"}) {}
 
   // Lets the lock expire while a write to another file is in progress, or buffered.
-  void expect_fenced_write(int flags) {
+  void expect_fenced_write(int flags, bool requests_unlock = false) {
     const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT | flags);
     const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
     ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
@@ -223,6 +223,9 @@ class MountBlockedHolderTest : public MountKilledCallerTest {
       return write(data.get(), "killed", 6) < 0 ? errno : get_errno(fsync(data.get()));
     });
     EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
+    auto unlock = std::async(std::launch::async,
+                             [&] { return requests_unlock ? flock(lock.get(), LOCK_UN) : 0; });
+    unlock.wait_for(std::chrono::milliseconds(500));
     kill(mount_a->get_pid(), SIGSTOP);
     EXPECT_EQ(get_errno(flock(open_file(b / "lock", O_RDONLY).get(), LOCK_EX)), 0);
     write_text_file(b / "data", "successor");
@@ -235,6 +238,10 @@ class MountBlockedHolderTest : public MountKilledCallerTest {
 
 TEST_F(MountBlockedHolderTest, ExpiredLockFencesABufferedWriteToAnotherFile) {
   expect_fenced_write(0);
+}
+
+TEST_F(MountBlockedHolderTest, ExpiredLockFencesAWriteForWhichItsUnlockWaits) {
+  expect_fenced_write(0, /*requests_unlock=*/true);
 }
 
 TEST_F(MountBlockedHolderTest, ExpiredLockFencesACallInProgress) { expect_fenced_write(O_APPEND); }

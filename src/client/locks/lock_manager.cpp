@@ -149,6 +149,7 @@ std::set<LockOwner> LockManager::LockedFile::get_owners() const {
 }
 
 bool LockManager::LockedFile::is_unlocking(LockOwner owner) const {
+  if (is_draining) return false;
   const auto is_full_unlock = [owner](const std::shared_ptr<Change>& change) {
     return change && !change->is_barrier && change->owner == owner &&
            change->range.mode == LockMode::kUnlocked && change->range.first_byte == 0 &&
@@ -225,11 +226,15 @@ Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
   }
 
   const Call call;
+  file.is_draining = mode < strongest.mode && strongest.mode == LockMode::kExclusive &&
+                     file.lease != kExpiredLease;
+  update_unlocking(file);
   if (mode < strongest.mode) std::ignore = co_await files_.synchronize(call, file.id);
-  if (mode < strongest.mode && strongest.mode == LockMode::kExclusive &&
-      file.lease != kExpiredLease) {
+  if (file.is_draining) {
     // A lock may guard other files, such as the journal of a database, and any process's writes.
     co_await files_.drain_files_written_since(file.start_sequence);
+    file.is_draining = false;
+    update_unlocking(file);
   }
   if (file.held_ranges.empty()) file.start_sequence = files_.get_sequence();
   const auto status = co_await store_range(file, change.owner, change.range);

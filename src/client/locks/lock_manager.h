@@ -57,12 +57,14 @@ class LockManager {
     // The lease of `held_ranges`: 0 without any, and kExpiredLease once the partition has none.
     std::uint64_t lease = 0;
     std::uint64_t start_sequence = 0;  // FileTable::get_sequence before the first of `held_ranges`.
+    bool is_draining = false;          // The running change is storing the writes under the locks.
     std::shared_ptr<Change> running_change;
     std::deque<std::shared_ptr<Change>> queued_changes;
 
     // Returns the owners that hold a lock or have a change.
     [[nodiscard]] std::set<LockOwner> get_owners() const;
-    // Returns whether a change that unlocks all ranges of `owner` is running or queued.
+    // Returns whether a change that unlocks all ranges of `owner` is running or queued. The
+    // result is false while `is_draining`, because an expiry must still fence those writes.
     [[nodiscard]] bool is_unlocking(LockOwner owner) const;
   };
   using LockedFiles = std::map<ObjectId, LockedFile>;
