@@ -12,3 +12,4 @@ Each was seen once or only read. Those that became fixes have a file of their ow
 | A pause that is hidden from both clocks gives a stale read | Reproduced in virtual time (`KnownIssueLeaseTest.PauseThatIsHiddenFromBothClocksGivesAStaleRead`). No fix keeps leases: a host without messages and with stopped clocks is in the same state as one for which no time has passed. So either each read asks a server, as with `--leases off`, or a change waits for ever for a silent client |
 | A cut-off server accepts a revoked key | Reproduced (`KnownIssueServerTest.IsolatedServerAcceptsARevokedKey`). Without a message it cannot know of the revocation, so it would have to refuse every key, and with them `status` and `force-recovery`. It learns from any server that it reaches. While it reaches none, it serves only its map, its status and chunks |
 | A server's request to abort an attempt that its home partition has committed stops that partition's replicas | True by reading. No release sends one, and a replica that continued would apply half of an operation |
+| A mutation that returned `kOutcomeUnknown` applies after a later read | True: a leader answers reads under its lease while an entry awaits its followers. That is linearizable, but the manual advised reading before calling again. It now advises calls without a timeout |

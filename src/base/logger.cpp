@@ -1,10 +1,17 @@
 #include "base/logger.h"
 
 #include <memory>
+#include <tuple>
 
 #include <spdlog/sinks/stdout_sinks.h>
 
 namespace tetherfs {
+namespace {
+
+// The loggers must outlive a client with static storage duration.
+[[gnu::constructor(101)]] void create_loggers() { std::ignore = get_logger().level(); }
+
+}  // namespace
 
 spdlog::logger& get_logger() {
   spdlog::logger* default_logger = spdlog::default_logger_raw();

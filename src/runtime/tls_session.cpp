@@ -15,6 +15,11 @@ namespace {
 // The header, the content type and the authentication tag.
 constexpr std::size_t kRecordOverheadBytes = 5 + 1 + 16;
 
+// A client with static storage duration still connects after OpenSSL's exit handler would have run.
+[[gnu::constructor(101)]] void disable_openssl_exit_handler() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 // Returns "" unless the OpenSSL error `reason` is the peer's refusal of the key at `key_path`.
 std::string describe_alert(int reason, const std::filesystem::path& key_path) {
   switch (reason) {

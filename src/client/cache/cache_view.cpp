@@ -51,7 +51,7 @@ std::optional<Hit<const DirectoryPermissions*>> CacheView::find_permissions(
 }
 
 std::optional<Hit<CachedContent>> CacheView::find_content(ObjectId id, Via via) {
-  static const auto empty_page = std::make_shared<const proto::ExtentPage>();
+  [[clang::no_destroy]] static const auto empty_page = std::make_shared<const proto::ExtentPage>();
   const CachedObject* object = find_object(id);
   if (object == nullptr || !object->attributes) return std::nullopt;
   const auto& [file, version] = *object->attributes;
