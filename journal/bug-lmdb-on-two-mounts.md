@@ -14,9 +14,19 @@ Waiting was rejected because a database may stay open for ever.
 The first version admitted readers on several mounts. With LMDB 0.9.24, a tester (a model) showed that they deadlock on the
 mutex of the reader table, and that two mounts that upgrade their locks keep refusing each other.
 
-**Open.** Other programs with a mutex in a mapping are not detected (`TwoMountsAcquireOneMutexInAMapping`). Mounts of
+A second tester lost commits in two ways, because only the shared lock was checked. LMDB first tries an exclusive lock, and
+initializes the lock file only if it gets that.
+
+- A standby failed that attempt against a crashed host, and was admitted when the host's locks expired. It trusted a lock
+  file whose last stores were lost.
+- A paused reader initialized the lock file from old pages of the data file.
+
+The exclusive attempt now takes the mount's lock and refreshes the data file, and a descriptor that it refuses gets no shared lock.
+The mount's locks also conflicted with a program's own `flock` of either file, so they are now `fcntl` locks of the last byte.
+
+**Open.** An `fcntl` lock to the end of either file conflicts with them (`KnownIssueLmdbTest`). Other programs with a mutex in a mapping are not detected (`TwoMountsAcquireOneMutexInAMapping`). Mounts of
 earlier releases do not take the lock.
 
 **Test.** `MountLmdbTest`.
 
-**Cost.** Not measured: one read per shared lock of only byte 0. Each `mdb_env_open` drops the data file's pages.
+**Cost.** Not measured: one read per shared or non-blocking exclusive lock of only byte 0. A mount's first `mdb_env_open` drops the data file's pages.

@@ -1,8 +1,10 @@
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <optional>
 
+#include "cluster/known_issue.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
 
@@ -63,6 +65,49 @@ TEST_F(MountLmdbTest, ReaderExcludesOtherMounts) {
   EXPECT_EQ(Environment(b, O_RDONLY).get_error(), EAGAIN);
   EXPECT_EQ(Environment(b, O_RDWR).get_error(), EAGAIN);
   EXPECT_EQ(Environment(a, O_RDWR).get_error(), 0);
+}
+
+TEST_F(MountLmdbTest, UserThatConflictedWithAnotherMountNeverSharesItsLockFile) {
+  std::optional<Environment> writer(std::in_place, a, O_RDWR);
+  ASSERT_EQ(writer->get_error(), 0);
+  const FileDescriptor lock_file = open_file(b / "lock.mdb", O_RDWR);
+  ASSERT_EQ(lock_first_byte(lock_file, F_WRLCK), EAGAIN);
+  writer.reset();
+  EXPECT_EQ(lock_first_byte(lock_file, F_RDLCK), EAGAIN);
+  ASSERT_TRUE(wait_until([&] { return lock_first_byte(lock_file, F_WRLCK) == 0; }));
+  EXPECT_EQ(lock_first_byte(lock_file, F_RDLCK), 0);
+}
+
+// A read-only user opens the data file before the lock file.
+TEST_F(MountLmdbTest, ExclusiveLockRefreshesTheDataFile) {
+  ASSERT_EQ(Environment(a, O_RDWR).get_error(), 0);
+  write_text_file(a / "data.mdb", "old");
+  const SharedMapping mapping(open_file(b / "data.mdb", O_RDWR), 3);
+  const std::string_view content = mapping.get_bytes();
+  ASSERT_EQ(content, "old");
+  ASSERT_EQ(try_write(open_file(a / "data.mdb", O_WRONLY), "new"), 0);
+  const FileDescriptor lock_file = open_file(b / "lock.mdb", O_RDWR);
+  ASSERT_TRUE(wait_until([&] { return lock_first_byte(lock_file, F_WRLCK) == 0; }));
+  EXPECT_EQ(content, "new");
+}
+
+TEST_F(MountLmdbTest, FlockDoesNotConflictWithAnOpenDatabase) {
+  const Environment writer(a, O_RDWR);
+  ASSERT_EQ(writer.get_error(), 0);
+  for (const char* name : {"data.mdb", "lock.mdb"}) {
+    const FileDescriptor file = open_file(a / name, O_RDONLY);
+    EXPECT_EQ(get_errno(flock(file.get(), LOCK_EX | LOCK_NB)), 0) << name;
+    EXPECT_EQ(Environment(a, O_RDWR).get_error(), 0) << name;
+  }
+}
+
+using KnownIssueLmdbTest = MountTest;
+
+TEST_F(KnownIssueLmdbTest, LockfOfTheWholeDataFileConflictsWithAnOpenDatabase) {
+  const Environment writer(a, O_RDWR);
+  ASSERT_EQ(writer.get_error(), 0);
+  const FileDescriptor file = open_file(a / "data.mdb", O_RDWR);
+  expect_known_issue(get_errno(lockf(file.get(), F_TLOCK, 0)) == EAGAIN, "lockf gives EAGAIN");
 }
 
 TEST_F(MountLmdbTest, LockFileWithOtherContentIsShared) {

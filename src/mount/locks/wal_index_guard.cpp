@@ -19,6 +19,8 @@ constexpr std::uint32_t kLmdbMagicNumber = 0xBEEFC0DE;  // At the start of the l
 constexpr std::chrono::seconds kReleaseTimeout{1};
 // The tokens of other flock owners are descriptors, which start at 1.
 constexpr LockOwner kMountOwner{0, LockKind::kFlock};
+// Programs call flock(2) on LMDB's files, so the mount locks their last byte instead.
+constexpr LockOwner kLmdbMountOwner{0, LockKind::kFcntl};
 constexpr int kMaxSearchAttempts = 1000;
 const Context kRootContext{.timeout = std::nullopt};
 
@@ -60,6 +62,7 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
   if (!database_files) co_return database_files.error();
   if (database_files->empty()) co_return {};
   indexes_[file].database_files = *database_files;
+  indexes_[file].owner = kMountOwner;
   indexes_[file].descriptors.insert(descriptor);
   const auto status = co_await client_.set_lock(kRootContext, file, kMountOwner,
                                                 {LockMode::kExclusive}, on_conflict);
@@ -79,10 +82,21 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
 }
 
 bool WalIndexGuard::is_lmdb_user_lock(const LockRange& range) {
-  return range.mode == LockMode::kShared && range.last_byte == 0;
+  return range.mode != LockMode::kUnlocked && range.last_byte == 0;
 }
 
 Task<Result<void>> WalIndexGuard::admit_lmdb_user(Context context, ObjectId file,
+                                                  std::uint64_t descriptor) {
+  const auto status = co_await lock_lmdb_files(std::move(context), file, descriptor);
+  if (status) {
+    refused_descriptors_.erase(descriptor);
+  } else {
+    refused_descriptors_.insert(descriptor);
+  }
+  co_return status;
+}
+
+Task<Result<void>> WalIndexGuard::lock_lmdb_files(Context context, ObjectId file,
                                                   std::uint64_t descriptor) {
   const auto content =
       co_await client_.read(context, file, /*offset=*/0, sizeof kLmdbMagicNumber, Via::kDescriptor);
@@ -96,6 +110,7 @@ Task<Result<void>> WalIndexGuard::admit_lmdb_user(Context context, ObjectId file
   if (database_files->empty()) co_return {};
   Index& index = indexes_[file];
   index.database_files = *database_files;
+  index.owner = kLmdbMountOwner;
   index.descriptors.insert(descriptor);
   const auto status = co_await lock_for_mount(file, LockMode::kExclusive);
   if (!status) co_return status;
@@ -104,6 +119,7 @@ Task<Result<void>> WalIndexGuard::admit_lmdb_user(Context context, ObjectId file
 }
 
 Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descriptor) {
+  refused_descriptors_.erase(descriptor);
   auto index = indexes_.find(file);
   if (index == indexes_.end() || !index->second.descriptors.contains(descriptor)) co_return;
   // SQLite closes the index before the log, whose writes may still be buffered.
@@ -117,18 +133,19 @@ Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descri
   std::vector<Task<Result<void>>> unlocks;
   index->second.database_files.push_back(file);
   for (const ObjectId locked_file : index->second.database_files) {
-    unlocks.push_back(
-        client_.set_lock(kRootContext, locked_file, kMountOwner, {}, OnLockConflict::kFail));
+    unlocks.push_back(client_.set_lock(kRootContext, locked_file, index->second.owner, {},
+                                       OnLockConflict::kFail));
   }
   indexes_.erase(index);
   co_await runtime::when_all(loop_, std::move(unlocks));
 }
 
 Task<Result<void>> WalIndexGuard::lock_for_mount(ObjectId file, LockMode mode) {
-  const auto status = co_await client_.set_lock({.timeout = kReleaseTimeout}, file, kMountOwner,
-                                                {mode}, OnLockConflict::kWait);
+  const LockRange range{.mode = mode, .first_byte = kLastLockByte};
+  const auto status = co_await client_.set_lock({.timeout = kReleaseTimeout}, file, kLmdbMountOwner,
+                                                range, OnLockConflict::kWait);
   if (status) co_return status;
-  co_return co_await client_.set_lock(kRootContext, file, kMountOwner, {mode},
+  co_return co_await client_.set_lock(kRootContext, file, kLmdbMountOwner, range,
                                       OnLockConflict::kFail);
 }
 

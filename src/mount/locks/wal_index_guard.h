@@ -31,20 +31,26 @@ class WalIndexGuard {
   // Fails with Error::kWouldBlock if `file` is a WAL index which another mount uses.
   Task<Result<void>> admit_lock(Context context, ObjectId file, std::uint64_t descriptor,
                                 OnLockConflict on_conflict);
-  // Returns whether an fcntl lock on `range` must await admit_lmdb_user once it is granted.
+  // Returns whether an fcntl lock on `range` may be one with which LMDB opens a database.
   [[nodiscard]] static bool is_lmdb_user_lock(const LockRange& range);
   // Fails with Error::kWouldBlock if `file` is an LMDB lock file which another mount uses.
   Task<Result<void>> admit_lmdb_user(Context context, ObjectId file, std::uint64_t descriptor);
+  // Returns whether the last admit_lmdb_user for `descriptor` failed.
+  [[nodiscard]] bool is_refused(std::uint64_t descriptor) const {
+    return refused_descriptors_.contains(descriptor);
+  }
   Task<void> release_descriptor(ObjectId file, std::uint64_t descriptor);
 
  private:
   struct Index {
     std::vector<ObjectId> database_files;  // The database and its log.
     std::set<std::uint64_t> descriptors;   // That have asked for the lock.
+    LockOwner owner;
   };
   // Maps the name of an index to the names of its database files, and any other name to none.
   using NameFunction = std::vector<std::string> (*)(std::string_view index_name);
 
+  Task<Result<void>> lock_lmdb_files(Context context, ObjectId file, std::uint64_t descriptor);
   Task<Result<void>> lock_for_mount(ObjectId file, LockMode mode);
   // Like find_database_files, which it repeats after a rename.
   Task<Result<std::vector<ObjectId>>> search_database_files(Context context, ObjectId file,
@@ -60,6 +66,7 @@ class WalIndexGuard {
   PageCache& page_cache_;
   NodeTable& nodes_;
   absl::flat_hash_map<ObjectId, Index> indexes_;
+  std::set<std::uint64_t> refused_descriptors_;
 };
 
 }  // namespace tetherfs::mount

@@ -44,11 +44,25 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
         co_await state.wal_indexes.admit_lock(upcall.get_context(), id, file.fh, on_conflict);
     if (!admitted) co_return admitted;
   }
+  // LMDB first tries an exclusive lock. If that fails, it takes a shared one and trusts the lock
+  // file, which is outdated if the conflict was with another mount.
+  const bool may_be_lmdb = WalIndexGuard::is_lmdb_user_lock(range);
+  const bool is_shared = range.mode == LockMode::kShared;
+  const fuse_ino_t node = upcall.get_header().node;
+  if (may_be_lmdb && is_shared && state.wal_indexes.is_refused(file.fh)) {
+    co_return Error::kWouldBlock;
+  }
+  if (may_be_lmdb && !is_shared && on_conflict == OnLockConflict::kFail &&
+      state.sizes.get_size(node) != 0) {
+    const auto admitted =
+        co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh);
+    if (!admitted) co_return admitted;
+  }
   const auto status =
       co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
-  if (!status || !WalIndexGuard::is_lmdb_user_lock(range)) co_return status;
-  // The grant has refreshed the size.
-  if (state.sizes.get_size(upcall.get_header().node) == 0) co_return status;
+  if (!status || !may_be_lmdb || !is_shared) co_return status;
+  // The grant has refreshed the size, and stored the magic number of a new lock file.
+  if (state.sizes.get_size(node) == 0) co_return status;
   const auto admitted =
       co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh);
   if (!admitted) {
