@@ -12,13 +12,17 @@ it raises it. The requests of `io_submit` are read from the caller's memory.
 
 io_uring leaves no such record, so its write at the kernel's end of the file may be an append or not. It is stored at
 once, if the file has not changed. If another client has data there, it fails with `EAGAIN` after the size is raised, and
-its repetition is right in either case. After 7 conflicts that left the size unchanged it is stored without the
-condition, or writers of other parts would starve it. The same rule for callers that `/proc` does not show was rejected:
+its repetition is right in either case. It also fails if another client has truncated the file.
+The same rule for callers that `/proc` does not show was rejected:
 each of their extending writes would be synchronous, and two hosts that run `echo >f` would get errors.
 
 A tester lost appends when a `stat` raised the size before the `WRITE` arrived. So a size that another thread has replaced
 within 2 s counts as the end too, unless a write, a lock or the descriptor's `open` has followed. The condition
 needs feature version 3, which the mounts of a new cluster lack for a moment. That failed 12 of 48 runs of the test until it waited.
+
+The first version omitted the condition after 7 conflicts, so that writers of other parts would not starve it. A second tester lost
+appends that way. The write now gives `EAGAIN` after 64 conflicts.
+The rule of 2 s also refuses a plain overwrite at such a size (`KnownIssueAsyncCallTest`). It stays, because the alternative loses appends.
 
 The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends.
 

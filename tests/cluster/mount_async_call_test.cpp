@@ -3,12 +3,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
 #include "cluster/cluster_access.h"
 #include "cluster/io_uring_calls.h"
+#include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
@@ -26,6 +28,20 @@ class MountAsyncCallTest : public MountTest {
     if (geteuid() != 0) GTEST_SKIP() << "reading the system call of a caller requires root";
     MountTest::SetUp();
   }
+
+  // A new cluster starts without conditional writes, and its mounts learn of them late.
+  void remount_with_conditional_writes() {
+    ASSERT_TRUE(wait_until([&] {
+      const nlohmann::json status = get_status(*cluster);
+      return status["feature_version"] == protocol::kMaxFeatureVersion &&
+             std::ranges::all_of(status["servers"], [&](const nlohmann::json& server) {
+               return server.contains("map_version") &&
+                      server["map_version"] == status["map_version"];
+             });
+    }));
+    a = mount_a.emplace(*cluster, "a").get_path();
+    remount_b();
+  }
 };
 
 TEST_F(MountAsyncCallTest, AioAppendKeepsARemoteAppend) {
@@ -40,17 +56,7 @@ TEST_F(MountAsyncCallTest, AioAppendKeepsARemoteAppend) {
 TEST_F(MountAsyncCallTest, ConcurrentIoUringAppendsKeepEveryAcknowledgedByte) {
   if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
   constexpr int kAppendCount = 200;
-  // A new cluster starts without conditional writes, and its mounts learn of them late.
-  ASSERT_TRUE(wait_until([&] {
-    const nlohmann::json status = get_status(*cluster);
-    return status["feature_version"] == protocol::kMaxFeatureVersion &&
-           std::ranges::all_of(status["servers"], [&](const nlohmann::json& server) {
-             return server.contains("map_version") &&
-                    server["map_version"] == status["map_version"];
-           });
-  }));
-  a = mount_a.emplace(*cluster, "a").get_path();
-  remount_b();
+  remount_with_conditional_writes();
   write_text_file(a / "f", "");
   const std::array files{open_file(a / "f", O_WRONLY | O_DSYNC),
                          open_file(b / "f", O_WRONLY | O_DSYNC)};
@@ -68,6 +74,85 @@ TEST_F(MountAsyncCallTest, ConcurrentIoUringAppendsKeepEveryAcknowledgedByte) {
   std::string content = read_content(a / "f");
   std::ranges::sort(content);
   EXPECT_EQ(content, std::string(kAppendCount, 'a') + std::string(kAppendCount, 'b'));
+}
+
+TEST_F(MountAsyncCallTest, IoUringAppendsKeepRemoteAppendsDuringOverwrites) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  remount_with_conditional_writes();
+  write_text_file(a / "f", "h");
+  const TestMount mount_c(*cluster, "c");
+  const FileDescriptor header_a = open_file(a / "f", O_WRONLY | O_DSYNC);
+  const FileDescriptor header_c = open_file(mount_c.get_path() / "f", O_WRONLY | O_DSYNC);
+  std::atomic<int> overwrite_count = 0;
+  const auto overwrite_header = [&](const FileDescriptor& header) {
+    EXPECT_EQ(pwrite(header.get(), "h", 1, 0), 1);
+    ++overwrite_count;
+  };
+  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(b / "f", O_WRONLY | O_DSYNC);
+  int append_count = 0;
+  int io_uring_count = 0;
+  {
+    const std::jthread overwriter_a = start_loop([&] { overwrite_header(header_a); });
+    const std::jthread overwriter_c = start_loop([&] { overwrite_header(header_c); });
+    const std::jthread writer = start_loop([&] {
+      const int result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
+      EXPECT_THAT(result, testing::AnyOf(1, -EAGAIN));
+      if (result == 1) ++io_uring_count;
+    });
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(4);
+    for (; std::chrono::steady_clock::now() < deadline; ++append_count) {
+      // Each append follows another number of conflicts with the overwrites.
+      const int target_count = overwrite_count + (append_count % 64);
+      while (overwrite_count < target_count) usleep(100);
+      ASSERT_EQ(try_write(appender, "a"), 0);
+    }
+  }
+  const std::string content = read_content(a / "f");
+  EXPECT_EQ(std::ranges::count(content, 'a'), append_count);
+  EXPECT_EQ(std::ranges::count(content, 'b'), io_uring_count);
+}
+
+TEST_F(MountAsyncCallTest, IoUringAppendLeavesNoZerosAfterARemoteTruncation) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  write_text_file(a / "f", "aaa");
+  const FileDescriptor file = open_file(b / "f", O_WRONLY | O_DIRECT);
+  std::filesystem::resize_file(a / "f", 1);
+  int result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
+  if (result == -EAGAIN)
+    result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
+  EXPECT_EQ(result, 1);
+  EXPECT_EQ(read_content(a / "f"), "ab");
+}
+
+TEST_F(MountAsyncCallTest, IoUringWritesAtTheOldSizeAfterALocalTruncation) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  write_text_file(a / "f", "aaa");
+  const FileDescriptor file = open_file(a / "f", O_WRONLY);
+  ASSERT_EQ(get_errno(ftruncate(file.get(), 1)), 0);
+  EXPECT_EQ(run_io_uring(IORING_OP_WRITE, file, std::string("b"), 3), 1);
+}
+
+TEST_F(MountAsyncCallTest, PollFindsARemoteTruncation) {
+  write_text_file(a / "f", "aaa");
+  const FileDescriptor file = open_file(b / "f", O_RDONLY);
+  std::filesystem::resize_file(a / "f", 1);
+  EXPECT_TRUE(wait_until([&] {
+    int available_count = 0;
+    return ioctl(file.get(), FIONREAD, &available_count) == 0 && available_count == 1;
+  }));
+}
+
+using KnownIssueAsyncCallTest = MountAsyncCallTest;
+
+TEST_F(KnownIssueAsyncCallTest, IoUringOverwriteAtARecentSizeGivesEagain) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  const FileDescriptor file = open_file(b / "f", O_CREAT | O_WRONLY);
+  write_text_file(a / "f", "aa");
+  ASSERT_EQ(std::filesystem::file_size(b / "f"), 2);
+  const int result =
+      run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, 0, /*uses_worker=*/true);
+  expect_known_race(result == -EAGAIN, "the write at offset 0 gives EAGAIN");
 }
 
 TEST_F(MountAsyncCallTest, IoUringWriteBelowTheBytesOfAnotherMountSucceeds) {

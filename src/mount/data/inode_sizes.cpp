@@ -148,7 +148,9 @@ bool InodeSizes::may_have_had_size(fuse_ino_t node, std::uint64_t size, pid_t th
                                    runtime::MonotonicTime open_time) {
   const InodePointer inode = get_inode(node);
   const auto min_time = std::max(open_time, loop_.get_monotonic_time() - kMaxWriteDelay);
-  return size == inode->size || size == inode->max_size ||
+  // The writer has the kernel's lock of the inode, so the reply to a SETATTR has been applied.
+  return size == inode->size ||
+         (size == inode->max_size && inode->locked_call != LockedCall::kSetAttributes) ||
          std::ranges::any_of(inode->replaced_sizes, [&](const auto& replaced) {
            return replaced.size == size && replaced.thread != thread && replaced.time > min_time;
          });
@@ -312,6 +314,7 @@ Task<Result<Attributes>> InodeSizes::run_truncation(fuse_ino_t node, std::uint64
     }
   }
   inode->set_size(file->size);
+  inode->replaced_sizes.clear();
   set_lock_holder(*inode, thread, LockedCall::kSetAttributes);
   if (!inode->is_exact()) add_installer(*inode, thread);
   co_return file;

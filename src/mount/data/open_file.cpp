@@ -10,8 +10,8 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::seconds kInheritedCloseTimeout{2};
-// Clients that keep overwriting other parts of a file must not starve a write at its end.
-constexpr int kMaxConditionalWriteAttempts = 8;
+// An overwrite of another part of the file is a conflict too.
+constexpr int kMaxConditionalWriteAttempts = 64;
 constexpr std::uint64_t kMaxSinglePageCount = 16;
 
 // Writing is better off without the page cache: the kernel would split writes at page boundaries,
@@ -213,7 +213,12 @@ Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::ui
       if (data_offset->value_or(UINT64_MAX) < offset + data.size()) co_return Error::kWouldBlock;
       break;
     }
-    if (attempt == kMaxConditionalWriteAttempts) break;
+    if (file->size < offset) {
+      // Another client has truncated the file, so an append at `offset` would follow zeros.
+      const auto status = co_await sizes_.synchronize_under_lock(node_, *file, thread);
+      co_return status ? Error::kWouldBlock : status.error();
+    }
+    if (attempt > kMaxConditionalWriteAttempts) co_return Error::kWouldBlock;
     const auto written = co_await client_.write_if_unchanged(context, *file, offset, data);
     if (written) co_return {};
     if (!written.has_error(Error::kWouldBlock)) co_return written.error();

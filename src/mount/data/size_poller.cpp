@@ -47,7 +47,7 @@ Task<void> SizePoller::poll_sizes() {
       if (file->change_time < loop_.get_wall_time() - kMinIdleTime) idle_nodes.insert(node);
       // A refresh evicts all pages, including those that a read into a mapping has pinned.
       if (page_cache_.may_be_modified(node)) continue;
-      if (file->size > sizes_.get_size(node) && refreshing_nodes_.insert(node).second) {
+      if (file->size != sizes_.get_size(node) && refreshing_nodes_.insert(node).second) {
         refreshes.spawn(refresh_size(node, *file));
       }
     }
