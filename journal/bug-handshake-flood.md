@@ -5,10 +5,14 @@
 **Cause.** The listener evicted the oldest unauthenticated connection and served the newest, whoever had opened them. Its bounds also dated from
 the start, so below a lowered limit such connections could hold every descriptor. Whether the tester's run had that cause is not known.
 
-**Fix.** It evicts from the source address with the most connections, serves the addresses in turn, and reads the limit at each accept. A flood
-from the client's own address, or from more addresses than the bounds have connections, is indistinguishable from clients before the handshake.
+**Fix.** It evicts from the source address with the most connections, serves an address last after 64 steps in 5 s, and reads the limit at each accept. A flood
+from the client's own address, or from very many, is indistinguishable from clients before the handshake.
 
-**Tests.** `TcpNetworkTest.ConnectionsOfOneAddressEvictNoneOfAnother`, `TcpNetworkTest.HandshakeDoesNotWaitForAllNewerOnesOfAnotherAddress`,
+Serving the addresses in turn failed: started handshakes lost their priority and were evicted, so 1,000 clients on as many addresses could not
+connect. An independent tester (a model) found that.
+
+**Tests.** `TcpNetworkTest.StartedHandshakePrecedesNewOnesOfManyAddresses`,
+`TcpNetworkTest.ConnectionsOfOneAddressEvictNoneOfAnother`, `TcpNetworkTest.HandshakeDoesNotWaitForAllNewerOnesOfAnotherAddress`,
 `LoweredDescriptorLimitTest.IdleConnectionsKeepNoAdminOut`.
 
 **Cost.** Two system calls per connection; not measured.

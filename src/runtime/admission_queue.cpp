@@ -20,6 +20,9 @@ namespace {
 
 constexpr std::size_t kReadBytes = 2 * kKibibyte;
 constexpr std::size_t kShardsPerThread = 2;
+// The share of one source address. A handshake has two steps.
+constexpr int kStepsPerPeriod = 64;
+constexpr Duration kSharePeriod = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -31,6 +34,7 @@ struct AdmissionQueue::Candidate {
   FileDescriptor socket;  // Closed once the candidate has been discarded.
   std::string source = get_peer_address(socket).host;
   bool has_started = false;
+  Priority priority;  // Of its latest step.
   std::optional<DescriptorWatcher> watcher;
   Timer timeout;
   Preamble preamble;
@@ -96,17 +100,20 @@ bool AdmissionQueue::read_handshake_input(Candidate& candidate) {
   if (byte_count <= 0) return byte_count < 0 && errno == EAGAIN;
   candidate.session->commit_input(byte_count);
   candidate.watcher->set_interest({});
-  runnable_.emplace(candidate.source, candidate.has_started, candidate.id);
+  if (const MonotonicTime now = loop_.get_monotonic_time(); now >= period_end_time_) {
+    step_counts_by_source_.clear();
+    period_end_time_ = now + kSharePeriod;
+  }
+  const bool is_within_share = ++step_counts_by_source_[candidate.source] <= kStepsPerPeriod;
+  candidate.priority = {is_within_share, candidate.has_started, candidate.id};
+  runnable_.insert(candidate.priority);
   return true;
 }
 
 void AdmissionQueue::start_handshake_steps() {
   while (idle_thread_count_ > 0 && !runnable_.empty()) {
-    auto end = runnable_.lower_bound({last_served_source_, false, 0});
-    if (end == runnable_.begin()) end = runnable_.end();
-    const Id id = std::get<Id>(runnable_.extract(std::prev(end)).value());
+    const Id id = std::get<Id>(runnable_.extract(std::prev(runnable_.end())).value());
     Candidate& next = *candidates_.at(id);
-    last_served_source_ = next.source;
     next.has_started = true;
     --idle_thread_count_;
     // The references move back to the loop, which alone may destroy sockets and timers.
@@ -157,7 +164,7 @@ void AdmissionQueue::discard(Id id) {
   const auto node = candidates_.extract(id);
   if (!node) return;
   Candidate& candidate = *node.mapped();
-  runnable_.erase({candidate.source, candidate.has_started, id});
+  runnable_.erase(candidate.priority);
   unstarted_ids_.erase_id(candidate.source, id);
   started_ids_.erase_id(candidate.source, id);
   candidate.timeout.cancel();

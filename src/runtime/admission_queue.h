@@ -19,8 +19,8 @@ namespace tetherfs::runtime {
 // The accepted connections of a TcpListener that have not authenticated yet. It reads the preamble,
 // performs the TLS handshake and passes the connection to its shard.
 //
-// Its I/O runs on `loop`, and its cryptography on threads of its own. Those serve the source
-// addresses in turn. Of one address they serve handshakes that have begun first, and otherwise the
+// Its I/O runs on `loop`, and its cryptography on threads of its own. Those serve source addresses
+// that exceed their share last. Otherwise they serve handshakes that have begun first, and then the
 // newest connection: under overload, the opener of an old one has probably timed out. Pending
 // operations share its ownership.
 class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
@@ -35,6 +35,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   struct Candidate;
   using CandidatePointer = std::shared_ptr<Candidate>;
   using Id = EvictionQueue::Id;
+  using Priority = std::tuple<bool, bool, Id>;  // (is within its source's share, has started, id)
 
   // Each returns false if the connection must close.
   [[nodiscard]] bool read_preamble(Candidate& candidate);
@@ -56,9 +57,9 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   absl::btree_map<Id, CandidatePointer> candidates_;
   EvictionQueue unstarted_ids_;  // These have no TLS state yet.
   EvictionQueue started_ids_;
-  // The candidates that have input and wait for a thread, by (source, has started, id).
-  absl::btree_set<std::tuple<std::string, bool, Id>> runnable_;
-  std::string last_served_source_;
+  absl::btree_set<Priority> runnable_;  // The candidates that have input and wait for a thread.
+  absl::btree_map<std::string, int> step_counts_by_source_;  // Of the current period.
+  MonotonicTime period_end_time_;
   LogThrottle refusal_log_;
 };
 

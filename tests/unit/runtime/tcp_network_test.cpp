@@ -419,6 +419,26 @@ TEST_F(TcpNetworkTest, ConnectionsOfOneAddressEvictNoneOfAnother) {
   wait_for_accept();
 }
 
+TEST_F(TcpNetworkTest, StartedHandshakePrecedesNewOnesOfManyAddresses) {
+  constexpr std::size_t kSocketCount = 200;
+  start_listener({.authentication_timeout = 1min});
+  tcp::socket client = connect_raw_socket();
+  const std::unique_ptr<TlsSession> session = start_handshake(client);
+  std::deque<tcp::socket> sockets;
+  while (sockets.size() < kSocketCount) {
+    send_client_hello(sockets.emplace_back(
+        connect_raw_socket(fmt::format("127.0.1.{}", kSocketCount - sockets.size()))));
+  }
+  const auto count_answers = [&] {
+    return std::ranges::count_if(sockets,
+                                 [](const tcp::socket& socket) { return socket.available() > 0; });
+  };
+  ASSERT_TRUE(run_until(loop, [&] { return count_answers() > 0; }));
+  finish_handshake(client, *session);
+  wait_for_accept();
+  EXPECT_LT(count_answers(), kSocketCount / 4);
+}
+
 TEST_F(TcpNetworkTest, HandshakeDoesNotWaitForAllNewerOnesOfAnotherAddress) {
   start_listener({.authentication_timeout = 1min});
   std::deque<tcp::socket> sockets;
