@@ -8,9 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The target latency is the sum of this and the lowest latency.
-constexpr runtime::Duration kMaxQueueDelay = 30ms;
-constexpr runtime::Duration kMaxBaseLatency = 75ms;
+// The latency can reach twice this, which is still below the peer timeout.
+constexpr std::chrono::duration<double> kTargetLatency = 90ms;
 // A read that waits for an unavailable server must not block the others.
 constexpr runtime::Duration kReservationTimeout = 500ms;
 // Without a successful read for this long, the measurements are out of date.
@@ -22,10 +21,7 @@ constexpr double kMaxGrowthFactor = 2;
 std::optional<FetchWindow::Read> FetchWindow::try_start_read(runtime::MonotonicTime now,
                                                              std::size_t max_bytes) {
   const std::scoped_lock lock(mutex_);
-  if (now >= last_success_time_ + kIdleTimeout) {
-    window_bytes_ = kUnitBytes;
-    min_latency_ = kMaxBaseLatency;
-  }
+  if (now >= last_success_time_ + kIdleTimeout) window_bytes_ = kUnitBytes;
   std::erase_if(reads_,
                 [&](const Read& read) { return now >= read.start_time + kReservationTimeout; });
   std::size_t in_flight_bytes = 0;
@@ -43,11 +39,9 @@ void FetchWindow::finish_read(runtime::MonotonicTime now, const Read& read, bool
   if (!has_succeeded) return;
   last_success_time_ = now;
   const runtime::Duration latency = std::max(now - read.start_time, runtime::Duration(1));
-  min_latency_ = std::min(min_latency_, latency);
 
   // A saturated link has delivered about `read.in_flight_bytes` within `latency`.
-  const double factor = std::min(
-      std::chrono::duration<double>(min_latency_ + kMaxQueueDelay) / latency, kMaxGrowthFactor);
+  const double factor = std::min(kTargetLatency / latency, kMaxGrowthFactor);
   const auto estimate =
       static_cast<std::size_t>(factor * static_cast<double>(read.in_flight_bytes));
   window_bytes_ = factor >= 1 ? std::max(window_bytes_, estimate)

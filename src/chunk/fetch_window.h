@@ -36,7 +36,6 @@ class FetchWindow {
   std::vector<Read> reads_;
   std::uint64_t last_id_ = 0;
   std::size_t window_bytes_ = kUnitBytes;
-  runtime::Duration min_latency_{};  // Since the window was last reset.
   runtime::MonotonicTime last_success_time_ = runtime::MonotonicTime::min();
 };
 
