@@ -11,7 +11,8 @@ servers while the scrub reported success. At the next restart each server discar
 store, and its file is deleted. Treating it like damage at a start was rejected: if a majority is damaged, that restart would discard the only
 intact copies, which are in memory. A replica reports its digest only after this, so `tetherfs scrub` waits for the repair without a new message.
 
-A follower that needs a damaged entry before its compaction still makes its leader restart and recover.
+At first the segment was kept for a server that was down, for up to 5 minutes; an independent tester (a model) lost a file that way. Such a
+server now gets a snapshot. A follower that needs a damaged entry before its compaction still makes its leader restart and recover.
 
 **Test.** `LogScrubTest`.
 

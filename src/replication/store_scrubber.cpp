@@ -21,8 +21,10 @@ StoreScrubber::StoreScrubber(ReplicaParts replica) : replica_(replica) {
 void StoreScrubber::start_digest(bool is_requested_by_admin) {
   ShardContext& shard = replica_.shard;
   const runtime::Duration min_interval = shard.options.scrub_period / kMaxLogVerificationsPerPeriod;
-  shard.log.request_verification(shard.loop.get_monotonic_time(),
-                                 is_requested_by_admin ? runtime::Duration() : min_interval);
+  if (shard.log.request_verification(shard.loop.get_monotonic_time(),
+                                     is_requested_by_admin ? runtime::Duration() : min_interval)) {
+    shard.store.get_writer().request_verification();
+  }
   digest_.cancel_all();
   status_.Clear();
   status_.set_index(replica_.store.get_applied_position().index);
@@ -64,7 +66,8 @@ Task<void> StoreScrubber::compute_digest(std::unique_ptr<storage::SnapshotReader
         shard.loop, shard.limiters.digests.reserve_bandwidth(shard.loop.get_monotonic_time(),
                                                              progress.byte_count));
   }
-  while (shard.log.is_verifying() || shard.log.has_damaged_segment()) {
+  while (shard.log.is_verifying() || shard.log.has_damaged_segment() ||
+         shard.store.get_writer().is_verifying()) {
     co_await runtime::sleep_for(shard.loop, shard.options.tick_interval);
   }
   status_.set_digest(progress.digest);

@@ -16,8 +16,9 @@ class StoreScrubber {
   explicit StoreScrubber(ReplicaParts replica);
 
   // Starts on the digest of the applied state, in place of any unfinished one. Also verifies the
-  // write-ahead log, for a periodic scrub only if no other group did so recently. The status gets
-  // the digest only once that log is intact, so that a finished scrub includes its repair.
+  // files of the log and the store, for a periodic scrub only if no other group did so recently.
+  // The status gets the digest only once they are intact, so that a finished scrub includes their
+  // repair.
   void start_digest(bool is_requested_by_admin);
   // Stops for good.
   void cancel();

@@ -67,6 +67,12 @@ class KeyValueStore : public KeyValueReader {
   // May rewrite the whole range.
   virtual void purge_erased_ranges(std::string_view first_key, std::string_view end_key) = 0;
 
+  // These two read the files of the store as a restart would, without its caches, and call
+  // report_damage. The first returns the paths of the tables.
+  [[nodiscard]] virtual std::vector<std::string> verify_manifest() { return {}; }
+  // Ignores a table that a compaction has removed.
+  virtual void verify_table(const std::string& /*path*/) {}
+
   // Returns the current state, unaffected by later writes. It may outlive the store.
   [[nodiscard]] virtual std::shared_ptr<const KeyValueReader> create_snapshot() = 0;
 };

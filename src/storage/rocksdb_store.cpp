@@ -8,6 +8,7 @@
 
 #include <fmt/format.h>
 #include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
@@ -218,11 +219,58 @@ class RocksDbStore final : public KeyValueStore {
                  "compaction");
   }
 
+  std::vector<std::string> verify_manifest() override {
+    // Otherwise a compaction could remove a table that the manifest listed when it was read.
+    check_status(*database_, database_->DisableFileDeletions(), "verification");
+    rocksdb::DB* copy = nullptr;
+    const rocksdb::Status status =
+        rocksdb::DB::OpenForReadOnly(make_verification_options(), database_->GetName(), &copy);
+    delete copy;
+    check_status(*database_, database_->EnableFileDeletions(/*force=*/false), "verification");
+    report_verification(status);
+    return list_tables();
+  }
+
+  void verify_table(const std::string& path) override {
+    std::unique_ptr<rocksdb::RandomAccessFile> file;
+    rocksdb::Status status = database_->GetEnv()->NewRandomAccessFile(path, &file, {});
+    if (status.ok()) status = file->InvalidateCache(0, 0);
+    if (status.ok()) status = rocksdb::VerifySstFileChecksum(make_verification_options(), {}, path);
+    if (!status.ok() && std::ranges::count(list_tables(), path) > 0) report_verification(status);
+  }
+
   std::shared_ptr<const KeyValueReader> create_snapshot() override {
     return std::make_shared<RocksDbSnapshot>(database_);
   }
 
  private:
+  [[nodiscard]] rocksdb::Options make_verification_options() const {
+    constexpr int kMaxOpenFileCount = 20;
+    rocksdb::Options options =
+        make_database_options({.block_cache_bytes = kMebibyte, .max_open_files = kMaxOpenFileCount},
+                              *database_->GetEnv());
+    options.create_if_missing = false;
+    return options;
+  }
+
+  [[nodiscard]] std::vector<std::string> list_tables() const {
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    database_->GetLiveFilesMetaData(&tables);
+    std::vector<std::string> paths;
+    paths.reserve(tables.size());
+    for (const rocksdb::LiveFileMetaData& table : tables) {
+      paths.push_back(table.directory + "/" + table.relative_filename);
+    }
+    return paths;
+  }
+
+  // A lack of descriptors must not stop the server.
+  void report_verification(const rocksdb::Status& status) const {
+    if (is_damage(status)) check_status(*database_, status, "verification");
+    if (!status.ok())
+      spdlog::error("{}: cannot verify the store: {}", database_->GetName(), status.ToString());
+  }
+
   std::shared_ptr<rocksdb::DB> database_;
   std::shared_ptr<SpaceReclaimer> reclaimer_;
 };

@@ -51,6 +51,8 @@ class ShardStore {
   [[nodiscard]] std::size_t get_dirty_bytes() const { return unflushed_bytes_ + flushing_bytes_; }
   [[nodiscard]] std::map<std::string, std::uint64_t> get_counters() const;
 
+  [[nodiscard]] StoreWriter& get_writer() const { return writer_; }
+
  private:
   friend class GroupStore;
 

@@ -43,4 +43,26 @@ void StoreWriter::sync_up_to(WriteSequence sequence) {
   durable_sequence_ = covered_sequence;
 }
 
+void StoreWriter::request_verification() {
+  if (verification_request_count_++ == 0) snapshot_executor_.post([this] { verify_store(); });
+}
+
+void StoreWriter::verify_store() {
+  const std::size_t request_count = verification_request_count_;
+  verify_tables(store_.verify_manifest(), request_count);
+}
+
+// Each table is a callback of its own, so that snapshots continue.
+void StoreWriter::verify_tables(std::vector<std::string> paths, std::size_t request_count) {
+  snapshot_executor_.post([this, paths = std::move(paths), request_count]() mutable {
+    if (paths.empty()) {
+      if (verification_request_count_.fetch_sub(request_count) > request_count) verify_store();
+      return;
+    }
+    store_.verify_table(paths.back());
+    paths.pop_back();
+    verify_tables(std::move(paths), request_count);
+  });
+}
+
 }  // namespace tetherfs::storage

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <cstddef>
 #include <cstdint>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -55,7 +57,13 @@ class StoreWriter {
 
   [[nodiscard]] WriteSequence get_durable_sequence() const { return durable_sequence_; }
 
+  // Verifies all files of the store in the background. Requests during a pass share the next one.
+  void request_verification();
+  [[nodiscard]] bool is_verifying() const { return verification_request_count_ > 0; }
+
  private:
+  void verify_store();
+  void verify_tables(std::vector<std::string> paths, std::size_t request_count);
   void sync_up_to(WriteSequence sequence);
 
   KeyValueStore& store_;
@@ -65,6 +73,7 @@ class StoreWriter {
   std::vector<runtime::Executor*> read_executors_;
   std::atomic<WriteSequence> written_sequence_ = 0;
   std::atomic<WriteSequence> durable_sequence_ = 0;
+  std::atomic<std::size_t> verification_request_count_ = 0;  // Those not yet served.
 };
 
 }  // namespace tetherfs::storage

@@ -113,20 +113,21 @@ void WriteAheadLog::request_relocation(GroupId group, LogIndex base_index) {
   next_commit_.relocations[group] = base_index;
 }
 
-void WriteAheadLog::request_verification(runtime::MonotonicTime now,
+bool WriteAheadLog::request_verification(runtime::MonotonicTime now,
                                          runtime::Duration min_interval) {
   {
     const std::scoped_lock lock(mutex_);
     // Another thread may have passed a later time.
     now = std::max(now, last_verification_time_);
-    if (now < last_verification_time_ + min_interval) return;
+    if (now < last_verification_time_ + min_interval) return false;
     // Otherwise passes that outlast `min_interval` would follow each other without a pause.
-    if (min_interval > runtime::Duration() && is_verifying()) return;
+    if (min_interval > runtime::Duration() && is_verifying()) return false;
     last_verification_time_ = now;
   }
   if (verification_request_count_++ == 0) {
     executor_.post([this] { verify_segments_below(UINT64_MAX, verification_request_count_); });
   }
+  return true;
 }
 
 void WriteAheadLog::verify_segments_below(std::uint64_t end_number, std::size_t request_count) {
@@ -197,7 +198,7 @@ void WriteAheadLog::sync_commit() {
 void WriteAheadLog::publish_state() {
   has_damaged_segment_ = log_->has_damaged_segment();
   std::vector<CompactionRequest> requests = log_->get_compaction_requests();
-  can_retain_entries_ = log_->can_retain_entries();
+  can_retain_entries_ = !has_damaged_segment_ && log_->can_retain_entries();
   is_disk_full_ = log_->is_disk_full();
   const std::scoped_lock lock(mutex_);
   compaction_requests_.swap(requests);

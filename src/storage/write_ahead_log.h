@@ -98,7 +98,7 @@ class WriteAheadLog {
   // GroupStore::request_sync(index), then compact_log once the durable position has advanced.
   // Segments are freed only by compaction, and a group without entries holds none.
   [[nodiscard]] std::vector<CompactionRequest> get_compaction_requests() const;
-  // True while the log is small enough that these requests may be postponed.
+  // True while the log is intact and small enough that these requests may be postponed.
   [[nodiscard]] bool can_retain_entries() const { return can_retain_entries_; }
   // True if the log was using the disk's reserve at its last commit.
   [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
@@ -110,7 +110,8 @@ class WriteAheadLog {
   // Verifies all segments in the background, unless a request was accepted less than `min_interval`
   // before `now`. The entries of a damaged segment get compaction requests, and it is then deleted.
   // A restart would instead discard the whole log, and the applied state in memory.
-  void request_verification(runtime::MonotonicTime now, runtime::Duration min_interval);
+  // Returns whether it accepted the request.
+  bool request_verification(runtime::MonotonicTime now, runtime::Duration min_interval);
   // Call these two in this order, or a verification may end between them.
   [[nodiscard]] bool is_verifying() const { return verification_request_count_ > 0; }
   [[nodiscard]] bool has_damaged_segment() const { return has_damaged_segment_; }

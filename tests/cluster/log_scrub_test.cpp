@@ -1,10 +1,12 @@
-// The scrub replaces log segments that would fail the next start.
+// The scrub replaces files of the log and the store that would fail the next start.
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <tuple>
 
 #include <gtest/gtest.h>
 
+#include "base/limits.h"
 #include "cluster/cluster_access.h"
 
 namespace tetherfs::cluster_test {
@@ -37,8 +39,8 @@ class LogScrubTest : public testing::Test {
     ASSERT_TRUE(file.seekp(static_cast<std::streamoff>(offset)).put('#').flush());
   }
 
-  void expect_file_after_restart() const {
-    for (int server = 1; server <= kServerCount; ++server) cluster_.kill_server(server);
+  void expect_file_after_restart(int running_count = kServerCount) const {
+    for (int server = 1; server <= running_count; ++server) cluster_.kill_server(server);
     cluster_.start();
     EXPECT_EQ(get_value(create_client(cluster_)->read(file_, 0, content_.size())).data, content_);
     for (int server = 1; server <= kServerCount; ++server) {
@@ -75,6 +77,53 @@ TEST_F(LogScrubTest, PeriodicScrubRepairsTheLogsOfAllServers) {
   }
   expect_file_after_restart();
 }
+
+TEST_F(LogScrubTest, RepairDoesNotWaitForAnAbsentServer) {
+  create_file();
+  cluster_.kill_server(3);
+  for (const int server : {1, 2}) damage_segment(server, find_content(server));
+  const CommandResult result =
+      run_tetherfs({"scrub", "--config", cluster_.get_admin_config(), "--timeout-seconds", "45"});
+  ASSERT_EQ(result.exit_status, 1) << result;  // It lists server 3 as down.
+  expect_file_after_restart(/*running_count=*/2);
+}
+
+// The parameter is a part of the name of a file that the running store does not read again.
+class StoreScrubTest : public LogScrubTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(StoreScrubTest, DamageStartsARecovery) {
+  // The block before a table's footer, or the first record of the manifest.
+  const std::streamoff offset = GetParam() == ".sst" ? -70 : 10;
+  const std::ios::seekdir origin = offset < 0 ? std::ios::end : std::ios::beg;
+  cluster_.stop();
+  set_config_value(cluster_, 1, "wal_mebibytes", "1");
+  cluster_.start();
+  create_file();
+  const auto client = create_client(cluster_);
+  int file_count = 0;
+  ASSERT_TRUE(wait_until([&] {
+    get_value(client->create_file(kRootId, std::to_string(++file_count),
+                                  {.content = std::string(kMaxInlineBytes, 'x')}));
+    return !fs::exists(get_segment_path(1));
+  }));
+  const Arguments scrub = {"scrub", "--config", cluster_.get_admin_config()};
+  ASSERT_EQ(run_tetherfs(scrub).exit_status, 0);
+  const fs::path directory = cluster_.get_server_directory(1) / "data";
+  ASSERT_FALSE(fs::exists(directory / "damaged-1"));
+
+  for (const fs::path& path : fs::directory_iterator(directory / "store")) {
+    if (path.filename().string().find(GetParam()) == std::string::npos) continue;
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = file.seekg(offset, origin).get();
+    file.seekp(offset, origin).put(static_cast<char>(byte ^ 1));
+  }
+  std::ignore = run_tetherfs(scrub);
+  ASSERT_TRUE(wait_until([&] { return fs::exists(directory / "damaged-1"); }));
+  cluster_.wait_until_replicated();
+  EXPECT_EQ(get_value(create_client(cluster_)->read(file_, 0, content_.size())).data, content_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, StoreScrubTest, testing::Values("MANIFEST", ".sst"));
 
 TEST_F(LogScrubTest, IntactSegmentsRemain) {
   create_file();

@@ -1,0 +1,16 @@
+# The scrub missed damage to the store's files
+
+**Found by** an independent tester (a model).
+
+**Symptom.** One bit of the manifest or of a table was flipped on each server in turn. Every scrub succeeded, and at the next restart all stores
+were discarded.
+
+**Cause.** The digest reads through RocksDB's caches, and nothing read the manifest or a table's metadata again.
+
+**Fix.** A scrub opens the store a second time, read-only, and verifies each table after dropping its cached pages. Damage restarts the server, which
+recovers from its peers. The manifest is still read through the page cache.
+
+**Test.** `StoreScrubTest`.
+
+**Cost.** Not measured: the store is read as often as [the log](bug-unverified-log.md), on one thread without a rate limit. If a majority is damaged
+within one scrub period, the scrub causes the outage that the next restart would.
