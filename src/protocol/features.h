@@ -44,6 +44,12 @@ inline constexpr std::uint32_t kMaxFeatureVersion = 4;
   return map.feature_version() >= static_cast<std::uint32_t>(feature);
 }
 
+// True while a new cluster must serve no client. A control leader of an earlier release raises the
+// version without clearing ClusterMap.awaits_feature_version.
+[[nodiscard]] inline bool is_feature_version_pending(const proto::ClusterMap& map) {
+  return map.awaits_feature_version() && map.feature_version() == kMinFeatureVersion;
+}
+
 // Returns whether leaders may rely on leases, their own and those of clients.
 [[nodiscard]] inline bool are_leases_enabled(const proto::ClusterMap& map) {
   return is_feature_active(map, Feature::kLeases) && !map.are_leases_disabled();
