@@ -12,6 +12,10 @@ recovery, the margin decided, and it was the same each time.
 so no feature version is needed. Adding the whole age would also work, but would consume the serials of an old file system in a few
 recoveries.
 
-**Tests.** `RepeatedRecoveryTest.EachRestoreOfARecoveredBackupSkipsToOtherValues`.
+That epoch is not monotonic in time. From feature version 3, serials advance with the time, and a second tester showed that a second
+restore then started below the discarded serials and advanced through them. The rule therefore applies only below version 3. From
+version 3 the time separates the serials, and terms and map versions can still repeat.
+
+**Tests.** `RepeatedRecoveryTest`.
 
 **Cost.** Such a recovery consumes up to 52 minutes' worth of serials instead of 17.

@@ -120,6 +120,8 @@ std::set<std::uint32_t> list_unqueried_removed_servers(const ClusterHealth& heal
 std::uint64_t choose_recovery_epoch(const proto::ClusterMap& map, Timestamp now) {
   using protocol::kRecoveryMargin;
   const std::uint64_t epoch = protocol::get_recovery_epoch(map.parameters(), now);
+  // Serials then advance with the time. That separates two restores only if the epoch is monotonic.
+  if (protocol::is_feature_active(map, protocol::Feature::kIdentifierSkip)) return epoch;
   Term last_term = 0;
   for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
     last_term = std::max(last_term, group->recovery_term());

@@ -1,5 +1,6 @@
 #include <chrono>
 #include <set>
+#include <utility>
 
 #include <gtest/gtest.h>
 
@@ -13,6 +14,7 @@ namespace {
 
 TEST(RepeatedRecoveryTest, EachRestoreOfARecoveredBackupSkipsToOtherValues) {
   proto::ClusterMap map = ModelCluster(3).get_map();
+  map.set_feature_version(2);
   const std::uint64_t counter = protocol::skip_lost_values(1, choose_recovery_epoch(map, {}));
   map.mutable_partitions(1)->set_recovery_term(counter);
 
@@ -20,6 +22,17 @@ TEST(RepeatedRecoveryTest, EachRestoreOfARecoveredBackupSkipsToOtherValues) {
   for (int second = 1; second < 7200; ++second) {
     const std::uint64_t epoch = choose_recovery_epoch(map, Timestamp(std::chrono::seconds(second)));
     ASSERT_TRUE(values.insert(protocol::skip_lost_values(counter, epoch)).second) << second;
+  }
+}
+
+TEST(RepeatedRecoveryTest, EpochIsMonotonicIfSerialsAdvanceWithTheTime) {
+  proto::ClusterMap map = ModelCluster(3).get_map();
+  map.set_feature_version(3);
+  std::uint64_t previous_epoch = choose_recovery_epoch(map, {});
+  map.mutable_partitions(1)->set_recovery_term(previous_epoch);
+  for (int second = 1; second < 7200; ++second) {
+    const std::uint64_t epoch = choose_recovery_epoch(map, Timestamp(std::chrono::seconds(second)));
+    ASSERT_GT(epoch, std::exchange(previous_epoch, epoch)) << second;
   }
 }
 
