@@ -32,6 +32,11 @@ std::string repair_tree(const client::ClientConfig& config, const rpc::SharedClu
     if (report.status.has_error(Error::kUnavailable)) throw UnavailableError(message);
     throw SetupError(message);
   }
+  if (report.has_unconfirmed_cycle) {
+    throw SetupError(
+        "the groups serve, but clients keep changing directories that appear to form a cycle; "
+        "pause the clients, and run the command again");
+  }
   if (report.removed_entry_count + report.restored_entry_count + report.relocated_count == 0) {
     return "";
   }

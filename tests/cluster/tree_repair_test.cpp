@@ -14,6 +14,7 @@
 #include "base/ids.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
+#include "cluster/known_issue.h"
 #include "cluster/membership_fixture.h"
 #include "cluster/restore_fixture.h"
 
@@ -34,11 +35,15 @@ class TreeRepairTest : public testing::Test {
     cluster_.start();
   }
 
-  void restore_partition() {
-    wait_for_settlement();
+  void restart_from_backup() {
     cluster_.kill_server(restored_server_);
     cluster_.restore_data({restored_server_});
     cluster_.start_servers({restored_server_});
+  }
+
+  void restore_partition() {
+    wait_for_settlement();
+    restart_from_backup();
     cluster_.expect_success({"force-recovery", "--accept-data-loss"});
     cluster_.expect_success({"fsck"});
   }
@@ -155,6 +160,36 @@ TEST_F(TreeRepairTest, CycleMovesToLostAndFound) {
   expect_path(file, "/lost\\+found-[0-9]+/1-intact/restored/file");
 }
 
+TEST_F(TreeRepairTest, CycleThatClientsChangeIsRepairedOrReported) {
+  // The depth makes the confirmation outlast the retry delay of the clients.
+  ObjectId parent = restored_;
+  for (int depth = 0; depth < 500; ++depth) {
+    parent = get_value(client_->create_directory(parent, "d")).id;
+  }
+  get_value(client_->rename(kRootId, "restored", intact_, "restored"));
+  back_up_partition();
+  get_value(client_->rename(intact_, "restored", kRootId, "restored"));
+  get_value(client_->rename(kRootId, "intact", parent, "intact"));
+  wait_for_settlement();
+  std::jthread writer([this](const std::stop_token& stop_token) {
+    const auto client = create_client(cluster_);
+    while (!stop_token.stop_requested()) {
+      std::ignore = client->create_file(intact_, "file");
+      std::ignore = client->unlink(intact_, "file");
+    }
+  });
+  restart_from_backup();
+  const Arguments command = {"force-recovery", "--accept-data-loss"};
+  const CommandResult result = run_admin_command(cluster_, command);
+  writer = {};
+  if (result.exit_status != 0) {
+    EXPECT_THAT(result, has_failure(1, "appear to form a cycle"));
+    cluster_.expect_success(command);
+  }
+  cluster_.expect_success({"fsck"});
+  expect_path(intact_, "/lost\\+found-.+");
+}
+
 TEST_F(TreeRepairTest, EveryObjectThatSurvivesRandomOperationsHasAPath) {
   std::vector<ObjectId> survivors;
   const auto add_survivors = [&](GroupId partition) {
@@ -197,6 +232,18 @@ TEST_F(TreeRepairTest, ConsistentTreeUnderLoadIsNotChanged) {
   }
   EXPECT_EQ(get_value(client_->get_attributes(kRootId)).size, 2);
   cluster_.expect_success({"fsck"});
+}
+
+class KnownIssueTreeRepairTest : public TreeRepairTest {};
+
+TEST_F(KnownIssueTreeRepairTest, UndoneRenameLeavesTheReplacedNameAbsent) {
+  create_file(intact_, "output");
+  const ObjectId new_version = create_file(restored_, "temporary");
+  back_up_partition();
+  get_value(client_->rename(restored_, "temporary", intact_, "output"));
+  restore_partition();
+  expect_path(new_version, "/restored/temporary|/intact/output");
+  expect_known_issue(!has_entry(intact_, "output"), "the target name is absent");
 }
 
 }  // namespace

@@ -21,6 +21,9 @@
 namespace tetherfs::verify {
 namespace {
 
+// A cycle is confirmed only if none of its directories changes between two reads.
+constexpr int kMaxConfirmationAttempts = 8;
+
 // An entry or a parent link of `object`.
 struct ObjectName {
   ObjectId object{};
@@ -122,7 +125,12 @@ class TreeRepairer {
   // Once entries and parent links agree, only a cycle can detach a directory.
   Task<std::vector<ObjectName>> find_cycles() {
     FsckReport report;
-    co_await confirm_unreachable_directories(reader_, detached_directories_, report);
+    for (int attempt = 0; attempt < kMaxConfirmationAttempts; ++attempt) {
+      report = {};
+      co_await confirm_unreachable_directories(reader_, detached_directories_, report);
+      if (report.changed_count == 0 || has_failed()) break;
+    }
+    report_.has_unconfirmed_cycle = report.changed_count > 0;
     std::vector<ObjectId> directories(report.defects.size());
     std::ranges::transform(report.defects, directories.begin(), &Defect::object);
     std::ranges::sort(directories);
