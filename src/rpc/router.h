@@ -48,7 +48,7 @@ struct RouterOptions {
   runtime::Duration max_backoff = std::chrono::milliseconds(25);
   // After Error::kOverloaded it doubles from max_backoff to this.
   runtime::Duration max_overload_backoff = std::chrono::milliseconds(400);
-  // If this is set, the Router adopts only the fetched maps for which it returns true.
+  // If this is set, it replaces protocol::is_map_consistent as the test of each fetched map.
   std::function<bool(const proto::ClusterMap&)> is_map_valid;
 
   // For a long-lived client: returns the servers of its current config, which are asked when no

@@ -6,6 +6,7 @@
 
 #include "base/logger.h"
 #include "protocol/cluster_map.h"
+#include "protocol/map_consistency.h"
 #include "protocol/map_update.h"
 #include "rpc/router.h"
 #include "runtime/timer.h"
@@ -72,12 +73,8 @@ Result<void> Router::adopt_cluster_map(proto::Response& response) {
   const proto::ClusterMap& map = response.cluster_map();
   const bool has_groups = !cluster_map_->partitions().empty();
   if (has_groups && !response.has_cluster_map()) return {};
-  if (map.servers().empty() || map.partitions().empty()) {
-    get_logger().error("a server returned a cluster map without servers or partitions");
-    return Error::kIncompatible;
-  }
   if (has_groups && map.version() <= cluster_map_->version()) return {};
-  if (options_.is_map_valid && !options_.is_map_valid(map)) {
+  if (!(options_.is_map_valid ? options_.is_map_valid(map) : protocol::is_map_consistent(map))) {
     get_logger().error("a server returned an inconsistent cluster map, version {}", map.version());
     return Error::kIncompatible;
   }
@@ -89,9 +86,12 @@ Result<void> Router::adopt_cluster_map(proto::Response& response) {
 }
 
 Task<Result<void>> Router::refresh_cluster_map(MonotonicTime deadline) {
-  Result<proto::Response> response = co_await call_any_server(make_map_request(), deadline);
-  if (!response) co_return response.error();
-  co_return adopt_cluster_map(*response);
+  for (int attempt_count = 1;; ++attempt_count, ++any_server_index_) {
+    Result<proto::Response> response = co_await call_any_server(make_map_request(), deadline);
+    if (!response) co_return response.error();
+    const Result<void> status = adopt_cluster_map(*response);
+    if (status || attempt_count >= cluster_map_->servers_size()) co_return status;
+  }
 }
 
 Task<Result<void>> Router::fetch_cluster_map(ServerId server, runtime::Duration wait_time) {

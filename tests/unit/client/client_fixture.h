@@ -10,6 +10,7 @@
 #include "protocol/conversions.h"
 #include "rpc/rpc_server.h"
 #include "simulation/runtime/process.h"
+#include "unit/rpc/consistent_map.h"
 
 namespace tetherfs::client {
 
@@ -54,12 +55,8 @@ class ClientTest : public testing::Test, public rpc::InboundHandler {
         std::chrono::milliseconds(kOrphanGrace).count());
     map.add_servers()->set_id(1);
     map.mutable_servers(0)->set_address(kAddress);
-    for (std::uint32_t group = 0; group < 2; ++group) {
-      map.add_partitions()->set_group(group);
-      map.mutable_partitions()->rbegin()->add_servers(1);
-    }
-    map.add_chunk_groups()->set_group(to_underlying(kFirstChunkGroup));
-    map.mutable_chunk_groups(0)->add_servers(1);
+    for (int index = 0; index < 2; ++index) map.add_partitions()->add_servers(1);
+    rpc::complete_cluster_map(map);
     return map;
   }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "runtime/when_all.h"
+#include "unit/rpc/consistent_map.h"
 #include "unit/rpc/simulated_rpc.h"
 
 namespace tetherfs::rpc {
@@ -28,6 +29,7 @@ SharedClusterMap make_cluster_map(std::uint64_t version = 1) {
     proto::GroupPlacement& placement = *cluster_map->add_partitions();
     for (const std::uint32_t id : {1, 2, 3}) placement.add_servers(id);
   }
+  complete_cluster_map(*cluster_map);
   return cluster_map;
 }
 
@@ -316,6 +318,7 @@ TEST_F(RouterTest, GroupOutsideTheMapIsStaleOnlyIfTheControlGroupConfirmsIt) {
 
   proto::ClusterMap grown_map = *make_cluster_map(2);
   grown_map.add_partitions()->add_servers(4);
+  complete_cluster_map(grown_map);
   for (auto& [id, server] : servers) *get_handler(id).response.mutable_cluster_map() = grown_map;
   EXPECT_THAT(call_leader(make_query(GroupId{2})), succeeds());
   EXPECT_TRUE(get_handler(4).requests.back().has_query());
@@ -355,6 +358,7 @@ TEST_F(RouterTest, ReloadsItsSeedsWhenEveryKnownServerIsGone) {
   map.add_servers()->set_id(5);
   map.mutable_servers(0)->set_address(get_address(5));
   map.add_partitions()->add_servers(5);
+  complete_cluster_map(map);
   EXPECT_THAT(simulation.run_task(router->call(make_query(kRootPartition), make_deadline())),
               succeeds());
 }
