@@ -126,8 +126,9 @@ void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, Format
   proto::ClusterMap map = control::make_initial_map(
       servers, *options.replica_count, *options.partition_count, generate_parameters(options));
   map.mutable_policy()->set_lost_server_seconds(*options.lost_server_seconds);
-  // The servers may run an earlier release than this command. The version rises once they answer.
+  // The servers may run an earlier release than this command, or have feature_version configured.
   map.set_feature_version(protocol::kMinFeatureVersion);
+  map.set_awaits_feature_version(true);
 
   discard_interrupted_format();
   for (const fs::path& output : list_outputs(options)) {

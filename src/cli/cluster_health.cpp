@@ -14,6 +14,8 @@
 #include "cli/admin_connection.h"
 #include "cli/options.h"
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
+#include "protocol/map_consistency.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::cli {
@@ -36,12 +38,13 @@ Task<void> query_map(AdminConnection& connection, const client::SeedServer& seed
                      MapSearch& search) {
   connection.pool.set_address(seed.id, seed.address);
   proto::Request request;
-  request.mutable_get_cluster_map();
+  request.mutable_get_cluster_map()->set_accepts_pending_feature_version(true);
   Result<proto::Response> response = co_await connection.pool.call(
       {seed.id, 0}, request, connection.loop.get_monotonic_time() + kRequestTimeout);
   if (response.has_error(Error::kIncompatible)) search.incompatible_servers.insert(seed.id);
   if (response) search.answering_seeds.push_back(seed);
-  if (response && response->cluster_map().version() > search.newest_map->version()) {
+  if (response && response->cluster_map().version() > search.newest_map->version() &&
+      protocol::is_map_consistent(response->cluster_map())) {
     search.newest_map =
         std::make_shared<const proto::ClusterMap>(std::move(*response->mutable_cluster_map()));
   }
@@ -182,6 +185,9 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
         get_advice(server.info)));
   }
   if (health.groups.empty()) problems.emplace_back("no server supplied the cluster map");
+  if (protocol::is_feature_version_pending(*health.map)) {
+    problems.emplace_back("the new cluster has not chosen its feature version yet");
+  }
 
   std::map<std::string, std::vector<std::string>> group_names_by_problem;
   for (const GroupHealth& group : health.groups) {

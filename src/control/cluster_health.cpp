@@ -11,6 +11,7 @@
 #include "base/error_table.h"
 #include "control/topology.h"
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::control {
@@ -128,14 +129,20 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
   return groups;
 }
 
+bool has_pending_feature_version(const ClusterHealth& health) {
+  return health.map && protocol::is_feature_version_pending(*health.map);
+}
+
 }  // namespace
 
 bool ClusterHealth::is_available() const {
-  return !groups.empty() && std::ranges::all_of(groups, &GroupHealth::is_available);
+  return !groups.empty() && !has_pending_feature_version(*this) &&
+         std::ranges::all_of(groups, &GroupHealth::is_available);
 }
 
 bool ClusterHealth::is_fully_replicated() const {
-  return !groups.empty() && std::ranges::all_of(groups, &GroupHealth::is_fully_replicated) &&
+  return !groups.empty() && !has_pending_feature_version(*this) &&
+         std::ranges::all_of(groups, &GroupHealth::is_fully_replicated) &&
          std::ranges::all_of(servers,
                              [](const auto& server) { return server.lost_chunk_count == 0; });
 }

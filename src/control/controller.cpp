@@ -100,8 +100,10 @@ Task<Result<bool>> Controller::run_round() {
     }
   }
   std::optional<proto::MapUpdate> update = make_map_update(base, std::move(next));
-  if (!update)
-    co_return std::ranges::any_of(protocol::list_groups(*map), &proto::GroupPlacement::has_move);
+  if (!update) {
+    co_return protocol::is_feature_version_pending(*map) ||
+        std::ranges::any_of(protocol::list_groups(*map), &proto::GroupPlacement::has_move);
+  }
 
   update->set_skipped_version_count(base.version() - map->version());
   proto::ControlCommand command;

@@ -1,6 +1,7 @@
 #include "control/planner.h"
 
 #include <algorithm>
+#include <chrono>
 #include <limits>
 
 #include "control/lease_setting.h"
@@ -18,6 +19,8 @@ namespace {
 // Added to the request rate of each group, so that leaders are balanced by count until a rate is
 // high enough to matter.
 constexpr double kBaseRequestsPerSecond = 1000;
+// How long a new cluster waits for the feature version of an unreachable server.
+constexpr runtime::Duration kInitialServerTimeout = std::chrono::seconds(5);
 
 // Only a rebuild starts a move that adds no server and removes one. Its second move follows.
 void finish_move(proto::GroupPlacement& placement, std::uint64_t map_version) {
@@ -87,6 +90,24 @@ void raise_feature_version(proto::ClusterMap& map, const ClusterObservation& obs
   map.set_feature_version(std::max(version, map.feature_version()));
 }
 
+// A new cluster has no data that an earlier release must open, so a server that stays unreachable
+// keeps the version low only if a reachable one also reports less than kMaxFeatureVersion.
+void choose_initial_feature_version(proto::ClusterMap& map, const ClusterObservation& observation) {
+  bool supports_max_version = true;
+  for (const std::uint32_t id : map.ring()) {
+    const ServerObservation& server = observation.get_server(id);
+    if (!server.is_reachable && server.duration < kInitialServerTimeout) return;
+    supports_max_version &=
+        server.feature_version == 0 || server.feature_version >= protocol::kMaxFeatureVersion;
+  }
+  const auto is_reachable = [&](std::uint32_t id) {
+    return observation.get_server(id).is_reachable;
+  };
+  if (std::ranges::none_of(map.ring(), is_reachable)) return;
+  map.clear_awaits_feature_version();
+  if (supports_max_version) map.set_feature_version(protocol::kMaxFeatureVersion);
+}
+
 void prefer_current_leader(proto::GroupPlacement& group, const Topology& topology,
                            const ClusterObservation& observation) {
   auto& servers = *group.mutable_servers();
@@ -134,6 +155,7 @@ proto::ClusterMap plan_next_map(const proto::ClusterMap& map, const ClusterObser
   next.set_version(map.version() + 1);
   follow_memberships(next, observation);
   update_server_states(next, observation, options);
+  if (protocol::is_feature_version_pending(next)) choose_initial_feature_version(next, observation);
   raise_feature_version(next, observation);
   restore_lease_setting(next);
   rebuild_diverged_replicas(next, observation);

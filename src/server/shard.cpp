@@ -12,6 +12,7 @@
 #include "control/map_validation.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
+#include "protocol/features.h"
 #include "server/clock_correction.h"
 #include "server/open_report_batch.h"
 #include "server/shard_recovery.h"
@@ -28,6 +29,14 @@ Task<proto::Response> answer_with_status(Result<void> status) {
   proto::Response response;
   response.set_error(encode_status(status));
   co_return response;
+}
+
+// A client chooses the form of its requests by its first map, and a leader that of its commands by
+// its own.
+bool depends_on_feature_version(const proto::Request& request) {
+  if (!request.has_get_cluster_map()) return request.has_mutation() || request.has_query();
+  return request.get_cluster_map().known_version() == 0 &&
+         !request.get_cluster_map().accepts_pending_feature_version();
 }
 
 metadata::ServiceOptions add_space_check(metadata::ServiceOptions options, SpaceTracker& tracker) {
@@ -181,6 +190,9 @@ void Shard::offer_applied_map(const proto::ClusterMap& cluster_map) {
 
 Task<proto::Response> Shard::handle_request(proto::Request& request) {
   if (!request.lease_extensions().empty()) return handle_with_lease_extensions(request);
+  if (protocol::is_feature_version_pending(cluster_map_) && depends_on_feature_version(request)) {
+    return answer_with_status(Error::kNotLeader);
+  }
   if (request.has_mutation()) {
     shared_.commit_policy.record_mutation(request.mutation().id().client(),
                                           request.follows_response());
