@@ -27,13 +27,10 @@ bool is_log_interrupted(runtime::Disk& disk, const std::string& name,
                         const std::string& next_name) {
   bool are_headers_valid = false;
   try {
-    storage::LogSegment segment(disk, name);
+    const storage::LogSegment segment(disk, name);
     const proto::WalCheckpoint next = storage::LogSegment(disk, next_name).get_checkpoint();
     are_headers_valid = true;
-    if (next.segment_number() != segment.get_checkpoint().segment_number() + 1) return true;
-    segment.replay_sealed(next.previous_segment_end(),
-                          [](storage::ByteRange, proto::WalRecords&) {});
-    return false;
+    return !segment.is_continued_by(next);
   } catch (const SetupError&) {
     return are_headers_valid;
   }

@@ -73,6 +73,10 @@ std::optional<std::uint64_t> decode_header(std::string_view bytes, std::uint64_t
   return read_big_endian(bytes);
 }
 
+std::uint64_t read_body_checksum(std::string_view bytes, std::size_t frame_offset) {
+  return read_big_endian(bytes.substr(frame_offset + kBodyChecksumOffset));
+}
+
 // Returns the body if `bytes`, read at `offset`, start with a valid frame.
 std::optional<std::string_view> decode_frame(std::string_view bytes, std::uint64_t salt,
                                              std::uint64_t offset) {
@@ -81,7 +85,7 @@ std::optional<std::string_view> decode_frame(std::string_view bytes, std::uint64
     return std::nullopt;
   }
   const std::string_view body = bytes.substr(kFrameHeaderBytes, *body_bytes);
-  if (read_big_endian(bytes.substr(kBodyChecksumOffset)) != compute_checksum(body, salt, offset)) {
+  if (read_body_checksum(bytes, 0) != compute_checksum(body, salt, offset)) {
     return std::nullopt;
   }
   return body;
@@ -129,6 +133,18 @@ LogSegment::LogSegment(runtime::Disk& disk, const std::string& name)
   }
 }
 
+bool LogSegment::is_continued_by(const proto::WalCheckpoint& next) const {
+  if (next.segment_number() != checkpoint_.segment_number() + 1) return false;
+  const std::string bytes = read_bytes({frames_.begin, file_bytes_});
+  std::uint64_t checksum = 0;
+  const std::uint64_t end_offset =
+      visit_valid_frames(bytes, frames_.begin, [&](ByteRange frame, proto::WalRecords&) {
+        checksum ^= read_body_checksum(bytes, frame.begin - frames_.begin);
+      });
+  return end_offset == next.previous_segment_end() &&
+         (next.previous_segment_checksum() == 0 || next.previous_segment_checksum() == checksum);
+}
+
 void LogSegment::replay_sealed(std::uint64_t end_offset, FrameVisitor visitor) {
   if (end_offset < frames_.begin) throw_damage(end_offset, "the next segment is of another log");
   frames_.end = end_offset;
@@ -141,6 +157,7 @@ void LogSegment::replay_tail(FrameVisitor visitor) {
   frames_.end =
       visit_valid_frames(bytes, frames_.begin, [&](ByteRange frame, proto::WalRecords& records) {
         last_frame_offset = frame.begin;
+        checksum_ ^= read_body_checksum(bytes, frame.begin - frames_.begin);
         visitor(frame, records);
       });
 
@@ -200,6 +217,7 @@ void LogSegment::append_frame(std::string_view body, std::uint64_t max_file_byte
   }
   file_->write_at(range.begin, bytes);
   frames_.end = range.end;
+  checksum_ ^= read_body_checksum(bytes, 0);
 }
 
 // The result is shorter than `range` if the file is.

@@ -42,6 +42,12 @@ class LogSegment {
   // The frames that have been replayed or appended.
   [[nodiscard]] ByteRange get_frames() const { return frames_; }
 
+  // The XOR of the body checksums of the frames from replay_tail and append_frame.
+  [[nodiscard]] std::uint64_t get_checksum() const { return checksum_; }
+
+  // Returns whether the segment of `next` was started after exactly the valid frames of this file.
+  [[nodiscard]] bool is_continued_by(const proto::WalCheckpoint& next) const;
+
   // Visits the frames of a segment that was complete up to `end_offset`.
   void replay_sealed(std::uint64_t end_offset, FrameVisitor visitor);
 
@@ -81,6 +87,7 @@ class LogSegment {
   std::uint64_t salt_ = 0;
   proto::WalCheckpoint checkpoint_;
   ByteRange frames_;
+  std::uint64_t checksum_ = 0;
 };
 
 }  // namespace tetherfs::storage

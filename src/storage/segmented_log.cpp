@@ -257,6 +257,7 @@ void SegmentedLog::add_segment() {
   proto::WalCheckpoint checkpoint;
   checkpoint.set_segment_number(number);
   if (!segments_.empty()) {
+    checkpoint.set_previous_segment_checksum(get_newest_segment().get_checksum());
     checkpoint.set_previous_segment_end(get_newest_segment().get_frames().end);
   }
   catalog_.save_checkpoint(checkpoint);
