@@ -39,12 +39,13 @@ An independent tester (a model) measured the repair of chunks at 5581c9f, with 1
 | Control: no repair | 0.02 s |
 | Control: files of 32 KiB, which have no chunks | 0.11 s |
 
-Each group had a whole chunk in flight. `FetchWindow` now bounds a server's fetches together, in units of 128 KiB, so that they add about 30 ms
-to the lowest latency. The same workload then passed its limit of 2 s in 3 of 3 runs; the longest operation of the first took 0.11 s.
+Each group had a whole chunk in flight. `FetchWindow` now bounds a server's fetches together, in units of 128 KiB, so that each takes about 90 ms.
+The longest operation of the same workload then took 0.55 s. A target of 30 ms above the lowest latency gave 0.11 s, but one source with a latency
+of 40 ms then slowed all fetches to 20 MiB/s, where they now reach the fixed limit.
 
 ## Test and cost
 
-`SlowLinkRepairTest`. Where a read of 128 KiB takes over 105 ms, a server fetches only one at a time. A fast real network was not measured.
+`SlowLinkRepairTest`, `FetchWindowTest`. Where a read of 128 KiB takes over 45 ms, a server fetches only one at a time. A fast real network was not measured.
 
 `LearnerWindowTest`. A learner whose round trip, with its sync, exceeds 25 ms gets little more than 32 KiB per round trip. The first repair with this window took
 12 s. Its duration on a fast network was not measured.
