@@ -6,7 +6,8 @@ Found by an independent tester (a model).
 
 **Cause.** The unlock waited for the buffers of other files, but not for their pages.
 
-**Fix.** An exclusive unlock also writes back the pages of every file that is open for reading and writing.
+**Fix.** An exclusive unlock also writes back the pages of each file that the locking thread has opened. Doing that for
+all files lost unrelated processes' direct reads into their mappings.
 
 **Test.** `UnlockStoresTheMappedStoresToAnotherFile`.
 

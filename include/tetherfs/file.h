@@ -20,6 +20,8 @@ struct ExternalCache {
   bool is_writable = false;
   // Optional. The client calls that of one File after it has taken a lock and called `evict`.
   std::function<Task<void>()> refresh;
+  // Set only by the mount: an exclusive unlock of any file that this thread locked calls `evict`.
+  std::int32_t thread = 0;
 };
 
 enum class SeekTarget : std::uint8_t { kData, kHole };
@@ -53,7 +55,8 @@ class File {
 
   // Makes this client's earlier writes to the file durable and visible. After Error::kUnavailable
   // they remain buffered. Any other error means that some were lost: flush, write and append then
-  // repeat it until this client truncates the file to zero.
+  // repeat it until this client truncates the file to zero. A File that is opened after another has
+  // returned the error does not, but the file still cannot be renamed or linked.
   virtual Task<Result<void>> flush(Context context) = 0;
 
   // Frees a range, which then reads as zeros. The size does not change. Atomic per GiB and per

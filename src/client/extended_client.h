@@ -63,6 +63,11 @@ class ExtendedClient : public Client {
   // Makes each write and mutation that has a Context::thread depend on `confirmer`: at its start,
   // and again whenever a lock may have expired before it is stored.
   virtual void set_lock_confirmer(LockConfirmer confirmer) = 0;
+  // For ExternalCache::thread.
+  virtual void set_locking_thread(ObjectId file, std::int32_t thread) = 0;
+  // As abandon_writes with WriteCondition::kUnchangedContent, for each File that `thread` wrote
+  // last.
+  virtual Task<void> abandon_thread_writes(std::int32_t thread) = 0;
   // Returns the locks that have expired or may have, unless their unlock has been requested.
   [[nodiscard]] virtual std::vector<HeldLock> list_unconfirmed_locks() const = 0;
   // Fails with Error::kLockLost if this client's locks on `file` have expired.

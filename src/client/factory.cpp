@@ -277,6 +277,12 @@ class ClusterClient final : public ExtendedClient {
     session_.set_mutation_fence(
         {std::move(confirmer), [this] { return files_.get_lock_leases().get_next_expiry_time(); }});
   }
+  void set_locking_thread(ObjectId file, std::int32_t thread) override {
+    locks_.set_locking_thread(file, thread);
+  }
+  Task<void> abandon_thread_writes(std::int32_t thread) override {
+    return files_.abandon_thread_writes(thread);
+  }
   [[nodiscard]] bool holds_lock(const HeldLock& lock) const override {
     return locks_.holds_lock(lock);
   }

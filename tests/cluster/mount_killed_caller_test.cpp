@@ -214,6 +214,15 @@ class MountBlockedHolderTest : public MountKilledCallerTest {
  protected:
   MountBlockedHolderTest() : MountKilledCallerTest({"--lock-lease-seconds", "3"}) {}
 
+  // Pauses the mount `a` until its lock has expired and `holder` has returned.
+  void run_next_holder(const std::function<void()>& holder) {
+    kill(mount_a->get_pid(), SIGSTOP);
+    EXPECT_EQ(get_errno(flock(open_file(b / "lock", O_RDONLY).get(), LOCK_EX)), 0);
+    holder();
+    is_commit_blocked = false;
+    kill(mount_a->get_pid(), SIGCONT);
+  }
+
   // Lets the lock expire while a write to another file is in progress, or buffered.
   void expect_fenced_write(int flags, bool requests_unlock = false) {
     const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT | flags);
@@ -226,11 +235,7 @@ class MountBlockedHolderTest : public MountKilledCallerTest {
     auto unlock = std::async(std::launch::async,
                              [&] { return requests_unlock ? flock(lock.get(), LOCK_UN) : 0; });
     unlock.wait_for(std::chrono::milliseconds(500));
-    kill(mount_a->get_pid(), SIGSTOP);
-    EXPECT_EQ(get_errno(flock(open_file(b / "lock", O_RDONLY).get(), LOCK_EX)), 0);
-    write_text_file(b / "data", "successor");
-    is_commit_blocked = false;
-    kill(mount_a->get_pid(), SIGCONT);
+    run_next_holder([&] { write_text_file(b / "data", "successor"); });
     EXPECT_EQ(error.get(), EIO);
     EXPECT_EQ(read_content(b / "data"), "successor");
   }
@@ -242,6 +247,41 @@ TEST_F(MountBlockedHolderTest, ExpiredLockFencesABufferedWriteToAnotherFile) {
 
 TEST_F(MountBlockedHolderTest, ExpiredLockFencesAWriteForWhichItsUnlockWaits) {
   expect_fenced_write(0, /*requests_unlock=*/true);
+}
+
+TEST_F(MountBlockedHolderTest, WriteOfAnExitedThreadDoesNotOverwriteTheNextHolder) {
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  ASSERT_EQ(std::async(std::launch::async, write, data.get(), "killed", 6).get(), 6);
+  run_next_holder([&] { write_text_file(b / "data", "successor"); });
+  EXPECT_EQ(get_errno(fsync(data.get())), EIO);
+  EXPECT_EQ(read_content(b / "data"), "successor");
+}
+
+TEST_F(MountBlockedHolderTest, ExpiryDiscardsExactlyTheWritesOfTheHolder) {
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  const Arguments command{"perl", "-e", R"(
+      sub wait_for_directory { select(undef, undef, undef, 0.05) until -d "$ARGV[1]/$_[0]" }
+      open(DATA, "+<$ARGV[0]/data") or die;
+      chdir $ARGV[0] and open(LOCK, ">lock") and flock(LOCK, 2) and mkdir "locked" or die;
+      wait_for_directory("started");
+      syswrite(DATA, "holder") and mkdir "written" or die;
+      wait_for_directory("done"))",
+                          a, b};
+  auto holder = std::async(std::launch::async, [&] { return run_command(command); });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+  EXPECT_EQ(write(data.get(), "killed", 6), 6);
+  EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
+  EXPECT_EQ(write(data.get(), " one", 4), 4);
+  std::filesystem::create_directory(b / "started");
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "written"); }));
+  EXPECT_EQ(write(data.get(), " two", 4), 4);
+  run_next_holder([] {});
+  EXPECT_EQ(get_errno(fsync(data.get())), 0);
+  EXPECT_EQ(read_content(b / "data"), "killed one two");
+  std::filesystem::create_directory(b / "done");
+  holder.wait();
 }
 
 TEST_F(MountBlockedHolderTest, ExpiredLockFencesACallInProgress) { expect_fenced_write(O_APPEND); }

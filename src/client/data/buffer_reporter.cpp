@@ -1,5 +1,6 @@
 #include "client/data/buffer_reporter.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "client/data/content_writer.h"
@@ -15,9 +16,14 @@ Timestamp BufferReporter::get_base_change_time() const {
   return protocol::decode_time(report_.base_change_time());
 }
 
-void BufferReporter::record_write() {
+void BufferReporter::record_write(bool is_lock_confirmed) {
+  if (is_lock_confirmed)
+    set_base_change_time(std::max(get_base_change_time(), session_.estimate_server_time()));
   if (is_pending_ || !is_enabled()) return;
-  if (!has_unreported_writes()) first_write_time_ = session_.get_loop().get_monotonic_time();
+  if (!has_unreported_writes()) {
+    return_time_ = session_.get_loop().get_monotonic_time();
+    if (is_lock_confirmed) return_time_ += kTimeout;
+  }
   ++write_count_;
 }
 
@@ -50,16 +56,15 @@ Task<void> BufferReporter::send_report(Credentials credentials, State state) {
   const Call call{.credentials = std::move(credentials)};
   const WriteTarget target{.file = file_, .buffer_report = start_report(state)};
   // A partition that refuses the report also refuses the writes, whose callers get that error.
-  while (target.buffer_report != nullptr) {
+  for (int attempt = 0; attempt < 2 && target.buffer_report != nullptr; ++attempt) {
     const auto file = co_await commit_blocks(session_, call, target, {});
     if (!file || state != proto::BufferReport::PENDING ||
-        file->change_time == get_base_change_time() ||
-        session_.get_loop().get_monotonic_time() >= first_write_time_ + kTimeout) {
+        file->change_time <= get_base_change_time() ||
+        session_.get_loop().get_monotonic_time() >= return_time_) {
       break;
     }
     // The writes have not returned, so they follow whatever has changed the file.
     set_base_change_time(file->change_time);
-    if (file->size != 0) break;  // Otherwise a truncation has voided the report.
   }
   finish_report();
 }

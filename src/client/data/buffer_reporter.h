@@ -23,7 +23,8 @@ class BufferReporter {
   [[nodiscard]] Timestamp get_base_change_time() const;
   [[nodiscard]] bool is_enabled() const;
 
-  void record_write();
+  // A write under a lock that may have expired does not count against a later truncation.
+  void record_write(bool is_lock_confirmed);
   // Returns whether a recorded write is neither stored nor covered by a report.
   [[nodiscard]] bool has_unreported_writes() const { return reported_write_count_ < write_count_; }
   // Waits until that is false for the writes so far. Returns false at `deadline`.
@@ -45,7 +46,7 @@ class BufferReporter {
   proto::BufferReport report_;
   bool is_pending_ = false;
   bool is_overdue_ = false;
-  runtime::MonotonicTime first_write_time_;  // Of the unreported writes.
+  runtime::MonotonicTime return_time_;  // The unreported writes wait until this.
   std::uint64_t write_count_ = 0;
   std::uint64_t started_write_count_ = 0;  // `write_count_` at the last start_report.
   std::uint64_t reported_write_count_ = 0;

@@ -116,7 +116,8 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
                                            std::shared_ptr<Writer> writer, std::uint64_t offset,
                                            std::string_view data, std::string_view baseline) {
   if (const auto status = co_await session_.confirm_caller_locks(call); !status) co_return status;
-  if (call.thread != 0) writer->thread = call.thread;
+  // A caller that holds none of the unconfirmed locks must not wait for them after its exit.
+  if (call.thread != 0) writer->thread = lock_leases_.has_unconfirmed_lease() ? 0 : call.thread;
   const std::uint64_t lease = lock_leases_.get_lease(state->id);
   if (lease == kExpiredLease) co_return Error::kLockLost;
   const LockLeases::Pin lease_pin = lock_leases_.pin_lease(state->id);
@@ -134,8 +135,13 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
     if (lease_pin) state->lease_pin = LockLeases::copy_pin(lease_pin);
     offset += byte_count;
     data.remove_prefix(byte_count);
-    if (!baseline.empty()) baseline.remove_prefix(byte_count);
     if (!state->is_writing_back) scope_.spawn(write_back(state));
+    // A write-back was accepted long before, and is committed at once.
+    if (baseline.empty()) {
+      state->buffer.report_write(lock_leases_.is_lease_confirmed(state->id));
+    } else {
+      baseline.remove_prefix(byte_count);
+    }
   }
   if (state->buffer.get_reporter().has_unreported_writes())
     co_await wait_for_report(*state, call.deadline);
@@ -171,16 +177,30 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
   co_return {};
 }
 
-Task<void> FileTable::drain_files_written_since(std::uint64_t sequence) {
+Task<void> FileTable::drain_files_written_since(std::uint64_t sequence, std::int32_t thread) {
   const Call call;
   std::vector<Task<Result<void>>> drains;
   for (const ObjectId file : unflushed_) {
     const auto state = find(file);
-    if (state && (state->write_sequence > sequence || has_writable_cache(*state))) {
+    if (!state) continue;
+    // Dropping the pages of an unrelated process could discard its direct I/O into them.
+    const auto is_of_thread = [&](const ExternalCache& cache) { return cache.thread == thread; };
+    if (thread != 0 && std::ranges::any_of(state->external_caches, is_of_thread)) {
       drains.push_back(evict_and_drain(call, file, EvictedCaches::kWritable, sequence));
+    } else if (state->write_sequence > sequence) {
+      drains.push_back(drain(call, file));
     }
   }
   co_await runtime::when_all(session_.get_loop(), std::move(drains));
+}
+
+Task<void> FileTable::abandon_thread_writes(std::int32_t thread) {
+  for (const ObjectId file : unflushed_) {
+    if (const auto state = find(file))
+      state->buffer.abandon_thread_writes(thread, state->base_attributes);
+  }
+  // The caller may be a commit, which a deferred callback now cancels and starts again.
+  co_await runtime::sleep_for(session_.get_loop(), std::chrono::milliseconds(1));
 }
 
 Task<void> FileTable::drain_inputs(runtime::MonotonicTime deadline, const FileState* output) {
@@ -270,6 +290,7 @@ void FileTable::update_attributes(FileState& state, const Attributes& attributes
   if (has_overtaken(state.committed, attributes, start_sequence)) return;
   if (attributes.change_time != state.committed.attributes.change_time) ++state.cache_epoch;
   state.committed = {attributes, ++sequence_};
+  if (lock_leases_.is_lease_confirmed(state.id)) state.confirmed_attributes = attributes;
 }
 
 void FileTable::record_commit(FileState& state, const Attributes& attributes,
@@ -311,7 +332,8 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
   state->is_writing_back = true;
   update_unflushed(*state);
   WriteBuffer& buffer = state->buffer;
-  buffer.get_reporter().set_base_change_time(state->committed.attributes.change_time);
+  state->base_attributes = state->confirmed_attributes;
+  buffer.get_reporter().set_base_change_time(state->base_attributes.change_time);
   while (!buffer.is_empty() || buffer.has_unreported_loss()) {
     if (buffer.has_unreported_loss()) {
       co_await buffer.report_loss();
@@ -320,9 +342,10 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
     co_await buffer.wait_for_batch();
     co_await drain_inputs(runtime::kNoDeadline, state.get());
     const std::uint64_t start_sequence = sequence_;
-    const auto attributes = co_await buffer.commit_next_batch();
+    const auto attributes = co_await buffer.commit_next_batch(lock_leases_.has_leases());
     if (attributes) {
       record_commit(*state, *attributes, start_sequence);
+      state->base_attributes = *attributes;
     } else if (attributes.error() == Error::kWouldBlock) {
       record_failure(state->id, Error::kOutcomeUnknown, /*has_only_abandoned_writes=*/true);
     } else {

@@ -40,6 +40,9 @@ struct FileState {
   CommittedAttributes committed;  // The newest that the client has seen.
   WriteBuffer buffer;
   OpenReporter::Guard retention;
+  // `committed`, without what arrived while the file's locks may have expired.
+  Attributes confirmed_attributes = committed.attributes;
+  Attributes base_attributes{};  // `confirmed_attributes` before the buffered writes.
   bool is_writing_back = false;
   std::uint64_t write_sequence = 0;     // FileTable::get_sequence after the last buffered write.
   LockLeases::Pin lease_pin;            // For the buffered writes.
@@ -103,9 +106,12 @@ class FileTable {
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
   Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
-  // For the files that were written after get_sequence returned `sequence`, or in an external
+  // For the files that were written after get_sequence returned `sequence`, or for which
+  // `thread` has an external
   // cache.
-  Task<void> drain_files_written_since(std::uint64_t sequence);
+  Task<void> drain_files_written_since(std::uint64_t sequence, std::int32_t thread);
+  // See ExtendedClient::abandon_thread_writes.
+  Task<void> abandon_thread_writes(std::int32_t thread);
   // Buffered bytes get their time at the commit, and an output must not be older than an input.
   // So if they are read, drain_inputs stores them before any later write or creation.
   void record_buffered_read(ObjectId file) { buffered_inputs_.insert(file); }

@@ -112,11 +112,13 @@ std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
   end_offset_ = std::max(end_offset_, offset + data.size());
   last_write_time_ = session_.estimate_server_time();
   writer->has_written = true;
-  // A write-back was accepted long before, and is committed at once.
-  if (baseline.empty()) reporter_.record_write();
-  if (reporter_.has_unreported_writes()) progress_.notify_all();
   if (open_block_.get_free_bytes() == 0) seal();
   return data.size();
+}
+
+void WriteBuffer::report_write(bool is_lock_confirmed) {
+  reporter_.record_write(is_lock_confirmed);
+  if (reporter_.has_unreported_writes()) progress_.notify_all();
 }
 
 Task<Result<void>> WriteBuffer::drain(runtime::MonotonicTime deadline) {
@@ -155,6 +157,14 @@ void WriteBuffer::abandon_writes(const Writer& writer, WriteCondition condition,
   progress_.notify_all();
 }
 
+void WriteBuffer::abandon_thread_writes(std::int32_t thread, const Attributes& file) {
+  seal();
+  for (const SealedBlock& sealed : sealed_blocks_) {
+    if (sealed.writer->thread == thread)
+      abandon_writes(*sealed.writer, WriteCondition::kUnchangedContent, file);
+  }
+}
+
 WriteCondition WriteBuffer::get_condition() const {
   WriteCondition condition = WriteCondition::kNone;
   for (const SealedBlock& sealed : sealed_blocks_) {
@@ -164,15 +174,15 @@ WriteCondition WriteBuffer::get_condition() const {
 }
 
 // Includes the later blocks of their writers, which must not be stored behind a gap.
-void WriteBuffer::discard_conditional_blocks(WriteCondition condition) {
+void WriteBuffer::discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_refused) {
   seal();
   absl::flat_hash_set<const Writer*> writers;
   for (SealedBlock& sealed : sealed_blocks_) {
-    if (sealed.condition >= condition) writers.insert(sealed.writer.get());
+    if (is_refused(sealed)) writers.insert(sealed.writer.get());
     if (writers.contains(sealed.writer.get()))
       sealed.is_discarded = sealed.writer->has_discarded_writes = true;
   }
-  expected_file_.reset();
+  if (get_condition() != WriteCondition::kUnchangedContent) expected_file_.reset();
 }
 
 Task<void> WriteBuffer::wait_for_batch() {
@@ -185,9 +195,9 @@ Task<void> WriteBuffer::wait_for_batch() {
   }
 }
 
-Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
+Task<Result<Attributes>> WriteBuffer::commit_next_batch(bool has_locks) {
   while (!sealed_blocks_.front().is_discarded) {
-    const std::vector<WriteBlock*> batch = select_batch();
+    const std::vector<WriteBlock*> batch = select_batch(has_locks);
     const Result<void> upload_status = sealed_blocks_.front().upload_status.value();
     Result<Attributes> attributes;
     if (upload_status) {
@@ -196,7 +206,14 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
       attributes = upload_status.error();
     }
     if (attributes.has_error(Error::kWouldBlock)) {
-      discard_conditional_blocks(commit_condition_);
+      discard_blocks(
+          [&](const SealedBlock& sealed) { return sealed.condition >= commit_condition_; });
+      continue;
+    }
+    if (sealed_blocks_.front().lease == 0 && sealed_blocks_.front().writer->thread != 0 &&
+        (attributes.has_error(Error::kLockLost) || attributes.has_error(Error::kOutcomeUnknown))) {
+      discard_blocks(
+          [&](const SealedBlock& sealed) { return std::ranges::count(batch, &sealed.block) > 0; });
       continue;
     }
     if (attributes && expected_file_) expected_file_ = *attributes;
@@ -240,7 +257,7 @@ Task<void> WriteBuffer::upload(SealedBlock& sealed) {
 }
 
 // Returns the longest prefix of uploaded blocks that fits one mutation.
-std::vector<WriteBlock*> WriteBuffer::select_batch() {
+std::vector<WriteBlock*> WriteBuffer::select_batch(bool has_locks) {
   std::vector<WriteBlock*> batch;
   const SealedBlock& first = sealed_blocks_.front();
   if (!first.baseline.empty()) return {&sealed_blocks_.front().block};
@@ -255,6 +272,7 @@ std::vector<WriteBlock*> WriteBuffer::select_batch() {
         inline_bytes > kMaxInlineBytes) {
       break;
     }
+    if (has_locks && sealed.writer->thread != first.writer->thread) break;
     batch.push_back(&sealed.block);
     if (!sealed.changes.expired()) break;
   }

@@ -69,6 +69,8 @@ class WriteBuffer {
                     std::string_view baseline);
 
   [[nodiscard]] BufferReporter& get_reporter() { return reporter_; }
+  // See BufferReporter::record_write.
+  void report_write(bool is_lock_confirmed);
   void record_loss() { has_unreported_loss_ = true; }
   [[nodiscard]] bool has_unreported_loss() const { return has_unreported_loss_; }
 
@@ -83,13 +85,15 @@ class WriteBuffer {
   // Discards the writes of `writer` if `file` has not met `condition` when they commit. A commit in
   // progress is sent again with that condition, under the same request id.
   void abandon_writes(const Writer& writer, WriteCondition condition, const Attributes& file);
+  void abandon_thread_writes(std::int32_t thread, const Attributes& file);
 
   // The owner calls these one at a time. Each waits without limit for servers.
 
   // Waits until the oldest block is uploaded. The buffer must not be empty.
   Task<void> wait_for_batch();
-  // Commits the oldest blocks. Error::kWouldBlock means that only an abandoned one was discarded.
-  Task<Result<Attributes>> commit_next_batch();
+  // Commits the oldest blocks. Error::kWouldBlock means that only one writer's was discarded.
+  // If the client `has_locks`, they are of one thread, which an expiry may fence.
+  Task<Result<Attributes>> commit_next_batch(bool has_locks);
   Task<void> report_loss();
 
  private:
@@ -117,10 +121,10 @@ class WriteBuffer {
                    absl::FunctionRef<void(std::uint64_t, std::string_view)> visitor) const;
   void seal();
   Task<void> upload(SealedBlock& sealed);
-  [[nodiscard]] std::vector<WriteBlock*> select_batch();
+  [[nodiscard]] std::vector<WriteBlock*> select_batch(bool has_locks);
   // Returns the strictest condition of any block. The commit of an earlier block checks it too.
   [[nodiscard]] WriteCondition get_condition() const;
-  void discard_conditional_blocks(WriteCondition condition);
+  void discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_refused);
   [[nodiscard]] WriteTarget get_write_target() const;
   Task<Result<Attributes>> commit_with_report(std::span<WriteBlock* const> batch);
   Task<Result<Attributes>> commit_batch(std::span<WriteBlock* const> batch);

@@ -17,10 +17,10 @@ void LockLeases::set_lease(ObjectId file, std::uint64_t lease) {
 }
 
 void LockLeases::record_renewal(GroupId partition, std::uint64_t lease,
-                                runtime::MonotonicTime expiry_time) {
+                                runtime::MonotonicTime expiry_time, Timestamp wall_expiry_time) {
   Renewal& renewal = renewals_[partition];
   if (lease == 0 || expiry_time < renewal.expiry_time) return;
-  renewal = {lease, expiry_time};
+  renewal = {lease, expiry_time, wall_expiry_time};
   changed_.notify_all();
 }
 
@@ -32,7 +32,8 @@ bool LockLeases::is_lease_confirmed(ObjectId file) const {
 bool LockLeases::is_renewed(GroupId partition, std::uint64_t lease) const {
   const auto renewal = renewals_.find(partition);
   return renewal != renewals_.end() && renewal->second.lease == lease &&
-         loop_.get_monotonic_time() < renewal->second.expiry_time;
+         loop_.get_monotonic_time() < renewal->second.expiry_time &&
+         loop_.get_wall_time() < renewal->second.wall_expiry_time;
 }
 
 bool LockLeases::has_unconfirmed_lease() const {

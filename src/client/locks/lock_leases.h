@@ -49,9 +49,11 @@ class LockLeases {
   }
 
   // The leader of `partition` keeps `lease` at least until `expiry_time`.
-  void record_renewal(GroupId partition, std::uint64_t lease, runtime::MonotonicTime expiry_time);
+  void record_renewal(GroupId partition, std::uint64_t lease, runtime::MonotonicTime expiry_time,
+                      Timestamp wall_expiry_time);
   // Returns whether `file` has no locks, or locks that cannot have expired yet.
   [[nodiscard]] bool is_lease_confirmed(ObjectId file) const;
+  [[nodiscard]] bool has_leases() const { return !leases_.empty(); }
   // Also counts the files that are being unlocked.
   [[nodiscard]] bool has_unconfirmed_lease() const;
   // See MutationFence.
@@ -86,6 +88,7 @@ class LockLeases {
   struct Renewal {
     std::uint64_t lease = 0;
     runtime::MonotonicTime expiry_time = runtime::MonotonicTime::min();
+    Timestamp wall_expiry_time;  // The monotonic clock may miss a pause.
   };
 
   [[nodiscard]] bool is_renewed(GroupId partition, std::uint64_t lease) const;

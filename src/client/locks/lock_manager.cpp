@@ -121,6 +121,10 @@ Task<Result<void>> LockManager::release_all_locks(Call call) {
   co_return {};
 }
 
+void LockManager::set_locking_thread(ObjectId file, std::int32_t thread) {
+  if (find_file(file) != nullptr) partitions_[get_partition(file)][file].locking_thread = thread;
+}
+
 bool LockManager::holds_lock(const HeldLock& lock) const {
   const LockedFile* file = find_file(lock.first);
   return file != nullptr && file->held_ranges.contains(lock.second);
@@ -196,7 +200,10 @@ Task<Result<void>> LockManager::enqueue_change(const Call& call, ObjectId file, 
 
   runtime::Timer timeout(loop);
   if (call.deadline != runtime::kNoDeadline) {
-    timeout.start_at(call.deadline, [&change] { change->result.set_value(Error::kUnavailable); });
+    timeout.start_at(call.deadline, [&change] {
+      change->result.set_value(change->is_started_downgrade ? Error::kOutcomeUnknown
+                                                            : Error::kUnavailable);
+    });
   }
   const Result<void> status = co_await change->result.get_future();
   change->is_grant_received.set_value(status.has_value());
@@ -214,7 +221,7 @@ Task<void> LockManager::run_changes(LockedFile& file) {
   if (file.held_ranges.empty()) partitions_[get_partition(id)].erase(id);
 }
 
-Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
+Task<void> LockManager::run_change(LockedFile& file, Change& change) {
   if (change.is_barrier) co_return change.result.set_value({});
   const auto held = file.held_ranges.find(change.owner);
   const std::vector<LockRange> previous_parts = split_by_held_mode(
@@ -225,6 +232,7 @@ Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
     co_return change.result.set_value({});
   }
 
+  change.is_started_downgrade = mode == LockMode::kShared && mode < strongest.mode;
   const Call call;
   file.is_draining = mode < strongest.mode && strongest.mode == LockMode::kExclusive &&
                      file.lease != kExpiredLease;
@@ -232,7 +240,7 @@ Task<void> LockManager::run_change(LockedFile& file, const Change& change) {
   if (mode < strongest.mode) std::ignore = co_await files_.synchronize(call, file.id);
   if (file.is_draining) {
     // A lock may guard other files, such as the journal of a database, and any process's writes.
-    co_await files_.drain_files_written_since(file.start_sequence);
+    co_await files_.drain_files_written_since(file.start_sequence, file.locking_thread);
     file.is_draining = false;
     update_unlocking(file);
   }
@@ -286,10 +294,12 @@ Task<Result<std::uint64_t>> LockManager::send_range(ObjectId file, LockOwner own
   const Call call;
   while (true) {
     const runtime::MonotonicTime send_time = session_.get_loop().get_monotonic_time();
+    const Timestamp wall_send_time = session_.get_loop().get_wall_time();
     const auto reply = co_await session_.send_mutation(call, get_partition(file), mutation);
     if (reply) {
       const runtime::MonotonicTime expiry_time = send_time + session_.get_lock_lease_period();
-      files_.get_lock_leases().record_renewal(get_partition(file), reply->lease(), expiry_time);
+      files_.get_lock_leases().record_renewal(get_partition(file), reply->lease(), expiry_time,
+                                              wall_send_time + session_.get_lock_lease_period());
       // A late reply, or the stored reply to a retry, may be about a lease that has expired.
       if (range.mode != LockMode::kUnlocked &&
           session_.get_loop().get_monotonic_time() >= expiry_time)
@@ -368,12 +378,14 @@ Task<void> LockManager::renew_lease(GroupId partition, runtime::MonotonicTime de
   proto::Request request;
   request.mutable_renew_lease()->set_client(session_.get_client_id());
   const runtime::MonotonicTime send_time = session_.get_loop().get_monotonic_time();
+  const Timestamp wall_send_time = session_.get_loop().get_wall_time();
   const auto response = co_await session_.send_request(partition, std::move(request), deadline);
   // A client whose key is refused cannot renew its lease.
   if (!response && response.error() != Error::kIncompatible) co_return;
   const std::uint64_t lease = response ? response->renew_lease().lease() : 0;
   LockLeases& leases = files_.get_lock_leases();
-  leases.record_renewal(partition, lease, send_time + session_.get_lock_lease_period());
+  leases.record_renewal(partition, lease, send_time + session_.get_lock_lease_period(),
+                        wall_send_time + session_.get_lock_lease_period());
   for (auto& [id, file] : partitions_[partition]) {
     if (file.lease != 0 && file.lease <= newest_lease && file.lease != lease &&
         (response || !leases.is_lease_confirmed(id))) {

@@ -34,6 +34,7 @@ class LockManager {
   Task<Result<void>> release_all_locks(Call call);
   [[nodiscard]] bool holds_lock(const HeldLock& lock) const;
   [[nodiscard]] std::vector<HeldLock> list_unconfirmed_locks() const;
+  void set_locking_thread(ObjectId file, std::int32_t thread);
 
  private:
   struct Change {
@@ -43,6 +44,7 @@ class LockManager {
     runtime::Promise<Result<void>> result;
     runtime::Promise<bool> is_grant_received;
     bool has_caller = true;
+    bool is_started_downgrade = false;
 
     // An unlock does not depend on its caller.
     [[nodiscard]] bool is_cancelled() const {
@@ -57,7 +59,8 @@ class LockManager {
     // The lease of `held_ranges`: 0 without any, and kExpiredLease once the partition has none.
     std::uint64_t lease = 0;
     std::uint64_t start_sequence = 0;  // FileTable::get_sequence before the first of `held_ranges`.
-    bool is_draining = false;          // The running change is storing the writes under the locks.
+    std::int32_t locking_thread = 0;
+    bool is_draining = false;  // The running change is storing the writes under the locks.
     std::shared_ptr<Change> running_change;
     std::deque<std::shared_ptr<Change>> queued_changes;
 
@@ -76,7 +79,7 @@ class LockManager {
   Task<Result<void>> enqueue_change(const Call& call, ObjectId file, LockOwner owner,
                                     std::optional<LockRange> range);
   Task<void> run_changes(LockedFile& file);
-  Task<void> run_change(LockedFile& file, const Change& change);
+  Task<void> run_change(LockedFile& file, Change& change);
   Task<Result<void>> store_range(LockedFile& file, LockOwner owner, LockRange range);
   Task<Result<std::uint64_t>> send_range(ObjectId file, LockOwner owner, LockRange range);
   Task<Result<std::optional<LockRange>>> find_conflict(const Call& call, ObjectId file,

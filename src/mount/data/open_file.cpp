@@ -60,7 +60,8 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
   file_ = client_.open_file(
       file, ExternalCache{.evict = [services, id = id_] { return services.page_cache.evict(id); },
                           .is_writable = can_modify_pages_,
-                          .refresh = [services, id = id_] { return refresh_size(services, id); }});
+                          .refresh = [services, id = id_] { return refresh_size(services, id); },
+                          .thread = thread});
   if (!keeps_pages_ && !NodeTable::is_alias(node)) unconfirmed_version_ = file;
 }
 

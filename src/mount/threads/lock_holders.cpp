@@ -51,6 +51,13 @@ bool has_descriptor(pid_t thread, const LockedFile& file) {
   return false;
 }
 
+// A thread that is exiting shows no descriptors.
+bool has_exited(pid_t thread) {
+  std::error_code error;
+  return std::filesystem::is_empty(fmt::format("/proc/{}/fdinfo", thread), error) ||
+         error == std::errc::no_such_file_or_directory;
+}
+
 bool is_holder(pid_t thread, pid_t locking_thread, const LockedFile& file) {
   const auto locking_process =
       static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", locking_thread), "Tgid:"));
@@ -77,6 +84,7 @@ void LockHolders::record_lock(const client::HeldLock& lock, pid_t thread) {
     prune_threshold_ = 2 * threads_.size();
   }
   threads_[lock] = thread;
+  client_.set_locking_thread(lock.first, thread);
 }
 
 Task<Result<void>> LockHolders::confirm_locks(pid_t thread) {
@@ -87,9 +95,17 @@ Task<Result<void>> LockHolders::confirm_locks(pid_t thread) {
                                file = LockedFile{device_, lock.first}] {
       return is_holder(thread, locking_thread, file) ? 1 : 0;
     };
-    if (co_await workers_.start(check_thread) == 0) continue;
+    const bool is_known_holder = co_await workers_.start(check_thread) != 0;
+    if (!is_known_holder) {
+      const auto check_exit = [thread] { return has_exited(thread) ? 1 : 0; };
+      if (co_await workers_.start(check_exit) == 0) continue;
+    }
     const auto status = co_await client_.confirm_locks({.timeout = std::nullopt}, lock.first);
     if (status) continue;
+    if (!is_known_holder) {
+      co_await client_.abandon_thread_writes(thread);
+      continue;
+    }
     co_await locks_.wait_for_closed_descriptors(lock.first);
     if (std::ranges::count(client_.list_unconfirmed_locks(), lock) > 0) co_return status;
   }

@@ -175,6 +175,49 @@ TEST_F(UnstoredWritesTest, OnlyALaterTruncationViolatesTheWeakerCondition) {
   EXPECT_EQ(read_stored_file(attributes_.id).data, "");
 }
 
+TEST_F(UnstoredWritesTest, UnseenEarlierTruncationDoesNotDiscardAWriteInAnOutage) {
+  ASSERT_TRUE(truncate_file());
+  simulation_.run_for(50ms);
+  disconnect_writer();
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
+  EXPECT_TRUE(reconnect_and_flush());
+}
+
+TEST_F(UnstoredWritesTest, WriteAfterAnotherClientHasRewrittenTheFileIsReported) {
+  ASSERT_TRUE(truncate_file() &&
+              run_task(other_->write({}, attributes_.id, 0, "header", Via::kHandle)));
+  ASSERT_TRUE(run_task(file_->write({}, 6, "result")));
+  disconnect_writer();
+  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
+}
+
+TEST_F(UnstoredWritesTest, WriteUnderAnExpiredLockDoesNotBlockTheRerun) {
+  lose_write_at_lock_expiry();
+  ASSERT_TRUE(truncate_file());
+  simulation_.run_for(50ms);
+  ASSERT_TRUE(run_task(file_->write({}, 0, "stale")));
+  ASSERT_FALSE(reconnect_and_flush());
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(UnstoredWritesTest, LockNeedsARenewalAfterAPauseThatOnlyTheWallClockShows) {
+  ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
+                                         OnLockConflict::kFail)));
+  writer_.get_process().get_clock().set_wall_offset(20s);
+  EXPECT_TRUE(run_task(file_->read({.timeout = 100ms}, 0, 1)).has_error(Error::kUnavailable));
+  EXPECT_TRUE(run_task(file_->read({}, 0, 1)));
+}
+
+TEST_F(UnstoredWritesTest, DowngradeThatTimesOutHasAnUnknownOutcome) {
+  ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
+                                         OnLockConflict::kFail)));
+  disconnect_writer();
+  EXPECT_TRUE(run_task(writer_->set_lock({.timeout = 1s}, attributes_.id, {},
+                                         {.mode = LockMode::kShared}, OnLockConflict::kFail))
+                  .has_error(Error::kOutcomeUnknown));
+}
+
 TEST_F(UnstoredWritesTest, FileReadsItsOwnBufferedBytesWithoutACommit) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "stored")) && run_task(file_->flush({})));
   ASSERT_TRUE(run_task(file_->write({}, 1, "T")) && run_task(file_->write({}, 7, "end")));
@@ -214,6 +257,13 @@ TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesADirectoryWithALostWr
   const auto status =
       run_task(other_->rename({}, kRootId, "results", kRootId, "done", RenameMode::kReplace));
   EXPECT_TRUE(status);
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, TruncationHidesTheWritesUntilTheNextCommit) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "draft")) && truncate_file());
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  disconnect_writer();
+  EXPECT_TRUE(publish_file());
 }
 
 TEST_F(KnownIssueUnstoredWritesTest, LibraryFencesOnlyTheLockedFile) {
