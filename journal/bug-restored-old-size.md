@@ -19,7 +19,8 @@ sent during an `lseek`, which then waited for its own lock (`SeekFinishesWhileAn
 
 **Open.** With a cached descriptor, `lseek` and `read` send the same upcall, which proceeds after 2 s. The wait for the
 lock of an alias has that limit too. The daemon does
-not wait if it cannot reach the inode.
+not wait if it cannot reach the inode. The permission check of `setxattr` holds the lock and cannot be told from a `stat`,
+so it waits for the whole timeout (`KnownIssueInodeLockTest`). A shorter one would leave more sizes old after `fstat`.
 
 **Test.** `DelayedCallerOfUtimensatDoesNotRestoreAnOldSize`, in both kinds of PID namespace, and
 `CallsUnderTheInodeLockFinishAfterARemoteAppend`.
