@@ -43,6 +43,9 @@ class NodeTable {
   // Returns the primary node id and the aliases.
   [[nodiscard]] std::vector<fuse_ino_t> list_nodes(ObjectId object) const;
   [[nodiscard]] bool contains(fuse_ino_t node) const { return nodes_.contains(node); }
+  [[nodiscard]] bool has_single_reference(fuse_ino_t node) const {
+    return contains(node) && nodes_.at(node).reference_count == 1;
+  }
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
   // This table reports removals and forgotten nodes to it.
   [[nodiscard]] DentryTable& get_directories() { return directories_; }

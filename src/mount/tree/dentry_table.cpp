@@ -33,7 +33,8 @@ DentryTable::NodeList DentryTable::list_nodes(ObjectId object) const {
   NodeList nodes;
   for (auto record = nodes_by_object_.lower_bound({object, 0});
        record != nodes_by_object_.end() && record->first == object; ++record) {
-    if (!dentries_.at(record->second).is_private) nodes.push_back(record->second);
+    const Dentry& dentry = dentries_.at(record->second);
+    if (!dentry.is_private && !dentry.is_obsolete) nodes.push_back(record->second);
   }
   return nodes;
 }

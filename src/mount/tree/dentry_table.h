@@ -52,6 +52,8 @@ struct Dentry {
   bool is_pinned = false;
   // Was given to one system call, and must be given to no other.
   bool is_private = false;
+  // An alias that only a finished rename(2) has used. The next lookup of `entry` replaces it.
+  bool is_obsolete = false;
   // Nodes that were above it before a move, the earliest first.
   std::vector<fuse_ino_t> former_ancestors;
   // The thread whose system call may be changing `entry` or `is_hashed`.
@@ -81,7 +83,7 @@ class DentryTable {
   // Return the last node that got `entry`. The second returns it only while it is hashed.
   [[nodiscard]] std::optional<fuse_ino_t> find_node(const NodeEntry& entry) const;
   [[nodiscard]] std::optional<fuse_ino_t> find_hashed_node(const NodeEntry& entry) const;
-  // Returns the nodes of `object` that are not private, the primary node first.
+  // Returns the nodes of `object` that are neither private nor obsolete, the primary node first.
   [[nodiscard]] NodeList list_nodes(ObjectId object) const;
   // Returns a node of `object` that the kernel can put at `entry` without a lock, because it has
   // that parent. Unless `may_change_name`, it also has that name or its temporary name.

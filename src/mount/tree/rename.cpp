@@ -55,6 +55,15 @@ Task<Result<void>> rename_and_move_dentries(Upcall upcall, RenameOperand source,
   if (status) move_dentry(state, source_node, target.entry, observation);
   if (status && mode == RenameMode::kExchange)
     move_dentry(state, target_node, source.entry, observation);
+  // The caller's locks may have forced an alias on its lookup. If that stayed in use, its handle
+  // would give the directory a second inode on other mounts too.
+  for (const fuse_ino_t node : {source_node, target_node}) {
+    Dentry* dentry = dentries.find(node);
+    if (dentry != nullptr && upcall.get_thread() != kUnknownThread && NodeTable::is_alias(node) &&
+        state.nodes.has_single_reference(node)) {
+      dentry->is_obsolete = true;
+    }
+  }
   co_return status;
 }
 
