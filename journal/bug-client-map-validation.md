@@ -1,9 +1,9 @@
-# An inconsistent cluster map ended a client
+# Clients used inconsistent cluster maps
 
 **Found by** reading the code.
 
-**Symptom.** A client divided by the number of chunk groups in a faulty server's map, which could be 0. A map without partitions
-failed the call although other servers had a valid one.
+**Symptom.** A client adopted a faulty server's map with missing groups or unknown server ids. A map without partitions
+failed the call although other servers had a valid one. An abort was suspected, but none of the test's maps caused one.
 
 **Cause.** Only servers validated maps.
 
