@@ -21,7 +21,7 @@ within 2 s counts as the end too, unless a write, a lock or the descriptor's `op
 needs feature version 3, which the mounts of a new cluster lack for a moment. That failed 12 of 48 runs of the test until it waited.
 
 The first version omitted the condition after 7 conflicts, so that writers of other parts would not starve it. A second tester lost
-appends that way. The write now gives `EAGAIN` after 64 conflicts.
+appends that way. With feature version 4 the condition is the size. With version 3, the write gives `EAGAIN` after 64 conflicts.
 The rule of 2 s also refuses a plain overwrite at such a size (`KnownIssueAsyncCallTest`). It stays, because the alternative loses appends.
 
 The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends.

@@ -82,7 +82,8 @@ class ExtendedClient : public Client {
   virtual Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) = 0;
 
   // Client::write with Via::kDescriptor. Fails with Error::kWouldBlock unless the file still has
-  // `file.change_time`. The condition is omitted until Feature::kConditionalWrite is active.
+  // `file.size`, or before Feature::kExpectedSize `file.change_time`. The condition is omitted
+  // until Feature::kConditionalWrite is active.
   virtual Task<Result<Attributes>> write_if_unchanged(Context context, Attributes file,
                                                       std::uint64_t offset, std::string data) = 0;
 

@@ -27,6 +27,7 @@ proto::Mutation make_write(const WriteTarget& target) {
   if (target.expected_change_time) {
     request.set_expected_change_time(protocol::encode_time(*target.expected_change_time));
   }
+  if (target.expected_size) request.set_expected_size(*target.expected_size);
   if (target.attribute_changes != nullptr) {
     *request.mutable_attribute_changes() = *target.attribute_changes;
   }

@@ -22,6 +22,7 @@ struct WriteTarget {
   const proto::SetAttributesRequest* attribute_changes = nullptr;  // See WriteRequest.
   std::optional<Timestamp> max_truncation_time{};                  // See WriteRequest.
   const proto::BufferReport* buffer_report = nullptr;              // See WriteRequest.
+  std::optional<std::uint64_t> expected_size{};                    // See WriteRequest.
 };
 
 // Ranges of one file whose bytes are stored together: inline, or as one chunk.

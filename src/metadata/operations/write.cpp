@@ -19,6 +19,9 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
       request.expected_change_time() != protocol::encode_time(file->change_time)) {
     return Error::kWouldBlock;
   }
+  if (request.has_expected_size() && request.expected_size() != file->size) {
+    return Error::kWouldBlock;
+  }
   if (request.has_max_truncation_time() && file->truncation_time != Timestamp() &&
       file->truncation_time > protocol::decode_time(request.max_truncation_time())) {
     return Error::kWouldBlock;

@@ -10,7 +10,7 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::seconds kInheritedCloseTimeout{2};
-// An overwrite of another part of the file is a conflict too.
+// Before Feature::kExpectedSize, an overwrite of another part of the file is a conflict too.
 constexpr int kMaxConditionalWriteAttempts = 64;
 constexpr std::uint64_t kMaxSinglePageCount = 16;
 
