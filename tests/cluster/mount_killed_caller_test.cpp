@@ -284,6 +284,46 @@ TEST_F(MountBlockedHolderTest, ExpiryDiscardsExactlyTheWritesOfTheHolder) {
   holder.wait();
 }
 
+// An idle process of the mount `a` keeps a lock that has expired.
+class MountEarlierExpiryTest : public MountBlockedHolderTest {
+ protected:
+  void SetUp() override {
+    MountBlockedHolderTest::SetUp();
+    if (IsSkipped()) return;
+    idle_holder_ = std::async(std::launch::async, [this] {
+      return run_command({"flock", a / "idle", "bash", "-c",
+                          R"(mkdir "$1/locked"; until [ -d "$1/done" ]; do sleep 0.05; done)",
+                          "holder", b})
+          .exit_status;
+    });
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+    kill(mount_a->get_pid(), SIGSTOP);
+    EXPECT_EQ(get_errno(flock(open_file(b / "idle", O_RDONLY).get(), LOCK_EX)), 0);
+    kill(mount_a->get_pid(), SIGCONT);
+  }
+
+  void TearDown() override {
+    if (!idle_holder_.valid()) return;
+    std::filesystem::create_directory(b / "done");
+    EXPECT_EQ(idle_holder_.get(), 0);
+  }
+
+ private:
+  std::future<int> idle_holder_;
+};
+
+TEST_F(MountEarlierExpiryTest, LaterExpiryFencesABufferedWrite) { expect_fenced_write(0); }
+
+TEST_F(MountEarlierExpiryTest, WriteOfAnExitedThreadWithoutLocksIsStored) {
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  ASSERT_EQ(std::async(std::launch::async, write, data.get(), "killed", 6).get(), 6);
+  EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
+  EXPECT_EQ(pwrite(open_file(b / "data", O_WRONLY).get(), " other", 6, 6), 6);
+  is_commit_blocked = false;
+  EXPECT_EQ(get_errno(fsync(data.get())), 0);
+  EXPECT_EQ(read_content(b / "data"), "killed other");
+}
+
 TEST_F(MountBlockedHolderTest, ExpiredLockFencesACallInProgress) { expect_fenced_write(O_APPEND); }
 
 }  // namespace

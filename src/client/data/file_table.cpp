@@ -116,8 +116,7 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
                                            std::shared_ptr<Writer> writer, std::uint64_t offset,
                                            std::string_view data, std::string_view baseline) {
   if (const auto status = co_await session_.confirm_caller_locks(call); !status) co_return status;
-  // A caller that holds none of the unconfirmed locks must not wait for them after its exit.
-  if (call.thread != 0) writer->thread = lock_leases_.has_unconfirmed_lease() ? 0 : call.thread;
+  if (call.thread != 0) writer->thread = call.thread;
   const std::uint64_t lease = lock_leases_.get_lease(state->id);
   if (lease == kExpiredLease) co_return Error::kLockLost;
   const LockLeases::Pin lease_pin = lock_leases_.pin_lease(state->id);

@@ -18,6 +18,8 @@
 namespace tetherfs::mount {
 namespace {
 
+constexpr std::size_t kMaxUnrelatedThreadCount = 1024;
+
 // Returns the number after `expected_key` in a file of /proc, or 0.
 std::uint64_t read_field(const std::filesystem::path& path, std::string_view expected_key) {
   std::ifstream file(path);
@@ -83,22 +85,42 @@ void LockHolders::record_lock(const client::HeldLock& lock, pid_t thread) {
     std::erase_if(threads_, [this](const auto& entry) { return !client_.holds_lock(entry.first); });
     prune_threshold_ = 2 * threads_.size();
   }
-  threads_[lock] = thread;
+  threads_[lock] = {.locking_thread = thread};
   client_.set_locking_thread(lock.first, thread);
+}
+
+void LockHolders::record_check(const client::HeldLock& lock, pid_t thread, bool is_unrelated) {
+  const auto entry = threads_.find(lock);
+  if (entry == threads_.end()) return;
+  std::vector<pid_t>& threads = entry->second.unrelated_threads;
+  std::erase(threads, thread);
+  if (is_unrelated) threads.push_back(thread);
+  if (threads.size() > kMaxUnrelatedThreadCount) threads.erase(threads.begin());
+}
+
+bool LockHolders::was_unrelated(const client::HeldLock& lock, pid_t thread) const {
+  const auto entry = threads_.find(lock);
+  return entry != threads_.end() && std::ranges::count(entry->second.unrelated_threads, thread) > 0;
 }
 
 Task<Result<void>> LockHolders::confirm_locks(pid_t thread) {
   for (const client::HeldLock& lock : client_.list_unconfirmed_locks()) {
     const auto entry = threads_.find(lock);
     if (entry == threads_.end()) continue;
-    const auto check_thread = [thread, locking_thread = entry->second,
+    const auto check_thread = [thread, locking_thread = entry->second.locking_thread,
                                file = LockedFile{device_, lock.first}] {
       return is_holder(thread, locking_thread, file) ? 1 : 0;
     };
     const bool is_known_holder = co_await workers_.start(check_thread) != 0;
-    if (!is_known_holder) {
+    if (is_known_holder) {
+      record_check(lock, thread, /*is_unrelated=*/false);
+    } else {
       const auto check_exit = [thread] { return has_exited(thread) ? 1 : 0; };
-      if (co_await workers_.start(check_exit) == 0) continue;
+      if (co_await workers_.start(check_exit) == 0) {
+        record_check(lock, thread, /*is_unrelated=*/true);
+        continue;
+      }
+      if (was_unrelated(lock, thread)) continue;
     }
     const auto status = co_await client_.confirm_locks({.timeout = std::nullopt}, lock.first);
     if (status) continue;

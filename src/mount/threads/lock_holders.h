@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "client/extended_client.h"
 #include "mount/data/worker_pool.h"
@@ -26,13 +27,22 @@ class LockHolders {
   void record_lock(const client::HeldLock& lock, pid_t thread);
 
  private:
+  struct LockThreads {
+    pid_t locking_thread = 0;
+    // Threads that were no holders at their last check, oldest first. /proc cannot show that after
+    // their exit, when their writes may still be buffered.
+    std::vector<pid_t> unrelated_threads{};
+  };
+
+  void record_check(const client::HeldLock& lock, pid_t thread, bool is_unrelated);
+  [[nodiscard]] bool was_unrelated(const client::HeldLock& lock, pid_t thread) const;
   Task<Result<void>> confirm_locks(pid_t thread);
 
   client::ExtendedClient& client_;
   WorkerPool& workers_;
   KernelLocks& locks_;
   const std::optional<dev_t> device_;
-  std::map<client::HeldLock, pid_t> threads_;  // May include released locks.
+  std::map<client::HeldLock, LockThreads> threads_;  // May include released locks.
   std::size_t prune_threshold_ = 0;
 };
 
