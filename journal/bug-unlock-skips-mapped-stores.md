@@ -6,9 +6,11 @@ Found by an independent tester (a model).
 
 **Cause.** The unlock waited for the buffers of other files, but not for their pages.
 
-**Fix.** An exclusive unlock also writes back the pages of each file that the locking thread has opened. Doing that for
-all files lost unrelated processes' direct reads into their mappings.
+**Fix.** An exclusive unlock also writes back the pages of each file that was opened by a thread that took the lock or
+opened its descriptor. Doing that for all files lost unrelated processes' direct reads into their mappings. Keeping only
+the last locking thread of each file missed the stores if another owner locked another byte, or `flock(1)` took the lock.
 
-**Test.** `UnlockStoresTheMappedStoresToAnotherFile`.
+**Test.** `UnlockStoresTheMappedStoresToAnotherFile`, `MountUnlockMappingTest`. `KnownIssueUnlockMappingTest` shows that
+the files of other threads are skipped.
 
 **Cost.** Not measured: those pages are dropped, and read again.

@@ -64,7 +64,7 @@ class ExtendedClient : public Client {
   // and again whenever a lock may have expired before it is stored.
   virtual void set_lock_confirmer(LockConfirmer confirmer) = 0;
   // For ExternalCache::thread.
-  virtual void set_locking_thread(ObjectId file, std::int32_t thread) = 0;
+  virtual void add_lock_thread(const HeldLock& lock, std::int32_t thread) = 0;
   // As abandon_writes with WriteCondition::kUnchangedContent, for each File that `thread` wrote
   // last.
   virtual Task<void> abandon_thread_writes(std::int32_t thread) = 0;

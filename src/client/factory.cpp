@@ -279,8 +279,8 @@ class ClusterClient final : public ExtendedClient {
     session_.set_mutation_fence(
         {std::move(confirmer), [this] { return files_.get_lock_leases().get_next_expiry_time(); }});
   }
-  void set_locking_thread(ObjectId file, std::int32_t thread) override {
-    locks_.set_locking_thread(file, thread);
+  void add_lock_thread(const HeldLock& lock, std::int32_t thread) override {
+    locks_.add_lock_thread(lock, thread);
   }
   Task<void> abandon_thread_writes(std::int32_t thread) override {
     return files_.abandon_thread_writes(thread);

@@ -176,15 +176,18 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
   co_return {};
 }
 
-Task<void> FileTable::drain_files_written_since(std::uint64_t sequence, std::int32_t thread) {
+Task<void> FileTable::drain_files_written_since(std::uint64_t sequence,
+                                                const std::set<std::int32_t>& threads) {
   const Call call;
   std::vector<Task<Result<void>>> drains;
   for (const ObjectId file : unflushed_) {
     const auto state = find(file);
     if (!state) continue;
     // Dropping the pages of an unrelated process could discard its direct I/O into them.
-    const auto is_of_thread = [&](const ExternalCache& cache) { return cache.thread == thread; };
-    if (thread != 0 && std::ranges::any_of(state->external_caches, is_of_thread)) {
+    const auto is_of_thread = [&](const ExternalCache& cache) {
+      return threads.contains(cache.thread);
+    };
+    if (std::ranges::any_of(state->external_caches, is_of_thread)) {
       drains.push_back(evict_and_drain(call, file, EvictedCaches::kWritable, sequence));
     } else if (state->write_sequence > sequence) {
       drains.push_back(drain(call, file));

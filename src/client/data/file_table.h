@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -107,9 +108,9 @@ class FileTable {
   Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
   // For the files that were written after get_sequence returned `sequence`, or for which
-  // `thread` has an external
-  // cache.
-  Task<void> drain_files_written_since(std::uint64_t sequence, std::int32_t thread);
+  // one of `threads` has an external cache.
+  Task<void> drain_files_written_since(std::uint64_t sequence,
+                                       const std::set<std::int32_t>& threads);
   // See ExtendedClient::abandon_thread_writes.
   Task<void> abandon_thread_writes(std::int32_t thread);
   // Buffered bytes get their time at the commit, and an output must not be older than an input.

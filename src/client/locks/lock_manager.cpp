@@ -121,8 +121,10 @@ Task<Result<void>> LockManager::release_all_locks(Call call) {
   co_return {};
 }
 
-void LockManager::set_locking_thread(ObjectId file, std::int32_t thread) {
-  if (find_file(file) != nullptr) partitions_[get_partition(file)][file].locking_thread = thread;
+void LockManager::add_lock_thread(const HeldLock& lock, std::int32_t thread) {
+  const auto& [file, owner] = lock;
+  if (thread != 0 && holds_lock(lock))
+    partitions_[get_partition(file)][file].threads[owner].insert(thread);
 }
 
 bool LockManager::holds_lock(const HeldLock& lock) const {
@@ -240,7 +242,7 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
   if (mode < strongest.mode) std::ignore = co_await files_.synchronize(call, file.id);
   if (file.is_draining) {
     // A lock may guard other files, such as the journal of a database, and any process's writes.
-    co_await files_.drain_files_written_since(file.start_sequence, file.locking_thread);
+    co_await files_.drain_files_written_since(file.start_sequence, file.threads[change.owner]);
     file.is_draining = false;
     update_unlocking(file);
   }
@@ -329,7 +331,10 @@ Task<Result<std::optional<LockRange>>> LockManager::find_conflict(const Call& ca
 void LockManager::record_range(LockedFile& file, LockOwner owner, const LockRange& range) {
   protocol::LockRanges& ranges = file.held_ranges[owner];
   ranges = protocol::set_lock_range(ranges, encode_range(range));
-  if (ranges.empty()) file.held_ranges.erase(owner);
+  if (ranges.empty()) {
+    file.held_ranges.erase(owner);
+    file.threads.erase(owner);
+  }
   if (file.held_ranges.empty()) set_lease(file, 0);
   update_unlocking(file);
 }

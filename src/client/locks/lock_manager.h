@@ -34,7 +34,7 @@ class LockManager {
   Task<Result<void>> release_all_locks(Call call);
   [[nodiscard]] bool holds_lock(const HeldLock& lock) const;
   [[nodiscard]] std::vector<HeldLock> list_unconfirmed_locks() const;
-  void set_locking_thread(ObjectId file, std::int32_t thread);
+  void add_lock_thread(const HeldLock& lock, std::int32_t thread);
 
  private:
   struct Change {
@@ -59,7 +59,7 @@ class LockManager {
     // The lease of `held_ranges`: 0 without any, and kExpiredLease once the partition has none.
     std::uint64_t lease = 0;
     std::uint64_t start_sequence = 0;  // FileTable::get_sequence before the first of `held_ranges`.
-    std::int32_t locking_thread = 0;
+    std::map<LockOwner, std::set<std::int32_t>> threads;  // From add_lock_thread.
     bool is_draining = false;  // The running change is storing the writes under the locks.
     std::shared_ptr<Change> running_change;
     std::deque<std::shared_ptr<Change>> queued_changes;

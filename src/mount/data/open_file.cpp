@@ -47,6 +47,7 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
       id_(file.id),
       credentials_(std::move(credentials)),
       mode_at_open_(file.mode),
+      opening_thread_(thread),
       open_time_(services.loop.get_monotonic_time()),
       is_writable_((flags & O_ACCMODE) != O_RDONLY),
       can_modify_pages_((flags & O_ACCMODE) == O_RDWR),

@@ -73,20 +73,23 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
   co_return admitted;
 }
 
-Task<Reply> await_change(Upcall upcall, client::HeldLock lock, Task<Result<void>> change,
-                         LockMode mode) {
+Task<Reply> await_change(Upcall upcall, std::uint64_t descriptor, client::HeldLock lock,
+                         Task<Result<void>> change, LockMode mode) {
   const auto status = co_await change;
   if (status && mode != LockMode::kUnlocked) {
-    upcall.get_state().lock_holders.record_lock(lock, upcall.get_thread());
+    MountState& state = upcall.get_state();
+    state.lock_holders.record_lock(
+        lock, upcall.get_thread(),
+        state.descriptors.get_open_file(descriptor).get_opening_thread());
   }
   co_return make_empty_reply(status);
 }
 
 // Any signal ends a wait for a lock. The client reverts a grant that crosses with the signal.
-void serve_change(const Upcall& upcall, client::HeldLock lock, Task<Result<void>> change,
-                  LockMode mode, OnLockConflict on_conflict) {
+void serve_change(const Upcall& upcall, std::uint64_t descriptor, client::HeldLock lock,
+                  Task<Result<void>> change, LockMode mode, OnLockConflict on_conflict) {
   const bool may_wait = on_conflict == OnLockConflict::kWait && mode != LockMode::kUnlocked;
-  upcall.spawn(await_change(upcall, lock, std::move(change), mode),
+  upcall.spawn(await_change(upcall, descriptor, lock, std::move(change), mode),
                may_wait ? CancelOn::kAnySignal : CancelOn::kFatalSignal);
 }
 
@@ -104,7 +107,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     const LockRange range = to_lock_range(*lock);
     const OnLockConflict on_conflict = waits != 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
     const ObjectId id = get_object(request, node);
-    serve_change(upcall, {id, {file->lock_owner, LockKind::kFcntl}},
+    serve_change(upcall, file->fh, {id, {file->lock_owner, LockKind::kFcntl}},
                  set_fcntl_lock(upcall, id, *file, range, on_conflict), range.mode, on_conflict);
   };
   operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, int operation) {
@@ -115,7 +118,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     const OnLockConflict on_conflict =
         (operation & LOCK_NB) == 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
     const ObjectId id = get_object(request, node);
-    serve_change(upcall, {id, {file->fh, LockKind::kFlock}},
+    serve_change(upcall, file->fh, {id, {file->fh, LockKind::kFlock}},
                  upcall.get_state().locks.set_flock_lock(id, file->fh, mode, on_conflict), mode,
                  on_conflict);
   };

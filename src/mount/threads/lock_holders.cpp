@@ -80,13 +80,14 @@ LockHolders::LockHolders(client::ExtendedClient& client, WorkerPool& workers, Ke
   client_.set_lock_confirmer(std::bind_front(&LockHolders::confirm_locks, this));
 }
 
-void LockHolders::record_lock(const client::HeldLock& lock, pid_t thread) {
+void LockHolders::record_lock(const client::HeldLock& lock, pid_t thread, pid_t opening_thread) {
   if (threads_.size() > prune_threshold_) {
     std::erase_if(threads_, [this](const auto& entry) { return !client_.holds_lock(entry.first); });
     prune_threshold_ = 2 * threads_.size();
   }
   threads_[lock] = {.locking_thread = thread};
-  client_.set_locking_thread(lock.first, thread);
+  client_.add_lock_thread(lock, thread);
+  client_.add_lock_thread(lock, opening_thread);
 }
 
 void LockHolders::record_check(const client::HeldLock& lock, pid_t thread, bool is_unrelated) {

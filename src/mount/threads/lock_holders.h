@@ -24,7 +24,8 @@ class LockHolders {
   LockHolders& operator=(const LockHolders&) = delete;
   ~LockHolders() { client_.set_lock_confirmer(nullptr); }
 
-  void record_lock(const client::HeldLock& lock, pid_t thread);
+  // `opening_thread` has opened the descriptor through which `thread` took `lock`.
+  void record_lock(const client::HeldLock& lock, pid_t thread, pid_t opening_thread);
 
  private:
   struct LockThreads {

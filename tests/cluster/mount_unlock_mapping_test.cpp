@@ -1,0 +1,80 @@
+// Which mappings of other files an exclusive unlock writes back.
+#include <sys/file.h>
+
+#include <future>
+
+#include "cluster/known_issue.h"
+#include "cluster/mount_calls.h"
+#include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using MountUnlockMappingTest = MountTest;
+
+int set_byte_lock(const FileDescriptor& file, std::int16_t type, off_t offset) {
+  struct flock range{.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
+  return get_errno(fcntl(file.get(), F_OFD_SETLK, &range));
+}
+
+TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingAfterAnotherThreadHasLockedAnotherByte) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor lock = open_file(a / "lock", O_RDWR | O_CREAT);
+  ASSERT_EQ(set_byte_lock(lock, F_WRLCK, 1), 0);
+  const auto lock_second_byte = [&] {
+    return set_byte_lock(open_file(a / "lock", O_RDWR), F_WRLCK, 2);
+  };
+  ASSERT_EQ(std::async(std::launch::async, lock_second_byte).get(), 0);
+  const FileDescriptor data = open_file(a / "data", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  mapping.store("new");
+  ASSERT_EQ(set_byte_lock(lock, F_UNLCK, 1), 0);
+  EXPECT_EQ(read_content(b / "data"), "new");
+}
+
+TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingIfAChildHasLockedTheDescriptor) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(fcntl(lock.get(), F_SETFD, 0)), 0);
+  ASSERT_EQ(run_command({"flock", std::to_string(lock.get())}).exit_status, 0);
+  const FileDescriptor data = open_file(a / "data", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  mapping.store("new");
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  EXPECT_EQ(read_content(b / "data"), "new");
+}
+
+// A direct read into a page loses its data if that page is dropped.
+TEST_F(MountUnlockMappingTest, UnlockKeepsTheMappedPagesOfAnotherProcess) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor data = open_file(a / "data", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  // Excludes reclaim, but not an invalidation.
+  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);
+  ASSERT_EQ(mapping.get_bytes(), "old");
+  ASSERT_EQ(run_command({"bash", "-c", R"(exec 9> "$1"; flock 9 && flock -u 9)", "job", a / "lock"})
+                .exit_status,
+            0);
+  unsigned char page_flags = 0;
+  ASSERT_EQ(get_errno(mincore(mapping.get_address(), 3, &page_flags)), 0);
+  EXPECT_EQ(page_flags & 1, 1);
+}
+
+using KnownIssueUnlockMappingTest = MountTest;
+
+TEST_F(KnownIssueUnlockMappingTest, UnlockSkipsTheMappingOfAFileThatAnotherThreadHasOpened) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor data =
+      std::async(std::launch::async, [&] { return open_file(a / "data", O_RDWR); }).get();
+  const SharedMapping mapping(data, 3);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  mapping.store("new");
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  // The kernel may write the page back at any time.
+  expect_known_race(read_content(b / "data") == "old", "the next holder misses the mapped store");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
