@@ -214,6 +214,14 @@ class MountBlockedHolderTest : public MountKilledCallerTest {
  protected:
   MountBlockedHolderTest() : MountKilledCallerTest({"--lock-lease-seconds", "3"}) {}
 
+  // Locks `name` on `a`, creates the directory "locked", and exits once "done" exists.
+  [[nodiscard]] int run_idle_holder(const std::string& name) const {
+    return run_command({"flock", a / name, "bash", "-c",
+                        R"(mkdir "$1/locked"; until [ -d "$1/done" ]; do sleep 0.05; done)",
+                        "holder", b})
+        .exit_status;
+  }
+
   // Pauses the mount `a` until its lock has expired and `holder` has returned.
   void run_next_holder(const std::function<void()>& holder) {
     kill(mount_a->get_pid(), SIGSTOP);
@@ -259,6 +267,34 @@ TEST_F(MountBlockedHolderTest, WriteOfAnExitedThreadDoesNotOverwriteTheNextHolde
   EXPECT_EQ(read_content(b / "data"), "successor");
 }
 
+TEST_F(MountBlockedHolderTest, CloseOfADescriptorThatAChildHasLockedKeepsTheFence) {
+  FileDescriptor data;
+  {
+    const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+    ASSERT_EQ(get_errno(fcntl(lock.get(), F_SETFD, 0)), 0);
+    ASSERT_EQ(run_command({"flock", std::to_string(lock.get())}).exit_status, 0);
+    data = open_file(a / "data", O_WRONLY | O_CREAT);
+    ASSERT_EQ(write(data.get(), "killed", 6), 6);
+  }
+  EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
+  run_next_holder([&] { write_text_file(b / "data", "successor"); });
+  EXPECT_EQ(get_errno(fsync(data.get())), EIO);
+  EXPECT_EQ(read_content(b / "data"), "successor");
+}
+
+TEST_F(MountBlockedHolderTest, ExpiryKeepsTheWriteOfAnExitedThreadOfAnotherProcess) {
+  auto holder = std::async(std::launch::async, [&] { return run_idle_holder("lock"); });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  EXPECT_EQ(std::async(std::launch::async, write, data.get(), "killed", 6).get(), 6);
+  run_next_holder(
+      [&] { EXPECT_EQ(pwrite(open_file(b / "data", O_WRONLY).get(), " other", 6, 6), 6); });
+  EXPECT_EQ(get_errno(fsync(data.get())), 0);
+  EXPECT_EQ(read_content(b / "data"), "killed other");
+  std::filesystem::create_directory(b / "done");
+  EXPECT_EQ(holder.get(), 0);
+}
+
 TEST_F(MountBlockedHolderTest, ExpiryDiscardsExactlyTheWritesOfTheHolder) {
   const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
   const Arguments command{"perl", "-e", R"(
@@ -290,12 +326,7 @@ class MountEarlierExpiryTest : public MountBlockedHolderTest {
   void SetUp() override {
     MountBlockedHolderTest::SetUp();
     if (IsSkipped()) return;
-    idle_holder_ = std::async(std::launch::async, [this] {
-      return run_command({"flock", a / "idle", "bash", "-c",
-                          R"(mkdir "$1/locked"; until [ -d "$1/done" ]; do sleep 0.05; done)",
-                          "holder", b})
-          .exit_status;
-    });
+    idle_holder_ = std::async(std::launch::async, [this] { return run_idle_holder("idle"); });
     ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
     kill(mount_a->get_pid(), SIGSTOP);
     EXPECT_EQ(get_errno(flock(open_file(b / "idle", O_RDONLY).get(), LOCK_EX)), 0);

@@ -63,6 +63,10 @@ class KernelLocks {
   // Returns when the unlocks of all descriptors of `file` that were closed before the call have
   // started.
   Task<void> wait_for_closed_descriptors(ObjectId file);
+  // Returns whether `descriptor` has requested a lock, and its RELEASE has not arrived.
+  [[nodiscard]] bool has_descriptor(std::uint64_t descriptor) const {
+    return locking_descriptors_.contains(descriptor);
+  }
 
  private:
   using Descriptors = std::vector<std::shared_ptr<LockingDescriptor>>;

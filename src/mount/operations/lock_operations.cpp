@@ -79,7 +79,7 @@ Task<Reply> await_change(Upcall upcall, std::uint64_t descriptor, client::HeldLo
   if (status && mode != LockMode::kUnlocked) {
     MountState& state = upcall.get_state();
     state.lock_holders.record_lock(
-        lock, upcall.get_thread(),
+        lock, descriptor, upcall.get_thread(),
         state.descriptors.get_open_file(descriptor).get_opening_thread());
   }
   co_return make_empty_reply(status);

@@ -1,6 +1,8 @@
 #include "mount/threads/lock_holders.h"
 
 #include <algorithm>
+#include <cerrno>
+#include <csignal>
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
@@ -19,6 +21,7 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::size_t kMaxUnrelatedThreadCount = 1024;
+constexpr std::size_t kMaxCachedThreadCount = 65536;
 
 // Returns the number after `expected_key` in a file of /proc, or 0.
 std::uint64_t read_field(const std::filesystem::path& path, std::string_view expected_key) {
@@ -34,6 +37,11 @@ std::uint64_t read_field(const std::filesystem::path& path, std::string_view exp
 // Returns 0 if `thread` has exited or has no visible parent.
 pid_t read_parent(pid_t thread) {
   return static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", thread), "PPid:"));
+}
+
+// Returns 0 if `thread` has exited.
+pid_t read_process(pid_t thread) {
+  return static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", thread), "Tgid:"));
 }
 
 struct LockedFile {
@@ -61,8 +69,7 @@ bool has_exited(pid_t thread) {
 }
 
 bool is_holder(pid_t thread, pid_t locking_thread, const LockedFile& file) {
-  const auto locking_process =
-      static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", locking_thread), "Tgid:"));
+  const pid_t locking_process = read_process(locking_thread);
   for (pid_t ancestor = thread; ancestor != 0; ancestor = read_parent(ancestor)) {
     // `locking_thread` may have a descriptor table of its own.
     if (ancestor == locking_thread ||
@@ -80,12 +87,16 @@ LockHolders::LockHolders(client::ExtendedClient& client, WorkerPool& workers, Ke
   client_.set_lock_confirmer(std::bind_front(&LockHolders::confirm_locks, this));
 }
 
-void LockHolders::record_lock(const client::HeldLock& lock, pid_t thread, pid_t opening_thread) {
+void LockHolders::record_lock(const client::HeldLock& lock, std::uint64_t descriptor, pid_t thread,
+                              pid_t opening_thread) {
   if (threads_.size() > prune_threshold_) {
     std::erase_if(threads_, [this](const auto& entry) { return !client_.holds_lock(entry.first); });
     prune_threshold_ = 2 * threads_.size();
   }
-  threads_[lock] = {.locking_thread = thread};
+  threads_[lock] = {.descriptor = descriptor,
+                    .locking_thread = thread,
+                    .locking_process = find_process(thread),
+                    .opening_process = find_process(opening_thread)};
   client_.add_lock_thread(lock, thread);
   client_.add_lock_thread(lock, opening_thread);
 }
@@ -104,28 +115,53 @@ bool LockHolders::was_unrelated(const client::HeldLock& lock, pid_t thread) cons
   return entry != threads_.end() && std::ranges::count(entry->second.unrelated_threads, thread) > 0;
 }
 
+pid_t LockHolders::find_process(pid_t thread) {
+  if (processes_.size() >= kMaxCachedThreadCount) processes_.clear();
+  pid_t& process = processes_[thread];
+  // Another process may have reused the id of `thread`.
+  if (process != 0 && (tgkill(process, thread, 0) == 0 || errno == EPERM)) return process;
+  if (const pid_t current_process = read_process(thread)) process = current_process;
+  return process;
+}
+
+Task<LockHolders::Relation> LockHolders::find_relation(client::HeldLock lock, pid_t thread,
+                                                       pid_t process) {
+  const auto entry = threads_.find(lock);
+  if (entry == threads_.end()) co_return Relation::kUnrelated;
+  const std::uint64_t descriptor = entry->second.descriptor;
+  const bool has_had_descriptor = process != 0 && (process == entry->second.locking_process ||
+                                                   process == entry->second.opening_process);
+  const auto check_holder = [locking_thread = entry->second.locking_thread,
+                             file = LockedFile{device_, lock.first}](pid_t candidate) {
+    return is_holder(candidate, locking_thread, file) ? 1 : 0;
+  };
+  const auto check_thread = [=] { return check_holder(thread); };
+  if (co_await workers_.start(check_thread) != 0) co_return Relation::kHolder;
+  const auto check_exit = [thread] { return has_exited(thread) ? 1 : 0; };
+  if (co_await workers_.start(check_exit) == 0) {
+    // The unlock of a closed descriptor may be waiting for the writes of `thread`.
+    co_return has_had_descriptor && !locks_.has_descriptor(descriptor) ? Relation::kUnknown
+                                                                       : Relation::kUnrelated;
+  }
+  if (was_unrelated(lock, thread)) co_return Relation::kUnrelated;
+  if (process == 0 || has_had_descriptor) co_return Relation::kUnknown;
+  const auto check_process = [=] {
+    return check_holder(process) != 0 || has_exited(process) ? 1 : 0;
+  };
+  const bool may_be_holder = co_await workers_.start(check_process) != 0;
+  co_return may_be_holder ? Relation::kUnknown : Relation::kUnrelated;
+}
+
 Task<Result<void>> LockHolders::confirm_locks(pid_t thread) {
+  if (threads_.empty()) co_return {};
+  const pid_t process = find_process(thread);
   for (const client::HeldLock& lock : client_.list_unconfirmed_locks()) {
-    const auto entry = threads_.find(lock);
-    if (entry == threads_.end()) continue;
-    const auto check_thread = [thread, locking_thread = entry->second.locking_thread,
-                               file = LockedFile{device_, lock.first}] {
-      return is_holder(thread, locking_thread, file) ? 1 : 0;
-    };
-    const bool is_known_holder = co_await workers_.start(check_thread) != 0;
-    if (is_known_holder) {
-      record_check(lock, thread, /*is_unrelated=*/false);
-    } else {
-      const auto check_exit = [thread] { return has_exited(thread) ? 1 : 0; };
-      if (co_await workers_.start(check_exit) == 0) {
-        record_check(lock, thread, /*is_unrelated=*/true);
-        continue;
-      }
-      if (was_unrelated(lock, thread)) continue;
-    }
+    const Relation relation = co_await find_relation(lock, thread, process);
+    record_check(lock, thread, relation == Relation::kUnrelated);
+    if (relation == Relation::kUnrelated) continue;
     const auto status = co_await client_.confirm_locks({.timeout = std::nullopt}, lock.first);
     if (status) continue;
-    if (!is_known_holder) {
+    if (relation == Relation::kUnknown) {
       co_await client_.abandon_thread_writes(thread);
       continue;
     }
