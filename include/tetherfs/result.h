@@ -40,9 +40,10 @@ enum class Error : std::uint32_t {
   // The library retries the following errors and never returns them.
   kNotLeader = 100,
   kOverloaded = 101,
-  kInterrupted = 102,   // A connection or leadership was lost while the request was in progress.
-  kConflict = 103,      // The transaction attempt must release its intents and restart.
-  kChunkExpired = 104,  // The chunk was collected. Upload it again, or read the extents again.
+  kInterrupted = 102,    // A connection or leadership was lost while the request was in progress.
+  kConflict = 103,       // The transaction attempt must release its intents and restart.
+  kChunkExpired = 104,   // The chunk was collected. Upload it again, or read the extents again.
+  kWritesOverdue = 105,  // As kWritesPending, and that client has stored nothing for 10 s.
 };
 
 // Returns a short lower-case description, such as "stale handle".

@@ -46,6 +46,7 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kInterrupted, EIO, "request interrupted", RetryClass::kMaybeApplied},
     {Error::kConflict, EIO, "transaction conflict"},
     {Error::kChunkExpired, EIO, "chunk was collected"},
+    {Error::kWritesOverdue, EIO, "the buffered writes of a client are overdue"},
 });
 
 // Returns the first row for an unknown error.

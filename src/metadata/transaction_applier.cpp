@@ -20,6 +20,7 @@ MutateOutcome TransactionApplier::apply_mutation(const proto::MutateCommand& com
   if (outcome.reply) return outcome;
 
   Execution execution(state_, mutation.credentials(), command.plan());
+  execution.set_command_time(point_.time);
   auto result = run_mutation(mutation, execution, state_, point_);
   if (result.has_error(Error::kConflict)) {
     outcome.blocking_lock = execution.get_blocking_lock();
@@ -100,6 +101,7 @@ PrepareOutcome TransactionApplier::prepare_step(const proto::PrepareRequest& req
   }
 
   View view(state_, request.credentials(), attempt);
+  view.set_command_time(point_.time);
   const auto result =
       request.step().has_create_directory() ? reserve_id(step) : check_step(view, step);
   if (result.has_error(Error::kConflict)) return {};

@@ -120,6 +120,11 @@ class FileTable {
   // Stores the writes in external caches and buffers. Fails if any write to `file` was lost, or its
   // locks have expired.
   Task<Result<void>> flush_for_publication(const Call& call, ObjectId file);
+  // When a rename or link last failed after waiting for another client's buffered writes.
+  [[nodiscard]] runtime::MonotonicTime get_barrier_failure_time() const {
+    return barrier_failure_time_;
+  }
+  void set_barrier_failure_time(runtime::MonotonicTime time) { barrier_failure_time_ = time; }
   // Runs `mutation`, which changes `file` without buffering, after the writes that are buffered.
   Task<Result<Attributes>> mutate(const Call& call, ObjectId file,
                                   Task<Result<Attributes>> mutation);
@@ -157,6 +162,7 @@ class FileTable {
   // The replies to the latest commits, in two generations. They outlive their FileStates.
   absl::flat_hash_map<ObjectId, CommittedAttributes> new_commits_;
   absl::flat_hash_map<ObjectId, CommittedAttributes> old_commits_;
+  runtime::MonotonicTime barrier_failure_time_ = runtime::MonotonicTime::min();
   std::uint64_t sequence_ = 0;
   std::uint64_t failure_count_ = 0;
   runtime::TaskScope scope_;

@@ -24,6 +24,10 @@ using LostWrites = absl::btree_map<ObjectId, Error>;
 // After this many changes of a moved entry during one rename, all files are flushed instead.
 constexpr int kMaxConditionalAttempts = 8;
 constexpr runtime::Duration kPendingWriteTimeout = std::chrono::seconds(10);
+// Writes may be overdue because of an outage that has just ended, so their client gets this long.
+constexpr runtime::Duration kOverdueWriteTimeout = std::chrono::seconds(2);
+// Overdue writes fail at once for this long after a failure. No outage within it makes any overdue.
+constexpr runtime::Duration kFailurePeriod = std::chrono::seconds(5);
 constexpr runtime::Duration kMinPollInterval = std::chrono::milliseconds(2);
 constexpr runtime::Duration kMaxPollInterval = std::chrono::milliseconds(200);
 
@@ -158,6 +162,13 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
 // Waits for other clients' buffered writes between the attempts of one rename or link.
 class WriteBarrier {
  public:
+  WriteBarrier(runtime::EventLoop& loop, FileTable& files) : loop_(loop), files_(files) {}
+
+  template <typename T>
+  [[nodiscard]] static bool is_blocked(const Result<T>& result) {
+    return result.has_error(Error::kWritesPending) || result.has_error(Error::kWritesOverdue);
+  }
+
   // See RenameRequest.write_barrier_time.
   [[nodiscard]] Timestamp get_time() const { return time_; }
   [[nodiscard]] bool has_time() const { return time_ != Timestamp::max(); }
@@ -170,18 +181,28 @@ class WriteBarrier {
 
   // Returns false at the timeout, which excludes the attempts, because an outage delays writers
   // too.
-  Task<bool> wait_for_retry(runtime::EventLoop& loop, runtime::MonotonicTime deadline) {
+  Task<bool> wait_for_retry(Error error, runtime::MonotonicTime deadline) {
+    const runtime::MonotonicTime now = loop_.get_monotonic_time();
+    runtime::Duration timeout = kPendingWriteTimeout;
+    if (error == Error::kWritesOverdue) {
+      const bool follows_failure = now < files_.get_barrier_failure_time() + kFailurePeriod;
+      timeout = follows_failure ? runtime::Duration() : kOverdueWriteTimeout;
+    }
     const runtime::Duration interval =
         std::clamp(wait_duration_, kMinPollInterval, kMaxPollInterval);
     wait_duration_ += interval;
-    if (wait_duration_ > kPendingWriteTimeout ||
-        loop.get_monotonic_time() + 2 * interval > deadline)
+    if (wait_duration_ > timeout) {
+      files_.set_barrier_failure_time(now);
       co_return false;
-    co_await runtime::sleep_for(loop, interval);
+    }
+    if (now + 2 * interval > deadline) co_return false;
+    co_await runtime::sleep_for(loop_, interval);
     co_return true;
   }
 
  private:
+  runtime::EventLoop& loop_;
+  FileTable& files_;
   Timestamp time_ = Timestamp::max();
   runtime::Duration wait_duration_{};
 };
@@ -214,31 +235,33 @@ Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& ca
 
 Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
                                     RenamedEntry source, RenamedEntry target, RenameMode mode) {
-  for (WriteBarrier barrier;;) {
+  for (WriteBarrier barrier(session.get_loop(), files);;) {
     const auto status =
         co_await try_rename(session, files, call, source, target, mode, barrier.get_time());
-    if (!status.has_error(Error::kWritesPending)) co_return status;
+    if (!WriteBarrier::is_blocked(status)) co_return status;
     if (!barrier.has_time()) {
       barrier.add_operand(co_await lookup(session, call, source.directory, source.name));
       if (mode == RenameMode::kExchange) {
         barrier.add_operand(co_await lookup(session, call, target.directory, target.name));
       }
     }
-    if (!co_await barrier.wait_for_retry(session.get_loop(), call.deadline)) co_return status;
+    if (!co_await barrier.wait_for_retry(status.error(), call.deadline))
+      co_return Error::kWritesPending;
   }
 }
 
 Task<Result<Attributes>> flush_and_link(Session& session, FileTable& files, Call call,
                                         ObjectId object, EntryOperand entry) {
-  for (WriteBarrier barrier;;) {
+  for (WriteBarrier barrier(session.get_loop(), files);;) {
     const auto flushed = co_await files.flush_for_publication(call, object);
     if (!flushed) co_return flushed.error();
     const auto linked = co_await create_link(session, call, object, entry.directory, entry.name,
                                              barrier.get_time());
-    if (!linked.has_error(Error::kWritesPending)) co_return linked;
+    if (!WriteBarrier::is_blocked(linked)) co_return linked;
     if (!barrier.has_time())
       barrier.add_operand(co_await get_attributes(session, call, object, Via::kHandle));
-    if (!co_await barrier.wait_for_retry(session.get_loop(), call.deadline)) co_return linked;
+    if (!co_await barrier.wait_for_retry(linked.error(), call.deadline))
+      co_return Error::kWritesPending;
   }
 }
 

@@ -4,7 +4,7 @@
 #include "client/operations/mutations.h"
 
 // Both operations also wait for the next commit of each other client that has buffered writes to an
-// operand, and fail with Error::kWritesPending if there is none for 10 s.
+// operand, and fail with Error::kWritesPending if it has made none for 10 s.
 namespace tetherfs::client {
 
 // Stores this client's writes to the files that the rename moves, or to all files if it moves a

@@ -1,5 +1,6 @@
 #include "metadata/operations/buffer_reports.h"
 
+#include <chrono>
 #include <string_view>
 
 #include "metadata/state/tables.h"
@@ -9,7 +10,8 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr std::size_t kFieldBytes = sizeof(std::uint64_t);
-constexpr std::size_t kWriterBytes = 2 * kFieldBytes;
+constexpr std::size_t kWriterBytes = 3 * kFieldBytes;
+constexpr std::chrono::seconds kMaxReportAge{10};
 // Bounds the size of an ObjectRecord. Further writers are not recorded.
 constexpr std::size_t kMaxWriterCount = 256;
 
@@ -19,7 +21,7 @@ std::uint64_t read_writer_field(const Object& file, std::size_t offset) {
 
 }  // namespace
 
-void apply_buffer_report(const proto::WriteRequest& request, Object& file) {
+void apply_buffer_report(const proto::WriteRequest& request, Timestamp time, Object& file) {
   const proto::BufferReport& report = request.buffer_report();
   for (std::size_t offset = 0; offset < file.pending_writers.size(); offset += kWriterBytes) {
     if (read_writer_field(file, offset) != report.client()) continue;
@@ -34,7 +36,8 @@ void apply_buffer_report(const proto::WriteRequest& request, Object& file) {
   if (report.state() == proto::BufferReport::PENDING &&
       file.pending_writers.size() < kMaxWriterCount * kWriterBytes) {
     const std::uint64_t change_time = protocol::encode_time(file.change_time);
-    file.pending_writers += make_column({report.client(), change_time});
+    const std::uint64_t report_time = protocol::encode_time(time);
+    file.pending_writers += make_column({report.client(), change_time, report_time});
   }
 }
 
@@ -44,17 +47,22 @@ void clear_buffer_reports(Object& file) {
   file.pending_writers.clear();
 }
 
-Result<void> check_writes_stored(const Object& object,
+Result<void> check_writes_stored(const Object& object, Timestamp time,
                                  std::optional<std::int64_t> write_barrier_time) {
   // A client of an earlier release sends no time, and does not know Error::kWriteLost.
   if (object.has_lost_write) return write_barrier_time ? Error::kWriteLost : Error::kCorrupt;
   if (!write_barrier_time) return {};
+  Result<void> status;
   for (std::size_t offset = 0; offset < object.pending_writers.size(); offset += kWriterBytes) {
-    const auto report_time =
+    const auto change_time =
         static_cast<std::int64_t>(read_writer_field(object, offset + kFieldBytes));
-    if (report_time <= *write_barrier_time) return Error::kWritesPending;
+    if (change_time > *write_barrier_time) continue;
+    const auto report_time =
+        static_cast<std::int64_t>(read_writer_field(object, offset + (2 * kFieldBytes)));
+    if (protocol::decode_time(report_time) < time - kMaxReportAge) return Error::kWritesOverdue;
+    status = Error::kWritesPending;
   }
-  return {};
+  return status;
 }
 
 }  // namespace tetherfs::metadata

@@ -27,6 +27,9 @@ class View {
   [[nodiscard]] bool needs_resolution() const { return needs_resolution_; }
   // Returns the highest change time of the objects read.
   [[nodiscard]] Timestamp get_latest_change_time() const { return latest_change_time_; }
+  // The time of the command that is being applied, or the epoch. No success may depend on it.
+  [[nodiscard]] Timestamp get_command_time() const { return command_time_; }
+  void set_command_time(Timestamp time) { command_time_ = time; }
 
   // Returns whether read_object would fail with Error::kConflict.
   [[nodiscard]] bool has_conflict(const Lock& lock) {
@@ -70,6 +73,7 @@ class View {
   VisibleCommits commits_;
   std::optional<Lock> blocking_lock_;
   Timestamp latest_change_time_;
+  Timestamp command_time_;
   bool needs_resolution_ = false;
   bool ignores_intents_ = false;
 };

@@ -111,6 +111,42 @@ TEST_F(UnstoredWritesTest, SilentWriterBlocksPublicationUntilItsWritesAreStored)
   EXPECT_TRUE(publish_file());
 }
 
+TEST_F(UnstoredWritesTest, RenamesOfOverdueFilesWaitOnlyOnce) {
+  const auto log = writer_->open_file(
+      run_task(writer_->create_file({}, kRootId, "log", {})).value().attributes, std::nullopt);
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")) && run_task(log->write({}, 0, "line")));
+  disconnect_writer();
+  simulation_.run_for(11s);
+  const runtime::EventLoop& loop = cluster_.get_client_loop();
+  const runtime::MonotonicTime start_time = loop.get_monotonic_time();
+  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
+  EXPECT_TRUE(run_task(other_->rename({}, kRootId, "log", kRootId, "log.1", RenameMode::kReplace))
+                  .has_error(Error::kWritesPending));
+  EXPECT_TRUE(run_task(other_->create_link({}, attributes_.id, results_, "link"))
+                  .has_error(Error::kWritesPending));
+  EXPECT_LT(loop.get_monotonic_time() - start_time, 3s);
+}
+
+TEST_F(UnstoredWritesTest, RenameAfterAnOutageWaitsForARunningWriter) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  const auto servers = cluster_.list_running_servers();
+  for (const std::uint32_t server : servers) cluster_.stop_server(server);
+  simulation_.run_for(30s);
+  for (const std::uint32_t server : servers) cluster_.restart_server(server);
+  EXPECT_TRUE(publish_file());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "result");
+}
+
+TEST_F(UnstoredWritesTest, WriteThatFullDisksRefuseBlocksPublicationByAnotherClient) {
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    dynamic_cast<simulation::SimulatedDisk&>(cluster_.get_disk(server))
+        .set_subdirectories_full(true);
+  }
+  ASSERT_TRUE(run_task(file_->write({}, 0, std::string(2 * kMebibyte, 'x'))));
+  ASSERT_TRUE(run_task(file_->flush({})).has_error(Error::kNoSpace));
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+}
+
 TEST_F(UnstoredWritesTest, TruncationReleasesTheFileOfASilentWriter) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   disconnect_writer();
