@@ -128,6 +128,16 @@ TEST_F(MountKilledCallerTest, ProcessThatIsBlockedInItsExitDoesNotOverwriteTheRe
   EXPECT_EQ(read_content(b / "out"), "rerun output");
 }
 
+TEST_F(MountKilledCallerTest, CloseOfADescriptorWithoutWritesReturnsInAnOutage) {
+  const FileDescriptor written = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
+  const FileDescriptor unwritten = open_file(a / "out.tmp", O_WRONLY);
+  ASSERT_EQ(write(written.get(), "killed", 6), 6);
+  EXPECT_TRUE(
+      finishes_unlock([&] { return close(dup(unwritten.get())); }, std::chrono::seconds(30)));
+  EXPECT_EQ(get_errno(fsync(written.get())), 0);
+  EXPECT_EQ(read_content(b / "out.tmp"), "killed");
+}
+
 using MountUnlockOrderTest = MountKilledCallerTest;
 
 TEST_F(MountUnlockOrderTest, UnlockStoresTheMappedStoresToAnotherFile) {

@@ -35,10 +35,9 @@ void WriterSet::add(pid_t thread) {
 }
 
 bool WriterSet::has_only_other_processes(pid_t thread) const {
-  return !threads_.empty() && is_running(thread) &&
-         std::ranges::all_of(threads_, [thread](pid_t writer) {
-           return is_running(writer) && !is_in_same_process(thread, writer);
-         });
+  return std::ranges::all_of(threads_, [thread](pid_t writer) {
+    return is_running(thread) && is_running(writer) && !is_in_same_process(thread, writer);
+  });
 }
 
 bool WriterSet::may_include_process(pid_t thread) const {

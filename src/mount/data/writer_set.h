@@ -12,8 +12,7 @@ class WriterSet {
   // `thread` is 0 if the kernel did not name it.
   void add(pid_t thread);
 
-  // Returns true only if there are writers, and all are running in processes other than that of
-  // `thread`.
+  // Returns true only if every writer is running in a process other than that of `thread`.
   [[nodiscard]] bool has_only_other_processes(pid_t thread) const;
   // Returns false only if no thread of the process of `thread` has written.
   [[nodiscard]] bool may_include_process(pid_t thread) const;
