@@ -111,6 +111,7 @@ class Session {
   [[nodiscard]] Timestamp estimate_server_time() const {
     return router_.estimate_server_time().value_or(Timestamp{});
   }
+  [[nodiscard]] Timestamp estimate_commit_time() const { return router_.estimate_commit_time(); }
 
   // Each sends its message to the leader of `partition`, and retries until the deadline.
   Task<Result<proto::Response>> send_request(GroupId partition, proto::Request request,

@@ -307,8 +307,10 @@ void Router::set_local_handler(runtime::TaskScope& scope, LocalHandler handler) 
 void Router::observe_time(Timestamp time, runtime::Duration max_age) {
   // Servers ignore a time that is far ahead, so keeping it would hide every later one from them.
   constexpr std::chrono::minutes kMaxLead(1);
-  if (time > causal_time_ || (time > Timestamp() && time < causal_time_ - kMaxLead))
+  if (time > causal_time_ || (time > Timestamp() && time < causal_time_ - kMaxLead)) {
     causal_time_ = time;
+    causal_time_observed_at_ = loop_.get_monotonic_time();
+  }
   if (time <= observed_time_) return;
   // A response that was delayed, as by a pause of this process, must not set the estimate back.
   const Timestamp estimate = std::max(estimate_server_time().value_or(time), time);
@@ -321,6 +323,12 @@ std::optional<Timestamp> Router::estimate_server_time() const {
   const runtime::Duration elapsed = loop_.get_monotonic_time() - observed_at_;
   // The observed time comes from the network, so the sum could overflow.
   return observed_time_ + std::min(elapsed, Timestamp::max() - observed_time_);
+}
+
+Timestamp Router::estimate_commit_time() const {
+  if (causal_time_ == observed_time_) return estimate_server_time().value_or(Timestamp());
+  const runtime::Duration elapsed = loop_.get_monotonic_time() - causal_time_observed_at_;
+  return causal_time_ + std::min(elapsed, Timestamp::max() - causal_time_);
 }
 
 }  // namespace tetherfs::rpc

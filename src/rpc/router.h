@@ -132,10 +132,12 @@ class Router final : public Caller {
   // Request.observed_time to the highest time that no later one has shown to be a minute ahead.
   // `time` was read from a server's clock at most `max_age` ago.
   void observe_time(Timestamp time, runtime::Duration max_age = {});
-  [[nodiscard]] Timestamp get_observed_time() const { return observed_time_; }
   // Returns the observed time plus the monotonic time since it rose, or nothing before the first
   // observation. A later observation may lower the estimate.
   [[nodiscard]] std::optional<Timestamp> estimate_server_time() const;
+  // As estimate_server_time, but without a time that a later one has shown to be a minute ahead.
+  // Returns the epoch before the first observation.
+  [[nodiscard]] Timestamp estimate_commit_time() const;
 
  private:
   struct Route;
@@ -197,6 +199,7 @@ class Router final : public Caller {
   runtime::TaskScope* local_scope_ = nullptr;
   LocalHandler local_handler_;
   Timestamp causal_time_{};
+  runtime::MonotonicTime causal_time_observed_at_;
   Timestamp observed_time_{};
   runtime::MonotonicTime observed_at_;
 

@@ -18,7 +18,7 @@ Timestamp BufferReporter::get_base_change_time() const {
 
 void BufferReporter::record_write(bool is_lock_confirmed) {
   if (is_lock_confirmed)
-    set_base_change_time(std::max(get_base_change_time(), session_.estimate_server_time()));
+    set_base_change_time(std::max(get_base_change_time(), session_.estimate_commit_time()));
   if (is_pending_ || !is_enabled()) return;
   if (!has_unreported_writes()) {
     return_time_ = session_.get_loop().get_monotonic_time();

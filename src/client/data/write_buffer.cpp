@@ -110,7 +110,7 @@ std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
   budget_.used_bytes += added_bytes;
   partition_bytes_ += added_bytes;
   end_offset_ = std::max(end_offset_, offset + data.size());
-  last_write_time_ = session_.estimate_server_time();
+  last_write_time_ = session_.estimate_commit_time();
   writer->has_written = true;
   if (open_block_.get_free_bytes() == 0) seal();
   return data.size();

@@ -245,6 +245,19 @@ TEST_F(UnstoredWritesTest, LockNeedsARenewalAfterAPauseThatOnlyTheWallClockShows
   EXPECT_TRUE(run_task(file_->read({}, 0, 1)));
 }
 
+TEST_F(UnstoredWritesTest, BufferedWriteDoesNotKeepTheTimeOfARepairedClock) {
+  cluster_.step_wall_clock(2, 24h);
+  ASSERT_TRUE(run_task(writer_->lookup({}, results_, "absent")).has_error(Error::kNotFound));
+  cluster_.step_wall_clock(2, 0h);
+  simulation_.run_for(20s);
+  ASSERT_TRUE(run_task(writer_->lookup({}, kRootId, "absent")).has_error(Error::kNotFound));
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  const Attributes buffered =
+      run_task(writer_->get_attributes({}, attributes_.id, Via::kHandle)).value();
+  ASSERT_TRUE(run_task(file_->flush({})));
+  EXPECT_LT(buffered.change_time, read_stored_file(attributes_.id).attributes.change_time + 1s);
+}
+
 TEST_F(UnstoredWritesTest, DowngradeThatTimesOutHasAnUnknownOutcome) {
   ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
                                          OnLockConflict::kFail)));
