@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -108,6 +109,46 @@ TEST_F(MountExpiredLockTest, AnotherMountDoesNotPublishAFileWithALostWrite) {
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
   write_text_file(b / "out.tmp", "rerun");
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
+}
+
+using KnownIssueExpiredLockTest = MountExpiredLockTest;
+
+TEST_F(KnownIssueExpiredLockTest, MappedStoreToAnotherFileIsNotFenced) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor data = open_file(a / "data", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  expire_lock_of_a("lock");
+  mapping.store("new");
+  expect_known_issue(mapping.sync() == 0 && read_content(b / "data") == "new",
+                     "the mapped store of an expired holder is stored");
+}
+
+class KnownIssueUnidentifiedHolderTest : public MountExpiredLockTest {
+ protected:
+  KnownIssueUnidentifiedHolderTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+TEST_F(KnownIssueUnidentifiedHolderTest, HolderInAnotherPidNamespaceIsNotFenced) {
+  write_text_file(a / "out.tmp", "output");
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  expire_lock_of_a("lock");
+  expect_known_issue(try_rename(a / "out.tmp", a / "out") == 0, "an expired holder renames a file");
+}
+
+using KnownIssueKilledMountTest = MountTest;
+
+TEST_F(KnownIssueKilledMountTest, FileWithLostMappedStoresIsPublished) {
+  write_text_file(a / "out.tmp", "old");
+  const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
+  const SharedMapping mapping(file, 3);
+  mapping.store("new");
+  mount_a->kill_daemon();
+  // The kernel may write the page back at any time.
+  expect_known_race(try_rename(b / "out.tmp", b / "out") == 0 && read_content(b / "out") == "old",
+                    "another mount publishes the file without its mapped stores");
 }
 
 }  // namespace

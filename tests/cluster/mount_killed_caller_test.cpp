@@ -198,6 +198,19 @@ TEST_F(MountUnlockOrderTest, UnlockByARunningChildWaitsForTheFilesOfItsParent) {
   EXPECT_EQ(job.get(), 0);
 }
 
+using KnownIssueBlockedExitTest = MountKilledCallerTest;
+
+TEST_F(KnownIssueBlockedExitTest, WritesOverwriteARerunThatDoesNotTruncate) {
+  auto job = std::async(std::launch::async, [&] {
+    return run_command({"bash", "-c", R"(exec > "$1"; printf killed)", "job", a / "out.tmp"});
+  });
+  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
+  EXPECT_EQ(write(open_file(b / "out.tmp", O_WRONLY).get(), "second", 6), 6);
+  is_commit_blocked = false;
+  job.wait();
+  expect_known_issue(read_content(b / "out.tmp") == "killed", "the rerun is overwritten");
+}
+
 using KnownIssueUnlockOrderTest = MountKilledCallerTest;
 
 TEST_F(KnownIssueUnlockOrderTest, UnlockWaitsForAnUnavailableFileOfAnotherProcess) {

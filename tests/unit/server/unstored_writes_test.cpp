@@ -290,6 +290,26 @@ TEST_F(UnstoredWritesTest, BufferedBytesThatWereReadAreStoredBeforeLaterOutputs)
             read_stored_file(output.id).attributes.modification_time);
 }
 
+TEST(BufferedInputTest, UnavailableInputDelaysOnlyOneCreationInAnotherPartition) {
+  SimulatedCluster cluster{1, {}, /*server_count=*/3, {.replica_count = 1}};
+  simulation::Simulation& simulation = cluster.get_simulation();
+  simulation.run_for(5s);
+  const auto client = cluster.create_client();
+  const auto inputs =
+      simulation.run_task(client->create_directory({}, kRootId, "inputs", {.partition = 1}));
+  const auto input =
+      client->open_file(simulation.run_task(client->create_file({}, inputs.value().id, "input", {}))
+                            .value()
+                            .attributes,
+                        std::nullopt);
+  ASSERT_TRUE(simulation.run_task(input->write({}, 0, "input")));
+  ASSERT_TRUE(simulation.run_task(input->read({}, 0, 5)));
+  cluster.stop_server(2);
+  EXPECT_TRUE(simulation.run_task(client->create_file({.timeout = 3s}, kRootId, "first", {})));
+  EXPECT_TRUE(simulation.run_task(client->create_file({.timeout = 500ms}, kRootId, "second", {})));
+  EXPECT_TRUE(simulation.run_task(input->flush({.timeout = 1s})).has_error(Error::kUnavailable));
+}
+
 // Each of these ends by expecting the wrong result of a known issue in README.md.
 using KnownIssueUnstoredWritesTest = UnstoredWritesTest;
 
@@ -313,6 +333,22 @@ TEST_F(KnownIssueUnstoredWritesTest, TruncationHidesTheWritesUntilTheNextCommit)
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   disconnect_writer();
   EXPECT_TRUE(publish_file());
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, RenameDirectlyAfterACrashWaitsForTheWriter) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  disconnect_writer();
+  const runtime::MonotonicTime start_time = cluster_.get_client_loop().get_monotonic_time();
+  ASSERT_TRUE(publish_file().has_error(Error::kWritesPending));
+  EXPECT_GT(cluster_.get_client_loop().get_monotonic_time() - start_time, 9s);
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, OutputOfAnotherClientIsOlderThanBufferedBytesThatWereRead) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "input")) && run_task(file_->read({}, 0, 5)));
+  const auto output = run_task(other_->create_file({}, kRootId, "output", {}));
+  ASSERT_TRUE(output && run_task(file_->flush({})));
+  EXPECT_LT(output->attributes.modification_time,
+            read_stored_file(attributes_.id).attributes.modification_time);
 }
 
 TEST_F(KnownIssueUnstoredWritesTest, LibraryFencesOnlyTheLockedFile) {
