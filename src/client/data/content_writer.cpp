@@ -117,8 +117,14 @@ Task<Result<Attributes>> commit_blocks(Session& session, const Call& call, Write
 
     proto::Mutation mutation = make_write(target);
     for (const WriteBlock* block : blocks) add_block(mutation, *block);
-    auto attributes = co_await mutate_object(session, call, target.file, std::move(mutation));
-    if (!attributes.has_error(Error::kChunkExpired)) co_return attributes;
+    const auto reply =
+        co_await session.send_mutation(call, get_partition(target.file), std::move(mutation));
+    if (reply) {
+      if (target.follows_metadata_change != nullptr)
+        *target.follows_metadata_change = reply->follows_metadata_change();
+      co_return protocol::decode(reply->attributes());
+    }
+    if (reply.error() != Error::kChunkExpired) co_return reply.error();
     hit_probe<"client.collected_chunk_uploaded_again">();
     for (WriteBlock* block : blocks) block->chunk.reset();
   }

@@ -23,6 +23,7 @@ struct WriteTarget {
   std::optional<Timestamp> max_truncation_time{};                  // See WriteRequest.
   const proto::BufferReport* buffer_report = nullptr;              // See WriteRequest.
   std::optional<std::uint64_t> expected_size{};                    // See WriteRequest.
+  bool* follows_metadata_change = nullptr;  // Output of commit_blocks. See MutationReply.
 };
 
 // Ranges of one file whose bytes are stored together: inline, or as one chunk.

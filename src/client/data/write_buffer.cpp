@@ -21,6 +21,9 @@ constexpr std::size_t kMaxBytesPerFile = 64 * kMebibyte;
 // Scattered short writes fill blocks with few bytes but many ranges.
 constexpr std::size_t kMaxBlocksPerFile = 64;
 constexpr std::chrono::seconds kSealDelay{1};
+// Another client's rename or link waits for the next commit. After one, more are likely.
+constexpr std::chrono::milliseconds kShortSealDelay{50};
+constexpr std::chrono::seconds kShortDelayPeriod{2};
 
 }  // namespace
 
@@ -99,7 +102,8 @@ std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
     credentials_ = credentials;
     writer_ = writer;
     lease_ = lease;
-    seal_timer_.start_after(kSealDelay, [this] { seal(); });
+    first_write_time_ = session_.get_loop().get_monotonic_time();
+    start_seal_timer();
   }
   data = data.substr(0, open_block_.get_free_bytes());
   const std::size_t old_byte_count = open_block_.get_byte_count();
@@ -235,6 +239,11 @@ Task<void> WriteBuffer::report_loss() {
   progress_.notify_all();
 }
 
+void WriteBuffer::start_seal_timer() {
+  const auto delay = first_write_time_ < short_delay_end_time_ ? kShortSealDelay : kSealDelay;
+  seal_timer_.start_at(first_write_time_ + delay, [this] { seal(); });
+}
+
 void WriteBuffer::seal() {
   if (open_block_.is_empty()) return;
   seal_timer_.cancel();
@@ -279,9 +288,11 @@ std::vector<WriteBlock*> WriteBuffer::select_batch(bool has_locks) {
   return batch;
 }
 
-WriteTarget WriteBuffer::get_write_target() const {
-  WriteTarget target{
-      .file = file_, .lease = sealed_blocks_.front().lease, .buffer_report = commit_report_};
+WriteTarget WriteBuffer::get_write_target() {
+  WriteTarget target{.file = file_,
+                     .lease = sealed_blocks_.front().lease,
+                     .buffer_report = commit_report_,
+                     .follows_metadata_change = &follows_metadata_change_};
   if (commit_condition_ != WriteCondition::kNone && reporter_.is_enabled()) {
     target.max_truncation_time = reporter_.get_base_change_time();
   }
@@ -299,6 +310,10 @@ Task<Result<Attributes>> WriteBuffer::commit_with_report(std::span<WriteBlock* c
   const auto attributes = co_await commit_or_restart(batch);
   commit_id_.reservation.reset();
   if (!attributes) co_return attributes;
+  if (std::exchange(follows_metadata_change_, false)) {
+    short_delay_end_time_ = session_.get_loop().get_monotonic_time() + kShortDelayPeriod;
+    if (!open_block_.is_empty()) start_seal_timer();
+  }
   reporter_.set_base_change_time(attributes->change_time);
   if (!is_write_back) {
     reporter_.finish_report();

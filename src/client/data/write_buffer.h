@@ -36,9 +36,9 @@ struct Writer {
 
 // The uncommitted writes of one client to one file.
 //
-// Writes collect in an open block. It is sealed when it is full, a second after its first write, or
-// by a drain. Sealed blocks are uploaded in parallel and committed in order, so the file always
-// holds a prefix of the blocks. A failure discards every block.
+// Writes collect in an open block. It is sealed when it is full, at most a second after its first
+// write, or by a drain. Sealed blocks are uploaded in parallel and committed in order, so the file
+// always holds a prefix of the blocks. A failure discards every block.
 class WriteBuffer {
  public:
   struct Piece {
@@ -119,13 +119,14 @@ class WriteBuffer {
   // Calls `visitor` with the offset and bytes of each buffered part of a range, oldest first.
   void visit_range(std::uint64_t offset, std::uint64_t length,
                    absl::FunctionRef<void(std::uint64_t, std::string_view)> visitor) const;
+  void start_seal_timer();
   void seal();
   Task<void> upload(SealedBlock& sealed);
   [[nodiscard]] std::vector<WriteBlock*> select_batch(bool has_locks);
   // Returns the strictest condition of any block. The commit of an earlier block checks it too.
   [[nodiscard]] WriteCondition get_condition() const;
   void discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_refused);
-  [[nodiscard]] WriteTarget get_write_target() const;
+  [[nodiscard]] WriteTarget get_write_target();
   Task<Result<Attributes>> commit_with_report(std::span<WriteBlock* const> batch);
   Task<Result<Attributes>> commit_batch(std::span<WriteBlock* const> batch);
   Task<Result<Attributes>> commit_or_restart(std::span<WriteBlock* const> batch);
@@ -147,6 +148,9 @@ class WriteBuffer {
   std::shared_ptr<Writer> writer_;
   std::uint64_t lease_ = 0;
   runtime::Timer seal_timer_{session_.get_loop()};
+  runtime::MonotonicTime first_write_time_;  // Of `open_block_`.
+  runtime::MonotonicTime short_delay_end_time_ = runtime::MonotonicTime::min();
+  bool follows_metadata_change_ = false;  // Of the last commit.
 
   std::deque<SealedBlock> sealed_blocks_;
   std::uint64_t removed_block_count_ = 0;

@@ -40,6 +40,7 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
     return make_attributes_reply(*file);
   }
 
+  const bool follows_metadata_change = has_report && file->change_time != file->modification_time;
   const std::uint64_t base_offset = request.appends() ? file->size : 0;
   std::uint64_t size = file->size;
   for (const proto::Extent& extent : request.extents()) {
@@ -62,7 +63,9 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
   if (request.has_attribute_changes()) {
     return apply_set_attributes(request.attribute_changes(), mutation);
   }
-  return make_attributes_reply(*file);
+  proto::MutationReply reply = make_attributes_reply(*file);
+  reply.set_follows_metadata_change(follows_metadata_change);
+  return reply;
 }
 
 }  // namespace tetherfs::metadata

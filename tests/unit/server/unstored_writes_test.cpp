@@ -167,6 +167,18 @@ TEST_F(UnstoredWritesTest, FileOfASteadyWriterCanBeRenamed) {
   EXPECT_TRUE(publish_file());
 }
 
+TEST_F(UnstoredWritesTest, RepeatedLinksAndRenamesDoNotEachWaitASecondForASteadyWriter) {
+  scope_.spawn(write_repeatedly());
+  simulation_.run_for(1500ms);
+  const runtime::MonotonicTime start_time = cluster_.get_client_loop().get_monotonic_time();
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(publish_file());
+    ASSERT_TRUE(run_task(other_->create_link({}, attributes_.id, kRootId, "out")));
+    ASSERT_TRUE(run_task(other_->unlink({}, results_, "out")));
+  }
+  EXPECT_LT(cluster_.get_client_loop().get_monotonic_time() - start_time, 5s);
+}
+
 TEST_F(UnstoredWritesTest, ConflictDiscardsOnlyTheWritesOfTheAbandonedFile) {
   const auto second_file = writer_->open_file(attributes_, std::nullopt);
   disconnect_writer();
