@@ -8,7 +8,8 @@ were discarded.
 **Cause.** The digest reads through RocksDB's caches, and nothing read the manifest or a table's metadata again.
 
 **Fix.** A scrub opens the store a second time, read-only, and verifies each table after dropping its cached pages. Damage restarts the server, which
-recovers from its peers. The manifest is still read through the page cache.
+recovers from its peers. A second tester showed that the page cache still hid damage to the manifest, and that a truncated one passed.
+Its pages are now dropped too, and its size is compared with the written size.
 
 **Test.** `StoreScrubTest`.
 

@@ -223,8 +223,10 @@ class RocksDbStore final : public KeyValueStore {
     // Otherwise a compaction could remove a table that the manifest listed when it was read.
     check_status(*database_, database_->DisableFileDeletions(), "verification");
     rocksdb::DB* copy = nullptr;
-    const rocksdb::Status status =
-        rocksdb::DB::OpenForReadOnly(make_verification_options(), database_->GetName(), &copy);
+    rocksdb::Status status = prepare_manifest_verification();
+    if (status.ok())
+      status =
+          rocksdb::DB::OpenForReadOnly(make_verification_options(), database_->GetName(), &copy);
     delete copy;
     check_status(*database_, database_->EnableFileDeletions(/*force=*/false), "verification");
     report_verification(status);
@@ -232,9 +234,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   void verify_table(const std::string& path) override {
-    std::unique_ptr<rocksdb::RandomAccessFile> file;
-    rocksdb::Status status = database_->GetEnv()->NewRandomAccessFile(path, &file, {});
-    if (status.ok()) status = file->InvalidateCache(0, 0);
+    rocksdb::Status status = drop_cached_pages(path);
     if (status.ok()) status = rocksdb::VerifySstFileChecksum(make_verification_options(), {}, path);
     if (!status.ok() && std::ranges::count(list_tables(), path) > 0) report_verification(status);
   }
@@ -244,6 +244,33 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
+  [[nodiscard]] rocksdb::Status drop_cached_pages(const std::string& path) const {
+    std::unique_ptr<rocksdb::RandomAccessFile> file;
+    const rocksdb::Status status = database_->GetEnv()->NewRandomAccessFile(path, &file, {});
+    return status.ok() ? file->InvalidateCache(0, 0) : status;
+  }
+
+  // Drops the cached pages of CURRENT and the manifest, and checks the manifest's size: RocksDB
+  // accepts a truncated one as the result of a crash.
+  [[nodiscard]] rocksdb::Status prepare_manifest_verification() const {
+    std::vector<std::string> names;
+    std::uint64_t expected_bytes = 0;
+    rocksdb::Status status =
+        database_->GetLiveFiles(names, &expected_bytes, /*flush_memtable=*/false);
+    for (const std::string& name : names) {
+      if (!status.ok() || !name.starts_with("/MANIFEST-")) continue;
+      const std::string path = database_->GetName() + name;
+      std::uint64_t file_bytes = 0;
+      status = drop_cached_pages(path);
+      if (status.ok()) status = database_->GetEnv()->GetFileSize(path, &file_bytes);
+      if (status.ok() && file_bytes < expected_bytes) {
+        return rocksdb::Status::Corruption(
+            fmt::format("{} has {} bytes, expected at least {}", path, file_bytes, expected_bytes));
+      }
+    }
+    return status.ok() ? drop_cached_pages(database_->GetName() + "/CURRENT") : status;
+  }
+
   [[nodiscard]] rocksdb::Options make_verification_options() const {
     constexpr int kMaxOpenFileCount = 20;
     rocksdb::Options options =

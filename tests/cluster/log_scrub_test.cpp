@@ -125,6 +125,19 @@ TEST_P(StoreScrubTest, DamageStartsARecovery) {
 
 INSTANTIATE_TEST_SUITE_P(Files, StoreScrubTest, testing::Values("MANIFEST", ".sst"));
 
+TEST_F(LogScrubTest, TruncatedManifestStartsARecovery) {
+  create_file();
+  const fs::path directory = cluster_.get_server_directory(1) / "data";
+  for (const fs::path& path : fs::directory_iterator(directory / "store")) {
+    if (path.filename().string().starts_with("MANIFEST"))
+      fs::resize_file(path, fs::file_size(path) - 1);
+  }
+  std::ignore = run_tetherfs({"scrub", "--config", cluster_.get_admin_config()});
+  ASSERT_TRUE(wait_until([&] { return fs::exists(directory / "damaged-1"); }));
+  cluster_.wait_until_replicated();
+  EXPECT_EQ(get_value(create_client(cluster_)->read(file_, 0, content_.size())).data, content_);
+}
+
 TEST_F(LogScrubTest, IntactSegmentsRemain) {
   create_file();
   ASSERT_EQ(run_tetherfs({"scrub", "--config", cluster_.get_admin_config()}).exit_status, 0);
