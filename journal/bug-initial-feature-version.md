@@ -13,8 +13,10 @@ clients retry their first map request, their mutations and their queries, and `s
 does not answer within 5 s is assumed to support the highest version, unless another reports a lower one. Writing the highest version
 at the format was rejected: a configured `feature_version` would then prevent the first start.
 
-A control leader of an earlier release does not clear the field. If it also keeps version 1, servers of this release in the same new
-cluster serve no client until one of them leads the control group.
+An independent tester (a model) then made a rolling upgrade end in an outage: a control leader of an earlier release commits the first
+map without the field and with the same version, so the stored maps kept it. A waiting server now asks the control group and serves in
+that case, and a leader of this release raises the map version. `status` ignores the field if a server reports a lower feature version.
+If an earlier release takes over from a leader that committed the field, servers of this release still wait for the next map.
 
 **Tests.** `InitialFeatureVersionTest`.
 

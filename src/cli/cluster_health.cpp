@@ -14,7 +14,6 @@
 #include "cli/admin_connection.h"
 #include "cli/options.h"
 #include "protocol/cluster_map.h"
-#include "protocol/features.h"
 #include "protocol/map_consistency.h"
 #include "runtime/when_all.h"
 
@@ -185,7 +184,7 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
         get_advice(server.info)));
   }
   if (health.groups.empty()) problems.emplace_back("no server supplied the cluster map");
-  if (protocol::is_feature_version_pending(*health.map)) {
+  if (health.has_pending_feature_version()) {
     problems.emplace_back("the new cluster has not chosen its feature version yet");
   }
 

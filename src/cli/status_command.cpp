@@ -14,7 +14,6 @@
 #include "cli/options.h"
 #include "client/config.h"
 #include "control/membership_change.h"
-#include "protocol/features.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -184,7 +183,7 @@ std::string describe_progress(const ClusterHealth& health) {
            server.info.state() == proto::ServerInfo::REMOVING;
   });
   if (health.groups.empty()) return "no server supplied the cluster map";
-  if (protocol::is_feature_version_pending(*health.map)) return "the feature version is pending";
+  if (health.has_pending_feature_version()) return "the feature version is pending";
   if (degraded_count == 0 && changing_count == 0 && count_moves(health) == 0) return "";
   return fmt::format(
       "{} groups lack a replica, {} moves are in progress, {} servers are joining or leaving",

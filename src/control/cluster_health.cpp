@@ -129,19 +129,23 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
   return groups;
 }
 
-bool has_pending_feature_version(const ClusterHealth& health) {
-  return health.map && protocol::is_feature_version_pending(*health.map);
-}
-
 }  // namespace
 
+// Servers of an earlier release ignore awaits_feature_version, and their maps retain it.
+bool ClusterHealth::has_pending_feature_version() const {
+  return map && protocol::is_feature_version_pending(*map) &&
+         std::ranges::all_of(servers, [](const ServerHealth& server) {
+           return server.error || server.status.feature_version() >= protocol::kMaxFeatureVersion;
+         });
+}
+
 bool ClusterHealth::is_available() const {
-  return !groups.empty() && !has_pending_feature_version(*this) &&
+  return !groups.empty() && !has_pending_feature_version() &&
          std::ranges::all_of(groups, &GroupHealth::is_available);
 }
 
 bool ClusterHealth::is_fully_replicated() const {
-  return !groups.empty() && !has_pending_feature_version(*this) &&
+  return !groups.empty() && !has_pending_feature_version() &&
          std::ranges::all_of(groups, &GroupHealth::is_fully_replicated) &&
          std::ranges::all_of(servers,
                              [](const auto& server) { return server.lost_chunk_count == 0; });

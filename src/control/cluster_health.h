@@ -70,6 +70,7 @@ struct ClusterHealth {
   // Removed servers that still run. query_cluster_health leaves this empty.
   std::vector<ServerHealth> removed_servers;
 
+  [[nodiscard]] bool has_pending_feature_version() const;
   [[nodiscard]] bool is_available() const;
   [[nodiscard]] bool is_fully_replicated() const;
   // True if some group is unavailable although it has an answering majority.

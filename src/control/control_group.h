@@ -34,6 +34,7 @@ class ControlGroup final : public replication::StateMachine {
 
   // Returns the applied map, or the seed map while there is none.
   [[nodiscard]] const proto::ClusterMap& get_map() const { return map_ ? *map_ : seed_map_; }
+  [[nodiscard]] const proto::ClusterMap& get_seed_map() const { return seed_map_; }
   // Succeeds once get_map includes every change that was committed before the Task started.
   Task<Result<void>> wait_for_current_map();
   // Returns the result of applying `command`. For an outdated MapUpdate that is

@@ -13,6 +13,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "protocol/features.h"
+#include "runtime/timer.h"
 #include "server/clock_correction.h"
 #include "server/open_report_batch.h"
 #include "server/shard_recovery.h"
@@ -126,6 +127,27 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   if (identity.endpoint.shard == 0) {
     tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
   }
+  if (protocol::is_feature_version_pending(cluster_map_)) tasks_.spawn(poll_initial_map());
+}
+
+// A control leader of an earlier release commits the first map without awaits_feature_version and
+// with an unchanged version, so that map never replaces the stored one.
+Task<void> Shard::poll_initial_map() {
+  constexpr std::chrono::milliseconds kPollInterval(100);
+  constexpr std::chrono::seconds kRequestTimeout(1);
+  proto::Request request;
+  request.set_group(to_underlying(kControlGroup));
+  request.mutable_get_cluster_map()->set_from_control_group(true);
+  request.mutable_get_cluster_map()->set_accepts_pending_feature_version(true);
+  while (!is_seeded_by_earlier_release_) {
+    co_await runtime::sleep_for(loop_, kPollInterval);
+    if (!protocol::is_feature_version_pending(cluster_map_)) co_return;
+    const Result<proto::Response> response =
+        co_await router_.call(request, loop_.get_monotonic_time() + kRequestTimeout);
+    is_seeded_by_earlier_release_ = response &&
+                                    response->cluster_map().version() == cluster_map_.version() &&
+                                    !response->cluster_map().awaits_feature_version();
+  }
 }
 
 std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
@@ -190,7 +212,8 @@ void Shard::offer_applied_map(const proto::ClusterMap& cluster_map) {
 
 Task<proto::Response> Shard::handle_request(proto::Request& request) {
   if (!request.lease_extensions().empty()) return handle_with_lease_extensions(request);
-  if (protocol::is_feature_version_pending(cluster_map_) && depends_on_feature_version(request)) {
+  if (protocol::is_feature_version_pending(cluster_map_) && !is_seeded_by_earlier_release_ &&
+      depends_on_feature_version(request)) {
     return answer_with_status(Error::kNotLeader);
   }
   if (request.has_mutation()) {

@@ -90,6 +90,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   void offer_applied_map(const proto::ClusterMap& cluster_map);
   Task<proto::Response> handle_with_lease_extensions(proto::Request& request);
   Task<proto::Response> start_scrub(GroupId group);
+  Task<void> poll_initial_map();
   Task<proto::Response> answer_locally(const proto::Request& request);
 
   const ServerRuntime& runtime_;
@@ -101,6 +102,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   std::uint64_t request_count_ = 0;
   std::uint64_t start_id_ = loop_.generate_random();
   std::uint32_t feature_version_;
+  bool is_seeded_by_earlier_release_ = false;
 
   rpc::ConnectionPool pool_;
   rpc::Router router_;
