@@ -1,5 +1,7 @@
+#include <chrono>
 #include <stdexcept>
 #include <string>
+#include <thread>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -157,6 +159,8 @@ TEST(FsckCommandTest, DistinguishesUnavailablePartitionsFromDefects) {
   EXPECT_EQ(run_fsck(cluster).exit_status, cli::kExitSuccess);
 
   cluster.kill_server(2);
+  // A leader on server 3 correctly answers reads until its lease of 100 ms has ended.
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
   const CommandResult minority = run_fsck(cluster, {"--timeout-seconds", "2"});
   EXPECT_EQ(minority.exit_status, cli::kExitUnavailable) << minority;
   EXPECT_THAT(minority.output, HasSubstr("partition 0 is unavailable"));
