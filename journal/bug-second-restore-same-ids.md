@@ -16,6 +16,10 @@ That epoch is not monotonic in time. From feature version 3, serials advance wit
 restore then started below the discarded serials and advanced through them. The rule therefore applies only below version 3. From
 version 3 the time separates the serials, and terms and map versions can still repeat.
 
+That case remains for a backup below version 3 whose version rises after a restore within 17 minutes of the previous recovery
+(`KnownIssueRecoveryEpochTest`). A constant lead over the clock would separate its restores, but a restore of an older backup would then
+start below them.
+
 **Tests.** `RepeatedRecoveryTest`.
 
 **Cost.** Such a recovery consumes up to 52 minutes' worth of serials instead of 17.

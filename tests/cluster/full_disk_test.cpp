@@ -11,10 +11,12 @@
 #include <string>
 #include <thread>
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
 #include "cluster/cluster_access.h"
+#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
@@ -225,10 +227,18 @@ TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {
 class LargeStoreFullDiskTest : public FullDiskTest {
  protected:
   LargeStoreFullDiskTest() { mount_options_ = "size=512m"; }
+
+  static constexpr int kFileCount = 1200;
+
+  // Returns when the stores have flushed the files and the ballasts have grown.
+  void create_inline_files();
+
+  [[nodiscard]] bool is_space_reclaimed() const {
+    return fs::space(disk_).available > kFileCount * kMaxInlineBytes * 3 / 2;
+  }
 };
 
-TEST_F(LargeStoreFullDiskTest, DeletingHalfOfTheInlineFilesReturnsSpace) {
-  constexpr int kFileCount = 1200;
+void LargeStoreFullDiskTest::create_inline_files() {
   constexpr int kMaxSegmentCount = 10;
   cluster->stop();
   // A small log makes the stores flush before the disk is full.
@@ -253,18 +263,113 @@ TEST_F(LargeStoreFullDiskTest, DeletingHalfOfTheInlineFilesReturnsSpace) {
       return fs::file_size(directory / "ballast") > kFileCount * kMaxInlineBytes + 4 * kMebibyte;
     }));
   }
+}
+
+TEST_F(LargeStoreFullDiskTest, DeletingHalfOfTheInlineFilesReturnsSpace) {
+  ASSERT_NO_FATAL_FAILURE(create_inline_files());
+  const auto client = create_client(*cluster, kAnyServer, std::chrono::seconds(30));
   int probe_count = 0;
   const auto create_probe = [&] {
     return client->create_file(kRootId, "probe" + std::to_string(++probe_count));
   };
   // A second fill could take the ballast that a compaction releases, which is the case of
-  // KnownIssueStoreCompactionSpaceTest.
+  // KnownIssueLargeStoreFullDiskTest.
   fill_disk();
   for (int index = 0; index < kFileCount; index += 2)
     get_value(client->unlink(kRootId, std::to_string(index)));
-  EXPECT_TRUE(wait_until([&] {
-    return fs::space(disk_).available > kFileCount * kMaxInlineBytes * 3 / 2 && create_probe();
-  })) << run_command({"du", "-k", disk_}).output;
+  EXPECT_TRUE(wait_until([&] { return is_space_reclaimed() && create_probe(); }))
+      << run_command({"du", "-k", disk_}).output;
+}
+
+using KnownIssueLargeStoreFullDiskTest = LargeStoreFullDiskTest;
+
+TEST_F(KnownIssueLargeStoreFullDiskTest, DeletionAfterRepeatedFillsReturnsTooLittleSpace) {
+  ASSERT_NO_FATAL_FAILURE(create_inline_files());
+  const auto client = create_client(*cluster, kAnyServer, std::chrono::seconds(30));
+  int probe_count = 0;
+  const auto create_probe = [&] {
+    return client->create_file(kRootId, "probe" + std::to_string(++probe_count));
+  };
+  ASSERT_TRUE(wait_until([&] {
+    fill_disk();
+    return create_probe().has_error(Error::kNoSpace);
+  }));
+  fill_disk();
+  for (int index = 0; index < kFileCount; index += 2)
+    get_value(client->unlink(kRootId, std::to_string(index)));
+  const bool is_observed =
+      !wait_until([&] { return is_space_reclaimed() && create_probe(); }, std::chrono::seconds(20));
+
+  fs::remove(disk_ / "filler");
+  ASSERT_TRUE(wait_until([&] { return create_probe().has_value(); }));
+  expect_known_race(is_observed,
+                    "after repeated fills, deleted files' space does not become available");
+}
+
+using KnownIssueFullDiskTest = FullDiskTest;
+
+TEST_F(KnownIssueFullDiskTest, RestartsWithRepeatedFillsExhaustTheBallast) {
+  constexpr int kMaxRestartCount = 40;
+  ASSERT_EQ(try_write_file(a / "file", "content"), 0);
+  cluster->stop();
+  const fs::path ballast = cluster->get_server_directory(1) / "data" / "ballast";
+  ASSERT_GT(fs::file_size(ballast), 0);
+  const TemporaryDirectory log_directory;
+  const fs::path log_path = log_directory.get_path() / "server.log";
+  bool is_observed = false;
+  for (int index = 0; index < kMaxRestartCount && !is_observed; ++index) {
+    fill_disk();
+    write_text_file(log_path, "");
+    const Process server(redirect_output(make_server_command(*cluster, 1), log_path));
+    ASSERT_TRUE(wait_until([&] {
+      const std::string log = read_text_file(log_path);
+      is_observed = log.find("stopping the process: No space left") != std::string::npos;
+      return is_observed || log.find("is listening on") != std::string::npos;
+    })) << read_text_file(log_path);
+  }
+  EXPECT_EQ(fs::file_size(ballast), 0);
+
+  fs::remove(disk_ / "filler");
+  cluster->start();
+  EXPECT_EQ(read_text_file(b / "file"), "content");
+  expect_known_issue(is_observed,
+                     "a server does not start once restarts have consumed its ballast");
+}
+
+TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantinedStoreBlocksTheRecovery) {
+  ASSERT_NO_FATAL_FAILURE(create_inline_files());
+  cluster->kill_server(3);
+  // Server 3 gets a disk of its own, with room for its store but not for two.
+  const fs::path data_directory = cluster->get_server_directory(3) / "data";
+  const fs::path old_directory = disk_ / "old-data";
+  fs::remove(data_directory / "ballast");
+  for (const fs::path& path : fs::directory_iterator(data_directory)) {
+    if (path.filename().string().starts_with("wal-")) write_text_file(path, "damage");
+  }
+  fs::rename(data_directory, old_directory);
+  fs::create_directory(data_directory);
+  ASSERT_EQ(::mount("tmpfs", data_directory.c_str(), "tmpfs", 0, "size=128m,mode=0700"), 0);
+  const absl::Cleanup unmount_disk = [&] {
+    cluster->stop();
+    ::umount2(data_directory.c_str(), MNT_DETACH);
+  };
+  fs::copy(old_directory, data_directory, fs::copy_options::recursive);
+  ASSERT_EQ(try_write_file(data_directory / "filler",
+                           std::string(fs::space(data_directory).available - 28 * kMebibyte, 'x')),
+            0);
+
+  cluster->start();
+  const auto is_healthy = [&] { return get_status(*cluster)["state"] == "healthy"; };
+  const auto is_recovered = [&] { return get_status(*cluster)["servers"][2]["state"] == "up"; };
+  ASSERT_TRUE(wait_until([&] { return fs::exists(data_directory / "damaged-1"); }));
+  ASSERT_TRUE(wait_until(
+      [&] { return fs::space(data_directory).available < 3 * kMebibyte || is_healthy(); }));
+  const bool is_observed = !wait_until(is_recovered, std::chrono::seconds(3));
+
+  fs::remove_all(data_directory / "damaged-1");
+  ASSERT_TRUE(wait_until(is_recovered))
+      << get_status(*cluster)["problems"] << run_command({"du", "-k", data_directory}).output;
+  expect_known_issue(is_observed, "a recovery waits for the space that damaged-1 holds");
 }
 
 class FewInodesTest : public FullDiskTest {
