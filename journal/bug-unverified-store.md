@@ -13,5 +13,8 @@ Its pages are now dropped too, and its size is compared with the written size.
 
 **Test.** `StoreScrubTest`.
 
-**Cost.** Not measured: the store is read as often as [the log](bug-unverified-log.md), on one thread without a rate limit. If a majority is damaged
-within one scrub period, the scrub causes the outage that the next restart would.
+**Cost.** Not measured: the store is read as often as [the log](bug-unverified-log.md), on one thread without a rate limit.
+
+**Damage on a majority.** An immediate restart made the scrub cause an outage. A server now restarts only in its own 3 s slot of the wall time,
+and only if each of its groups has an in-sync majority without it (`LogScrubTest.ServersWithDamagedManifestsRebuildSequentially`). Until then it
+reports no digest. A read that hits the damage, also that of a digest, still restarts it at once, and clocks that differ by seconds can overlap the slots.

@@ -15,4 +15,9 @@ void set_damage_handler(DamageHandler handler);
 // other. `cause` names the file or group. Throws SetupError if there is no handler.
 [[noreturn]] void report_damage(const std::string& cause);
 
+// Logs damage that would fail the next start, but that no read of the running store has hit. The
+// server continues until its groups can do without it. These two are thread-safe.
+void report_latent_damage(const std::string& cause);
+[[nodiscard]] bool has_latent_damage();
+
 }  // namespace tetherfs

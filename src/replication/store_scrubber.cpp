@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/damage.h"
 #include "runtime/period_phase.h"
 #include "runtime/timer.h"
 
@@ -67,7 +68,7 @@ Task<void> StoreScrubber::compute_digest(std::unique_ptr<storage::SnapshotReader
                                                              progress.byte_count));
   }
   while (shard.log.is_verifying() || shard.log.has_damaged_segment() ||
-         shard.store.get_writer().is_verifying()) {
+         shard.store.get_writer().is_verifying() || has_latent_damage()) {
     co_await runtime::sleep_for(shard.loop, shard.options.tick_interval);
   }
   status_.set_digest(progress.digest);

@@ -303,6 +303,7 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
       std::bind_front(&DataDirectory::record_log_position, &directory);
   runtime.backup = directory.get_backup();
   runtime.restart_server = [&config] { restart_process(config); };
+  runtime.is_store_verifiable = true;
   runtime.on_map_stored = std::bind_front(update_backup, std::cref(config));
   const Server server(std::move(runtime), config.server, directory.get_cluster_map(), options);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };

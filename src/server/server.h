@@ -68,6 +68,8 @@ struct ServerRuntime {
   // Called on `log_executor` after a peer has reported a rollback. Ends the server as a crash does,
   // and starts it again.
   std::function<void()> restart_server = [] { abort_process("the server must restart"); };
+  // True if `store` verifies its files, and so can call report_latent_damage.
+  bool is_store_verifiable = false;
   // Called on `log_executor` with each map that the server has stored.
   std::function<void(const proto::ClusterMap&)> on_map_stored = [](const proto::ClusterMap&) {};
 };

@@ -15,6 +15,7 @@
 #include "protocol/features.h"
 #include "runtime/timer.h"
 #include "server/clock_correction.h"
+#include "server/damage_restart.h"
 #include "server/open_report_batch.h"
 #include "server/shard_recovery.h"
 
@@ -126,6 +127,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   }
   if (identity.endpoint.shard == 0) {
     tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
+    if (runtime.is_store_verifiable) {
+      tasks_.spawn(restart_after_latent_damage(loop_, pool_, router_, identity.endpoint.server));
+    }
   }
   if (protocol::is_feature_version_pending(cluster_map_)) tasks_.spawn(poll_initial_map());
 }

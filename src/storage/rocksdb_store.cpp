@@ -293,7 +293,10 @@ class RocksDbStore final : public KeyValueStore {
 
   // A lack of descriptors must not stop the server.
   void report_verification(const rocksdb::Status& status) const {
-    if (is_damage(status)) check_status(*database_, status, "verification");
+    if (is_damage(status)) {
+      return report_latent_damage(
+          fmt::format("{}: verification failed: {}", database_->GetName(), status.ToString()));
+    }
     if (!status.ok())
       spdlog::error("{}: cannot verify the store: {}", database_->GetName(), status.ToString());
   }

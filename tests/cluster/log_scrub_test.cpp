@@ -138,6 +138,25 @@ TEST_F(LogScrubTest, TruncatedManifestStartsARecovery) {
   EXPECT_EQ(get_value(create_client(cluster_)->read(file_, 0, content_.size())).data, content_);
 }
 
+TEST_F(LogScrubTest, ServersWithDamagedManifestsRebuildSequentially) {
+  create_file();
+  for (int server = 1; server <= kServerCount; ++server) {
+    for (const fs::path& path :
+         fs::directory_iterator(cluster_.get_server_directory(server) / "data/store")) {
+      if (!path.filename().string().starts_with("MANIFEST")) continue;
+      ASSERT_TRUE(std::fstream(path, std::ios::in | std::ios::out).seekp(10).put('#').flush());
+    }
+  }
+  std::ignore =
+      run_tetherfs({"scrub", "--config", cluster_.get_admin_config(), "--timeout-seconds", "10"});
+  for (int server = 1; server <= kServerCount; ++server) {
+    ASSERT_TRUE(wait_until(
+        [&] { return fs::exists(cluster_.get_server_directory(server) / "data/damaged-1"); }));
+  }
+  cluster_.wait_until_replicated();
+  EXPECT_EQ(get_value(create_client(cluster_)->read(file_, 0, content_.size())).data, content_);
+}
+
 TEST_F(LogScrubTest, IntactSegmentsRemain) {
   create_file();
   ASSERT_EQ(run_tetherfs({"scrub", "--config", cluster_.get_admin_config()}).exit_status, 0);

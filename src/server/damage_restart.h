@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/ids.h"
+#include "rpc/connection_pool.h"
+#include "rpc/router.h"
+#include "runtime/event_loop.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::server {
+
+// Calls report_damage once has_latent_damage() is true and the groups of `server` stay available
+// without it. The servers use successive slots of the wall time, so that they rebuild one at a time
+// if their clocks agree within about a second. Runs on one shard, and never returns.
+Task<void> restart_after_latent_damage(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
+                                       rpc::Router& router, ServerId server);
+
+}  // namespace tetherfs::server
