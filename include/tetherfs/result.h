@@ -25,7 +25,9 @@ enum class Error : std::uint32_t {
   kNoSpace = 13,
   kInvalidHandle = 14,  // The handle is damaged or has an unknown format version.
   kUnsupported = 15,
-  kUnavailable = 16,     // No majority answered before the timeout. A mutation was not applied.
+  // No majority answered before the timeout. A mutation was not applied. The client keeps trying
+  // only to store buffered writes and to release locks.
+  kUnavailable = 16,
   kOutcomeUnknown = 17,  // The mutation was applied once or not at all.
   kIncompatible = 18,    // The server belongs to another file system or protocol version.
   kWouldBlock = 19,      // Another owner holds a conflicting file lock.

@@ -8,7 +8,8 @@
 
 namespace tetherfs {
 
-// Names one object for its whole life and is never reused within a file system. It is also st_ino.
+// Names one object for its whole life and is also st_ino. It is never reused within a file system,
+// under the assumptions of docs/guarantees.md.
 enum class ObjectId : std::uint64_t {};
 inline constexpr ObjectId kRootId{1};
 
