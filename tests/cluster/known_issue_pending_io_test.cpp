@@ -1,0 +1,161 @@
+// Expected failures of reads and writes that overlap a kill, an expiry or a change of the file.
+#include <linux/aio_abi.h>
+#include <sys/file.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/limits.h"
+#include "cluster/cluster_proxy.h"
+#include "cluster/io_uring_calls.h"
+#include "cluster/known_issue.h"
+#include "cluster/mount_data_calls.h"
+#include "cluster/mount_fixture.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+constexpr std::size_t kChunkBytes = 2 * kMaxInlineBytes;
+
+// Reads the first kChunkBytes of `file` into each half of `mapping`, with one io_submit(2).
+void read_twice_in_one_batch(const FileDescriptor& file, const SharedMapping& mapping) {
+  aio_context_t context = 0;
+  ASSERT_EQ(get_errno(syscall(SYS_io_setup, 2, &context)), 0);
+  const absl::Cleanup destroy_context = [&] { syscall(SYS_io_destroy, context); };
+  iocb first{};
+  first.aio_lio_opcode = IOCB_CMD_PREAD;
+  first.aio_fildes = file.get();
+  first.aio_buf = reinterpret_cast<std::uintptr_t>(mapping.get_address());
+  first.aio_nbytes = kChunkBytes;
+  iocb second = first;
+  second.aio_buf += kChunkBytes;
+  const std::array requests{&first, &second};
+  ASSERT_EQ(syscall(SYS_io_submit, context, requests.size(), requests.data()), 2);
+  std::array<io_event, 2> events{};
+  ASSERT_EQ(
+      syscall(SYS_io_getevents, context, events.size(), events.size(), events.data(), nullptr), 2);
+  for (const io_event& event : events) ASSERT_EQ(event.res, kChunkBytes);
+}
+
+class KnownIssuePendingIoTest : public MountTest {
+ protected:
+  KnownIssuePendingIoTest() : MountTest({"--lock-lease-seconds", "3"}) {}
+
+  void SetUp() override {
+    MountTest::SetUp();
+    if (IsSkipped()) return;
+    proxy_.emplace(*cluster);
+    cluster->start();
+  }
+
+  // The mounts need the proxy to release their locks.
+  void TearDown() override {
+    if (proxy_) unblock_requests();
+    mount_a.reset();
+    mount_b.reset();
+  }
+
+  void block_requests(bool (*predicate)(const proto::Request&)) {
+    proxy_->discard_frames([this, predicate](const ClusterProxy::Frame& frame) {
+      if (!predicate(frame.envelope.request())) return false;
+      has_blocked_request_ = true;
+      return true;
+    });
+  }
+
+  void unblock_requests() { proxy_->heal(); }
+
+  [[nodiscard]] bool wait_for_blocked_request() const {
+    return wait_until([this] { return has_blocked_request_.load(); });
+  }
+
+ private:
+  std::atomic<bool> has_blocked_request_ = false;
+  std::optional<ClusterProxy> proxy_;
+};
+
+TEST_F(KnownIssuePendingIoTest, ProcessThatSharesTheDescriptionOfAKilledWriterLosesItsBuffer) {
+  const FileDescriptor file = open_file(a / "output", O_WRONLY | O_CREAT);
+  ASSERT_EQ(get_errno(fcntl(file.get(), F_SETFD, 0)), 0);
+  block_requests([](const proto::Request& request) {
+    const auto& extents = request.mutation().write().extents();
+    return !extents.empty() && extents[0].data() != "rerun";
+  });
+  const auto writer = run_command({"bash", "-c", R"(exec >&"$1"; printf killed; kill -KILL $$)",
+                                   "writer", std::to_string(file.get())});
+  ASSERT_EQ(writer.exit_status, 128 + SIGKILL);
+  ASSERT_EQ(pwrite(file.get(), "parent", 6, 10), 6);
+  ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY), "rerun"), 0);
+  unblock_requests();
+  expect_known_issue(get_errno(fsync(file.get())) == EIO && read_content(b / "output") == "rerun",
+                     "the write of the surviving process is discarded");
+}
+
+TEST_F(KnownIssuePendingIoTest, EarlierOfTwoAioReadsIntoAMappingIsLost) {
+  if (geteuid() != 0 || !has_direct_mmap()) GTEST_SKIP() << "requires root and Linux 6.6";
+  const std::string old_bytes(kChunkBytes, '.');
+  const std::string new_bytes(kChunkBytes, 'x');
+  write_text_file(b / "input", new_bytes);
+  write_text_file(a / "output", old_bytes + old_bytes);
+  const FileDescriptor output = open_file(a / "output", O_RDWR);
+  const SharedMapping mapping(output, 2 * kChunkBytes);
+  ASSERT_TRUE(mapping.get_bytes() == old_bytes + old_bytes);
+  block_requests([](const proto::Request& request) { return request.has_read_chunk(); });
+  {
+    // The first read has pinned its pages when the second mmap evicts them.
+    const std::jthread mapper([&] {
+      EXPECT_TRUE(wait_for_blocked_request());
+      const SharedMapping other_mapping(output, 1);
+      unblock_requests();
+    });
+    ASSERT_NO_FATAL_FAILURE(
+        read_twice_in_one_batch(open_file(a / "input", O_RDONLY | O_DIRECT), mapping));
+  }
+  ASSERT_EQ(mapping.sync(), 0);
+  expect_known_issue(read_content(b / "output") == old_bytes + new_bytes,
+                     "only the second read is stored");
+}
+
+TEST_F(KnownIssuePendingIoTest, UploadThatOutlastsTheUnlockOfAnExpiredLockIsNotFenced) {
+  const std::string stale_bytes(kChunkBytes, 'x');
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  const FileDescriptor next_lock = open_file(b / "lock", O_RDONLY);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  block_requests([](const proto::Request& request) { return request.has_write_chunk(); });
+  EXPECT_EQ(try_write(data, stale_bytes), 0);
+  EXPECT_TRUE(wait_for_blocked_request());
+
+  kill(mount_a->get_pid(), SIGSTOP);
+  EXPECT_EQ(get_errno(flock(next_lock.get(), LOCK_EX)), 0);
+  write_text_file(b / "data", "successor");
+  kill(mount_a->get_pid(), SIGCONT);
+  EXPECT_EQ(try_rename(a / "lock", a / "renamed"), EIO);
+  EXPECT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  unblock_requests();
+  expect_known_issue(get_errno(fsync(data.get())) == 0 && read_content(b / "data") == stale_bytes,
+                     "the expired holder overwrites the next holder");
+}
+
+using KnownIssueIoUringAppendTest = MountTest;
+
+TEST_F(KnownIssueIoUringAppendTest, AppendIsWrittenIntoTheHoleOfARemoteTruncation) {
+  if (geteuid() != 0 || !has_io_uring()) GTEST_SKIP() << "requires root and io_uring";
+  write_text_file(a / "file", "a");
+  const FileDescriptor file = open_file(b / "file", O_WRONLY | O_DSYNC);
+  std::filesystem::resize_file(a / "file", 3);
+  const int result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
+  // The mount `b` polls the size after 2 s.
+  expect_known_race(result == 1 && read_content(a / "file") == std::string("ab") + '\0',
+                    "the append is written at the old size");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
