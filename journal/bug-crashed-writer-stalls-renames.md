@@ -8,10 +8,12 @@ Found by an independent tester (a model), in the fix for [lost writes](bug-lost-
 
 **Fix.** A writer's record has its time, and the partition says whether it is over 10 s old. The file's change time cannot
 show that, because a report does not move it. A running writer's record is that old after an outage too, so the first
-call still waits 2 s. Each call within 5 s of a failure fails at once.
+call still waits 10 s. Each call within 5 s of a failure fails at once. A first wait of 2 s was too short: after an outage of
+14 s, a tester got `EIO` for the files of a running writer.
 
-**Open.** A rename within 10 s of the crash waits for the rest of that time.
+**Open.** The first call blocks the other renames for those 10 s.
 
-**Test.** `RenamesOfOverdueFilesWaitOnlyOnce`, `RenameAfterAnOutageWaitsForARunningWriter`.
+**Test.** `RenamesOfOverdueFilesWaitOnlyOnce`, `RenameAfterAnOutageWaitsForARunningWriter`,
+`RenameWaitsTheWholeTimeoutForAnOverdueWriter`.
 
-**Cost.** 8 more bytes per recorded writer. A running writer that has stored nothing for 10 s gets 2 s more instead of 10 s.
+**Cost.** 8 more bytes per recorded writer.

@@ -24,8 +24,6 @@ using LostWrites = absl::btree_map<ObjectId, Error>;
 // After this many changes of a moved entry during one rename, all files are flushed instead.
 constexpr int kMaxConditionalAttempts = 8;
 constexpr runtime::Duration kPendingWriteTimeout = std::chrono::seconds(10);
-// Writes may be overdue because of an outage that has just ended, so their client gets this long.
-constexpr runtime::Duration kOverdueWriteTimeout = std::chrono::seconds(2);
 // Overdue writes fail at once for this long after a failure. No outage within it makes any overdue.
 constexpr runtime::Duration kFailurePeriod = std::chrono::seconds(5);
 constexpr runtime::Duration kMinPollInterval = std::chrono::milliseconds(2);
@@ -183,15 +181,12 @@ class WriteBarrier {
   // too.
   Task<bool> wait_for_retry(Error error, runtime::MonotonicTime deadline) {
     const runtime::MonotonicTime now = loop_.get_monotonic_time();
-    runtime::Duration timeout = kPendingWriteTimeout;
-    if (error == Error::kWritesOverdue) {
-      const bool follows_failure = now < files_.get_barrier_failure_time() + kFailurePeriod;
-      timeout = follows_failure ? runtime::Duration() : kOverdueWriteTimeout;
-    }
+    const bool follows_failure =
+        error == Error::kWritesOverdue && now < files_.get_barrier_failure_time() + kFailurePeriod;
     const runtime::Duration interval =
         std::clamp(wait_duration_, kMinPollInterval, kMaxPollInterval);
     wait_duration_ += interval;
-    if (wait_duration_ > timeout) {
+    if (follows_failure || wait_duration_ > kPendingWriteTimeout) {
       files_.set_barrier_failure_time(now);
       co_return false;
     }
