@@ -305,6 +305,65 @@ TEST_F(MountBlockedHolderTest, CloseOfADescriptorThatAChildHasLockedKeepsTheFenc
   EXPECT_EQ(read_content(b / "data"), "successor");
 }
 
+class KnownIssueWriteFenceTest : public MountBlockedHolderTest {
+ protected:
+  // Runs the Perl `script` in `a`, with `data` as DATA. It must lock "lock". After the expiry, the
+  // next holder syncs "second" at offset 0. Returns the errno of a subsequent fsync of `data`.
+  int sync_after_expiry(const FileDescriptor& data, const std::string& script,
+                        const std::function<void()>& before_expiry = {}) {
+    EXPECT_EQ(get_errno(fcntl(data.get(), F_SETFD, 0)), 0);
+    const std::string program =
+        R"(chdir $ARGV[0] and open(DATA, ">&=$ARGV[2]") or die;)" + script + R"(;
+        mkdir "$ARGV[1]/written" or die;
+        select(undef, undef, undef, 0.05) while -d "$ARGV[1]/written")";
+    auto holder = std::async(std::launch::async, [&] {
+      return run_command({"perl", "-e", program, a, b, std::to_string(data.get())});
+    });
+    if (before_expiry) before_expiry();
+    EXPECT_TRUE(
+        wait_until([&] { return std::filesystem::exists(b / "written") && has_blocked_commit; }));
+    run_next_holder(
+        [&] { EXPECT_EQ(write(open_file(b / "data", O_WRONLY | O_SYNC).get(), "second", 6), 6); });
+    const int error = get_errno(fsync(data.get()));
+    std::filesystem::remove(b / "written");
+    EXPECT_EQ(holder.get().exit_status, 0);
+    return error;
+  }
+};
+
+TEST_F(KnownIssueWriteFenceTest, LaterWriterOfASharedDescriptorDisablesTheFence) {
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  const std::string script = R"(
+      open(LOCK, ">lock") and flock(LOCK, 2) and mkdir "$ARGV[1]/locked" or die;
+      select(undef, undef, undef, 0.05) until -d "$ARGV[1]/started";
+      syswrite(DATA, "holder") or die)";
+  const int error = sync_after_expiry(data, script, [&] {
+    EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+    // The blocked commit keeps the next two writes in the buffer.
+    EXPECT_EQ(pwrite(data.get(), "killed", 6, 13), 6);
+    EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
+    std::filesystem::create_directory(b / "started");
+    EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "written"); }));
+    EXPECT_EQ(write(data.get(), " other ", 7), 7);
+  });
+  expect_known_issue(error == 0 && read_content(b / "data") == "holder other killed",
+                     "the expired holder overwrites the next holder");
+}
+
+TEST_F(KnownIssueWriteFenceTest, CloseOfAnInheritedLockDescriptorDisablesTheFence) {
+  // flock(1) inherits descriptors up to $^F. The pipe orders the child's close after the parent's.
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  const int error = sync_after_expiry(data, R"(
+      $^F = 1023;
+      open(LOCK, ">lock") and system("flock", fileno(LOCK)) == 0 and pipe(READER, WRITER) or die;
+      if (fork() // die) { close LOCK; close WRITER; wait; exit($? != 0) }
+      close WRITER;
+      <READER>;
+      syswrite(DATA, "killed") and close LOCK or die)");
+  expect_known_issue(error == 0 && read_content(b / "data") == "killed",
+                     "the child of the expired holder overwrites the next holder");
+}
+
 TEST_F(MountBlockedHolderTest, ExpiryKeepsTheWriteOfAnExitedThreadOfAnotherProcess) {
   auto holder = std::async(std::launch::async, [&] { return run_idle_holder("lock"); });
   EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
