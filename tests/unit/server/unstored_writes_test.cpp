@@ -118,8 +118,10 @@ TEST_F(UnstoredWritesTest, RenamesOfOverdueFilesWaitOnlyOnce) {
   disconnect_writer();
   simulation_.run_for(11s);
   const runtime::EventLoop& loop = cluster_.get_client_loop();
+  const runtime::MonotonicTime first_call_time = loop.get_monotonic_time();
   EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
   const runtime::MonotonicTime start_time = loop.get_monotonic_time();
+  EXPECT_LT(start_time - first_call_time, 11s);
   EXPECT_TRUE(run_task(other_->rename({}, kRootId, "log", kRootId, "log.1", RenameMode::kReplace))
                   .has_error(Error::kWritesPending));
   EXPECT_TRUE(run_task(other_->create_link({}, attributes_.id, results_, "link"))
@@ -132,7 +134,7 @@ TEST_F(UnstoredWritesTest, RenameWaitsTheWholeTimeoutForAnOverdueWriter) {
   disconnect_writer();
   simulation_.run_for(14s);
   runtime::Timer timer(cluster_.get_client_loop());
-  timer.start_after(5s, [this] { simulation_.get_network().heal_partitions(); });
+  timer.start_after(8s, [this] { simulation_.get_network().heal_partitions(); });
   EXPECT_TRUE(publish_file());
   EXPECT_EQ(read_stored_file(attributes_.id).data, "result");
 }
