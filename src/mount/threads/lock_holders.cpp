@@ -15,6 +15,7 @@
 #include <fmt/core.h>
 
 #include "base/ids.h"
+#include "base/planted_bug.h"
 #include "mount/threads/mount_table.h"
 
 namespace tetherfs::mount {
@@ -84,6 +85,7 @@ bool is_holder(pid_t thread, pid_t locking_thread, const LockedFile& file) {
 LockHolders::LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks,
                          std::optional<dev_t> device)
     : client_(client), workers_(workers), locks_(locks), device_(device) {
+  if (is_planted(PlantedBug::kNoLockFence)) return;
   client_.set_lock_confirmer(std::bind_front(&LockHolders::confirm_locks, this));
 }
 
