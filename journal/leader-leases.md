@@ -50,5 +50,5 @@ The price is paid at a kill. The slowest operation of `mix` at 8,000/s took 469 
 
 `LeadershipLeaseTest` covers a pause, a pause that only the wall clock shows, restarted voters and transfers. The random fault tests
 check at each election that the winner knows of every lease that an earlier leader could have granted. The simulator has pauses,
-clock jumps and drift, and catches the planted `read-lease-never-expires` in 4 of the first 100 seeds. Without client caches it caught
+clock jumps and drift, and catches the planted `read-lease-never-expires` in 7 of the first 100 seeds. Without client caches it caught
 `no-lease-wait` in none of 100: a client must write at the new leader and read at the old one within 100 ms.

@@ -51,12 +51,8 @@ if(TETHERFS_PLANTED_BUGS)
               chunk-acknowledged-before-sync vote-after-data-loss pre-vote-counts-as-vote
               read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait
               certificate-passes-recall)
-    set(seed_count 400)
-    if(bug STREQUAL read-lease-never-expires)
-      set(seed_count 2000) # About 1% of the seeds show this bug.
-    endif()
-    add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug}
-                        --seeds ${seed_count} --expect-violations 3)
+    add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 400
+                        --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
 endif()

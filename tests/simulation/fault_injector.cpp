@@ -53,6 +53,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"isolation", bind_own(&FaultInjector::isolate_server)},
       {"isolation_with_reset", bind_own(&FaultInjector::reset_and_isolate_server)},
       {"pause_and_isolation", bind_own(&FaultInjector::pause_and_isolate_server)},
+      {"read_of_deposed_leader", bind_own(&FaultInjector::read_from_deposed_leader)},
       {"network_split", bind_own(&FaultInjector::split_network)},
       {"one_way_partition", bind_own(&FaultInjector::block_random_directions)},
       {"connection_reset", bind_own(&FaultInjector::reset_connections)},
@@ -201,6 +202,27 @@ void FaultInjector::pause_and_isolate_server(ServerNode& target) {
     if (client.is_idle()) client.restart();
     client.queue_scenarios(5);
   }
+  schedule_network_recovery();
+}
+
+// The readers reach only the paused leader. Their lookups start after its successor has created the
+// name, and are waiting when it resumes, before it can notice that it has no majority.
+void FaultInjector::read_from_deposed_leader(ServerNode& target) {
+  ServerNode* root_leader = cluster_.find_leader(kRootPartition);
+  ServerNode& leader = root_leader != nullptr ? *root_leader : target;
+  const std::vector<std::string> other_servers = list_other_servers(leader);
+  network_.partition_hosts({leader.get_address()}, other_servers);
+  leader.pause();
+  const EntryHint entry = generate_polled_entry();
+  start_creation(clients_.front(), entry);
+  simulation_.run_for(1500ms);
+  for (ClientNode& reader : clients_ | std::views::drop(1)) {
+    network_.partition_hosts({reader.get_process().get_address()}, other_servers);
+    if (reader.is_idle()) reader.restart();
+    start_polling(reader, entry);
+  }
+  simulation_.run_for(random_.generate_duration({1ms, 20ms}));
+  leader.resume();
   schedule_network_recovery();
 }
 

@@ -50,6 +50,7 @@ class FaultInjector {
   void isolate_server(ServerNode& target);
   void reset_and_isolate_server(ServerNode& target);
   void pause_and_isolate_server(ServerNode& target);
+  void read_from_deposed_leader(ServerNode& target);
   void split_network(ServerNode& target);
   void block_random_directions(ServerNode& target);
   void reset_connections(ServerNode& target);
