@@ -13,6 +13,7 @@
 
 #include "cli/admin_connection.h"
 #include "cli/options.h"
+#include "control/replica_planner.h"
 #include "protocol/cluster_map.h"
 #include "protocol/map_consistency.h"
 #include "runtime/when_all.h"
@@ -187,6 +188,9 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
   if (health.has_pending_feature_version()) {
     problems.emplace_back("the new cluster has not chosen its feature version yet");
   }
+  if (std::string shortage = describe_space_shortage(health); !shortage.empty()) {
+    problems.push_back(std::move(shortage));
+  }
 
   std::map<std::string, std::vector<std::string>> group_names_by_problem;
   for (const GroupHealth& group : health.groups) {
@@ -200,6 +204,15 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
                                    problem, describe_groups(names)));
   }
   return problems;
+}
+
+std::string describe_space_shortage(const ClusterHealth& health) {
+  const int group_count = control::count_repairs_without_space(health);
+  if (group_count == 0) return "";
+  return fmt::format(
+      "no eligible server has disk space for the new replicas of {} groups; free space or add a "
+      "server",
+      group_count);
 }
 
 std::size_t count_moves(const ClusterHealth& health) {

@@ -25,6 +25,9 @@ using control::ServerHealth;
 // Returns one sentence per server or set of groups that needs attention.
 [[nodiscard]] std::vector<std::string> describe_problems(const ClusterHealth& health);
 
+// Returns "" unless replicas must move and no server has space for them.
+[[nodiscard]] std::string describe_space_shortage(const ClusterHealth& health);
+
 // Returns the number of groups with a pending move.
 [[nodiscard]] std::size_t count_moves(const ClusterHealth& health);
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <chrono>
 #include <memory>
 #include <string>
 
@@ -11,6 +12,11 @@
 
 namespace tetherfs::cli {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The target of a finished move needs time to release the space of its compactions.
+constexpr std::chrono::seconds kSpaceTimeout(10);
 
 std::string describe_removal_progress(const ClusterHealth& health, ServerId server,
                                       std::uint64_t map_version) {
@@ -30,6 +36,23 @@ std::string describe_removal_progress(const ClusterHealth& health, ServerId serv
   }
   return fmt::format("server {} has {} replicas with {} MiB left; {} moves are in progress",
                      info->id(), replica_count, byte_count / kMebibyte, count_moves(health));
+}
+
+ClusterHealth wait_for_removal(const client::ClientConfig& config,
+                               const MembershipArguments& arguments, std::uint64_t map_version) {
+  Clock::time_point space_deadline = Clock::now() + kSpaceTimeout;
+  return wait_for_cluster(config, arguments.timeout_seconds, [&](const ClusterHealth& health) {
+    std::string progress =
+        describe_removal_progress(health, ServerId{arguments.server}, map_version);
+    std::string shortage = describe_space_shortage(health);
+    if (progress.empty() || shortage.empty()) {
+      space_deadline = Clock::now() + kSpaceTimeout;
+      return progress;
+    }
+    if (Clock::now() < space_deadline) return shortage;
+    throw UnavailableError(
+        fmt::format("the removal of server {} stays pending: {}", arguments.server, shortage));
+  });
 }
 
 // A server that does not answer may be the one that knows of a lost chunk.
@@ -52,10 +75,7 @@ int remove_server(const MembershipArguments& arguments) {
       change_membership(config, request, fmt::format("remove server {}", arguments.server),
                         arguments.timeout_seconds)
           .version();
-  const ClusterHealth health =
-      wait_for_cluster(config, arguments.timeout_seconds, [&](const ClusterHealth& current) {
-        return describe_removal_progress(current, ServerId{arguments.server}, map_version);
-      });
+  const ClusterHealth health = wait_for_removal(config, arguments, map_version);
   print_outcome(
       arguments, *health.map,
       fmt::format("Server {} is removed. {}", arguments.server, get_directory_advice(health)));

@@ -38,12 +38,14 @@ const char* get_health_name(const ServerHealth& server) {
   return server.status.is_recovering() ? "recovering" : "up";
 }
 
-bool has_full_disk(const ClusterHealth& health) {
-  return std::ranges::any_of(health.servers, &ServerHealth::is_disk_full);
+bool lacks_disk_space(const ClusterHealth& health) {
+  return std::ranges::any_of(health.servers, &ServerHealth::is_disk_full) ||
+         !describe_space_shortage(health).empty();
 }
 
 const char* get_cluster_state_name(const ClusterHealth& health) {
-  return health.is_fully_replicated() && has_full_disk(health) ? "full" : get_health_name(health);
+  return health.is_fully_replicated() && lacks_disk_space(health) ? "full"
+                                                                  : get_health_name(health);
 }
 
 Json encode_server(const ServerHealth& server) {
@@ -185,6 +187,7 @@ std::string describe_progress(const ClusterHealth& health) {
   if (health.groups.empty()) return "no server supplied the cluster map";
   if (health.has_pending_feature_version()) return "the feature version is pending";
   if (degraded_count == 0 && changing_count == 0 && count_moves(health) == 0) return "";
+  if (std::string shortage = describe_space_shortage(health); !shortage.empty()) return shortage;
   return fmt::format(
       "{} groups lack a replica, {} moves are in progress, {} servers are joining or leaving",
       degraded_count, count_moves(health), changing_count);
@@ -197,7 +200,7 @@ int print_status(const StatusArguments& arguments) {
                             : confirm_cluster_health(config);
   const std::string file_system_id = format_config_id(to_underlying(config.file_system));
   (arguments.is_json ? print_json : print_text)(file_system_id, health);
-  return health.is_fully_replicated() && !has_full_disk(health) ? kExitSuccess : kExitFailure;
+  return health.is_fully_replicated() && !lacks_disk_space(health) ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace

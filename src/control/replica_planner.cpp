@@ -10,7 +10,9 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "base/probe.h"
+#include "control/cluster_monitor.h"
 #include "control/load_table.h"
+#include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
 #include "storage/rocksdb_store.h"
 
@@ -90,6 +92,8 @@ class KindPlanner {
       if (is_steady(*group, topology_, observe(*group))) balance_group(*group);
     }
   }
+
+  [[nodiscard]] int get_space_blocked_count() const { return space_blocked_count_; }
 
  private:
   [[nodiscard]] const GroupObservation& observe(const Placement& group) const {
@@ -198,6 +202,7 @@ class KindPlanner {
       const std::uint32_t target = find_target(others, byte_count);
       const bool has_room = !needs_space(group) || can_receive(target, byte_count);
       if (has_room && has_capacity(group, target, 1)) return start_move(group, source, target);
+      if (!has_room) ++space_blocked_count_;
       sizes_.add_load(target, get_weight(group));
     }
     if (can_cancel && has_dead_target(group)) {
@@ -298,6 +303,7 @@ class KindPlanner {
   std::size_t group_size_;
   double base_bytes_;
   LoadTable sizes_;
+  int space_blocked_count_ = 0;
   // By server id.
   std::vector<std::uint64_t> incoming_bytes_;
   std::vector<int> incoming_counts_;
@@ -312,8 +318,8 @@ int get_partition_count(const proto::ClusterMap& map, std::int64_t server_count)
 
 }  // namespace
 
-void plan_replicas(proto::ClusterMap& map, const Topology& topology,
-                   const ClusterObservation& observation, const ControlOptions& options) {
+int plan_replicas(proto::ClusterMap& map, const Topology& topology,
+                  const ClusterObservation& observation, const ControlOptions& options) {
   std::vector<Placement*> metadata_groups(map.mutable_partitions()->pointer_begin(),
                                           map.mutable_partitions()->pointer_end());
   metadata_groups.push_back(map.mutable_control_group());
@@ -339,6 +345,18 @@ void plan_replicas(proto::ClusterMap& map, const Topology& topology,
 
   metadata.balance_groups(metadata_groups);
   chunks.balance_groups(chunk_groups);
+  return metadata.get_space_blocked_count() + chunks.get_space_blocked_count();
+}
+
+int count_repairs_without_space(const ClusterHealth& health) {
+  if (health.groups.empty()) return 0;
+  const ControlOptions options;
+  ClusterMonitor monitor(options);
+  const ClusterObservation& observation = monitor.record_poll(health, {});
+  proto::ClusterMap map = *health.map;
+  const int blocked_count = plan_replicas(map, Topology(map, observation), observation, options);
+  // A move reserves more space than it finally uses.
+  return std::ranges::any_of(protocol::list_groups(map), &Placement::has_move) ? 0 : blocked_count;
 }
 
 }  // namespace tetherfs::control
