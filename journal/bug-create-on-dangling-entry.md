@@ -8,6 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** It continues with a lookup, which fails if the same object is stale twice.
 
-**Test.** `StaleEntryTest.CreateOnADanglingEntryFails`.
+**Tests.** `StaleEntryTest.CreateOnADanglingEntryFails`, and on a mount
+`PinnedRecoveryTest.CreateOnADanglingEntryFailsAndDoesNotBlockItsDirectory`.
 
 **Cost.** None.

@@ -18,6 +18,6 @@
 activates the version sets the field from it and removes it, so no map enables leases in between. It also survives a downgrade to 0.1.0.
 A leader that knows the field but predates this fix leaves the id in place on `--leases on`, so the next upgrade turns leases off, which is the safe side.
 
-**Tests.** `LeaseSettingTest`. The upgrade with real servers of release 0.1.0 gave no lease read in 3 of 3 runs.
+**Tests.** `LeaseSettingTest`, `LeaseUpgradeTest`. The upgrade with real servers of release 0.1.0 gave no lease read in 3 of 3 runs.
 
 **Cost.** None.

@@ -10,6 +10,7 @@ requests a second, and the mount has no timeout.
 **Fix.** If the second collection confirms such a chain, it existed at one instant, and the result is `kNotFound`. That
 covers a loop too.
 
-**Test.** `ForcedRecoveryTest.DirectoryWhoseLinkNamesARemovedParentHasNoPath`.
+**Tests.** `ForcedRecoveryTest.DirectoryWhoseLinkNamesARemovedParentHasNoPath`, and on a mount
+`PinnedRecoveryTest.HalfMovedDirectoryWithARemovedParentIsListed`.
 
 **Cost.** None.

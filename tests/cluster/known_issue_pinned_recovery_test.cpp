@@ -1,55 +1,103 @@
-// An expected failure of a forced recovery while `feature_version` is pinned.
+// A forced recovery while `feature_version` is pinned, which leaves operations half applied.
+#include <chrono>
+#include <memory>
+#include <string>
+
 #include <gmock/gmock.h>
 
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
 #include "cluster/known_issue.h"
 #include "cluster/membership_fixture.h"
+#include "cluster/mount_fixture.h"
 #include "cluster/restore_fixture.h"
 
 namespace tetherfs::cluster_test {
 namespace {
 
-TEST(KnownIssuePinnedRecoveryTest, HalfAppliedRenameIsNotRepairedAtFeatureVersion3) {
-  RestorableCluster cluster(2, {"--partitions=2", "--replicas=1"});
-  const Arguments format_command = {"cluster",
-                                    "format",
-                                    cluster.get_directory(),
-                                    "--cores=1",
-                                    "--partitions=2",
-                                    "--replicas=1",
-                                    "--address=" + get_address(cluster, 1),
-                                    "--address=" + get_address(cluster, 2)};
-  cluster.stop();
-  std::filesystem::remove_all(cluster.get_directory());
-  ASSERT_THAT(run_tetherfs(format_command), has_exit_status(0));
-  for (const int server : {1, 2}) set_config_value(cluster, server, "feature_version", "3");
-  cluster.start();
-  ASSERT_TRUE(wait_until([&] { return get_status(cluster)["feature_version"] == 3; }));
-  const int restored_server = find_leader(cluster, 1);
-  ASSERT_NE(restored_server, find_leader(cluster, 0));
-  const auto has_no_intents = [&] {
-    return run_admin_command(cluster, {"fsck"}).output.find("intents: 0") != std::string::npos;
-  };
+constexpr std::chrono::seconds kCommandTimeout(30);
 
-  const auto client = create_client(cluster);
-  const ObjectId directory = create_top_directory(*client, "restored", 1);
-  const ObjectId file = get_value(client->create_file(kRootId, "file")).attributes.id;
-  ASSERT_TRUE(wait_until(has_no_intents));
-  cluster.stop();
-  cluster.back_up_data({restored_server});
-  cluster.start();
-  get_value(client->rename(kRootId, "file", directory, "file"));
-  ASSERT_TRUE(wait_until(has_no_intents));
-  cluster.kill_server(restored_server);
-  cluster.restore_data({restored_server});
-  cluster.start_servers({restored_server});
+// Partition 1 returns to a backup.
+class PinnedRecoveryTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.reformat_cluster({1, 2}, {"--partitions=2", "--replicas=1"});
+    cluster_.set_feature_version({1, 2}, 3);
+    restored_server_ = find_leader(cluster_, 1);
+    ASSERT_NE(restored_server_, find_leader(cluster_, 0));
+    client_ = create_client(cluster_);
+  }
 
-  EXPECT_THAT(run_admin_command(cluster, {"force-recovery", "--accept-data-loss"}),
-              has_failure(1, "needs feature version 4"));
-  ASSERT_EQ(get_value(client->get_attributes(file)).link_count, 1);
-  expect_known_issue(client->lookup_entry(kRootId, "file").has_error(Error::kNotFound) &&
-                         client->lookup_entry(directory, "file").has_error(Error::kNotFound),
+  void wait_for_settlement() const {
+    ASSERT_TRUE(wait_until([&] {
+      return run_admin_command(cluster_, {"fsck"}).output.find("intents: 0") != std::string::npos;
+    }));
+  }
+
+  void back_up_partition() {
+    wait_for_settlement();
+    cluster_.stop();
+    cluster_.back_up_data({restored_server_});
+    cluster_.start();
+  }
+
+  void restore_partition() {
+    wait_for_settlement();
+    cluster_.kill_server(restored_server_);
+    cluster_.restore_data({restored_server_});
+    cluster_.start_servers({restored_server_});
+    EXPECT_THAT(run_admin_command(cluster_, {"force-recovery", "--accept-data-loss"}),
+                has_failure(1, "needs feature version 4"));
+  }
+
+  RestorableCluster cluster_{2, {"--partitions=2", "--replicas=1"}};
+  int restored_server_ = 0;
+  std::unique_ptr<BlockingClient> client_;
+};
+
+TEST_F(PinnedRecoveryTest, CreateOnADanglingEntryFailsAndDoesNotBlockItsDirectory) {
+  if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
+  const ObjectId directory = create_top_directory(*client_, "restored", 1);
+  back_up_partition();
+  get_value(client_->create_file(directory, "temporary"));
+  get_value(client_->rename(directory, "temporary", kRootId, "output"));
+  restore_partition();
+  ASSERT_THAT(run_admin_command(cluster_, {"fsck"}).output, testing::HasSubstr("dangling_entry"));
+
+  const TestMount mount(cluster_, "mount");
+  EXPECT_THAT(run_command({"touch", mount.get_path() / "output"}, kCommandTimeout),
+              has_exit_status(1));
+  EXPECT_THAT(run_command({"touch", mount.get_path() / "other"}, kCommandTimeout),
+              has_exit_status(0));
+}
+
+TEST_F(PinnedRecoveryTest, HalfMovedDirectoryWithARemovedParentIsListed) {
+  if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
+  const ObjectId parent = create_top_directory(*client_, "parent", 0);
+  get_value(client_->create_file(create_top_directory(*client_, "output", 1), "file"));
+  get_value(client_->rename(kRootId, "output", parent, "output"));
+  back_up_partition();
+  get_value(client_->rename(parent, "output", kRootId, "output"));
+  get_value(client_->remove_directory(kRootId, "parent"));
+  restore_partition();
+  ASSERT_THAT(run_admin_command(cluster_, {"fsck"}).output, testing::HasSubstr("link_mismatch"));
+
+  const TestMount mount(cluster_, "mount");
+  EXPECT_THAT(run_command({"ls", mount.get_path() / "output"}, kCommandTimeout),
+              has_output("file\n"));
+}
+
+using KnownIssuePinnedRecoveryTest = PinnedRecoveryTest;
+
+TEST_F(KnownIssuePinnedRecoveryTest, HalfAppliedRenameIsNotRepairedAtFeatureVersion3) {
+  const ObjectId directory = create_top_directory(*client_, "restored", 1);
+  const ObjectId file = get_value(client_->create_file(kRootId, "file")).attributes.id;
+  back_up_partition();
+  get_value(client_->rename(kRootId, "file", directory, "file"));
+  restore_partition();
+  ASSERT_EQ(get_value(client_->get_attributes(file)).link_count, 1);
+  expect_known_issue(client_->lookup_entry(kRootId, "file").has_error(Error::kNotFound) &&
+                         client_->lookup_entry(directory, "file").has_error(Error::kNotFound),
                      "the renamed file has neither its old nor its new name");
 }
 

@@ -22,6 +22,27 @@ std::string RestorableCluster::read_log(int server) const {
   return read_text_file(get_server_directory(server) / "server.log");
 }
 
+void RestorableCluster::reformat_cluster(const std::vector<int>& servers, Arguments options) const {
+  options.insert(options.begin(), {"cluster", "format", get_directory(), "--cores=1"});
+  for (const int server : servers) options.push_back("--address=" + get_address(*this, server));
+  stop();
+  fs::remove_all(get_directory());
+  EXPECT_THAT(run_tetherfs(std::move(options)), has_exit_status(0));
+}
+
+void RestorableCluster::set_feature_version(const std::vector<int>& servers,
+                                            std::uint32_t feature_version) const {
+  stop();
+  for (const int server : servers) {
+    set_config_value(*this, server, "feature_version", std::to_string(feature_version));
+  }
+  start();
+  for (const int server : servers) {
+    EXPECT_TRUE(wait_until(
+        [&] { return read_stored_map(*this, server).feature_version() == feature_version; }));
+  }
+}
+
 void RestorableCluster::back_up_data(const std::vector<int>& servers) const {
   for (const int server : servers) {
     EXPECT_THAT(run_command({"cp", "-a", get_data_path(server), get_copy_path(server)}),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <map>
 #include <string>
@@ -17,6 +18,12 @@ class RestorableCluster : public TestCluster {
   [[nodiscard]] std::filesystem::path get_data_path(int server) const;
   [[nodiscard]] std::filesystem::path get_copy_path(int server) const;
   [[nodiscard]] std::string read_log(int server) const;
+
+  // Replaces the cluster with a new one of the format `options`, whose `servers` keep their
+  // addresses.
+  void reformat_cluster(const std::vector<int>& servers, Arguments options) const;
+  // Restarts `servers` with `feature_version` in their configs, and waits until it is active.
+  void set_feature_version(const std::vector<int>& servers, std::uint32_t feature_version) const;
 
   // These two require stopped servers.
   void back_up_data(const std::vector<int>& servers) const;

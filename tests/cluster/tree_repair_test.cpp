@@ -150,6 +150,23 @@ TEST_F(TreeRepairTest, ObjectWhoseNameOrDirectoryIsGoneMovesToLostAndFound) {
   EXPECT_EQ(get_value(client_->lookup_path(path.substr(0, path.rfind('/')))).mode, S_IRWXU);
 }
 
+// The records are those of UndoneRenameLeavesTheReplacedNameAbsent, but moving the restored file to
+// its entry in /intact would be wrong.
+TEST_F(TreeRepairTest, ReplacingEntryNeitherPublishesAPartialFileNorRemovesALinkedName) {
+  create_file(intact_, "output");
+  create_file(intact_, "current");
+  const ObjectId partial = create_file(restored_, "temporary");
+  const ObjectId linked = create_file(restored_, "linked");
+  back_up_partition();
+  get_value(client_->write(partial, 0, "the complete content"));
+  get_value(client_->rename(restored_, "temporary", intact_, "output"));
+  get_value(client_->create_link(linked, intact_, "link"));
+  get_value(client_->rename(intact_, "link", intact_, "current"));
+  restore_partition();
+  EXPECT_NE(client_->lookup(intact_, "output").value_or(Attributes()).id, partial);
+  EXPECT_TRUE(has_entry(restored_, "linked"));
+}
+
 TEST_F(TreeRepairTest, CycleMovesToLostAndFound) {
   const ObjectId file = create_file(restored_, "file");
   get_value(client_->rename(kRootId, "restored", intact_, "restored"));

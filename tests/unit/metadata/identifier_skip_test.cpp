@@ -91,5 +91,13 @@ TEST_F(IdentifierSkipTest, HistoriesWithEqualClocksDifferByTheRandomValue) {
   }
 }
 
+using KnownIssueIdentifierSkipTest = IdentifierSkipTest;
+
+TEST_F(KnownIssueIdentifierSkipTest, SerialRepeatsIfTheMemoryAndEveryClockAreRestored) {
+  const std::uint64_t lost_serial = create_lost_file();
+  EXPECT_EQ(create_file(), lost_serial)
+      << "the known issue is gone: replace this test and its README entry";
+}
+
 }  // namespace
 }  // namespace tetherfs::metadata
