@@ -18,3 +18,8 @@ Its pages are now dropped too, and its size is compared with the written size.
 **Damage on a majority.** An immediate restart made the scrub cause an outage. A server now restarts only in its own 3 s slot of the wall time,
 and only if each of its groups has an in-sync majority without it (`LogScrubTest.ServersWithDamagedManifestsRebuildSequentially`). Until then it
 reports no digest. A read that hits the damage, also that of a digest, still restarts it at once, and clocks that differ by seconds can overlap the slots.
+
+**The command hid the damage.** A third tester saw `scrub` exit 0 after all three stores were rebuilt: a rebuilt replica replays the scrub entry,
+and the command accepted that result. A server now reports pending damage in its status, which makes the cluster `degraded`. The restart can follow
+the detection between two polls, so the command also lists each server whose start id has changed. It waits for neither kind
+(`LogScrubTest.ScrubAndStatusReportPendingStoreDamage`).

@@ -157,6 +157,12 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
       problems.push_back(fmt::format("server {} is recovering from an empty, old or damaged disk",
                                      server.info.id()));
     }
+    if (server.status.has_store_damage()) {
+      problems.push_back(
+          fmt::format("server {} has a damaged store, which it rebuilds once its groups are in "
+                      "sync on the other servers; do not restart it",
+                      server.info.id()));
+    }
     if (server.lost_chunk_count > 0) {
       problems.push_back(
           fmt::format("server {} lacks {} lost chunks, of which no replica is intact; its log "

@@ -49,6 +49,34 @@ struct ScrubReport {
   std::vector<std::string> problems;
 };
 
+// A server that rebuilds its store restarts, and may then repeat the scrub without finding damage.
+// Its status therefore has to be compared across polls.
+class ServerHistory {
+ public:
+  void add_poll(const ClusterHealth& health) {
+    for (const ServerHealth& server : health.servers) {
+      if (server.error) continue;
+      const std::uint32_t id = server.info.id();
+      const std::uint64_t start_id = server.status.start_id();
+      if (start_ids_.try_emplace(id, start_id).first->second != start_id) {
+        problems_.try_emplace(
+            id, "restarted during the scrub, as it does to rebuild a damaged store; see its log");
+      }
+      if (server.status.has_store_damage())
+        problems_[id] = "has found damage in its store; tetherfs status shows the rebuild";
+    }
+  }
+
+  // By server.
+  [[nodiscard]] const std::map<std::uint32_t, std::string>& get_problems() const {
+    return problems_;
+  }
+
+ private:
+  std::map<std::uint32_t, std::uint64_t> start_ids_;  // By server, at its first answer.
+  std::map<std::uint32_t, std::string> problems_;
+};
+
 Task<Result<ScrubIndexes>> start_scrubs(AdminConnection& connection, rpc::SharedClusterMap map) {
   rpc::Router router(connection.loop, connection.pool, map);
   ScrubIndexes indexes;
@@ -83,7 +111,7 @@ bool add_replica(const proto::ReplicaStatus& replica, ScrubReport& report) {
 }
 
 void add_group(const ClusterHealth& health, const GroupHealth& group, const ScrubStart& start,
-               ScrubReport& report) {
+               const ServerHistory& history, ScrubReport& report) {
   const std::string name = control::describe_group(group.placement.group());
   const LogIndex index = start.index;
   const std::uint32_t rebuilt_server =
@@ -94,7 +122,7 @@ void add_group(const ClusterHealth& health, const GroupHealth& group, const Scru
   bool is_running = rebuilt_server != 0 && group.placement.has_move();
   for (const std::uint32_t server : group.placement.servers()) {
     const proto::ReplicaStatus* replica = find_replica(health, server, group.placement.group());
-    if (server == rebuilt_server) continue;
+    if (server == rebuilt_server || history.get_problems().contains(server)) continue;
     if (replica != nullptr && replica->scrub().index() >= index) {
       is_running |= add_replica(*replica, report);
     } else if (replica != nullptr && replica->applied_index() < index) {
@@ -117,11 +145,14 @@ void add_group(const ClusterHealth& health, const GroupHealth& group, const Scru
   if (is_running) ++report.running_group_count;
 }
 
-ScrubReport make_report(const ClusterHealth& health, const ScrubIndexes& indexes) {
+ScrubReport make_report(const ClusterHealth& health, const ScrubIndexes& indexes,
+                        const ServerHistory& history) {
   ScrubReport report;
+  for (const auto& [server, problem] : history.get_problems())
+    report.problems.push_back(fmt::format("server {} {}", server, problem));
   for (const GroupHealth& group : health.groups) {
     const auto index = indexes.find(group.placement.group());
-    if (index != indexes.end()) add_group(health, group, index->second, report);
+    if (index != indexes.end()) add_group(health, group, index->second, history, report);
   }
   if (report.unrepaired_file_count > 0) {
     report.problems.push_back(fmt::format(
@@ -132,14 +163,15 @@ ScrubReport make_report(const ClusterHealth& health, const ScrubIndexes& indexes
 
 // A chunk without an intact copy is never repaired, so the wait ends when repairs stop progressing.
 ScrubReport wait_for_scrubs(const client::ClientConfig& config, const ScrubIndexes& indexes,
-                            double timeout_seconds) {
+                            ServerHistory& history, double timeout_seconds) {
   using Clock = std::chrono::steady_clock;
   constexpr auto kRepairTimeout = std::chrono::seconds(15);
   ScrubReport report;
   Clock::time_point progress_time = Clock::now();
   wait_for_cluster(config, timeout_seconds, [&](const ClusterHealth& health) -> std::string {
     if (health.groups.empty()) return "no server supplied the cluster map";
-    const ScrubReport previous = std::exchange(report, make_report(health, indexes));
+    history.add_poll(health);
+    const ScrubReport previous = std::exchange(report, make_report(health, indexes, history));
     if (report.running_group_count > 0 ||
         report.unrepaired_file_count != previous.unrepaired_file_count) {
       progress_time = Clock::now();
@@ -181,13 +213,15 @@ int run_scrub(const ScrubArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
   const auto map = std::make_shared<const proto::ClusterMap>(
       fetch_cluster_map(config, arguments.timeout_seconds));
+  ServerHistory history;
+  history.add_poll(collect_cluster_health(config));
   AdminConnection connection(config);
   const Result<ScrubIndexes> indexes = connection.run_task(start_scrubs(connection, map));
   if (indexes.has_error(Error::kNotPermitted)) {
     throw SetupError("this command needs the admin key; use admin.toml");
   }
   if (!indexes) throw UnavailableError("a group has no leader; see tetherfs status");
-  const ScrubReport report = wait_for_scrubs(config, *indexes, arguments.timeout_seconds);
+  const ScrubReport report = wait_for_scrubs(config, *indexes, history, arguments.timeout_seconds);
   print_report(report, arguments.is_json);
   return report.problems.empty() ? kExitSuccess : kExitFailure;
 }

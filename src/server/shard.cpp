@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/damage.h"
 #include "base/error_table.h"
 #include "base/probe.h"
 #include "control/control_group.h"
@@ -344,6 +345,7 @@ proto::ShardStatus Shard::get_status() const {
   *status.mutable_disk_space() = runtime_.get_disk_space();
   status.set_map_version(cluster_map_.version());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
+  status.set_has_store_damage(has_latent_damage());
   for (const ServerId peer : rpc_server_.list_removed_peers()) {
     status.add_connected_removed_servers(to_underlying(peer));
   }

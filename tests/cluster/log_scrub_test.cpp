@@ -4,7 +4,7 @@
 #include <string>
 #include <tuple>
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/limits.h"
 #include "cluster/cluster_access.h"
@@ -37,6 +37,14 @@ class LogScrubTest : public testing::Test {
   void damage_segment(int server, std::size_t offset) const {
     std::fstream file(get_segment_path(server), std::ios::in | std::ios::out | std::ios::binary);
     ASSERT_TRUE(file.seekp(static_cast<std::streamoff>(offset)).put('#').flush());
+  }
+
+  void damage_manifest(int server) const {
+    for (const fs::path& path :
+         fs::directory_iterator(cluster_.get_server_directory(server) / "data/store")) {
+      if (!path.filename().string().starts_with("MANIFEST")) continue;
+      ASSERT_TRUE(std::fstream(path, std::ios::in | std::ios::out).seekp(10).put('#').flush());
+    }
   }
 
   void expect_file_after_restart(int running_count = kServerCount) const {
@@ -140,21 +148,33 @@ TEST_F(LogScrubTest, TruncatedManifestStartsARecovery) {
 
 TEST_F(LogScrubTest, ServersWithDamagedManifestsRebuildSequentially) {
   create_file();
-  for (int server = 1; server <= kServerCount; ++server) {
-    for (const fs::path& path :
-         fs::directory_iterator(cluster_.get_server_directory(server) / "data/store")) {
-      if (!path.filename().string().starts_with("MANIFEST")) continue;
-      ASSERT_TRUE(std::fstream(path, std::ios::in | std::ios::out).seekp(10).put('#').flush());
-    }
-  }
-  std::ignore =
-      run_tetherfs({"scrub", "--config", cluster_.get_admin_config(), "--timeout-seconds", "10"});
+  for (int server = 1; server <= kServerCount; ++server) damage_manifest(server);
+  const CommandResult result = run_tetherfs({"scrub", "--config", cluster_.get_admin_config()});
+  EXPECT_EQ(result.exit_status, 1) << result;
   for (int server = 1; server <= kServerCount; ++server) {
     ASSERT_TRUE(wait_until(
         [&] { return fs::exists(cluster_.get_server_directory(server) / "data/damaged-1"); }));
   }
   cluster_.wait_until_replicated();
   EXPECT_EQ(get_value(create_client(cluster_)->read(file_, 0, content_.size())).data, content_);
+}
+
+TEST_F(LogScrubTest, ScrubAndStatusReportPendingStoreDamage) {
+  create_file();
+  cluster_.kill_server(3);  // Defers the rebuild of server 1.
+  damage_manifest(1);
+  const Arguments scrub = {"scrub", "--config", cluster_.get_admin_config(), "--timeout-seconds",
+                           "20"};
+  const CommandResult result = run_tetherfs(scrub);
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.output, testing::HasSubstr("server 1 has found damage in its store"));
+  EXPECT_THAT(get_status(cluster_)["problems"].dump(),
+              testing::HasSubstr("server 1 has a damaged store"));
+
+  const Process third(make_server_command(cluster_, 3));
+  ASSERT_TRUE(wait_until([&] { return get_status(cluster_)["state"] == "healthy"; }));
+  EXPECT_TRUE(fs::exists(cluster_.get_server_directory(1) / "data/damaged-1"));
+  EXPECT_EQ(run_tetherfs(scrub).exit_status, 0);
 }
 
 TEST_F(LogScrubTest, IntactSegmentsRemain) {
