@@ -64,6 +64,7 @@ bool is_authorized(const runtime::Principal& sender, const Request& request) {
 void squash_root(Request& request) {
   if (request.has_mutation())
     squash_credentials(*request.mutable_mutation()->mutable_credentials());
+  if (request.has_read_chunk()) request.mutable_read_chunk()->set_is_root_squashed(true);
   if (request.has_query()) squash_credentials(*request.mutable_query()->mutable_credentials());
 }
 
