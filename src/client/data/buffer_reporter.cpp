@@ -9,16 +9,12 @@
 namespace tetherfs::client {
 
 void BufferReporter::set_base_change_time(Timestamp change_time) {
-  report_.set_base_change_time(protocol::encode_time(change_time));
-}
-
-Timestamp BufferReporter::get_base_change_time() const {
-  return protocol::decode_time(report_.base_change_time());
+  base_change_time_ = estimated_write_time_ = change_time;
 }
 
 void BufferReporter::record_write(bool is_lock_confirmed) {
   if (is_lock_confirmed)
-    set_base_change_time(std::max(get_base_change_time(), session_.estimate_commit_time()));
+    estimated_write_time_ = std::max(estimated_write_time_, session_.estimate_commit_time());
   if (is_pending_ || !is_enabled()) return;
   if (!has_unreported_writes()) {
     return_time_ = session_.get_loop().get_monotonic_time();
@@ -39,6 +35,7 @@ Task<bool> BufferReporter::wait_until_reported(runtime::MonotonicTime deadline) 
 
 const proto::BufferReport* BufferReporter::start_report(State state) {
   report_.set_client(session_.get_client_id());
+  report_.set_base_change_time(protocol::encode_time(estimated_write_time_));
   report_.set_state(is_enabled() ? state : proto::BufferReport::EMPTY);
   if (report_.state() != proto::BufferReport::PENDING) is_pending_ = false;
   started_write_count_ = write_count_;
@@ -59,12 +56,14 @@ Task<void> BufferReporter::send_report(Credentials credentials, State state) {
   for (int attempt = 0; attempt < 2 && target.buffer_report != nullptr; ++attempt) {
     const auto file = co_await commit_blocks(session_, call, target, {});
     if (!file || state != proto::BufferReport::PENDING ||
-        file->change_time <= get_base_change_time() ||
         session_.get_loop().get_monotonic_time() >= return_time_) {
       break;
     }
     // The writes have not returned, so they follow whatever has changed the file.
-    set_base_change_time(file->change_time);
+    base_change_time_ = file->change_time;
+    if (file->change_time <= protocol::decode_time(report_.base_change_time())) break;
+    estimated_write_time_ = std::max(estimated_write_time_, file->change_time);
+    report_.set_base_change_time(protocol::encode_time(estimated_write_time_));
   }
   finish_report();
 }

@@ -18,9 +18,9 @@ class BufferReporter {
 
   BufferReporter(Session& session, ObjectId file) : session_(session), file_(file) {}
 
-  // See BufferReport.base_change_time.
+  // The latest change time of the file that is known to precede the unstored writes.
   void set_base_change_time(Timestamp change_time);
-  [[nodiscard]] Timestamp get_base_change_time() const;
+  [[nodiscard]] Timestamp get_base_change_time() const { return base_change_time_; }
   [[nodiscard]] bool is_enabled() const;
 
   // A write under a lock that may have expired does not count against a later truncation.
@@ -44,6 +44,9 @@ class BufferReporter {
   Session& session_;
   const ObjectId file_;
   proto::BufferReport report_;
+  Timestamp base_change_time_;
+  // For BufferReport.base_change_time. It depends on clocks, so it must not admit a write.
+  Timestamp estimated_write_time_;
   bool is_pending_ = false;
   bool is_overdue_ = false;
   runtime::MonotonicTime return_time_;  // The unreported writes wait until this.

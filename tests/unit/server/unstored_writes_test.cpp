@@ -235,13 +235,27 @@ TEST_F(UnstoredWritesTest, OnlyALaterTruncationViolatesTheWeakerCondition) {
   EXPECT_EQ(read_stored_file(attributes_.id).data, "");
 }
 
-TEST_F(UnstoredWritesTest, UnseenEarlierTruncationDoesNotDiscardAWriteInAnOutage) {
+// Only clocks could tell this order from that of the next test.
+TEST_F(UnstoredWritesTest, AbandonedWriteAfterAnUnseenTruncationBlocksPublication) {
   ASSERT_TRUE(truncate_file());
   simulation_.run_for(50ms);
   disconnect_writer();
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
-  EXPECT_TRUE(reconnect_and_flush());
+  EXPECT_FALSE(reconnect_and_flush());
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+}
+
+TEST_F(UnstoredWritesTest, WrongClockDoesNotLetAnAbandonedWriteOverwriteTheRerun) {
+  cluster_.step_wall_clock(2, 50s);
+  ASSERT_TRUE(run_task(writer_->lookup({}, results_, "absent")).has_error(Error::kNotFound));
+  disconnect_writer();
+  ASSERT_TRUE(run_task(file_->write({}, 0, "stale")));
+  client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
+  ASSERT_TRUE(truncate_file() &&
+              run_task(other_->write({}, attributes_.id, 0, "rerun", Via::kHandle)));
+  EXPECT_FALSE(reconnect_and_flush());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
 }
 
 TEST_F(UnstoredWritesTest, WriteAfterAnotherClientHasRewrittenTheFileIsReported) {
