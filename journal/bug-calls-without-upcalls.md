@@ -1,4 +1,4 @@
-# Some calls used an old size, and `syncfs` stores nothing
+# Some calls used an old size
 
 Found by a review, and extended by an independent tester (a model).
 
@@ -27,20 +27,9 @@ The rule of 2 s also refuses a plain overwrite at such a size (`KnownIssueAsyncC
 The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends.
 
 **Open.** Removing the early ends would need every append to wait until each mount with the file open has raised its size, which
-a stopped daemon cannot do. `syncfs` sends no upcall, so only storing each write before it returns makes it true.
-Measured with `O_DSYNC`, that gave 2 instead of 139 to 150 MB/s for writes of 4 KiB, and 40 instead of about 240 MB/s
-for 1 MiB, so it was rejected. Locks on directories and stores of an unchanged value [send nothing
+a stopped daemon cannot do. Locks on directories and stores of an unchanged value [send nothing
 either](kernel-page-cache.md#calls-on-which-the-daemon-cannot-act). `ETXTBSY` across mounts was not attempted: it needs a
 lock per `execve` and a request per `open` for writing.
-
-These are the paths from `sync` to a daemon, in `fs/fuse/{inode,file}.c` of the FUSE maintainer's tree after Linux 7.3:
-
-| Path | Why it is not used |
-| --- | --- |
-| `FUSE_SYNCFS` with the flag `FUSE_HAS_SYNCFS` | The remedy, for a daemon with `CAP_SYS_ADMIN`. The test kernel lacks the flag |
-| `FUSE_SYNCFS` on a `fuseblk` mount | Needs root and a block device per mount. Not built |
-| `SETATTR` for a dirty inode | Without the writeback cache, `S_NOCMTIME` and `S_NOATIME` keep every inode clean |
-| `WRITE` for a dirty page | It is asynchronous, and the superblock has `SB_I_NO_DATA_INTEGRITY` |
 
 **Test.** `AppendFlagKeepsARemoteAppend`, `NoAppendFlagOverwrites`, `LockLowersTheSizeAfterARemoteTruncation`,
 `DirectReadRaisesTheSize`, `MountAsyncCallTest`, and `KnownIssueMountDataTest` for what is open.

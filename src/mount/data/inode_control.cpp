@@ -181,6 +181,8 @@ void InodeControl::start_write_back(fuse_ino_t node) {
   if (write_back_nodes_.insert(node).second) scope_.spawn(run_write_back(node));
 }
 
+Task<void> InodeControl::store_pages(fuse_ino_t node) { return call_with_descriptor(node, fsync); }
+
 void InodeControl::start_lock_barrier(fuse_ino_t node, runtime::Callback on_finished) {
   scope_.spawn(run_lock_barrier(node, std::move(on_finished)));
 }
@@ -264,16 +266,22 @@ Task<void> InodeControl::run_refresh(SyscallThread& thread, int file, std::uint6
   refresh_changed_.notify_all();
 }
 
+Task<void> InodeControl::call_with_descriptor(fuse_ino_t node, int (*function)(int file)) {
+  const SyscallThreadPool::Handle thread = co_await threads_.acquire();
+  if (!thread) co_return;
+  const int inode = co_await refresher_.open_node(*thread, node);
+  const auto open_and_call = [inode, function] {
+    return function(open(get_descriptor_path(inode).c_str(), O_RDONLY | O_NONBLOCK));
+  };
+  if (inode >= 0) co_await thread->run(open_and_call);
+  co_await thread->close_descriptors();
+}
+
 Task<void> InodeControl::run_write_back(fuse_ino_t node) {
-  if (const SyscallThreadPool::Handle thread = threads_.try_acquire()) {
-    const int inode = co_await refresher_.open_node(*thread, node);
-    const auto write_pages = [inode] {
-      const std::string link = get_descriptor_path(inode);
-      return sync_file_range(open(link.c_str(), O_RDONLY | O_NONBLOCK), /*offset=*/0, /*count=*/0,
-                             SYNC_FILE_RANGE_WRITE);
-    };
-    if (inode >= 0) co_await thread->run(write_pages);
-  }
+  const auto write_pages = [](int file) {
+    return sync_file_range(file, /*offset=*/0, /*count=*/0, SYNC_FILE_RANGE_WRITE);
+  };
+  co_await call_with_descriptor(node, write_pages);
   write_back_nodes_.erase(node);
 }
 

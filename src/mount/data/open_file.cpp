@@ -43,6 +43,7 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
       page_cache_(services.page_cache),
       inode_control_(services.inode_control),
       sizes_(services.sizes),
+      sync_marker_(services.sync_marker),
       node_(node),
       id_(file.id),
       credentials_(std::move(credentials)),
@@ -126,6 +127,7 @@ Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offse
                                                std::uint32_t length) {
   const auto page_upcall = page_cache_.track_page_upcall(node_);
   page_cache_.start_read(node_);
+  co_await sync_marker_.track_node(node_);
   const auto read_range = [=, this] { return file_->read(get_context(), offset, length); };
   auto data = co_await sizes_.read_pages(node_, id_, offset, length, thread, read_range);
   if (data) page_cache_.finish_read(node_, offset, length, *data);
@@ -231,9 +233,11 @@ Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::ui
 Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::string data,
                                    fuse_file_info request) {
   const auto status = co_await file_->write(context, offset, std::move(data));
+  if (!status) co_return status;
   // O_SYNC includes the bit of O_DSYNC.
-  if (!status || (request.flags & (O_DSYNC | O_DIRECT)) == 0) co_return status;
-  co_return co_await file_->flush(context);
+  if ((request.flags & (O_DSYNC | O_DIRECT)) != 0) co_return co_await file_->flush(context);
+  co_await sync_marker_.track_node(node_);
+  co_return {};
 }
 
 void OpenFile::confirm_version() {

@@ -7,6 +7,7 @@
 
 #include "mount/data/inode_sizes.h"
 #include "mount/data/writer_set.h"
+#include "mount/device/sync_marker.h"
 #include "mount/fuse.h"
 #include "tetherfs/client.h"
 
@@ -21,6 +22,7 @@ class OpenFile {
     PageCache& page_cache;
     InodeControl& inode_control;
     InodeSizes& sizes;
+    SyncMarker& sync_marker;
   };
 
   // `file` must have been read during the open(2) of `node` with `flags` by `thread`, and
@@ -79,6 +81,7 @@ class OpenFile {
   PageCache& page_cache_;
   InodeControl& inode_control_;
   InodeSizes& sizes_;
+  SyncMarker& sync_marker_;
   const fuse_ino_t node_;
   const ObjectId id_;
   const Credentials credentials_;

@@ -58,6 +58,7 @@ void DeviceReader::read_upcalls() {
     byte_count += result;
     state_.poller.record_upcall();
     const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
+    if (state_.sync_marker.try_serve_upcall(header)) continue;
     if (has_waiting_caller(header) &&
         (std::exchange(last_thread, header.pid) != header.pid || header.pid == kUnknownThread) &&
         ++caller_count >= kMinBacklogCallerCount) {

@@ -122,6 +122,7 @@ Task<Reply> close_file(Upcall upcall, ObjectId id, fuse_file_info file) {
 }
 
 Task<Reply> sync_file(Upcall upcall, std::uint64_t descriptor) {
+  if (!upcall.get_state().descriptors.has_open_file(descriptor)) co_return EmptyReply{};
   File& file = get_open_file(upcall, descriptor).get_file();
   co_return make_empty_reply(co_await file.flush(upcall.get_context_without_groups()));
 }

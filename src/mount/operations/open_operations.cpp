@@ -18,8 +18,8 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
   fuse_file_info reply{};
   std::unique_ptr<OpenFile> file;
   if (object.type == ObjectType::kFile) {
-    const OpenFile::Services services{state.loop, state.client, state.page_cache,
-                                      state.inode_control, state.sizes};
+    const OpenFile::Services services{state.loop,          state.client, state.page_cache,
+                                      state.inode_control, state.sizes,  state.sync_marker};
     file = std::make_unique<OpenFile>(services, node, object, flags, upcall.get_thread(),
                                       context.credentials);
     file->set_cache_flags(reply);
@@ -72,7 +72,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   co_return add_descriptor(upcall, node, *object, flags, context);
 }
 
-// For InodeControl::start_write_back.
+// For InodeControl::start_write_back and store_pages.
 Task<Reply> open_own_descriptor(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   fuse_file_info reply{};
