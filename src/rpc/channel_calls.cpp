@@ -120,15 +120,22 @@ void Channel::send_call(PendingCall& call, MonotonicTime now) {
 void Channel::transmit(PendingCall& call, MonotonicTime now) {
   call.request.set_call_id(call.call_id);
   call.request.set_deadline_milliseconds(server_clock_.encode_deadline(call.deadline));
-  if (call.request.has_mutation()) {
-    if (!pool_.identity_.endpoint) {
-      call.expiry_time = std::min(call.deadline, now + kMutationLifetime + lifetime_extension_);
-    } else if (!call.transmit_time) {
-      call.expiry_time = decode_deadline(call.request.expiry_milliseconds());
+  const std::uint64_t local_expiry = call.request.expiry_milliseconds();
+  if (call.request.has_mutation() || call.request.has_prepare()) {
+    if (pool_.identity_.endpoint) {
+      call.expiry_time = decode_deadline(local_expiry);
+    } else {
+      const auto extension = std::max<runtime::Duration>(
+          lifetime_extension_,
+          std::chrono::milliseconds(call.request.refusal_latency_milliseconds()));
+      call.expiry_time = std::min(call.deadline, now + kMutationLifetime + extension);
     }
     call.request.set_expiry_milliseconds(server_clock_.encode_deadline(call.expiry_time));
   }
-  if (!send_request(*connection_, call.request)) return finish_call(call, Error::kInvalidArgument);
+  const bool is_sent = send_request(*connection_, call.request);
+  // The next call with this request may go to a server with another clock.
+  call.request.set_expiry_milliseconds(local_expiry);
+  if (!is_sent) return finish_call(call, Error::kInvalidArgument);
   call.transmit_time = now;
   if (std::cmp_greater_equal(call.request.GetCachedSize(), kLargeRequestBytes)) {
     yield_timer_.start_at(now, [this] { send_waiting_calls(loop_.get_monotonic_time()); });
@@ -176,6 +183,12 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
     const runtime::Duration latency = now - call.send_time;
     const bool is_refused = response.error() == to_underlying(Error::kOverloaded);
     lifetime_extension_ = is_refused ? latency : std::min(lifetime_extension_, latency);
+    // Faster mutations may lower `lifetime_extension_` before the retry.
+    if (is_refused) {
+      call.request.set_refusal_latency_milliseconds(latency / std::chrono::milliseconds(1));
+    }
+    // The leader may still be running the mutation.
+    if (response.error() == to_underlying(Error::kInterrupted)) record_unanswered_call(call);
   }
   if (response.prefers_relay()) {
     const GroupId group{call.request.group()};

@@ -22,15 +22,6 @@ constexpr int kMaxOutdatedRecalls = 2;
 constexpr runtime::Duration kMinBackoff = std::chrono::milliseconds(1);
 constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(32);
 
-runtime::MonotonicTime get_expiry_time(const proto::Request& request,
-                                       const proto::ClusterMap& map) {
-  const bool is_on_local_clock =
-      request.forwarding_server() == 0 ||
-      protocol::is_feature_active(map, protocol::Feature::kForwardedExpiry);
-  return is_on_local_clock ? rpc::decode_deadline(request.expiry_milliseconds())
-                           : runtime::kNoDeadline;
-}
-
 }  // namespace
 
 Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const proto::Request& request,
@@ -42,7 +33,7 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const prot
       leases_(request.leases()),
       plan_(*command_.mutable_mutate()->mutable_plan()),
       deadline_(term.shard.make_deadline()),
-      expiry_time_(get_expiry_time(request, term.shard.cluster_map)),
+      expiry_time_(term.get_expiry_time(request)),
       priority_(priority),
       waiter_(term.wait_queue, priority_, deadline_),
       cycle_detector_(term.shard, priority_),
@@ -97,10 +88,9 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
       const auto status = co_await change_.wait_until_ready();
       if (!status) co_return status.error();
-      if (is_expired()) co_return Error::kOverloaded;
     }
 
-    auto applied = co_await term_.propose(command_);
+    auto applied = co_await term_.propose_before_expiry(command_, expiry_time_);
     if (!applied) co_return applied.error();
     auto& outcome = std::any_cast<MutateOutcome&>(*applied);
     commit_ = std::move(outcome.commit);
@@ -112,9 +102,12 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
   co_return Error::kNotLeader;
 }
 
-// A validation of ancestors may take longer than any request is valid.
+void Coordinator::extend_expiry(const proto::Request& retry) {
+  expiry_time_ = std::max(expiry_time_, term_.get_expiry_time(retry));
+}
+
 bool Coordinator::is_expired() const {
-  return term_.shard.loop.get_monotonic_time() >= expiry_time_ && plan_.ancestor_checks().empty();
+  return term_.shard.loop.get_monotonic_time() >= expiry_time_;
 }
 
 Task<Result<void>> Coordinator::abort_attempt() {
@@ -263,7 +256,7 @@ Task<Result<void>> Coordinator::stage_attempt() {
     if (!status || !plan_.prepared_steps().empty()) co_return status;
   }
   encode(priority_, *command_.mutable_mutate()->mutable_staging_priority());
-  auto proposal = term_.propose(command_);
+  auto proposal = term_.propose_before_expiry(command_, expiry_time_);
   command_.mutable_mutate()->clear_staging_priority();
   const auto applied = co_await proposal;
   if (!applied) co_return applied.error();
@@ -280,6 +273,10 @@ Task<Result<void>> Coordinator::prepare_step(const Step& step, bool is_only_lock
   *prepare.mutable_credentials() = mutation_.credentials();
   encode(step, *prepare.mutable_step());
   prepare.set_is_staged(stages_next_round_ || staged_attempt_);
+  // The intents of a staged attempt commit it, also if this leader fails.
+  if (prepare.is_staged() && expiry_time_ != runtime::kNoDeadline) {
+    request.set_expiry_milliseconds(rpc::encode_clock(expiry_time_));
+  }
   prepare.set_is_only_lock(is_only_lock);
   for (const proto::LeaseRequest& lease : leases_) {
     if (lease.partition() == request.group()) *request.add_leases() = lease;

@@ -37,6 +37,8 @@ class Coordinator {
 
   // An Error is not the mutation's answer: the client must send it again.
   Task<Result<proto::ReplyRecord>> run();
+  // Adopts the expiry of `retry`, a later transmission of the same mutation.
+  void extend_expiry(const proto::Request& retry);
 
  private:
   // Error::kConflict means that the attempt must restart.
@@ -68,7 +70,7 @@ class Coordinator {
   proto::Plan& plan_;  // Part of command_.
   runtime::MonotonicTime deadline_;
   // After this the caller may have been killed and run again, so the mutation must not commit.
-  const runtime::MonotonicTime expiry_time_;
+  runtime::MonotonicTime expiry_time_;
   Priority priority_;
   WaitQueue::Waiter waiter_;
   CycleDetector cycle_detector_;

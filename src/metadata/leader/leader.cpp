@@ -7,7 +7,6 @@
 
 #include "base/error_table.h"
 #include "base/probe.h"
-#include "metadata/leader/coordinator.h"
 #include "metadata/leader/extent_compaction.h"
 #include "metadata/leader/linearizable_read.h"
 #include "metadata/leader/session_expiry.h"
@@ -148,8 +147,9 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kScan:
       return handle_scan(request.scan(), response);
     case proto::Request::kPrepare:
-      return store_reply(participant_.handle_prepare(request.prepare()),
-                         *response.mutable_prepare());
+      return store_reply(
+          participant_.handle_prepare(request.prepare(), term_.get_expiry_time(request)),
+          *response.mutable_prepare());
     case proto::Request::kResolve:
       return participant_.handle_resolve(request.resolve());
     case proto::Request::kFenceAttempt:
@@ -180,8 +180,13 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   const proto::Mutation& mutation = request.mutation();
   // A retry that ran beside its original would compete with it for the same locks.
   const std::pair key(mutation.id().client(), mutation.id().sequence());
-  if (!running_mutations_.insert(key).second) {
+  std::optional<Coordinator> coordinator;
+  if (const auto [running, is_new] = running_mutations_.emplace(key, &coordinator); !is_new) {
     hit_probe<"session.retry_during_original">();
+    // A validation of ancestors may outlast every forwarded call. The retry of a write may have a
+    // condition that the original lacks.
+    std::optional<Coordinator>& original = *running->second;
+    if (original && mutation.has_rename()) original->extend_expiry(request);
     co_return Error::kInterrupted;
   }
   const absl::Cleanup end_mutation = [&] { running_mutations_.erase(key); };
@@ -192,8 +197,8 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   }
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
   const runtime::MonotonicTime deadline = term_.shard.make_deadline();
-  std::optional<Coordinator> coordinator(std::in_place, term_, attempts_, request, priority,
-                                         placement_.choose_partition(mutation.create()));
+  coordinator.emplace(term_, attempts_, request, priority,
+                      placement_.choose_partition(mutation.create()));
   auto record = co_await coordinator->run();
   if (!record) {
     priorities_.expect_retry(mutation.id(), priority);

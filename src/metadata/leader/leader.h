@@ -1,9 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "metadata/apply.h"
 #include "metadata/leader/attempt_registry.h"
+#include "metadata/leader/coordinator.h"
 #include "metadata/leader/directory_placement.h"
 #include "metadata/leader/file_lock_monitor.h"
 #include "metadata/leader/orphan_collector.h"
@@ -50,7 +51,8 @@ class Leader {
 
   LeaderTerm term_;
   AttemptRegistry attempts_;
-  absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> running_mutations_;
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, std::optional<Coordinator>*>
+      running_mutations_;
   PriorityTable priorities_;
   Participant participant_;
   OrphanCollector orphan_collector_;

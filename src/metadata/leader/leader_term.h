@@ -4,11 +4,16 @@
 #include <map>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_set.h>
+
 #include "metadata/identifier_skip.h"
 #include "metadata/leader/settlement_queue.h"
 #include "metadata/leases/lease_issuer.h"
 #include "metadata/state/partition_state.h"
 #include "protocol/features.h"
+#include "rpc/wire_clock.h"
+#include "runtime/notifier.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::metadata {
@@ -42,13 +47,34 @@ class LeaderTerm {
     return settlements.propose(command.SerializeAsString());
   }
 
+  // Returns Request.expiry_milliseconds on this server's clock, or kNoDeadline.
+  [[nodiscard]] runtime::MonotonicTime get_expiry_time(const proto::Request& request) const {
+    const bool is_on_local_clock =
+        request.forwarding_server() == 0 ||
+        protocol::is_feature_active(shard.cluster_map, protocol::Feature::kForwardedExpiry);
+    return is_on_local_clock ? rpc::decode_deadline(request.expiry_milliseconds())
+                             : runtime::kNoDeadline;
+  }
+
+  // Like propose, but `command` takes effect before every request that starts after `expiry_time`,
+  // or never. Fails with Error::kOverloaded from that time on.
+  Task<Result<std::any>> propose_before_expiry(proto::PartitionCommand& command,
+                                               runtime::MonotonicTime expiry_time) {
+    if (shard.loop.get_monotonic_time() >= expiry_time) return refuse_proposal();
+    return track_proposal(propose(command), expiry_time);
+  }
+
   Task<Result<void>> wait_for_read_barrier() {
     const auto status = co_await replica_.wait_for_read_barrier();
     co_return is_active_ ? status : Error::kNotLeader;
   }
 
-  // Waits for a read barrier, and then for a time slice of the shard.
+  // Waits for the expired proposals, for a read barrier, and then for a time slice of the shard.
   Task<Result<void>> wait_to_read(ReadClass read_class) {
+    if (!proposal_expiry_times_.empty()) {
+      const runtime::MonotonicTime start_time = shard.loop.get_monotonic_time();
+      while (is_active_ && has_expired_proposal(start_time)) co_await proposal_finished_.wait();
+    }
     if (!is_active_) co_return Error::kNotLeader;
     const auto status = co_await replica_.wait_for_read_barrier();
     if (status) co_await shard.read_scheduler.wait_for_turn(read_class);
@@ -68,6 +94,7 @@ class LeaderTerm {
 
   void end() {
     is_active_ = false;
+    proposal_finished_.notify_all();
     wait_queue.close();
     settlements.close();
     leases.stop();
@@ -85,6 +112,22 @@ class LeaderTerm {
   std::map<ObjectId, runtime::MonotonicTime> chunk_retention_times;
 
  private:
+  static Task<Result<std::any>> refuse_proposal() { co_return Error::kOverloaded; }
+
+  Task<Result<std::any>> track_proposal(Task<Result<std::any>> proposal,
+                                        runtime::MonotonicTime expiry_time) {
+    proposal_expiry_times_.insert(expiry_time);
+    const absl::Cleanup finish_proposal = [&] {
+      proposal_expiry_times_.erase(proposal_expiry_times_.find(expiry_time));
+      proposal_finished_.notify_all();
+    };
+    co_return co_await proposal;
+  }
+
+  [[nodiscard]] bool has_expired_proposal(runtime::MonotonicTime time) const {
+    return !proposal_expiry_times_.empty() && *proposal_expiry_times_.begin() <= time;
+  }
+
   void add_identifier_skip(proto::PartitionCommand& command) {
     command.clear_identifier_skip();
     if (!protocol::is_feature_active(shard.cluster_map, protocol::Feature::kIdentifierSkip)) return;
@@ -96,6 +139,8 @@ class LeaderTerm {
   replication::Replica& replica_;
   Term term_;
   bool is_active_ = true;
+  absl::btree_multiset<runtime::MonotonicTime> proposal_expiry_times_;
+  runtime::Notifier proposal_finished_{shard.loop};
   runtime::TaskScope background_tasks_;
 };
 

@@ -18,8 +18,8 @@ constexpr int kIntentTimeoutsPerReceiptTimeout = 10;
 
 }  // namespace
 
-Task<Result<proto::PrepareReply>> Participant::handle_prepare(
-    const proto::PrepareRequest& request) {
+Task<Result<proto::PrepareReply>> Participant::handle_prepare(const proto::PrepareRequest& request,
+                                                              runtime::MonotonicTime expiry_time) {
   SmallArena arena;
   auto& command = arena.create_message<proto::PartitionCommand>();
   command.unsafe_arena_set_allocated_prepare(borrow_message(request));
@@ -47,7 +47,9 @@ Task<Result<proto::PrepareReply>> Participant::handle_prepare(
       if (!status) co_return status.error();
       continue;
     }
-    auto applied = co_await term_.propose(command);
+    // The sender would repeat the request after Error::kOverloaded.
+    if (term_.shard.loop.get_monotonic_time() >= expiry_time) co_return Error::kConflict;
+    auto applied = co_await term_.propose_before_expiry(command, expiry_time);
     if (!applied) co_return applied.error();
     auto& outcome = std::any_cast<PrepareOutcome&>(*applied);
     if (outcome.reply) co_return std::move(*outcome.reply);

@@ -12,7 +12,9 @@ class Participant {
  public:
   explicit Participant(LeaderTerm& term) : term_(term) {}
 
-  Task<Result<proto::PrepareReply>> handle_prepare(const proto::PrepareRequest& request);
+  // Fails with Error::kConflict if the intent is not proposed before `expiry_time`.
+  Task<Result<proto::PrepareReply>> handle_prepare(const proto::PrepareRequest& request,
+                                                   runtime::MonotonicTime expiry_time);
   // Succeeds once the decision is durable, so that the home partition may forget it.
   Task<Result<void>> handle_resolve(const proto::ResolveRequest& request);
   Task<Result<proto::FenceAttemptReply>> handle_fence(const proto::FenceAttemptRequest& request);

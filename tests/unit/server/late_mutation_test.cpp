@@ -1,5 +1,4 @@
-// Expected failures, for a known issue in README.md: mutations that apply after their caller's
-// exit.
+// A cancelled rename takes effect before the requests that follow its caller's exit, or never.
 #include <gtest/gtest.h>
 
 #include "unit/server/simulated_cluster.h"
@@ -10,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Server 1 leads partition 0, which has `source_` and `target_`.
-class KnownIssueLateMutationTest : public testing::Test {
+class LateMutationTest : public testing::Test {
  protected:
   ObjectId create_directory(ObjectId parent, const std::string& name, std::uint32_t partition) {
     return simulation_
@@ -30,12 +29,6 @@ class KnownIssueLateMutationTest : public testing::Test {
     return simulation_.run_task(caller_->lookup({}, target_, "out"));
   }
 
-  void expect_late_rename() {
-    simulation_.run_for(10s);
-    EXPECT_TRUE(lookup_target())
-        << "the known issue is gone: replace this test and its README entry";
-  }
-
   SimulatedCluster cluster_;
   simulation::Simulation& simulation_ = cluster_.get_simulation();
   simulation::SimulatedNetwork& network_ = simulation_.get_network();
@@ -49,7 +42,7 @@ class KnownIssueLateMutationTest : public testing::Test {
   ObjectId target_ = create_directory(create_directory(kRootId, "parent", 1), "target", 0);
 };
 
-TEST_F(KnownIssueLateMutationTest, LoggedRenameAppliesAfterTheExitOfItsCaller) {
+TEST_F(LateMutationTest, LoggedRenamePrecedesTheFirstReadAfterAnOutage) {
   ASSERT_TRUE(simulation_.run_task(caller_->create_file({}, source_, "out.tmp", {})));
   simulation_.run_for(5s);
   // The leader logs the rename, but no quorum exists until the caller has exited.
@@ -61,10 +54,10 @@ TEST_F(KnownIssueLateMutationTest, LoggedRenameAppliesAfterTheExitOfItsCaller) {
   // Server 1 has the longer log, so it wins the election against server 2.
   network_.heal_partitions();
   network_.partition_hosts({servers_[0], servers_[1]}, {servers_[2]});
-  expect_late_rename();
+  EXPECT_TRUE(lookup_target());
 }
 
-TEST_F(KnownIssueLateMutationTest, DirectoryMoveAppliesAfterTheExitOfItsCaller) {
+TEST_F(LateMutationTest, DirectoryMoveIsNotAppliedAfterTheExitOfItsCaller) {
   create_directory(source_, "out.tmp", 0);
   simulation_.run_for(5s);
   // The request arrives shortly before its expiry. After the validation of its ancestors, it waits
@@ -81,7 +74,8 @@ TEST_F(KnownIssueLateMutationTest, DirectoryMoveAppliesAfterTheExitOfItsCaller) 
   network_.partition_hosts({"admin:1"}, servers_);
   simulation_.run_task(caller_->wait_for_cancelled_mutations());
   ASSERT_TRUE(lookup_target().has_error(Error::kNotFound));
-  expect_late_rename();
+  simulation_.run_for(10s);
+  EXPECT_TRUE(lookup_target().has_error(Error::kNotFound));
 }
 
 }  // namespace
