@@ -73,6 +73,9 @@ class ExtendedClient : public Client {
   // Fails with Error::kLockLost if this client's locks on `file` have expired.
   virtual Task<Result<void>> confirm_locks(Context context, ObjectId file) = 0;
 
+  // Client::get_parent, but also for a directory that was removed with
+  // Feature::kRemovedDirectoryParent.
+  virtual Task<Result<ObjectId>> get_last_parent(Context context, ObjectId directory) = 0;
   // Client::remove_directory and Client::rename with a condition.
   virtual Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) = 0;
   virtual Task<Result<void>> rename_entry(Context context, EntryOperand source, EntryOperand target,

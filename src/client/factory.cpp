@@ -193,6 +193,9 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<std::string>> read_symlink(Context context, ObjectId symlink) override {
     return client::read_symlink(session_, start_call(context), symlink);
   }
+  Task<Result<ObjectId>> get_last_parent(Context context, ObjectId directory) override {
+    return client::get_parent(session_, start_call(context), directory, Via::kDescriptor);
+  }
   Task<Result<ObjectId>> get_parent(Context context, ObjectId directory) override {
     return client::get_parent(session_, start_call(context), directory);
   }

@@ -33,6 +33,7 @@ enum class Feature : std::uint32_t {
   kSquashedLockCheck = 4,     // A root-squashed caller cannot lock what only root may open.
   kBufferReports = 4,         // WriteRequest.buffer_report, and write_barrier_time.
   kForwardedExpiry = 4,       // A forwarding server converts Request.expiry_milliseconds.
+  kRemovedDirectoryParent = 4,  // A removed directory keeps ObjectRecord.parent.
 };
 
 // The range of ClusterMap.feature_version that this release supports.

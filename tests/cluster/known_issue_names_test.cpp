@@ -54,15 +54,6 @@ TEST_F(KnownIssueNameTest, HandleOfANinthInodeIsStaleOnAnotherMount) {
                      "the handle is stale");
 }
 
-TEST_F(KnownIssueNameTest, MovedAndRemovedDirectoryKeepsItsOldParent) {
-  create_directories({"old/job", "new"});
-  const FileDescriptor job = open_file(a / "old/job", O_RDONLY);
-  fs::rename(b / "old/job", b / "new/job");
-  fs::remove(b / "new/job");
-  expect_known_issue(get_stat(make_relative_path(job, "..")).st_ino == get_stat(b / "old").st_ino,
-                     "\"..\" is the old parent");
-}
-
 TEST_F(KnownIssueNameTest, HandleOfARemovedFileOpensAsAPath) {
   write_text_file(b / "file", "");
   const FileDescriptor cached_inode = open_file(a / "file", O_PATH);

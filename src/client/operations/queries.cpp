@@ -131,13 +131,14 @@ Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId sym
   co_return reply->read_symlink().target();
 }
 
-Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory) {
+Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory, Via via) {
   if (const auto parent = find_cached_parent(session, call, directory)) {
     co_await session.record_hit();
     co_return *parent;
   }
   proto::Query query;
   query.mutable_get_parent()->set_directory(to_underlying(directory));
+  query.mutable_get_parent()->set_includes_removed(via == Via::kDescriptor);
   const auto reply = co_await session.send_query(call, get_partition(directory), std::move(query));
   if (!reply) co_return reply.error();
   co_return ObjectId{reply->get_parent().parent()};

@@ -17,7 +17,8 @@ Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId ob
 Task<Result<proto::ReadReply>> send_read(Session& session, const Call& call,
                                          proto::ReadRequest request);
 Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId symlink);
-Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory);
+Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory,
+                                  Via via = Via::kHandle);
 
 // Returns a file's attributes and one page of its extents.
 Task<Result<proto::ReadReply>> read_extents(Session& session, const Call& call, ObjectId file,

@@ -67,9 +67,11 @@ Result<void> read_symlink(const proto::ReadSymlinkRequest& request, View& view,
 Result<void> get_parent(const proto::GetParentRequest& request, View& view,
                         proto::GetParentReply& reply) {
   const auto directory =
-      view.read_object({ObjectId{request.directory()}, Lock::Scope::kLinks, {}}, Via::kHandle);
+      view.read_object({ObjectId{request.directory()}, Lock::Scope::kLinks, {}},
+                       request.includes_removed() ? Via::kDescriptor : Via::kHandle);
   if (!directory) return directory.error();
   if (!directory->is_directory()) return Error::kNotDirectory;
+  if (directory->is_orphan() && directory->first_link == Link{}) return Error::kStale;
   const bool is_root_directory = directory->id == kRootId;
   reply.set_parent(to_underlying(is_root_directory ? kRootId : directory->first_link.directory));
   return {};

@@ -146,7 +146,7 @@ bool preview_step(const PartitionState& state, const Step& step, Timestamp time,
   if (const auto* move = step.get_if<Step::MoveLink>()) {
     object.first_link = move->new_link;
   } else {
-    object.first_link = {};
+    object.first_link = state.objects.make_removed_link(object);
     object.link_count = 0;
   }
   ++object.link_version;

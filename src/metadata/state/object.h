@@ -21,8 +21,8 @@ struct Link {
 };
 
 struct Object : Attributes {
-  // The link that resolve_paths follows. Empty for the root and for an orphan. Further hard links
-  // are separate cells.
+  // The link that resolve_paths follows. Further hard links are separate cells. Empty for the root
+  // and for an orphan, except that a removed directory may keep `directory`.
   Link first_link;
   std::uint64_t link_version = 0;   // Increases whenever `first_link` changes.
   std::uint32_t depth = 0;          // Of a directory when it was created. Only guides placement.

@@ -131,7 +131,7 @@ void ObjectTable::remove_link(Object& object, const Link& link) {
     store_.erase(row, make_link_column(link));
     return;
   }
-  object.first_link = {};
+  object.first_link = make_removed_link(object);
   ++object.link_version;
   if (object.is_orphan()) return;
 
@@ -143,6 +143,12 @@ void ObjectTable::remove_link(Object& object, const Link& link) {
   });
   check(!object.first_link.name.empty(), "an object has one stored link per link count");
   store_.erase(row, make_link_column(object.first_link));
+}
+
+Link ObjectTable::make_removed_link(const Object& object) const {
+  const bool keeps_parent =
+      object.is_directory() && header_.has_feature(protocol::Feature::kRemovedDirectoryParent);
+  return {keeps_parent ? object.first_link.directory : ObjectId{}, ""};
 }
 
 void ObjectTable::move_link(Object& object, const Link& old_link, Link new_link) {

@@ -39,6 +39,8 @@ class ObjectTable {
   [[nodiscard]] bool has_link(const Object& object, const Link& link) const;
   void add_link(Object& object, const Link& link);
   void remove_link(Object& object, const Link& link);
+  // Returns the `first_link` that `object` gets when that link is removed.
+  [[nodiscard]] Link make_removed_link(const Object& object) const;
   void move_link(Object& object, const Link& old_link, Link new_link);
 
   [[nodiscard]] storage::RowKey get_row(ObjectId id) const;

@@ -54,6 +54,8 @@ struct Dentry {
   bool is_private = false;
   // An alias that only a finished rename(2) has used. The next lookup of `entry` replaces it.
   bool is_obsolete = false;
+  // The directory was removed from another parent. Only then is a removed one reconnected.
+  bool needs_last_parent = false;
   // Nodes that were above it before a move, the earliest first.
   std::vector<fuse_ino_t> former_ancestors;
   // The thread whose system call may be changing `entry` or `is_hashed`.

@@ -184,14 +184,20 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
 
   const ObservationId observation = dentries.start_observation();
   if (is_path_confirmed_by_cache(state, node)) co_return Result<void>();
-  const auto parent =
-      co_await state.client.get_parent(upcall.get_context_without_groups(), dentry->object);
+  const Context context = upcall.get_context_without_groups();
+  const ObjectId directory = dentry->object;
+  auto parent = co_await state.client.get_parent(context, directory);
+  const bool is_removed = parent.has_error(Error::kStale);
+  if (is_removed) parent = co_await state.client.get_last_parent(context, directory);
   dentry = dentries.find(node);
   if (dentry == nullptr || parent.has_error(Error::kStale) || parent.has_error(Error::kNotFound)) {
-    co_return Result<void>();  // The directory was removed.
+    co_return Result<void>();  // The directory was removed, and its last parent is not stored.
   }
   if (!parent) co_return parent.error();
-  if (dentry->mover == nullptr && state.nodes.get_object(dentry->entry.parent) == *parent) {
+  const bool has_parent = state.nodes.get_object(dentry->entry.parent) == *parent;
+  if (is_removed && has_parent) co_return Result<void>();
+  dentry->needs_last_parent |= is_removed;
+  if (dentry->mover == nullptr && has_parent) {
     dentry->confirmed_by = std::max(dentry->confirmed_by, observation);
     // A walk that only passes through the node must not take the entry from another one.
     const bool is_passing =

@@ -22,13 +22,14 @@ constexpr std::chrono::milliseconds kPollInterval{1};
 constexpr std::chrono::milliseconds kLookupLockTimeout{4};
 constexpr int kMaxHandleTimeoutCount = 60;
 constexpr int kMaxNameCheckCount = 8;
+constexpr std::size_t kMaxRemovedDepth = 64;
 constexpr int kMaxAttemptCount = 1000;
 // Walkers wait for the locks of callers, which may in turn need one of the other threads.
 constexpr std::size_t kMaxWalkerCount = SyscallThreadPool::kMaxThreadCount / 2;
 
 struct PathComponent {
   ObjectId object{};
-  std::string name;
+  std::string name;  // Empty if the directory was removed.
 };
 
 // Reads the names first, and then each parent. Returns Error::kConflict if they do not match.
@@ -66,13 +67,29 @@ Task<Result<std::vector<PathComponent>>> read_path(Client& client, ObjectId dire
   co_return co_await try_read_path(client, directory, /*checks_names=*/false);
 }
 
+// Like read_path, but follows the last parent of each removed directory.
+Task<Result<std::vector<PathComponent>>> read_last_path(client::ExtendedClient& client,
+                                                        ObjectId directory) {
+  const Context context{.timeout = std::nullopt};
+  std::vector<PathComponent> removed_components;
+  auto path = co_await read_path(client, directory);
+  while (path.has_error(Error::kStale) && removed_components.size() < kMaxRemovedDepth) {
+    const auto parent = co_await client.get_last_parent(context, directory);
+    if (!parent) co_return parent.error();
+    removed_components.push_back({std::exchange(directory, *parent), ""});
+    path = co_await read_path(client, directory);
+  }
+  if (path) path->insert(path->end(), removed_components.rbegin(), removed_components.rend());
+  co_return path;
+}
+
 bool is_transient(int error) {
   return error == ESTALE || error == EINTR || error == EAGAIN || error == ELOOP;
 }
 
 }  // namespace
 
-Reconnector::Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
+Reconnector::Reconnector(runtime::EventLoop& loop, client::ExtendedClient& client, NodeTable& nodes,
                          SyscallThreadPool& threads)
     : loop_(loop),
       client_(client),
@@ -228,14 +245,24 @@ fuse_ino_t Reconnector::choose_ancestor(fuse_ino_t node, ObjectId directory, con
 Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node,
                                      fuse_ino_t caller_root) {
   const ObservationId observation = dentries_.start_observation();
-  const auto path = co_await read_path(client_, nodes_.get_object(node));
+  const Dentry* start = dentries_.find(node);
+  const ObjectId directory = nodes_.get_object(node);
+  auto path_reader = start != nullptr && start->needs_last_parent
+                         ? read_last_path(client_, directory)
+                         : read_path(client_, directory);
+  const auto path = co_await path_reader;
   if (!path) co_return path.has_error(Error::kConflict) ? EINTR : ENOENT;
   fuse_ino_t parent = FUSE_ROOT_ID;
+  std::vector<fuse_ino_t> removed_nodes;
   for (const PathComponent& component : *path) {
     if (!nodes_.contains(node)) co_return ENOENT;
     DentryMove move{node, component.object, {parent, component.name}, observation};
     if (&component != &path->back())
       move.node = choose_ancestor(node, move.object, move.target, caller_root);
+    if (component.name.empty()) {
+      move.target.name = DentryTable::make_temporary_name(move.node);
+      removed_nodes.push_back(move.node);
+    }
     const bool keeps_mounts = co_await walker.would_detach_mount(move);
     if (keeps_mounts) move.target.name = DentryTable::make_temporary_name(move.node);
     int error = co_await walker.move_by_lookup(move);
@@ -255,6 +282,9 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node,
     if (error != 0) co_return error;
     if (keeps_mounts && move.node == node) co_await walker.unhash_node(node);
     parent = move.node;
+  }
+  for (const fuse_ino_t removed_node : std::views::reverse(removed_nodes)) {
+    co_await walker.unhash_node(removed_node);
   }
   co_return 0;
 }

@@ -8,6 +8,7 @@
 #include <absl/functional/any_invocable.h>
 #include <absl/functional/function_ref.h>
 
+#include "client/extended_client.h"
 #include "mount/tree/dentry_walker.h"
 #include "runtime/task_scope.h"
 
@@ -26,7 +27,7 @@ class Reconnector {
   static constexpr std::chrono::milliseconds kShortLockTimeout{10};
   static constexpr std::chrono::milliseconds kLongLockTimeout{1000};
 
-  Reconnector(runtime::EventLoop& loop, Client& client, NodeTable& nodes,
+  Reconnector(runtime::EventLoop& loop, client::ExtendedClient& client, NodeTable& nodes,
               SyscallThreadPool& threads);
 
   // Returns the walker that must answer the upcalls of `thread`, or null for any other caller.
@@ -81,7 +82,7 @@ class Reconnector {
   Task<int> try_reconnect(DentryWalker& walker, fuse_ino_t node, fuse_ino_t caller_root);
 
   runtime::EventLoop& loop_;
-  Client& client_;
+  client::ExtendedClient& client_;
   NodeTable& nodes_;
   DentryTable& dentries_;
   SyscallThreadPool& threads_;
