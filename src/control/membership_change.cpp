@@ -3,15 +3,18 @@
 #include <algorithm>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "base/limits.h"
 #include "control/lease_setting.h"
 #include "control/placement.h"
 #include "control/topology.h"
 #include "protocol/cluster_map.h"
+#include "protocol/group_placement.h"
 #include "runtime/tcp_address.h"
 
 namespace tetherfs::control {
@@ -58,21 +61,32 @@ Outcome add_server(proto::ClusterMap& map, const ServerInfo& request) {
   return std::nullopt;
 }
 
-// Returns why `group` cannot serve without `server`. A drained server may stop at any time, so it
-// does not count.
+// Returns those of `voters` that the group cannot count on once `server` stops, including `server`.
+// A drained server may stop at any time. A replica that is no voter yet catches up before it is
+// one.
+std::set<std::uint32_t> find_missing_voters(const Topology& topology,
+                                            const GroupObservation& observed, ServerSpan voters,
+                                            std::uint32_t server) {
+  std::set<std::uint32_t> missing;
+  for (const std::uint32_t voter : voters) {
+    const bool is_behind = absl::c_linear_search(observed.voters, voter) &&
+                           !absl::c_linear_search(observed.caught_up_servers, voter);
+    if (voter == server || is_behind || topology.is_drained(voter)) missing.insert(voter);
+  }
+  return missing;
+}
+
+// Returns why `group` cannot serve without `server` while it has `voters`.
 Outcome check_majority(const Topology& topology, std::uint32_t group,
-                       const GroupObservation& observed, std::uint32_t server) {
+                       const GroupObservation& observed, ServerSpan voters, std::uint32_t server) {
   if (!observed.has_leader())
     return Refusal{fmt::format("{} has no leader with a majority", describe_group(group)), true};
-  if (!absl::c_linear_search(observed.voters, server)) return std::nullopt;
-  if (observed.voters.size() == 1)
+  if (!absl::c_linear_search(voters, server)) return std::nullopt;
+  if (voters.size() == 1)
     return Refusal{fmt::format("it holds the only copy of {}", describe_group(group))};
 
-  std::set<std::uint32_t> missing(observed.voters.begin(), observed.voters.end());
-  for (const std::uint32_t voter : observed.caught_up_servers) {
-    if (voter != server && !topology.is_drained(voter)) missing.erase(voter);
-  }
-  if (2 * missing.size() < observed.voters.size()) return std::nullopt;
+  std::set<std::uint32_t> missing = find_missing_voters(topology, observed, voters, server);
+  if (2 * missing.size() < voters.size()) return std::nullopt;
   missing.erase(server);
   if (missing.empty())
     return Refusal{
@@ -83,13 +97,60 @@ Outcome check_majority(const Topology& topology, std::uint32_t group,
       true};
 }
 
+// A move continues during a drain. Checks the voters after its addition, after its removal, and
+// after its cancellation.
+Outcome check_move(const Topology& topology, const proto::GroupPlacement& group,
+                   const GroupObservation& observed, std::uint32_t server) {
+  if (!group.has_move()) return std::nullopt;
+  const std::vector<std::uint32_t> target = protocol::get_target_servers(group);
+  std::vector<std::uint32_t> combined = observed.voters;
+  for (const std::uint32_t voter : target) {
+    if (!absl::c_linear_search(combined, voter)) combined.push_back(voter);
+  }
+  for (const ServerSpan voters :
+       {ServerSpan(combined), ServerSpan(target), ServerSpan(group.servers())}) {
+    if (Outcome refusal = check_majority(topology, group.group(), observed, voters, server))
+      return Refusal{"with a move in progress, " + refusal->reason, true};
+  }
+  return std::nullopt;
+}
+
+// A chunk needs space on a majority. A group that already lacks that loses nothing by the drain.
+Outcome check_chunk_space(const Topology& topology, const ClusterObservation& observation,
+                          std::uint32_t group, std::uint32_t server) {
+  const GroupObservation& observed = observation.get_group(group);
+  const auto is_disk_full = [&](std::uint32_t voter) {
+    const auto& available_bytes = observation.get_server(voter).available_bytes;
+    return available_bytes && *available_bytes <= kMaxChunkBytes;
+  };
+  if (!absl::c_linear_search(observed.voters, server) || is_disk_full(server)) return std::nullopt;
+  std::set<std::uint32_t> missing =
+      find_missing_voters(topology, observed, observed.voters, server);
+  ServerList full_servers;
+  for (const std::uint32_t voter : observed.voters) {
+    if (is_disk_full(voter) && missing.insert(voter).second) full_servers.push_back(voter);
+  }
+  const std::size_t remaining_count = observed.voters.size() - missing.size();
+  const std::size_t majority_count = observed.voters.size() / 2 + 1;
+  if (remaining_count + 1 != majority_count) return std::nullopt;
+  return Refusal{fmt::format("{} could not store file data, because the disk of server {} is full",
+                             describe_group(group), fmt::join(full_servers, " and server ")),
+                 true};
+}
+
 Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observation,
                      ServerInfo& server) {
   const Topology topology(map, observation);
   for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
     if (!protocol::has_replica_on(*group, ServerId{server.id()})) continue;
-    if (Outcome refusal = check_majority(topology, group->group(),
-                                         observation.get_group(group->group()), server.id()))
+    const GroupObservation& observed = observation.get_group(group->group());
+    if (Outcome refusal =
+            check_majority(topology, group->group(), observed, observed.voters, server.id()))
+      return refusal;
+    if (Outcome refusal = check_move(topology, *group, observed, server.id())) return refusal;
+  }
+  for (const proto::GroupPlacement& group : map.chunk_groups()) {
+    if (Outcome refusal = check_chunk_space(topology, observation, group.group(), server.id()))
       return refusal;
   }
   // A server in any other state has no leaders to lose.
@@ -134,7 +195,8 @@ Outcome check_removal(const proto::ClusterMap& map, const ClusterObservation& ob
                      true};
     }
     if (!observed.has_leader() || observed.caught_up_servers.size() < observed.voters.size()) {
-      if (Outcome refusal = check_majority(topology, group->group(), observed, server))
+      if (Outcome refusal =
+              check_majority(topology, group->group(), observed, observed.voters, server))
         return refusal;
     }
     if (!has_spare_server) {

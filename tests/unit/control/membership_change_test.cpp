@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/cluster_map.h"
+#include "protocol/group_placement.h"
 #include "unit/control/model_cluster.h"
 
 namespace tetherfs::control {
@@ -71,6 +72,69 @@ TEST(DrainTest, LostServerRejoinsAsDrained) {
   ASSERT_EQ(cluster.get_state(1), ServerInfo::LOST);
   cluster.run_until_steady();
   EXPECT_EQ(cluster.get_state(1), ServerInfo::DRAINED);
+}
+
+// Five servers. Every group has caught-up voters on servers 1 to 3.
+class DrainCheckTest : public testing::Test {
+ protected:
+  DrainCheckTest() {
+    const proto::ClusterMap original = ModelCluster(3).get_map();
+    *map.mutable_control_group() = original.control_group();
+    *map.mutable_partitions() = original.partitions();
+    *map.mutable_chunk_groups() = original.chunk_groups();
+    for (const proto::GroupPlacement* group : protocol::list_groups(map))
+      observation.groups[group->group()] = {.voters = {1, 2, 3}, .caught_up_servers = {1, 2, 3}};
+  }
+
+  void start_move(std::uint32_t source, std::uint32_t target) {
+    proto::GroupMove move;
+    move.set_remove_server(source);
+    move.set_add_server(target);
+    protocol::start_move(*map.mutable_chunk_groups(0), move);
+  }
+
+  // Drains `servers` in a copy of `map`, and returns the first refusal or "".
+  [[nodiscard]] std::string drain_servers(std::initializer_list<std::uint32_t> servers) const {
+    proto::ClusterMap next_map = map;
+    for (const std::uint32_t server : servers) {
+      proto::MembershipRequest request;
+      request.set_drain_server(server);
+      if (const auto refusal = apply_membership_change(next_map, observation, request))
+        return refusal->reason;
+    }
+    return "";
+  }
+
+  proto::ClusterMap map = ModelCluster(5).get_map();
+  ClusterObservation observation;
+};
+
+TEST_F(DrainCheckTest, CountsTheTargetOfAMoveAsAVoter) {
+  EXPECT_EQ(drain_servers({1, 4}), "");
+  start_move(3, 4);
+  EXPECT_EQ(drain_servers({1, 5}), "");
+  EXPECT_EQ(drain_servers({4, 5}), "");
+  EXPECT_THAT(drain_servers({1, 4}), HasSubstr("because server 1 is down, drained"));
+  EXPECT_THAT(drain_servers({4, 1}), HasSubstr("because server 4 is down, drained"));
+  EXPECT_THAT(drain_servers({3, 4}), HasSubstr("because server 3 is down, drained"));
+}
+
+TEST_F(DrainCheckTest, CountsTheSourceOfAMoveThatCanBeCancelled) {
+  start_move(3, 4);
+  map.mutable_servers(2)->set_state(ServerInfo::DRAINED);
+  for (const proto::GroupPlacement* group : protocol::list_groups(map))
+    observation.groups[group->group()] = {.voters = {1, 2, 4}, .caught_up_servers = {1, 2, 4}};
+  EXPECT_THAT(drain_servers({1}), HasSubstr("because server 3 is down, drained"));
+}
+
+TEST_F(DrainCheckTest, RefusesOnlyIfChunkWritesWouldLoseTheirMajority) {
+  observation.servers[3].available_bytes = 0;
+  EXPECT_THAT(drain_servers({1}), HasSubstr("the disk of server 3 is full"));
+  EXPECT_EQ(drain_servers({3}), "");
+  EXPECT_EQ(drain_servers({4}), "");
+  observation.servers[2].available_bytes = 0;
+  EXPECT_EQ(drain_servers({1}), "");
+  EXPECT_EQ(drain_servers({2}), "");
 }
 
 TEST(RemovalTest, RefusesToLeaveTooFewFailureDomains) {
