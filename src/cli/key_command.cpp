@@ -119,7 +119,7 @@ void KeyCommands::revoke_key() {
                                  config_.key_file.string(), arguments_.key_id));
   }
   if (get_role(*key) == Role::kAuthority) return retire_authority(key->get_id());
-  cluster_.revoke_keys({key->get_id()});
+  cluster_.revoke_keys(open_authority(), {key->get_id()});
 }
 
 void KeyCommands::retire_authority(KeyId id) const {
@@ -133,7 +133,7 @@ void KeyCommands::retire_authority(KeyId id) const {
     throw SetupError(fmt::format("this authority signed key {}; rotate or revoke that first",
                                  describe_key(key)));
   }
-  cluster_.revoke_keys({id});
+  cluster_.revoke_keys(authority, {id});
   std::erase_if(signing_key.authorities, [id](const auto& each) { return each.get_id() == id; });
   authority.set_signing_key(std::move(signing_key));
 }
@@ -160,7 +160,7 @@ void KeyCommands::rotate_key() {
       print_error(fmt::format("{} has a new key, but key {} may still be valid; repeat the command",
                               arguments_.key_path.string(), format_key_id(revocations.front())));
     };
-    cluster_.revoke_keys(revocations);
+    cluster_.revoke_keys(authority, revocations);
     std::move(report_failure).Cancel();
     for (const KeyId id : revocations) authority.clear_pending_revocations(id);
     authority.clear_pending_revocations(new_id);

@@ -51,10 +51,19 @@ void TrustPolicyClient::require_clients_to_trust_authority(
     const runtime::KeyAuthority& authority) const {
   const runtime::Key& signing_key = authority.get_signing_key();
   if (signing_key.authorities.size() == 1) return;
-  for (const runtime::Certificate& key : list_valid_keys(authority)) {
+  const auto is_old_client_key = [&](const runtime::Certificate& key) {
     const runtime::Role role = key.get_subject().principal.role;
     const bool is_client = role == runtime::Role::kClient || role == runtime::Role::kAdmin;
-    if (!is_client || key.get_issuer_id() == signing_key.certificate.get_id()) continue;
+    return is_client && key.get_issuer_id() != signing_key.certificate.get_id();
+  };
+  // A restore rotates a server's key while the cluster is stopped.
+  if (std::ranges::none_of(authority.list_certificates(), [&](const runtime::Certificate& key) {
+        return is_old_client_key(key) && !authority.has_recorded_revocation(key.get_id());
+      })) {
+    return;
+  }
+  for (const runtime::Certificate& key : list_valid_keys(authority)) {
+    if (!is_old_client_key(key)) continue;
     throw SetupError(fmt::format(
         "key {} predates the authority and would refuse this server; rotate and revoke it first",
         describe_key(key)));
@@ -67,11 +76,13 @@ void TrustPolicyClient::add_authority(const runtime::Certificate& authority) con
   wait_for_servers(call_control_group(std::move(request)).version());
 }
 
-void TrustPolicyClient::revoke_keys(const std::vector<runtime::KeyId>& keys) const {
+void TrustPolicyClient::revoke_keys(const runtime::KeyAuthority& authority,
+                                    const std::vector<runtime::KeyId>& keys) const {
   proto::Request request;
   proto::TrustPolicy& policy = *request.mutable_add_trust_policy();
   for (const runtime::KeyId key : keys) policy.add_revoked_keys(to_underlying(key));
   wait_for_servers(call_control_group(std::move(request)).version());
+  for (const runtime::KeyId key : keys) authority.record_revocation(key);
 }
 
 proto::ClusterMap TrustPolicyClient::call_control_group(proto::Request request) const {

@@ -31,7 +31,8 @@ class TrustPolicyClient {
   // Both return once every server that answers enforces the change. They warn of the other servers,
   // which learn it when they next reach the control group.
   void add_authority(const runtime::Certificate& authority) const;
-  void revoke_keys(const std::vector<runtime::KeyId>& keys) const;
+  void revoke_keys(const runtime::KeyAuthority& authority,
+                   const std::vector<runtime::KeyId>& keys) const;
 
  private:
   [[nodiscard]] proto::ClusterMap call_control_group(proto::Request request) const;

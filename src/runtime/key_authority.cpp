@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kSigningKeyFileName = "authority.key";
 constexpr const char* kCertificateExtension = ".pem";
+constexpr const char* kRevokedExtension = ".revoked";
 
 }  // namespace
 
@@ -72,6 +73,14 @@ std::vector<KeyId> KeyAuthority::list_pending_revocations(KeyId key) const {
 
 void KeyAuthority::clear_pending_revocations(KeyId key) const {
   fs::remove(get_revocations_path(key));
+}
+
+void KeyAuthority::record_revocation(KeyId key) const {
+  write_private_file(directory_ / (format_key_id(key) + kRevokedExtension), "");
+}
+
+bool KeyAuthority::has_recorded_revocation(KeyId key) const {
+  return fs::exists(directory_ / (format_key_id(key) + kRevokedExtension));
 }
 
 fs::path KeyAuthority::get_revocations_path(KeyId key) const {

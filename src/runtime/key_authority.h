@@ -30,6 +30,10 @@ class KeyAuthority {
   [[nodiscard]] std::vector<KeyId> list_pending_revocations(KeyId key) const;
   void clear_pending_revocations(KeyId key) const;
 
+  // Records that the cluster has stored the revocation of `key`. It may have others too.
+  void record_revocation(KeyId key) const;
+  [[nodiscard]] bool has_recorded_revocation(KeyId key) const;
+
   // Returns the certificates of all issued keys and of all signing keys, ordered by id.
   [[nodiscard]] std::vector<Certificate> list_certificates() const;
 

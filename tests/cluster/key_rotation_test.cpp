@@ -69,6 +69,21 @@ TEST(KeyRotationTest, AddingAServerIsRefusedWhileClientsWouldNotTrustIt) {
   EXPECT_FALSE(fs::exists(cluster.get_server_directory(2)));
 }
 
+TEST(KeyRotationTest, RotatesAServerKeyOfAStoppedClusterWithTwoAuthorities) {
+  const TestCluster cluster(1);
+  const fs::path server_key = get_server_key_path(cluster, 1);
+  require_key_command(cluster, {"rotate-authority"});
+  require_key_command(cluster, {"rotate", "--revoke", cluster.get_directory() / "client.key"});
+  EXPECT_THAT(run_key_command(cluster, {"rotate", server_key}),
+              has_failure(1, "would refuse this server"));
+  require_key_command(cluster, {"rotate", "--revoke", cluster.get_directory() / "admin.key"});
+  cluster.stop();
+  EXPECT_THAT(run_key_command(cluster, {"rotate", server_key, "--timeout-seconds", "0.1"}),
+              has_exit_status(0));
+  cluster.start();
+  EXPECT_THAT(get_root_handle(cluster.get_client_config(), 1), has_exit_status(0));
+}
+
 TEST(KeyRotationTest, RepeatedRotationRevokesTheKeysOfFailedAttempts) {
   const TestCluster cluster(1);
   const fs::path key = cluster.get_directory() / "client.key";
