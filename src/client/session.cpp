@@ -63,7 +63,9 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
       decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr) {}
 
 Call Session::start_call(Context context) const {
-  Call call{.credentials = std::move(context.credentials), .thread = context.thread};
+  Call call{.credentials = std::move(context.credentials),
+            .thread = context.thread,
+            .sequence = fence_.allocate_sequence()};
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   const auto max_timeout =
       std::chrono::floor<std::chrono::milliseconds>(runtime::kNoDeadline - now);
@@ -145,6 +147,12 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   if (const auto status = co_await start_request(partition, call.deadline); !status) {
     co_return status.error();
   }
+  WriteOrigin origin;
+  if (call.origin != nullptr) {
+    origin = *call.origin;
+  } else if (call.sequence != 0) {
+    origin = co_await fence_.resolve_origin(call.thread, call.credentials.uid, call.sequence);
+  }
   MutationWindow::Slot slot(mutation_windows_.try_emplace(partition, loop_).first->second,
                             call.deadline);
   if (slot.is_waiting() && !co_await slot.wait_for_admission()) co_return Error::kUnavailable;
@@ -154,6 +162,7 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
     retained.session_index =
         uses_lock_lease(mutation) ? 0 : sequencer_.choose_session_index(partition);
   }
+  const bool is_repeated = retained.reservation.has_value();
   const std::uint64_t session_index = retained.session_index;
   while (!retained.reservation && sequencer_.is_window_full(partition, session_index)) {
     if (!co_await window_opened_.wait(call.deadline)) co_return Error::kUnavailable;
@@ -175,38 +184,35 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   protocol::encode(call.credentials, *mutation.mutable_credentials());
   proto::Request request;
   request.set_group(to_underlying(partition));
+  request.set_may_be_applied(is_repeated);
   *request.mutable_mutation() = std::move(mutation);
-  auto response = co_await (call.thread != 0 && fence_.confirm_locks
-                                ? send_fenced_mutation(call, std::move(request))
-                                : leases_.send_mutation(std::move(request), call.deadline));
+  auto response =
+      co_await (origin.caller ? send_fenced_mutation(call, origin, std::move(request))
+                              : leases_.send_mutation(std::move(request), call.deadline));
   retained.reservation.reset();
   if (!response) co_return response.error();
   co_return std::move(*response->mutable_mutation());
 }
 
-Task<Result<void>> Session::confirm_caller_locks(const Call& call) const {
-  if (call.thread == 0 || !fence_.confirm_locks) co_return {};
-  co_return co_await fence_.confirm_locks(call.thread);
-}
-
 // Each attempt ends, in the servers too, before any lock can expire.
 Task<Result<proto::Response>> Session::send_fenced_mutation(const Call& call,
+                                                            const WriteOrigin& origin,
                                                             proto::Request request) {
   while (true) {
-    const runtime::MonotonicTime expiry_time = fence_.get_next_expiry_time();
-    if (const auto status = co_await confirm_caller_locks(call); !status) {
+    const runtime::MonotonicTime expiry_time = lock_leases_.get_next_expiry_time();
+    if (const auto status = co_await fence_.confirm_locks(origin, call.deadline); !status) {
       co_return request.may_be_applied() ? Error::kOutcomeUnknown : status.error();
     }
     // The confirmation may have waited for a renewal.
-    if (fence_.get_next_expiry_time() < expiry_time) continue;
-    if (expiry_time >= call.deadline)
-      co_return co_await leases_.send_mutation(std::move(request), call.deadline);
-    auto response = co_await leases_.send_mutation(request, expiry_time);
+    if (lock_leases_.get_next_expiry_time() < expiry_time) continue;
+    auto response = co_await leases_.send_mutation(request, std::min(expiry_time, call.deadline));
     const bool is_unknown = response.has_error(Error::kOutcomeUnknown);
     const bool has_timed_out = response.has_error(Error::kUnavailable) ||
                                (is_unknown && loop_.get_monotonic_time() >= expiry_time);
     if (!has_timed_out) co_return response;
     if (is_unknown) request.set_may_be_applied(true);
+    if (expiry_time >= call.deadline)
+      co_return request.may_be_applied() ? Error::kOutcomeUnknown : Error::kUnavailable;
   }
 }
 

@@ -119,8 +119,10 @@ Task<Result<proto::Response>> LeaseClient::release_and_mutate(proto::Request req
   OwnMutation mutation(cache_, request.mutation());
   request_grants(request);
   add_released_items(request, mutation.get_released_items());
+  // The cache may already include the effect of an earlier call with this request id.
+  const bool is_repeated = request.may_be_applied();
   auto response = co_await call_and_apply(std::move(request), deadline);
-  if (response) mutation.record_success(response->mutation());
+  if (response && !is_repeated) mutation.record_success(response->mutation());
   co_return response;
 }
 
