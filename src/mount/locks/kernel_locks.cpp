@@ -11,6 +11,8 @@ namespace {
 // may belong to a descriptor that is already closed. A request that must not wait does so for this
 // long.
 constexpr std::chrono::milliseconds kReleaseDelay{50};
+// A RELEASE that is later than this is due to munmap(2), and not to the last close(2).
+constexpr std::chrono::seconds kMaxReleaseDelay{1};
 
 // Servers check no permission for a lock: the kernel has checked the descriptor's access mode.
 Context make_context() { return {.timeout = std::nullopt}; }
@@ -56,6 +58,7 @@ struct KernelLocks::LockingDescriptor {
   client::Notifier deadline_changed{loop};
   absl::btree_multiset<runtime::MonotonicTime> read_start_times;  // Of the READs in progress.
   std::uint64_t flush_count = 0;
+  std::uint64_t flush_sequence = 0;  // LockFence::allocate_sequence at the latest FLUSH.
   bool is_released = false;
   // A READ that arrives from this time on was queued after the latest FLUSH.
   runtime::MonotonicTime final_read_limit = runtime::MonotonicTime::min();
@@ -92,8 +95,13 @@ Task<Result<void>> KernelLocks::set_fcntl_lock(ObjectId file, std::uint64_t desc
     add_locking_descriptor(descriptor);
   }
   const LockOwner lock_owner{owner, LockKind::kFcntl};
-  if (on_conflict == OnLockConflict::kFail) co_return co_await try_lock(file, lock_owner, range);
-  co_return co_await client_.set_lock(make_context(), file, lock_owner, range, on_conflict);
+  const auto status =
+      co_await (on_conflict == OnLockConflict::kFail
+                    ? try_lock(file, lock_owner, range)
+                    : client_.set_lock(make_context(), file, lock_owner, range, on_conflict));
+  // Another thread may have closed `descriptor` before the grant. Only its RELEASE follows then.
+  if (status && range.mode != LockMode::kUnlocked) latest_descriptors_[{file, owner}] = descriptor;
+  co_return status;
 }
 
 Task<Result<void>> KernelLocks::set_flock_lock(ObjectId file, std::uint64_t descriptor,
@@ -131,6 +139,7 @@ void KernelLocks::record_flush(ObjectId file, std::uint64_t descriptor) {
   if (entry == locking_descriptors_.end()) return;
   flushed_descriptors_.emplace(file, descriptor);
   ++entry->second->flush_count;
+  entry->second->flush_sequence = client_.get_lock_fence().allocate_sequence();
   entry->second->final_read_limit = runtime::kNoDeadline;
   entry->second->set_release_deadline(loop_.get_monotonic_time() + kReleaseDelay);
 }
@@ -141,11 +150,17 @@ void KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t descript
   const auto released = locking_descriptors_.extract(descriptor);
   if (!released) return;
   flushed_descriptors_.erase({file, descriptor});
-  unlocks_.spawn(discard_status(unlock(file, {descriptor, LockKind::kFlock})));
+  const auto start_unlock = [&, &closed = *released.mapped()](LockOwner owner) {
+    // A call that has overtaken the RELEASE was made without the lock.
+    if (loop_.get_monotonic_time() < closed.release_deadline + kMaxReleaseDelay)
+      client_.get_lock_fence().record_unlock_request({file, owner}, closed.flush_sequence);
+    unlocks_.spawn(discard_status(unlock(file, owner)));
+  };
+  start_unlock({descriptor, LockKind::kFlock});
   auto entry = latest_descriptors_.lower_bound({file, 0});
   while (entry != latest_descriptors_.end() && entry->first.first == file) {
     if (entry->second == descriptor) {
-      unlocks_.spawn(discard_status(unlock(file, {entry->first.second, LockKind::kFcntl})));
+      start_unlock({entry->first.second, LockKind::kFcntl});
       entry = latest_descriptors_.erase(entry);
     } else {
       ++entry;

@@ -9,10 +9,10 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "client/extended_client.h"
 #include "mount/locks/background_barrier.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
-#include "tetherfs/client.h"
 
 namespace tetherfs::mount {
 
@@ -42,8 +42,8 @@ class KernelLocks {
     runtime::MonotonicTime start_time_;
   };
 
-  KernelLocks(runtime::EventLoop& loop, Client& client, const DescriptorTable& descriptors,
-              SyscallThreadPool& threads)
+  KernelLocks(runtime::EventLoop& loop, client::ExtendedClient& client,
+              const DescriptorTable& descriptors, SyscallThreadPool& threads)
       : loop_(loop), client_(client), barrier_(loop, descriptors, threads) {}
 
   // `owner` is fuse_file_info::lock_owner, and `descriptor` is fuse_file_info::fh.
@@ -78,7 +78,7 @@ class KernelLocks {
   Task<Result<void>> unlock(ObjectId file, LockOwner owner);
 
   runtime::EventLoop& loop_;
-  Client& client_;
+  client::ExtendedClient& client_;
   BackgroundBarrier barrier_;
   // By file and fcntl owner: the descriptor of its latest request. The kernel reuses the owner of a
   // closed descriptor before its RELEASE arrives, which must then leave the new locks alone.
