@@ -1,12 +1,12 @@
 #include "mount/threads/lock_holders.h"
 
-#include <algorithm>
-#include <cerrno>
-#include <csignal>
-#include <cstdint>
+#include <linux/kcmp.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
 #include <filesystem>
 #include <fstream>
-#include <functional>
 #include <limits>
 #include <string>
 #include <string_view>
@@ -14,163 +14,172 @@
 
 #include <fmt/core.h>
 
-#include "base/ids.h"
-#include "base/planted_bug.h"
 #include "mount/threads/mount_table.h"
+#include "mount/threads/thread_progress.h"
+#include "mount/threads/thread_tracker.h"
 
 namespace tetherfs::mount {
 namespace {
 
-constexpr std::size_t kMaxUnrelatedThreadCount = 1024;
-constexpr std::size_t kMaxCachedThreadCount = 65536;
+using client::Caller;
+using client::SharedCaller;
 
-// Returns the number after `expected_key` in a file of /proc, or 0.
-std::uint64_t read_field(const std::filesystem::path& path, std::string_view expected_key) {
-  std::ifstream file(path);
-  for (std::string key; file >> key && key != expected_key;) {
-    file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
-  }
+// Too short for the reuse of a thread id.
+constexpr std::chrono::milliseconds kAncestryLifetime{200};
+// Each is about 100 times the duration of the reads from /proc.
+constexpr std::chrono::milliseconds kMinSnapshotLifetime{20};
+constexpr std::chrono::milliseconds kLifetimePerDescriptor{1};
+constexpr std::chrono::microseconds kLifetimePerMapping{100};
+// Such a snapshot is too slow to read for each call.
+constexpr std::chrono::seconds kLargeSnapshotLifetime{1};
+constexpr std::chrono::seconds kRemovalInterval{10};
+
+struct Snapshot {
+  Caller caller;
+  runtime::Duration lifetime = kMinSnapshotLifetime;
+};
+
+bool is_identified(pid_t thread) {
+  static const bool has_own_proc = has_own_proc_file_system();
+  return has_own_proc && thread != kUnknownThread;
+}
+
+void skip_line(std::istream& file) {
+  file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+}
+
+// Returns the number after the next `expected_key` in a file of /proc, or 0.
+std::uint64_t read_field(std::istream& file, std::string_view expected_key) {
+  for (std::string key; file >> key && key != expected_key;) skip_line(file);
   std::uint64_t value = 0;
   file >> value;
   return value;
 }
 
-// Returns 0 if `thread` has exited or has no visible parent.
-pid_t read_parent(pid_t thread) {
-  return static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", thread), "PPid:"));
+// A thread with a descriptor table of its own counts as a child of its process.
+std::vector<std::int64_t> read_ancestry(pid_t thread) {
+  std::vector<std::int64_t> ancestry;
+  for (std::uint64_t ancestor = thread; ancestor != 0;) {
+    std::ifstream status(fmt::format("/proc/{}/status", ancestor));
+    const auto process = static_cast<std::int64_t>(read_field(status, "Tgid:"));
+    ancestry.push_back(process != 0 ? process : static_cast<std::int64_t>(ancestor));
+    ancestor = read_field(status, "PPid:");
+  }
+  if (ancestry.front() != thread &&
+      syscall(SYS_kcmp, thread, ancestry.front(), KCMP_FILES, 0, 0) > 0) {
+    ancestry.insert(ancestry.begin(), thread);
+  }
+  return ancestry;
 }
-
-// Returns 0 if `thread` has exited.
-pid_t read_process(pid_t thread) {
-  return static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", thread), "Tgid:"));
-}
-
-struct LockedFile {
-  std::optional<dev_t> device;
-  ObjectId id;
-};
 
 // Sends no upcall. Linux shows the inode number from 5.14 on.
-bool has_descriptor(pid_t thread, const LockedFile& file) {
+void add_open_files(pid_t thread, std::optional<dev_t> device, Snapshot& snapshot) {
+  absl::flat_hash_map<int, std::vector<ObjectId>> files_by_mount;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread), error);
        !error && entry != end(entry); entry.increment(error)) {
-    if (read_field(entry->path(), "ino:") != to_underlying(file.id)) continue;
-    const auto mount_id = static_cast<int>(read_field(entry->path(), "mnt_id:"));
-    if (!file.device || !has_other_device(thread, mount_id, *file.device)) return true;
+    std::ifstream file(entry->path());
+    const auto mount_id = static_cast<int>(read_field(file, "mnt_id:"));
+    files_by_mount[mount_id].push_back(ObjectId{read_field(file, "ino:")});
+    snapshot.lifetime += kLifetimePerDescriptor;
   }
-  return false;
+  if (device) {
+    for (const int mount_id : list_other_mount_ids(thread, *device)) files_by_mount.erase(mount_id);
+  }
+  for (const auto& [mount_id, files] : files_by_mount)
+    snapshot.caller.files.insert(files.begin(), files.end());
 }
 
-// A thread that is exiting shows no descriptors.
-bool has_exited(pid_t thread) {
-  std::error_code error;
-  return std::filesystem::is_empty(fmt::format("/proc/{}/fdinfo", thread), error) ||
-         error == std::errc::no_such_file_or_directory;
-}
-
-bool is_holder(pid_t thread, pid_t locking_thread, const LockedFile& file) {
-  const pid_t locking_process = read_process(locking_thread);
-  for (pid_t ancestor = thread; ancestor != 0; ancestor = read_parent(ancestor)) {
-    // `locking_thread` may have a descriptor table of its own.
-    if (ancestor == locking_thread ||
-        (ancestor == locking_process && has_descriptor(ancestor, file)))
-      return true;
+void add_mapped_files(pid_t thread, std::optional<dev_t> device, Snapshot& snapshot) {
+  const std::string expected_device =
+      device ? fmt::format("{:02x}:{:02x}", major(*device), minor(*device)) : "";
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread));
+  std::uint64_t inode = 0;
+  for (std::string range, flags, offset, device_number;
+       maps >> range >> flags >> offset >> device_number >> inode; skip_line(maps)) {
+    if (flags.ends_with('s') && (!device || device_number == expected_device))
+      snapshot.caller.files.insert(ObjectId{inode});
+    snapshot.lifetime += kLifetimePerMapping;
   }
-  return has_descriptor(thread, file);
 }
 
 }  // namespace
 
-LockHolders::LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks,
-                         std::optional<dev_t> device)
-    : client_(client), workers_(workers), locks_(locks), device_(device) {
-  if (is_planted(PlantedBug::kNoLockFence)) return;
-  client_.set_lock_confirmer(std::bind_front(&LockHolders::confirm_locks, this));
-}
-
-void LockHolders::record_lock(const client::HeldLock& lock, std::uint64_t descriptor, pid_t thread,
-                              pid_t opening_thread) {
-  if (threads_.size() > prune_threshold_) {
-    std::erase_if(threads_, [this](const auto& entry) { return !client_.holds_lock(entry.first); });
-    prune_threshold_ = 2 * threads_.size();
+Task<Result<void>> LockHolders::run_change(LockRequest request, Task<Result<void>> change) {
+  const SharedCaller caller =
+      co_await get_snapshot(request.thread, request.uid, /*includes_mappings=*/true);
+  snapshots_[{caller->ancestry.front(), false}].last_request = request;
+  fence_.add_holder(request.lock, caller);  // An unlock stores the mapped files of `caller`.
+  const auto status = co_await change;
+  if (status) {
+    fence_.add_holder(request.lock, resolve_opener(request.opening_thread));
+    fence_.add_holder(request.lock, caller);
   }
-  threads_[lock] = {.descriptor = descriptor,
-                    .locking_thread = thread,
-                    .locking_process = find_process(thread),
-                    .opening_process = find_process(opening_thread)};
-  client_.add_lock_thread(lock, thread);
-  client_.add_lock_thread(lock, opening_thread);
+  co_return status;
 }
 
-void LockHolders::record_check(const client::HeldLock& lock, pid_t thread, bool is_unrelated) {
-  const auto entry = threads_.find(lock);
-  if (entry == threads_.end()) return;
-  std::vector<pid_t>& threads = entry->second.unrelated_threads;
-  std::erase(threads, thread);
-  if (is_unrelated) threads.push_back(thread);
-  if (threads.size() > kMaxUnrelatedThreadCount) threads.erase(threads.begin());
+SharedCaller LockHolders::resolve_opener(pid_t thread) {
+  if (!is_identified(thread)) return std::make_shared<Caller>(Caller{{kUnknownThread}});
+  remove_expired_entries();
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  CacheEntry& entry = ancestries_[thread];
+  if (entry.expiry_time <= now)
+    entry = {std::make_shared<Caller>(Caller{read_ancestry(thread)}), now + kAncestryLifetime};
+  return entry.caller;
 }
 
-bool LockHolders::was_unrelated(const client::HeldLock& lock, pid_t thread) const {
-  const auto entry = threads_.find(lock);
-  return entry != threads_.end() && std::ranges::count(entry->second.unrelated_threads, thread) > 0;
-}
-
-pid_t LockHolders::find_process(pid_t thread) {
-  if (processes_.size() >= kMaxCachedThreadCount) processes_.clear();
-  pid_t& process = processes_[thread];
-  // Another process may have reused the id of `thread`.
-  if (process != 0 && (tgkill(process, thread, 0) == 0 || errno == EPERM)) return process;
-  if (const pid_t current_process = read_process(thread)) process = current_process;
-  return process;
-}
-
-Task<LockHolders::Relation> LockHolders::find_relation(client::HeldLock lock, pid_t thread,
-                                                       pid_t process) {
-  const auto entry = threads_.find(lock);
-  if (entry == threads_.end()) co_return Relation::kUnrelated;
-  const std::uint64_t descriptor = entry->second.descriptor;
-  const bool has_had_descriptor = process != 0 && (process == entry->second.locking_process ||
-                                                   process == entry->second.opening_process);
-  const auto check_holder = [locking_thread = entry->second.locking_thread,
-                             file = LockedFile{device_, lock.first}](pid_t candidate) {
-    return is_holder(candidate, locking_thread, file) ? 1 : 0;
+Task<SharedCaller> LockHolders::get_snapshot(pid_t thread, uid_t uid, bool includes_mappings) {
+  if (!is_identified(thread)) {
+    const std::int64_t id = -1 - static_cast<std::int64_t>(uid);
+    SharedCaller& user = snapshots_[{id, false}].caller;
+    if (!user) user = std::make_shared<Caller>(Caller{{id}});
+    co_return user;
+  }
+  const SharedCaller process = resolve_opener(thread);
+  const std::pair key(process->ancestry.front(), includes_mappings);
+  // While a lock may have expired, the result decides at once whether the call fails.
+  if (CacheEntry& entry = snapshots_[key];
+      entry.expiry_time > loop_.get_monotonic_time() &&
+      entry.caller->ancestry == process->ancestry &&
+      (includes_mappings || entry.is_large || !fence_.has_unconfirmed_locks())) {
+    remove_closed_lock_file(entry);
+    co_return entry.caller;
+  }
+  const auto snapshot = std::make_shared<Snapshot>(Snapshot{*process});
+  const auto read_files = [=, device = device_] {
+    add_open_files(thread, device, *snapshot);
+    if (includes_mappings) add_mapped_files(thread, device, *snapshot);
+    return 0;
   };
-  const auto check_thread = [=] { return check_holder(thread); };
-  if (co_await workers_.start(check_thread) != 0) co_return Relation::kHolder;
-  const auto check_exit = [thread] { return has_exited(thread) ? 1 : 0; };
-  if (co_await workers_.start(check_exit) == 0) {
-    // The unlock of a closed descriptor may be waiting for the writes of `thread`.
-    co_return has_had_descriptor && !locks_.has_descriptor(descriptor) ? Relation::kUnknown
-                                                                       : Relation::kUnrelated;
-  }
-  if (was_unrelated(lock, thread)) co_return Relation::kUnrelated;
-  if (process == 0 || has_had_descriptor) co_return Relation::kUnknown;
-  const auto check_process = [=] {
-    return check_holder(process) != 0 || has_exited(process) ? 1 : 0;
-  };
-  const bool may_be_holder = co_await workers_.start(check_process) != 0;
-  co_return may_be_holder ? Relation::kUnknown : Relation::kUnrelated;
+  co_await workers_.start(read_files);
+  CacheEntry& entry = snapshots_[key];
+  if (!entry.caller || *entry.caller != snapshot->caller)
+    entry.caller = std::make_shared<Caller>(std::move(snapshot->caller));
+  entry.expiry_time = loop_.get_monotonic_time() + snapshot->lifetime;
+  entry.is_large = snapshot->lifetime > kLargeSnapshotLifetime;
+  if (entry.last_request && !locks_.has_descriptor(entry.last_request->descriptor))
+    entry.last_request.reset();
+  co_return entry.caller;
 }
 
-Task<Result<void>> LockHolders::confirm_locks(pid_t thread) {
-  if (threads_.empty()) co_return {};
-  const pid_t process = find_process(thread);
-  for (const client::HeldLock& lock : client_.list_unconfirmed_locks()) {
-    const Relation relation = co_await find_relation(lock, thread, process);
-    record_check(lock, thread, relation == Relation::kUnrelated);
-    if (relation == Relation::kUnrelated) continue;
-    const auto status = co_await client_.confirm_locks({.timeout = std::nullopt}, lock.first);
-    if (status) continue;
-    if (relation == Relation::kUnknown) {
-      co_await client_.abandon_thread_writes(thread);
-      continue;
-    }
-    co_await locks_.wait_for_closed_descriptors(lock.first);
-    if (std::ranges::count(client_.list_unconfirmed_locks(), lock) > 0) co_return status;
-  }
-  co_return {};
+// Otherwise a process that has closed its lock file would count as a holder of the next one's lock.
+void LockHolders::remove_closed_lock_file(CacheEntry& entry) const {
+  if (!entry.last_request || locks_.has_descriptor(entry.last_request->descriptor)) return;
+  const ObjectId file = entry.last_request->lock.first;
+  entry.last_request.reset();
+  if (!entry.caller->files.contains(file)) return;
+  auto caller = std::make_shared<Caller>(*entry.caller);
+  caller->files.erase(file);
+  entry.caller = std::move(caller);
+}
+
+void LockHolders::remove_expired_entries() {
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  if (now < next_removal_time_) return;
+  next_removal_time_ = now + kRemovalInterval;
+  const auto is_expired = [now](const auto& entry) { return entry.second.expiry_time <= now; };
+  absl::erase_if(ancestries_, is_expired);
+  absl::erase_if(snapshots_, is_expired);
 }
 
 }  // namespace tetherfs::mount

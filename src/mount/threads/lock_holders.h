@@ -2,60 +2,70 @@
 
 #include <sys/types.h>
 
-#include <cstddef>
 #include <cstdint>
-#include <map>
 #include <optional>
-#include <vector>
+#include <utility>
 
-#include "client/extended_client.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "client/locks/lock_fence.h"
 #include "mount/data/worker_pool.h"
 #include "mount/locks/kernel_locks.h"
 
 namespace tetherfs::mount {
 
-// A lock may guard any name or file, so after its expiry its holders must change nothing. They are
-// the threads that have the file open, the thread that took the lock, and the descendants of that
-// thread's process.
-class LockHolders {
+// Reads from /proc what the LockFence needs to know of a thread, while that thread is blocked in
+// its call. The threads outside the daemon's PID namespace count as one process per user.
+class LockHolders final : public client::CallerResolver {
  public:
-  LockHolders(client::ExtendedClient& client, WorkerPool& workers, KernelLocks& locks,
-              std::optional<dev_t> device);
+  LockHolders(runtime::EventLoop& loop, client::LockFence& fence, WorkerPool& workers,
+              KernelLocks& locks, std::optional<dev_t> device)
+      : loop_(loop), fence_(fence), workers_(workers), locks_(locks), device_(device) {
+    fence_.set_resolver(this);
+  }
   LockHolders(const LockHolders&) = delete;
   LockHolders& operator=(const LockHolders&) = delete;
-  ~LockHolders() { client_.set_lock_confirmer(nullptr); }
+  ~LockHolders() override { fence_.set_resolver(nullptr); }
 
-  // `opening_thread` has opened `descriptor`, through which `thread` took `lock`.
-  void record_lock(const client::HeldLock& lock, std::uint64_t descriptor, pid_t thread,
-                   pid_t opening_thread);
+  struct LockRequest {
+    client::HeldLock lock;
+    std::uint64_t descriptor = 0;
+    pid_t thread = 0;
+    uid_t uid = 0;
+    pid_t opening_thread = 0;  // Of `descriptor`.
+  };
+  // Runs `change`. The processes of both threads of `request` become holders of its lock.
+  Task<Result<void>> run_change(LockRequest request, Task<Result<void>> change);
+
+  Task<client::SharedCaller> resolve_caller(pid_t thread, uid_t uid) override {
+    return get_snapshot(thread, uid, /*includes_mappings=*/false);
+  }
+  client::SharedCaller resolve_opener(pid_t thread) override;
+  Task<void> wait_for_closed_descriptors(ObjectId file) override {
+    return locks_.wait_for_closed_descriptors(file);
+  }
 
  private:
-  enum class Relation : std::uint8_t { kUnrelated, kHolder, kUnknown };
-
-  struct LockThreads {
-    std::uint64_t descriptor = 0;
-    pid_t locking_thread = 0;
-    pid_t locking_process = 0;
-    pid_t opening_process = 0;
-    // Threads that were no holders at their last check, oldest first. /proc cannot show that after
-    // their exit, when their writes may still be buffered.
-    std::vector<pid_t> unrelated_threads{};
+  struct CacheEntry {
+    client::SharedCaller caller;
+    runtime::MonotonicTime expiry_time = runtime::MonotonicTime::min();
+    bool is_large = false;
+    std::optional<LockRequest> last_request{};
   };
 
-  // Returns the process of `thread`, even after its exit if an earlier call has seen it, or 0.
-  pid_t find_process(pid_t thread);
-  Task<Relation> find_relation(client::HeldLock lock, pid_t thread, pid_t process);
-  void record_check(const client::HeldLock& lock, pid_t thread, bool is_unrelated);
-  [[nodiscard]] bool was_unrelated(const client::HeldLock& lock, pid_t thread) const;
-  Task<Result<void>> confirm_locks(pid_t thread);
+  Task<client::SharedCaller> get_snapshot(pid_t thread, uid_t uid, bool includes_mappings);
+  void remove_closed_lock_file(CacheEntry& entry) const;
+  void remove_expired_entries();
 
-  client::ExtendedClient& client_;
+  runtime::EventLoop& loop_;
+  client::LockFence& fence_;
   WorkerPool& workers_;
   KernelLocks& locks_;
   const std::optional<dev_t> device_;
-  std::map<client::HeldLock, LockThreads> threads_;  // May include released locks.
-  std::map<pid_t, pid_t> processes_;                 // By thread.
-  std::size_t prune_threshold_ = 0;
+  absl::flat_hash_map<pid_t, CacheEntry> ancestries_;  // By thread.
+  // By the first id of the ancestry, and `includes_mappings`.
+  absl::flat_hash_map<std::pair<std::int64_t, bool>, CacheEntry> snapshots_;
+  runtime::MonotonicTime next_removal_time_ = runtime::MonotonicTime::min();
 };
 
 }  // namespace tetherfs::mount

@@ -69,9 +69,12 @@ std::vector<std::string> list_mountpoints(dev_t device) {
   return mountpoints;
 }
 
-bool has_other_device(pid_t thread, int mount_id, dev_t device) {
-  const auto mounts = read_mount_table(device, fmt::format("/proc/{}", thread));
-  return mounts.contains(mount_id) && !mounts.at(mount_id).has_device;
+std::vector<int> list_other_mount_ids(pid_t thread, dev_t device) {
+  std::vector<int> ids;
+  for (const auto& [id, mount] : read_mount_table(device, fmt::format("/proc/{}", thread))) {
+    if (!mount.has_device) ids.push_back(id);
+  }
+  return ids;
 }
 
 bool has_mount_below(dev_t device, const std::string& directory) {

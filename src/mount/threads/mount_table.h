@@ -10,8 +10,8 @@ namespace tetherfs::mount {
 // Returns the paths at which the root of `device` is mounted in the daemon's mount namespace.
 [[nodiscard]] std::vector<std::string> list_mountpoints(dev_t device);
 
-// Returns whether the mount table of `thread` shows `mount_id` with a device other than `device`.
-[[nodiscard]] bool has_other_device(pid_t thread, int mount_id, dev_t device);
+// Returns the mounts that the mount table of `thread` shows with a device other than `device`.
+[[nodiscard]] std::vector<int> list_other_mount_ids(pid_t thread, dev_t device);
 
 // Returns whether anything is mounted on or below `directory`, a path from the root of `device`.
 // Reads the mount table of one process in each mount namespace.
