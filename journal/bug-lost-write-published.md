@@ -20,12 +20,25 @@ reports, which would otherwise block a rerun's output.
 | Waiting until no record is left | The log of a steady writer could not be rotated |
 | A write that waits without limit | No write would be buffered in an outage. It waits 1 s |
 
-Not covered: a client that was cut off before its first write, until it returns; modified pages of a killed mount; the
-rename of a directory above the file by another client; mounts of earlier releases as writers.
+**Directories.** Each partition indexes its recorded and marked files by the directory of their first link, and the rename
+of a directory checks its own. That needs no request and no other partition, and the blocking file is one of the directory's
+entries. It misses subdirectories, further hard links, and files that were moved in from another partition. Finding those
+takes a walk of the tree or a query to every partition, so any unavailable partition would stop a directory's rename.
+
+**Truncation.** It removes the record of a running writer too, whose later writes were then unrecorded. Now each write compares the
+file's change time with that of the last report, and reports again if it is later. The cache usually answers, because a truncation
+recalls it. A write skips this while a commit is in progress, since that commit reports again. Keeping recent records at a
+truncation was rejected: a rerun directly after a crash could not publish.
+
+**A writer that is already cut off** cannot be covered while its `write` returns. The servers and the publisher receive the same
+messages whether it has written or not, so the rename has the same result in both runs. Either each `write` waits through an outage,
+or the rename fails for every file that a silent client has open. The same holds for the modified pages of a killed mount.
+Mounts of earlier releases send no reports.
 
 **Test.** `UnstoredWritesTest`, `AnotherMountDoesNotPublishAFileWithALostWrite`. `KnownIssueUnstoredWritesTest` shows the
 remainder.
 
-**Cost.** Not measured: one more commit each time a buffer stops being empty, so two per `write` and `fsync`. A file that
+**Cost.** Not measured: one more commit each time a buffer stops being empty, so two per `write` and `fsync`. Without a
+cache, one query per buffered write. A file that
 a crashed host was writing cannot be renamed until it is truncated; it can be copied and removed. With a buffered write
 to its `LOG` at the kill, RocksDB 7.8 did not open, and `logrotate` failed. LevelDB and `O_APPEND` logs were not affected.

@@ -20,8 +20,7 @@ struct ExternalCache {
   bool is_writable = false;
   // Optional. The client calls that of one File after it has taken a lock and called `evict`.
   std::function<Task<void>()> refresh;
-  // Set only by the mount: an exclusive unlock of any file calls `evict` if this thread took the
-  // lock or opened its descriptor.
+  // Set only by the mount: the opening thread, which relates the cache to locks on other files.
   std::int32_t thread = 0;
 };
 

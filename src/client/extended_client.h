@@ -1,11 +1,11 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "client/locks/lock_fence.h"
 #include "tetherfs/client.h"
 
 namespace tetherfs::client {
@@ -35,10 +35,6 @@ struct ChunkFingerprint {
 // the one before it.
 enum class WriteCondition : std::uint8_t { kNone, kNotTruncated, kUnchangedContent };
 
-using HeldLock = std::pair<ObjectId, LockOwner>;
-// Fails with Error::kLockLost if `thread` holds an expired lock.
-using LockConfirmer = std::function<Task<Result<void>>(std::int32_t thread)>;
-
 // Adds the operations that only the mount needs. They are not part of the public API.
 class ExtendedClient : public Client {
  public:
@@ -59,19 +55,7 @@ class ExtendedClient : public Client {
   // Returns when no server accepts a delayed request of an already cancelled mutation any longer.
   virtual Task<void> wait_for_cancelled_mutations() = 0;
 
-  [[nodiscard]] virtual bool holds_lock(const HeldLock& lock) const = 0;
-  // Makes each write and mutation that has a Context::thread depend on `confirmer`: at its start,
-  // and again whenever a lock may have expired before it is stored.
-  virtual void set_lock_confirmer(LockConfirmer confirmer) = 0;
-  // For ExternalCache::thread.
-  virtual void add_lock_thread(const HeldLock& lock, std::int32_t thread) = 0;
-  // As abandon_writes with WriteCondition::kUnchangedContent, for each File that `thread` wrote
-  // last.
-  virtual Task<void> abandon_thread_writes(std::int32_t thread) = 0;
-  // Returns the locks that have expired or may have, unless their unlock has been requested.
-  [[nodiscard]] virtual std::vector<HeldLock> list_unconfirmed_locks() const = 0;
-  // Fails with Error::kLockLost if this client's locks on `file` have expired.
-  virtual Task<Result<void>> confirm_locks(Context context, ObjectId file) = 0;
+  [[nodiscard]] virtual LockFence& get_lock_fence() = 0;
 
   // Client::get_parent, but also for a directory that was removed with
   // Feature::kRemovedDirectoryParent.

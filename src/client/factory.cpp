@@ -166,7 +166,7 @@ class ClusterClient final : public ExtendedClient {
     const Call call = start_call(context);
     const WriteTarget target{.file = file,
                              .via = via,
-                             .lease = files_.get_lock_leases().get_lease(file),
+                             .lease = files_.get_lock_leases().get_write_lease(file),
                              .appends = !offset};
     co_return co_await files_.mutate(
         call, file, client::write(session_, call, target, offset.value_or(0), std::move(data)));
@@ -174,7 +174,7 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<Attributes>> write_if_unchanged(Context context, Attributes file,
                                               std::uint64_t offset, std::string data) override {
     const Call call = start_call(context);
-    WriteTarget target{.file = file.id, .lease = files_.get_lock_leases().get_lease(file.id)};
+    WriteTarget target{.file = file.id, .lease = files_.get_lock_leases().get_write_lease(file.id)};
     if (session_.is_feature_active(protocol::Feature::kExpectedSize)) {
       target.expected_size = file.size;
     } else if (session_.is_feature_active(protocol::Feature::kConditionalWrite)) {
@@ -278,25 +278,7 @@ class ClusterClient final : public ExtendedClient {
   Task<void> wait_for_cancelled_mutations() override {
     return session_.wait_for_cancelled_mutations();
   }
-  void set_lock_confirmer(LockConfirmer confirmer) override {
-    session_.set_mutation_fence(
-        {std::move(confirmer), [this] { return files_.get_lock_leases().get_next_expiry_time(); }});
-  }
-  void add_lock_thread(const HeldLock& lock, std::int32_t thread) override {
-    locks_.add_lock_thread(lock, thread);
-  }
-  Task<void> abandon_thread_writes(std::int32_t thread) override {
-    return files_.abandon_thread_writes(thread);
-  }
-  [[nodiscard]] bool holds_lock(const HeldLock& lock) const override {
-    return locks_.holds_lock(lock);
-  }
-  [[nodiscard]] std::vector<HeldLock> list_unconfirmed_locks() const override {
-    return locks_.list_unconfirmed_locks();
-  }
-  Task<Result<void>> confirm_locks(Context context, ObjectId file) override {
-    return files_.get_lock_leases().confirm_lease(file, start_call(context).deadline);
-  }
+  [[nodiscard]] LockFence& get_lock_fence() override { return session_.get_lock_fence(); }
   Task<void> close_cache() override { return session_.close_cache(); }
   [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }
 

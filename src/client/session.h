@@ -42,13 +42,8 @@ struct Call {
   runtime::MonotonicTime deadline = runtime::kNoDeadline;
   RetainedRequestId* retained_id = nullptr;  // Only for one mutation at a time.
   std::int32_t thread = 0;                   // As in Context.
-};
-
-// No mutation is transmitted for a thread whose locks may have expired.
-struct MutationFence {
-  LockConfirmer confirm_locks;
-  // Returns the earliest future time at which a lock expires unless it is renewed.
-  std::function<runtime::MonotonicTime()> get_next_expiry_time;
+  std::uint64_t sequence = 0;           // As in WriteOrigin. With 0, the call depends on no lock.
+  const WriteOrigin* origin = nullptr;  // Replaces the previous two, for buffered writes.
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.
@@ -126,12 +121,13 @@ class Session {
                                              proto::Query query);
   Task<Result<proto::MutationReply>> send_mutation(const Call& call, GroupId partition,
                                                    proto::Mutation mutation);
-  void set_mutation_fence(MutationFence fence) { fence_ = std::move(fence); }
-  // Fails with Error::kLockLost if the thread of `call` holds an expired lock.
-  Task<Result<void>> confirm_caller_locks(const Call& call) const;
+
+  [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
+  [[nodiscard]] LockFence& get_lock_fence() { return fence_; }
 
  private:
-  Task<Result<proto::Response>> send_fenced_mutation(const Call& call, proto::Request request);
+  Task<Result<proto::Response>> send_fenced_mutation(const Call& call, const WriteOrigin& origin,
+                                                     proto::Request request);
   [[nodiscard]] bool has_cluster_map() const;
   // Counts a request, and loads the map that it needs.
   Task<Result<void>> start_request(GroupId partition, runtime::MonotonicTime deadline);
@@ -150,7 +146,8 @@ class Session {
   TransferWindow small_upload_window_{loop_};
   TransferWindow large_upload_window_{loop_};
   RequestSequencer sequencer_;
-  MutationFence fence_;
+  LockLeases lock_leases_{loop_};
+  mutable LockFence fence_{lock_leases_};  // start_call allocates a sequence number.
   std::map<GroupId, MutationWindow> mutation_windows_;
   runtime::Notifier window_opened_{loop_};  // That of `sequencer_`, in any partition.
   runtime::Notifier map_fetch_ended_{loop_};

@@ -62,7 +62,8 @@ struct MountState {
   absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};
   KernelLocks locks{loop, client, descriptors, syscall_threads};
   WalIndexGuard wal_indexes{loop, client, page_cache, nodes};
-  LockHolders lock_holders{client, workers, locks, syscall_threads.get_mount_device()};
+  LockHolders lock_holders{loop, client.get_lock_fence(), workers, locks,
+                           syscall_threads.get_mount_device()};
   KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};
   OperandTracker operands{};

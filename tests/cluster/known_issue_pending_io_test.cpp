@@ -123,7 +123,9 @@ TEST_F(KnownIssuePendingIoTest, EarlierOfTwoAioReadsIntoAMappingIsLost) {
                      "only the second read is stored");
 }
 
-TEST_F(KnownIssuePendingIoTest, UploadThatOutlastsTheUnlockOfAnExpiredLockIsNotFenced) {
+using MountPendingIoTest = KnownIssuePendingIoTest;
+
+TEST_F(MountPendingIoTest, UploadThatOutlastsTheUnlockOfAnExpiredLockIsFenced) {
   const std::string stale_bytes(kChunkBytes, 'x');
   const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
@@ -140,8 +142,8 @@ TEST_F(KnownIssuePendingIoTest, UploadThatOutlastsTheUnlockOfAnExpiredLockIsNotF
   EXPECT_EQ(try_rename(a / "lock", a / "renamed"), EIO);
   EXPECT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
   unblock_requests();
-  expect_known_issue(get_errno(fsync(data.get())) == 0 && read_content(b / "data") == stale_bytes,
-                     "the expired holder overwrites the next holder");
+  EXPECT_EQ(get_errno(fsync(data.get())), EIO);
+  EXPECT_EQ(read_content(b / "data"), "successor");
 }
 
 using KnownIssueIoUringAppendTest = MountTest;

@@ -111,9 +111,7 @@ TEST_F(MountExpiredLockTest, AnotherMountDoesNotPublishAFileWithALostWrite) {
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
 }
 
-using KnownIssueExpiredLockTest = MountExpiredLockTest;
-
-TEST_F(KnownIssueExpiredLockTest, MappedStoreToAnotherFileIsNotFenced) {
+TEST_F(MountExpiredLockTest, MappedStoreToAnotherFileIsFenced) {
   write_text_file(a / "data", "old");
   const FileDescriptor data = open_file(a / "data", O_RDWR);
   const SharedMapping mapping(data, 3);
@@ -121,21 +119,39 @@ TEST_F(KnownIssueExpiredLockTest, MappedStoreToAnotherFileIsNotFenced) {
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
   expire_lock_of_a("lock");
   mapping.store("new");
-  expect_known_issue(mapping.sync() == 0 && read_content(b / "data") == "new",
-                     "the mapped store of an expired holder is stored");
+  EXPECT_EQ(mapping.sync(), EIO);
+  EXPECT_EQ(read_content(b / "data"), "old");
 }
 
-class KnownIssueUnidentifiedHolderTest : public MountExpiredLockTest {
+TEST_F(MountExpiredLockTest, MappedStoreBeforeTheUnlockDoesNotAffectTheRerun) {
+  write_text_file(a / "out.tmp", "old");
+  const FileDescriptor data = open_file(a / "out.tmp", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  expire_lock_of_a("lock");
+  write_text_file(b / "out.tmp", "two");
+  EXPECT_EQ(std::filesystem::file_size(a / "out.tmp"), 3);
+  mapping.store("new");
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  EXPECT_EQ(mapping.sync(), EIO);
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
+  EXPECT_EQ(read_content(b / "out"), "two");
+}
+
+class MountUnidentifiedHolderTest : public MountExpiredLockTest {
  protected:
-  KnownIssueUnidentifiedHolderTest() { pid_namespace = PidNamespace::kOwn; }
+  MountUnidentifiedHolderTest() { pid_namespace = PidNamespace::kOwn; }
 };
 
-TEST_F(KnownIssueUnidentifiedHolderTest, HolderInAnotherPidNamespaceIsNotFenced) {
+TEST_F(MountUnidentifiedHolderTest, HolderInAnotherPidNamespaceIsFenced) {
   write_text_file(a / "out.tmp", "output");
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
   expire_lock_of_a("lock");
-  expect_known_issue(try_rename(a / "out.tmp", a / "out") == 0, "an expired holder renames a file");
+  EXPECT_EQ(try_rename(a / "out.tmp", a / "out"), EIO);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  EXPECT_EQ(try_rename(a / "out.tmp", a / "out"), 0);
 }
 
 using KnownIssueKilledMountTest = MountTest;

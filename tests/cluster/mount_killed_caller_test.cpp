@@ -305,7 +305,7 @@ TEST_F(MountBlockedHolderTest, CloseOfADescriptorThatAChildHasLockedKeepsTheFenc
   EXPECT_EQ(read_content(b / "data"), "successor");
 }
 
-class KnownIssueWriteFenceTest : public MountBlockedHolderTest {
+class MountWriteFenceTest : public MountBlockedHolderTest {
  protected:
   // Runs the Perl `script` in `a`, with `data` as DATA. It must lock "lock". After the expiry, the
   // next holder syncs "second" at offset 0. Returns the errno of a subsequent fsync of `data`.
@@ -331,7 +331,7 @@ class KnownIssueWriteFenceTest : public MountBlockedHolderTest {
   }
 };
 
-TEST_F(KnownIssueWriteFenceTest, LaterWriterOfASharedDescriptorDisablesTheFence) {
+TEST_F(MountWriteFenceTest, LaterWriterOfASharedDescriptorKeepsTheFence) {
   const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
   const std::string script = R"(
       open(LOCK, ">lock") and flock(LOCK, 2) and mkdir "$ARGV[1]/locked" or die;
@@ -346,11 +346,11 @@ TEST_F(KnownIssueWriteFenceTest, LaterWriterOfASharedDescriptorDisablesTheFence)
     EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "written"); }));
     EXPECT_EQ(write(data.get(), " other ", 7), 7);
   });
-  expect_known_issue(error == 0 && read_content(b / "data") == "holder other killed",
-                     "the expired holder overwrites the next holder");
+  EXPECT_EQ(error, EIO);
+  EXPECT_EQ(read_content(b / "data"), "second other killed");
 }
 
-TEST_F(KnownIssueWriteFenceTest, CloseOfAnInheritedLockDescriptorDisablesTheFence) {
+TEST_F(MountWriteFenceTest, CloseOfAnInheritedLockDescriptorKeepsTheFence) {
   // flock(1) inherits descriptors up to $^F. The pipe orders the child's close after the parent's.
   const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
   const int error = sync_after_expiry(data, R"(
@@ -360,8 +360,38 @@ TEST_F(KnownIssueWriteFenceTest, CloseOfAnInheritedLockDescriptorDisablesTheFenc
       close WRITER;
       <READER>;
       syswrite(DATA, "killed") and close LOCK or die)");
-  expect_known_issue(error == 0 && read_content(b / "data") == "killed",
-                     "the child of the expired holder overwrites the next holder");
+  EXPECT_EQ(error, EIO);
+  EXPECT_EQ(read_content(b / "data"), "second");
+}
+
+TEST_F(MountWriteFenceTest, OrphanThatHasInheritedTheLockDescriptorIsFenced) {
+  // The first process holds no lock, and reads the pipe until the orphan has exited.
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  const int error = sync_after_expiry(data, R"(
+      pipe(READER, WRITER) or die;
+      if (fork() // die) { close WRITER; <READER>; exit }
+      $locker = $$;
+      open(LOCK, ">lock") and flock(LOCK, 2) or die;
+      exit if fork() // die;
+      select(undef, undef, undef, 0.05) while getppid() == $locker;
+      syswrite(DATA, "killed") and close LOCK or die)");
+  EXPECT_EQ(error, EIO);
+  EXPECT_EQ(read_content(b / "data"), "second");
+}
+
+TEST_F(MountWriteFenceTest, WriteUnderALockThatWasReleasedInTimeIsStored) {
+  auto holder = std::async(std::launch::async, [&] { return run_idle_holder("lock"); });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  const FileDescriptor input = open_file(a / "input", O_RDONLY | O_CREAT);
+  EXPECT_EQ(get_errno(flock(input.get(), LOCK_SH)), 0);
+  EXPECT_EQ(write(data.get(), "killed", 6), 6);
+  EXPECT_EQ(get_errno(flock(input.get(), LOCK_UN)), 0);
+  run_next_holder([] {});
+  EXPECT_EQ(get_errno(fsync(data.get())), 0);
+  EXPECT_EQ(read_content(b / "data"), "killed");
+  std::filesystem::create_directory(b / "done");
+  EXPECT_EQ(holder.get(), 0);
 }
 
 TEST_F(MountBlockedHolderTest, ExpiryKeepsTheWriteOfAnExitedThreadOfAnotherProcess) {

@@ -1,9 +1,10 @@
 // Which mappings of other files an exclusive unlock writes back.
 #include <sys/file.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <future>
 
-#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -61,9 +62,7 @@ TEST_F(MountUnlockMappingTest, UnlockKeepsTheMappedPagesOfAnotherProcess) {
   EXPECT_EQ(page_flags & 1, 1);
 }
 
-using KnownIssueUnlockMappingTest = MountTest;
-
-TEST_F(KnownIssueUnlockMappingTest, UnlockSkipsTheMappingOfAFileThatAnotherThreadHasOpened) {
+TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingOfAFileThatAnotherThreadHasOpened) {
   write_text_file(a / "data", "old");
   const FileDescriptor data =
       std::async(std::launch::async, [&] { return open_file(a / "data", O_RDWR); }).get();
@@ -72,8 +71,29 @@ TEST_F(KnownIssueUnlockMappingTest, UnlockSkipsTheMappingOfAFileThatAnotherThrea
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
   mapping.store("new");
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
-  // The kernel may write the page back at any time.
-  expect_known_race(read_content(b / "data") == "old", "the next holder misses the mapped store");
+  EXPECT_EQ(read_content(b / "data"), "new");
+}
+
+TEST_F(MountUnlockMappingTest, UnlockStoresAnInheritedMapping) {
+  write_text_file(a / "data", "old");
+  write_text_file(a / "lock", "");
+  const SharedMapping mapping(open_file(a / "data", O_RDWR), 3);
+  const std::string lock_path = a / "lock";
+  const pid_t child = fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    const int lock = open(lock_path.c_str(), O_RDONLY);
+    if (flock(lock, LOCK_EX) == 0) mapping.store("new");
+    // An exit would write the page back.
+    if (flock(lock, LOCK_UN) == 0) kill(getpid(), SIGSTOP);
+    _exit(1);
+  }
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, WUNTRACED), child);
+  ASSERT_TRUE(WIFSTOPPED(status));
+  EXPECT_EQ(read_content(b / "data"), "new");
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/data/content_writer.h"
+#include "client/operations/queries.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::client {
@@ -23,6 +24,18 @@ void BufferReporter::record_write(bool is_lock_confirmed) {
   ++write_count_;
 }
 
+Task<void> BufferReporter::validate_report(runtime::MonotonicTime deadline) {
+  if (!is_pending_ || !reported_change_time_) co_return;
+  const Call call{.deadline = deadline};
+  const auto file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
+  if (!is_pending_ || !reported_change_time_ ||
+      (file && file->change_time <= *reported_change_time_))
+    co_return;
+  is_pending_ = false;
+  return_time_ = deadline;
+  ++write_count_;
+}
+
 Task<bool> BufferReporter::wait_until_reported(runtime::MonotonicTime deadline) {
   const std::uint64_t write_count = write_count_;
   while (reported_write_count_ < write_count) {
@@ -39,10 +52,12 @@ const proto::BufferReport* BufferReporter::start_report(State state) {
   report_.set_state(is_enabled() ? state : proto::BufferReport::EMPTY);
   if (report_.state() != proto::BufferReport::PENDING) is_pending_ = false;
   started_write_count_ = write_count_;
+  reported_change_time_.reset();
   return is_enabled() ? &report_ : nullptr;
 }
 
-void BufferReporter::finish_report() {
+void BufferReporter::finish_report(Timestamp change_time) {
+  reported_change_time_ = change_time;
   is_pending_ = report_.state() == proto::BufferReport::PENDING;
   reported_write_count_ = is_pending_ ? write_count_ : started_write_count_;
   is_overdue_ = false;
@@ -52,9 +67,11 @@ void BufferReporter::finish_report() {
 Task<void> BufferReporter::send_report(Credentials credentials, State state) {
   const Call call{.credentials = std::move(credentials)};
   const WriteTarget target{.file = file_, .buffer_report = start_report(state)};
+  Timestamp change_time = Timestamp::max();
   // A partition that refuses the report also refuses the writes, whose callers get that error.
   for (int attempt = 0; attempt < 2 && target.buffer_report != nullptr; ++attempt) {
     const auto file = co_await commit_blocks(session_, call, target, {});
+    if (file) change_time = file->change_time;
     if (!file || state != proto::BufferReport::PENDING ||
         session_.get_loop().get_monotonic_time() >= return_time_) {
       break;
@@ -65,7 +82,7 @@ Task<void> BufferReporter::send_report(Credentials credentials, State state) {
     estimated_write_time_ = std::max(estimated_write_time_, file->change_time);
     report_.set_base_change_time(protocol::encode_time(estimated_write_time_));
   }
-  finish_report();
+  finish_report(change_time);
 }
 
 bool BufferReporter::is_enabled() const {

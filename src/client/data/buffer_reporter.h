@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "client/notifier.h"
 #include "client/session.h"
@@ -33,10 +34,14 @@ class BufferReporter {
   [[nodiscard]] bool is_overdue() const { return is_overdue_; }
   // Returns whether the partition has stored PENDING, and no other state has been sent since.
   [[nodiscard]] bool is_pending() const { return is_pending_; }
+  // Call after record_write. Another client's truncation removes a stored report, so the write
+  // becomes unreported if the file has changed since, or if that is still unknown at `deadline`.
+  Task<void> validate_report(runtime::MonotonicTime deadline);
 
   // Returns the report to send with a write, or null if the servers do not support reports.
   [[nodiscard]] const proto::BufferReport* start_report(State state);
-  void finish_report();
+  // `change_time` is that of the file in the reply.
+  void finish_report(Timestamp change_time);
   // Sends a report by itself, and waits without limit for servers.
   Task<void> send_report(Credentials credentials, State state);
 
@@ -49,7 +54,8 @@ class BufferReporter {
   Timestamp estimated_write_time_;
   bool is_pending_ = false;
   bool is_overdue_ = false;
-  runtime::MonotonicTime return_time_;  // The unreported writes wait until this.
+  std::optional<Timestamp> reported_change_time_;  // Empty while a report is being sent.
+  runtime::MonotonicTime return_time_;             // The unreported writes wait until this.
   std::uint64_t write_count_ = 0;
   std::uint64_t started_write_count_ = 0;  // `write_count_` at the last start_report.
   std::uint64_t reported_write_count_ = 0;

@@ -93,7 +93,7 @@ class BufferedFile final : public File {
   Call start_call(Context& context) const { return session_.start_call(std::move(context)); }
 
   [[nodiscard]] WriteTarget get_write_target() const {
-    return {.file = id_, .lease = files_.get_lock_leases().get_lease(id_)};
+    return {.file = id_, .lease = files_.get_lock_leases().get_write_lease(id_)};
   }
 
   Task<Result<std::string>> read_range(const Call& call, std::uint64_t offset,

@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/logger.h"
+#include "base/planted_bug.h"
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"
 #include "runtime/when_all.h"
@@ -88,13 +89,16 @@ std::shared_ptr<FileState> FileTable::find(ObjectId file) const {
 }
 
 FileTable::CacheRegistration FileTable::add_external_cache(FileState& state, ExternalCache cache) {
-  state.external_caches.push_front(std::move(cache));
+  SharedCaller opener = cache.is_writable ? fence_.resolve_opener(cache.thread) : nullptr;
+  state.external_caches.push_front({std::move(cache), std::move(opener)});
+  state.cache_openers.reset();
   update_unflushed(state);
   return state.external_caches.begin();
 }
 
 void FileTable::remove_external_cache(FileState& state, CacheRegistration registration) {
   state.external_caches.erase(registration);
+  state.cache_openers.reset();
   update_unflushed(state);
 }
 
@@ -115,12 +119,22 @@ Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState>
 Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<FileState> state,
                                            std::shared_ptr<Writer> writer, std::uint64_t offset,
                                            std::string_view data, std::string_view baseline) {
-  if (const auto status = co_await session_.confirm_caller_locks(call); !status) co_return status;
-  if (call.thread != 0) writer->thread = call.thread;
-  const std::uint64_t lease = lock_leases_.get_lease(state->id);
-  if (lease == kExpiredLease) co_return Error::kLockLost;
+  WriteOrigin origin;
+  if (!baseline.empty() && has_writable_cache(*state)) {
+    origin = get_cache_origin(*state);
+  } else {
+    origin = co_await fence_.resolve_origin(call.thread, call.credentials.uid, call.sequence);
+  }
+  if (const auto status = co_await fence_.confirm_locks(origin, call.deadline); !status)
+    co_return status;
+  // The bytes of an external cache may be older than an unlock request.
+  const std::uint64_t lease = !baseline.empty() || state->eviction_count > 0
+                                  ? lock_leases_.get_lease(state->id)
+                                  : lock_leases_.get_write_lease(state->id);
+  if (lease == kExpiredLease && !is_planted(PlantedBug::kNoLockFence)) co_return Error::kLockLost;
   const LockLeases::Pin lease_pin = lock_leases_.pin_lease(state->id);
   const std::uint64_t failure_count = state->failure_count;
+  const bool needs_validation = baseline.empty() && lock_leases_.is_lease_confirmed(state->id);
   while (!data.empty()) {
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     // `data` must not be stored behind the gap that discarded writes have left.
@@ -128,7 +142,7 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
         state->failure->affects_writer(*writer))
       co_return state->failure->error;
     const std::size_t byte_count =
-        state->buffer.write(writer, call.credentials, lease, offset, data, baseline);
+        state->buffer.write(writer, call.credentials, lease, origin, offset, data, baseline);
     state->write_sequence = ++sequence_;
     buffered_inputs_.erase(state->id);
     if (lease_pin) state->lease_pin = LockLeases::copy_pin(lease_pin);
@@ -142,7 +156,7 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
       baseline.remove_prefix(byte_count);
     }
   }
-  if (state->buffer.get_reporter().has_unreported_writes())
+  if (needs_validation || state->buffer.get_reporter().has_unreported_writes())
     co_await wait_for_report(*state, call.deadline);
   co_return {};
 }
@@ -153,7 +167,7 @@ Task<void> FileTable::wait_for_report(FileState& state, runtime::MonotonicTime d
   if (overdue && overdue->buffer.get_reporter().is_overdue()) co_return;
   deadline =
       std::min(deadline, session_.get_loop().get_monotonic_time() + BufferReporter::kTimeout);
-  if (!co_await state.buffer.get_reporter().wait_until_reported(deadline)) {
+  if (!co_await state.buffer.wait_until_reported(deadline)) {
     overdue_reports_[partition] = state.id;
   }
 }
@@ -176,18 +190,14 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
   co_return {};
 }
 
-Task<void> FileTable::drain_files_written_since(std::uint64_t sequence,
-                                                const std::set<std::int32_t>& threads) {
+Task<void> FileTable::drain_files_written_since(std::uint64_t sequence, HeldLock lock) {
   const Call call;
   std::vector<Task<Result<void>>> drains;
   for (const ObjectId file : unflushed_) {
     const auto state = find(file);
     if (!state) continue;
     // Dropping the pages of an unrelated process could discard its direct I/O into them.
-    const auto is_of_thread = [&](const ExternalCache& cache) {
-      return threads.contains(cache.thread);
-    };
-    if (std::ranges::any_of(state->external_caches, is_of_thread)) {
+    if (fence_.depends_on_lock(get_cache_origin(*state), lock)) {
       drains.push_back(evict_and_drain(call, file, EvictedCaches::kWritable, sequence));
     } else if (state->write_sequence > sequence) {
       drains.push_back(drain(call, file));
@@ -196,13 +206,17 @@ Task<void> FileTable::drain_files_written_since(std::uint64_t sequence,
   co_await runtime::when_all(session_.get_loop(), std::move(drains));
 }
 
-Task<void> FileTable::abandon_thread_writes(std::int32_t thread) {
-  for (const ObjectId file : unflushed_) {
-    if (const auto state = find(file))
-      state->buffer.abandon_thread_writes(thread, state->base_attributes);
+WriteOrigin FileTable::get_cache_origin(FileState& state) {
+  if (!fence_.has_locks() || !has_writable_cache(state)) return {};
+  if (!state.cache_openers) {
+    Caller openers;
+    for (const RegisteredCache& cache : state.external_caches) {
+      if (cache.opener)
+        std::ranges::copy(cache.opener->ancestry, std::back_inserter(openers.ancestry));
+    }
+    state.cache_openers = std::make_shared<Caller>(std::move(openers));
   }
-  // The caller may be a commit, which a deferred callback now cancels and starts again.
-  co_await runtime::sleep_for(session_.get_loop(), std::chrono::milliseconds(1));
+  return {state.cache_openers, fence_.allocate_sequence(), state.id};
 }
 
 Task<void> FileTable::drain_inputs(runtime::MonotonicTime deadline, const FileState* output) {
@@ -244,7 +258,7 @@ Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
 
 Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
                                                    AttributeChanges changes, Via via) {
-  const std::uint64_t lease = lock_leases_.get_lease(object);
+  const std::uint64_t lease = lock_leases_.get_write_lease(object);
   const auto state = find(object);
   if (state && !changes.size &&
       session_.is_feature_active(protocol::Feature::kWriteWithAttributes)) {
@@ -292,7 +306,10 @@ void FileTable::update_attributes(FileState& state, const Attributes& attributes
   if (has_overtaken(state.committed, attributes, start_sequence)) return;
   if (attributes.change_time != state.committed.attributes.change_time) ++state.cache_epoch;
   state.committed = {attributes, ++sequence_};
-  if (lock_leases_.is_lease_confirmed(state.id)) state.confirmed_attributes = attributes;
+  if (!fence_.has_unconfirmed_locks() ||
+      (lock_leases_.is_lease_confirmed(state.id) && fence_.is_confirmed(get_cache_origin(state)))) {
+    state.confirmed_attributes = attributes;
+  }
 }
 
 void FileTable::record_commit(FileState& state, const Attributes& attributes,
@@ -344,7 +361,7 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
     co_await buffer.wait_for_batch();
     co_await drain_inputs(runtime::kNoDeadline, state.get());
     const std::uint64_t start_sequence = sequence_;
-    const auto attributes = co_await buffer.commit_next_batch(lock_leases_.has_leases());
+    const auto attributes = co_await buffer.commit_next_batch();
     if (attributes) {
       record_commit(*state, *attributes, start_sequence);
       state->base_attributes = *attributes;

@@ -4,7 +4,6 @@
 #include <list>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string_view>
 #include <vector>
 
@@ -21,6 +20,10 @@ namespace tetherfs::client {
 struct CommittedAttributes {
   Attributes attributes;
   std::uint64_t sequence = 0;  // FileTable::get_sequence after their arrival.
+};
+
+struct RegisteredCache : ExternalCache {
+  SharedCaller opener;  // Null unless it is writable.
 };
 
 // What the Files of one client share for one object. It exists while the object is open, has
@@ -41,7 +44,8 @@ struct FileState {
   CommittedAttributes committed;  // The newest that the client has seen.
   WriteBuffer buffer;
   OpenReporter::Guard retention;
-  // `committed`, without what arrived while the file's locks may have expired.
+  // `committed`, without what arrived while the locks of the file, or those on which its
+  // external caches depend, may have expired.
   Attributes confirmed_attributes = committed.attributes;
   Attributes base_attributes{};  // `confirmed_attributes` before the buffered writes.
   bool is_writing_back = false;
@@ -51,14 +55,15 @@ struct FileState {
   std::uint64_t failure_count = 0;      // Includes cleared failures.
   bool is_watching_failure = false;
   std::uint64_t cache_epoch = 0;  // Increases whenever cached extents may be out of date.
-  std::list<ExternalCache> external_caches;
+  std::list<RegisteredCache> external_caches;
+  SharedCaller cache_openers;      // Has all their ancestries. Null until it is needed.
   std::size_t eviction_count = 0;  // Of the evictions in progress.
 };
 
 // The files that one client has open or is writing, and their write-back.
 class FileTable {
  public:
-  using CacheRegistration = std::list<ExternalCache>::iterator;
+  using CacheRegistration = std::list<RegisteredCache>::iterator;
 
   FileTable(Session& session, ContentReader& content, OpenReporter& open_reporter)
       : session_(session), content_(content), open_reporter_(open_reporter) {}
@@ -107,12 +112,9 @@ class FileTable {
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
   Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
-  // For the files that were written after get_sequence returned `sequence`, or for which
-  // one of `threads` has an external cache.
-  Task<void> drain_files_written_since(std::uint64_t sequence,
-                                       const std::set<std::int32_t>& threads);
-  // See ExtendedClient::abandon_thread_writes.
-  Task<void> abandon_thread_writes(std::int32_t thread);
+  // For the files that were written after get_sequence returned `sequence`, or whose external
+  // caches a holder of `lock` may have modified.
+  Task<void> drain_files_written_since(std::uint64_t sequence, HeldLock lock);
   // Buffered bytes get their time at the commit, and an output must not be older than an input.
   // So if they are read, drain_inputs stores them before any later write or creation.
   void record_buffered_read(ObjectId file) { buffered_inputs_.insert(file); }
@@ -141,6 +143,8 @@ class FileTable {
   Task<Result<void>> buffer_write(const Call& call, std::shared_ptr<FileState> state,
                                   std::shared_ptr<Writer> writer, std::uint64_t offset,
                                   std::string_view data, std::string_view baseline);
+  // The external caches of a file share their bytes, so any opener may have modified them.
+  [[nodiscard]] WriteOrigin get_cache_origin(FileState& state);
   Task<void> wait_for_report(FileState& state, runtime::MonotonicTime deadline);
   void update_attributes(FileState& state, const Attributes& attributes,
                          std::uint64_t start_sequence);
@@ -152,7 +156,8 @@ class FileTable {
   Session& session_;
   ContentReader& content_;
   OpenReporter& open_reporter_;
-  LockLeases lock_leases_{session_.get_loop()};
+  LockLeases& lock_leases_ = session_.get_lock_leases();
+  LockFence& fence_ = session_.get_lock_fence();
   BufferBudget budget_{Notifier(session_.get_loop())};
   absl::flat_hash_map<ObjectId, std::weak_ptr<FileState>> states_;
   absl::btree_set<ObjectId> unflushed_;

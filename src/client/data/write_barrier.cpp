@@ -135,8 +135,7 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
                                RenamedEntry& moved, bool may_expect_change_time) {
   moved.expected_change_time.reset();
   moved.expected_object.reset();
-  if (files.get_unflushed_files().empty() && !files.get_lock_leases().has_unconfirmed_lease())
-    co_return {};
+  if (files.get_unflushed_files().empty() && !session.get_lock_fence().has_locks()) co_return {};
   const auto entry = co_await lookup_entry(session, call, moved.directory, moved.name);
   // No object has the id 0, so the rename expects that the entry is still absent.
   if (entry.has_error(Error::kNotFound)) {
@@ -148,6 +147,7 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
   if (entry->type != ObjectType::kDirectory) {
     co_return co_await files.flush_for_publication(call, entry->id);
   }
+  if (files.get_unflushed_files().empty()) co_return {};
   if (may_expect_change_time) {
     const auto change_time = co_await flush_leaf_directory(session, files, call, entry->id);
     if (!change_time) co_return change_time.error();
@@ -157,10 +157,24 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
   co_return co_await flush_directory(session, files, call, entry->id);
 }
 
+// Returns the origin of `call`, which also depends on this client's locks on `published_files`.
+Task<WriteOrigin> resolve_publisher(Session& session, const Call& call,
+                                    std::vector<ObjectId> published_files) {
+  WriteOrigin origin = co_await session.get_lock_fence().resolve_origin(
+      call.thread, call.credentials.uid, call.sequence);
+  std::erase_if(published_files,
+                [&](ObjectId file) { return session.get_lock_leases().get_lease(file) == 0; });
+  if (published_files.empty()) co_return origin;
+  Caller publisher = origin.caller ? *origin.caller : Caller();
+  publisher.files.insert(published_files.begin(), published_files.end());
+  origin.caller = std::make_shared<Caller>(std::move(publisher));
+  co_return origin;
+}
+
 // Waits for other clients' buffered writes between the attempts of one rename or link.
 class WriteBarrier {
  public:
-  WriteBarrier(runtime::EventLoop& loop, FileTable& files) : loop_(loop), files_(files) {}
+  WriteBarrier(Session& session, FileTable& files) : session_(session), files_(files) {}
 
   template <typename T>
   [[nodiscard]] static bool is_blocked(const Result<T>& result) {
@@ -173,8 +187,11 @@ class WriteBarrier {
 
   // A commit after the change time of `operand` shows that its client is still storing writes.
   void add_operand(const Result<Attributes>& operand) {
-    if (!operand || operand->type != ObjectType::kFile) return;
-    time_ = has_time() ? std::max(time_, operand->change_time) : operand->change_time;
+    if (!operand) return;
+    // The commits to the files of a directory do not change it.
+    const Timestamp time = operand->type == ObjectType::kDirectory ? session_.estimate_commit_time()
+                                                                   : operand->change_time;
+    time_ = has_time() ? std::max(time_, time) : time;
   }
 
   // Returns false at the timeout, which excludes the attempts, because an outage delays writers
@@ -196,7 +213,8 @@ class WriteBarrier {
   }
 
  private:
-  runtime::EventLoop& loop_;
+  Session& session_;
+  runtime::EventLoop& loop_ = session_.get_loop();
   FileTable& files_;
   Timestamp time_ = Timestamp::max();
   runtime::Duration wait_duration_{};
@@ -205,13 +223,16 @@ class WriteBarrier {
 Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& call,
                               RenamedEntry source, RenamedEntry target, RenameMode mode,
                               Timestamp write_barrier_time) {
+  WriteOrigin origin;
+  Call fenced_call = call;
+  fenced_call.origin = &origin;
   for (int attempt = 0;; ++attempt) {
     if (attempt >= kMaxConditionalAttempts) {
       const auto lost_writes = co_await flush_all_files(session, files, call);
       if (!lost_writes) co_return lost_writes.error();
       if (lost_writes->empty()) {
         source.expected_object = target.expected_object = std::nullopt;
-        co_return co_await rename(session, call, source, target, mode, write_barrier_time);
+        co_return co_await rename(session, fenced_call, source, target, mode, write_barrier_time);
       }
     }
     const bool is_first_attempt = attempt == 0;
@@ -220,7 +241,11 @@ Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& ca
       status = co_await flush_entry(session, files, call, target, /*may_expect_change_time=*/false);
     }
     if (!status) co_return status;
-    status = co_await rename(session, call, source, target, mode, write_barrier_time);
+    std::vector moved_files{source.expected_object.value_or(ObjectId{})};
+    if (mode == RenameMode::kExchange)
+      moved_files.push_back(target.expected_object.value_or(ObjectId{}));
+    origin = co_await resolve_publisher(session, call, std::move(moved_files));
+    status = co_await rename(session, fenced_call, source, target, mode, write_barrier_time);
     if (!status.has_error(Error::kWouldBlock)) co_return status;
     if (target.required_object && !source.expected_change_time) co_return status;
   }
@@ -230,7 +255,7 @@ Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& ca
 
 Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
                                     RenamedEntry source, RenamedEntry target, RenameMode mode) {
-  for (WriteBarrier barrier(session.get_loop(), files);;) {
+  for (WriteBarrier barrier(session, files);;) {
     const auto status =
         co_await try_rename(session, files, call, source, target, mode, barrier.get_time());
     if (!WriteBarrier::is_blocked(status)) co_return status;
@@ -247,7 +272,9 @@ Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call cal
 
 Task<Result<Attributes>> flush_and_link(Session& session, FileTable& files, Call call,
                                         ObjectId object, EntryOperand entry) {
-  for (WriteBarrier barrier(session.get_loop(), files);;) {
+  const WriteOrigin origin = co_await resolve_publisher(session, call, {object});
+  call.origin = &origin;
+  for (WriteBarrier barrier(session, files);;) {
     const auto flushed = co_await files.flush_for_publication(call, object);
     if (!flushed) co_return flushed.error();
     const auto linked = co_await create_link(session, call, object, entry.directory, entry.name,

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include <absl/container/flat_hash_set.h>
-
 #include "base/probe.h"
 #include "client/data/change_merger.h"
 #include "client/operations/queries.h"
@@ -90,18 +88,21 @@ Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
 
 std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
                                const Credentials& credentials, std::uint64_t lease,
-                               std::uint64_t offset, std::string_view data,
-                               std::string_view baseline) {
+                               const WriteOrigin& origin, std::uint64_t offset,
+                               std::string_view data, std::string_view baseline) {
   // The baselines of a block are concatenated in the order of their offsets.
   const bool fits_baseline =
       baseline.empty() ? open_baseline_.empty()
                        : !open_baseline_.empty() && offset >= open_block_.get_end_offset();
-  if (writer != writer_ || credentials.uid != credentials_.uid || lease != lease_ || !fits_baseline)
+  if (writer != writer_ || credentials.uid != credentials_.uid || lease != lease_ ||
+      origin.caller != origin_.caller || !fits_baseline) {
     seal();
+  }
   if (open_block_.is_empty()) {
     credentials_ = credentials;
     writer_ = writer;
     lease_ = lease;
+    origin_ = origin;
     first_write_time_ = session_.get_loop().get_monotonic_time();
     start_seal_timer();
   }
@@ -125,6 +126,13 @@ void WriteBuffer::report_write(bool is_lock_confirmed) {
   if (reporter_.has_unreported_writes()) progress_.notify_all();
 }
 
+Task<bool> WriteBuffer::wait_until_reported(runtime::MonotonicTime deadline) {
+  co_await reporter_.validate_report(deadline);
+  if (!reporter_.has_unreported_writes()) co_return true;
+  progress_.notify_all();
+  co_return co_await reporter_.wait_until_reported(deadline);
+}
+
 Task<Result<void>> WriteBuffer::drain(runtime::MonotonicTime deadline) {
   seal();
   const std::uint64_t block_count = removed_block_count_ + sealed_blocks_.size();
@@ -136,7 +144,9 @@ Task<Result<void>> WriteBuffer::drain(runtime::MonotonicTime deadline) {
 
 Task<Result<std::optional<Attributes>>> WriteBuffer::drain_with_changes(
     Call call, proto::SetAttributesRequest changes) {
-  if (open_block_.is_empty() || call.credentials.uid != credentials_.uid) {
+  // The changes may depend on other locks than the block.
+  if (open_block_.is_empty() || call.credentials.uid != credentials_.uid ||
+      session_.get_lock_fence().has_locks()) {
     co_return std::optional<Attributes>();
   }
   const auto attached = std::make_shared<AttachedChanges>(
@@ -161,14 +171,6 @@ void WriteBuffer::abandon_writes(const Writer& writer, WriteCondition condition,
   progress_.notify_all();
 }
 
-void WriteBuffer::abandon_thread_writes(std::int32_t thread, const Attributes& file) {
-  seal();
-  for (const SealedBlock& sealed : sealed_blocks_) {
-    if (sealed.writer->thread == thread)
-      abandon_writes(*sealed.writer, WriteCondition::kUnchangedContent, file);
-  }
-}
-
 WriteCondition WriteBuffer::get_condition() const {
   WriteCondition condition = WriteCondition::kNone;
   for (const SealedBlock& sealed : sealed_blocks_) {
@@ -177,13 +179,20 @@ WriteCondition WriteBuffer::get_condition() const {
   return condition;
 }
 
-// Includes the later blocks of their writers, which must not be stored behind a gap.
+// Includes the later blocks of their writers, which must not be stored behind a gap, unless those
+// are known to be of another process.
 void WriteBuffer::discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_refused) {
   seal();
-  absl::flat_hash_set<const Writer*> writers;
+  std::vector<const SealedBlock*> refused_blocks;
   for (SealedBlock& sealed : sealed_blocks_) {
-    if (is_refused(sealed)) writers.insert(sealed.writer.get());
-    if (writers.contains(sealed.writer.get()))
+    if (is_refused(sealed)) refused_blocks.push_back(&sealed);
+    const auto has_same_writer = [&sealed](const SealedBlock* refused) {
+      const SharedCaller& caller = refused->origin.caller;
+      return refused->writer == sealed.writer &&
+             (!caller || !sealed.origin.caller ||
+              caller->ancestry.front() == sealed.origin.caller->ancestry.front());
+    };
+    if (std::ranges::any_of(refused_blocks, has_same_writer))
       sealed.is_discarded = sealed.writer->has_discarded_writes = true;
   }
   if (get_condition() != WriteCondition::kUnchangedContent) expected_file_.reset();
@@ -199,9 +208,9 @@ Task<void> WriteBuffer::wait_for_batch() {
   }
 }
 
-Task<Result<Attributes>> WriteBuffer::commit_next_batch(bool has_locks) {
+Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
   while (!sealed_blocks_.front().is_discarded) {
-    const std::vector<WriteBlock*> batch = select_batch(has_locks);
+    const std::vector<WriteBlock*> batch = select_batch();
     const Result<void> upload_status = sealed_blocks_.front().upload_status.value();
     Result<Attributes> attributes;
     if (upload_status) {
@@ -214,7 +223,7 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch(bool has_locks) {
           [&](const SealedBlock& sealed) { return sealed.condition >= commit_condition_; });
       continue;
     }
-    if (sealed_blocks_.front().lease == 0 && sealed_blocks_.front().writer->thread != 0 &&
+    if (sealed_blocks_.front().lease == 0 && sealed_blocks_.front().origin.caller &&
         (attributes.has_error(Error::kLockLost) || attributes.has_error(Error::kOutcomeUnknown))) {
       discard_blocks(
           [&](const SealedBlock& sealed) { return std::ranges::count(batch, &sealed.block) > 0; });
@@ -251,6 +260,7 @@ void WriteBuffer::seal() {
                             .baseline = std::exchange(open_baseline_, {}),
                             .credentials = credentials_,
                             .lease = lease_,
+                            .origin = std::exchange(origin_, {}),
                             .writer = writer_});
   uploads_.spawn(upload(sealed_blocks_.back()));
 }
@@ -266,7 +276,7 @@ Task<void> WriteBuffer::upload(SealedBlock& sealed) {
 }
 
 // Returns the longest prefix of uploaded blocks that fits one mutation.
-std::vector<WriteBlock*> WriteBuffer::select_batch(bool has_locks) {
+std::vector<WriteBlock*> WriteBuffer::select_batch() {
   std::vector<WriteBlock*> batch;
   const SealedBlock& first = sealed_blocks_.front();
   if (!first.baseline.empty()) return {&sealed_blocks_.front().block};
@@ -281,7 +291,7 @@ std::vector<WriteBlock*> WriteBuffer::select_batch(bool has_locks) {
         inline_bytes > kMaxInlineBytes) {
       break;
     }
-    if (has_locks && sealed.writer->thread != first.writer->thread) break;
+    if (sealed.origin.caller != first.origin.caller) break;
     batch.push_back(&sealed.block);
     if (!sealed.changes.expired()) break;
   }
@@ -316,7 +326,7 @@ Task<Result<Attributes>> WriteBuffer::commit_with_report(std::span<WriteBlock* c
   }
   reporter_.set_base_change_time(attributes->change_time);
   if (!is_write_back) {
-    reporter_.finish_report();
+    reporter_.finish_report(attributes->change_time);
   } else if (reporter_.is_pending() && is_last_batch()) {
     co_await reporter_.send_report(credentials_, proto::BufferReport::EMPTY);
   }
@@ -326,7 +336,7 @@ Task<Result<Attributes>> WriteBuffer::commit_with_report(std::span<WriteBlock* c
 Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> batch) {
   const SealedBlock& first = sealed_blocks_.front();
   const Call call{
-      .credentials = first.credentials, .retained_id = &commit_id_, .thread = first.writer->thread};
+      .credentials = first.credentials, .retained_id = &commit_id_, .origin = &first.origin};
   const WriteTarget target = get_write_target();
   if (!first.baseline.empty()) {
     co_return co_await commit_changes(session_, content_, call, target, first.block,
@@ -334,7 +344,7 @@ Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> 
   }
   if (const auto changes = sealed_blocks_[batch.size() - 1].changes.lock()) {
     const Call changing_call{
-        .credentials = changes->credentials, .retained_id = &commit_id_, .thread = call.thread};
+        .credentials = changes->credentials, .retained_id = &commit_id_, .origin = call.origin};
     WriteTarget changed_target = target;
     changed_target.attribute_changes = &changes->request;
     changes->may_be_applied = true;
@@ -372,7 +382,9 @@ Task<void> WriteBuffer::store_commit_result(std::span<WriteBlock* const> batch,
 
 Task<Result<Attributes>> WriteBuffer::commit_if_unchanged(std::span<WriteBlock* const> batch,
                                                           Attributes expected) {
-  const Call call{.credentials = sealed_blocks_.front().credentials, .retained_id = &commit_id_};
+  const SealedBlock& first = sealed_blocks_.front();
+  const Call call{
+      .credentials = first.credentials, .retained_id = &commit_id_, .origin = &first.origin};
   WriteTarget target = get_write_target();
   target.expected_change_time = expected.change_time;
   while (true) {

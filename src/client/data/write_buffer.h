@@ -30,8 +30,7 @@ struct BufferBudget {
 // Identifies the File of a buffered write.
 struct Writer {
   bool has_written = false;
-  std::int32_t thread = 0;            // Context::thread of the last write that had one.
-  bool has_discarded_writes = false;  // Because of their WriteCondition.
+  bool has_discarded_writes = false;  // Because of their WriteCondition or WriteOrigin.
 };
 
 // The uncommitted writes of one client to one file.
@@ -65,12 +64,14 @@ class WriteBuffer {
   // Buffers a prefix of `data` and returns its length. `lease` is that of WriteRequest. `baseline`
   // is empty, or as in File::write_changes.
   std::size_t write(const std::shared_ptr<Writer>& writer, const Credentials& credentials,
-                    std::uint64_t lease, std::uint64_t offset, std::string_view data,
-                    std::string_view baseline);
+                    std::uint64_t lease, const WriteOrigin& origin, std::uint64_t offset,
+                    std::string_view data, std::string_view baseline);
 
   [[nodiscard]] BufferReporter& get_reporter() { return reporter_; }
   // See BufferReporter::record_write.
   void report_write(bool is_lock_confirmed);
+  // Returns false unless the partition has a valid report of the writes so far by `deadline`.
+  Task<bool> wait_until_reported(runtime::MonotonicTime deadline);
   void record_loss() { has_unreported_loss_ = true; }
   [[nodiscard]] bool has_unreported_loss() const { return has_unreported_loss_; }
 
@@ -85,15 +86,13 @@ class WriteBuffer {
   // Discards the writes of `writer` if `file` has not met `condition` when they commit. A commit in
   // progress is sent again with that condition, under the same request id.
   void abandon_writes(const Writer& writer, WriteCondition condition, const Attributes& file);
-  void abandon_thread_writes(std::int32_t thread, const Attributes& file);
 
   // The owner calls these one at a time. Each waits without limit for servers.
 
   // Waits until the oldest block is uploaded. The buffer must not be empty.
   Task<void> wait_for_batch();
   // Commits the oldest blocks. Error::kWouldBlock means that only one writer's was discarded.
-  // If the client `has_locks`, they are of one thread, which an expiry may fence.
-  Task<Result<Attributes>> commit_next_batch(bool has_locks);
+  Task<Result<Attributes>> commit_next_batch();
   Task<void> report_loss();
 
  private:
@@ -109,6 +108,7 @@ class WriteBuffer {
     std::string baseline;  // If not empty, only the changes against it are stored.
     Credentials credentials;
     std::uint64_t lease = 0;
+    WriteOrigin origin;  // Of the first write. The others differ only by a later sequence.
     std::shared_ptr<Writer> writer;
     WriteCondition condition = WriteCondition::kNone;
     bool is_discarded = false;
@@ -122,7 +122,7 @@ class WriteBuffer {
   void start_seal_timer();
   void seal();
   Task<void> upload(SealedBlock& sealed);
-  [[nodiscard]] std::vector<WriteBlock*> select_batch(bool has_locks);
+  [[nodiscard]] std::vector<WriteBlock*> select_batch();
   // Returns the strictest condition of any block. The commit of an earlier block checks it too.
   [[nodiscard]] WriteCondition get_condition() const;
   void discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_refused);
@@ -144,9 +144,10 @@ class WriteBuffer {
 
   DirtyRanges open_block_;
   std::string open_baseline_;
-  Credentials credentials_;  // Of the writes in `open_block_`, as are the next two.
+  Credentials credentials_;  // Of the writes in `open_block_`, as are the next three.
   std::shared_ptr<Writer> writer_;
   std::uint64_t lease_ = 0;
+  WriteOrigin origin_;
   runtime::Timer seal_timer_{session_.get_loop()};
   runtime::MonotonicTime first_write_time_;  // Of `open_block_`.
   runtime::MonotonicTime short_delay_end_time_ = runtime::MonotonicTime::min();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
+
 namespace tetherfs::client {
 
 void LockLeases::set_lease(ObjectId file, std::uint64_t lease) {
@@ -52,7 +54,7 @@ runtime::MonotonicTime LockLeases::get_next_expiry_time() const {
 }
 
 Task<Result<void>> LockLeases::confirm_lease(ObjectId file, runtime::MonotonicTime deadline) {
-  while (!is_lease_confirmed(file)) {
+  while (!is_lease_confirmed(file) && !is_planted(PlantedBug::kNoLockFence)) {
     if (get_lease(file) == kExpiredLease) co_return Error::kLockLost;
     if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
   }

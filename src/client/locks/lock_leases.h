@@ -39,6 +39,12 @@ class LockLeases {
     return entry != leases_.end() ? entry->second : 0;
   }
 
+  // Returns the condition of a write that starts now. It is 0 once all owners have requested an
+  // unlock.
+  [[nodiscard]] std::uint64_t get_write_lease(ObjectId file) const {
+    return unlocking_files_.contains(file) ? 0 : get_lease(file);
+  }
+
   // While `is_unlocking`, every owner has requested an unlock, and `file` needs no confirmation.
   void set_unlocking(ObjectId file, bool is_unlocking) {
     if (!is_unlocking) {
@@ -53,11 +59,16 @@ class LockLeases {
                       Timestamp wall_expiry_time);
   // Returns whether `file` has no locks, or locks that cannot have expired yet.
   [[nodiscard]] bool is_lease_confirmed(ObjectId file) const;
-  [[nodiscard]] bool has_leases() const { return !leases_.empty(); }
+  // Returns whether `file` has locks that cannot have expired yet.
+  [[nodiscard]] bool is_lease_renewed(ObjectId file) const {
+    return is_renewed(get_partition(file), get_lease(file));
+  }
   // Also counts the files that are being unlocked.
   [[nodiscard]] bool has_unconfirmed_lease() const;
-  // See MutationFence.
+  // Returns the earliest future time at which a lock expires unless it is renewed.
   [[nodiscard]] runtime::MonotonicTime get_next_expiry_time() const;
+  // Returns false if no lease is set or renewed before `deadline`.
+  Task<bool> wait_for_change(runtime::MonotonicTime deadline) { return changed_.wait(deadline); }
   // Waits for a renewal unless is_lease_confirmed. Fails with Error::kLockLost after an expiry.
   Task<Result<void>> confirm_lease(ObjectId file, runtime::MonotonicTime deadline);
 

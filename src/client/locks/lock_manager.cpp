@@ -121,31 +121,6 @@ Task<Result<void>> LockManager::release_all_locks(Call call) {
   co_return {};
 }
 
-void LockManager::add_lock_thread(const HeldLock& lock, std::int32_t thread) {
-  const auto& [file, owner] = lock;
-  if (thread != 0 && holds_lock(lock))
-    partitions_[get_partition(file)][file].threads[owner].insert(thread);
-}
-
-bool LockManager::holds_lock(const HeldLock& lock) const {
-  const LockedFile* file = find_file(lock.first);
-  return file != nullptr && file->held_ranges.contains(lock.second);
-}
-
-std::vector<HeldLock> LockManager::list_unconfirmed_locks() const {
-  std::vector<HeldLock> locks;
-  if (!files_.get_lock_leases().has_unconfirmed_lease()) return locks;
-  for (const auto& [partition, files] : partitions_) {
-    for (const auto& [id, file] : files) {
-      if (files_.get_lock_leases().is_lease_confirmed(id)) continue;
-      for (const auto& [owner, ranges] : file.held_ranges) {
-        if (!file.is_unlocking(owner)) locks.emplace_back(id, owner);
-      }
-    }
-  }
-  return locks;
-}
-
 std::set<LockOwner> LockManager::LockedFile::get_owners() const {
   std::set<LockOwner> owners;
   for (const auto& [owner, ranges] : held_ranges) owners.insert(owner);
@@ -155,11 +130,8 @@ std::set<LockOwner> LockManager::LockedFile::get_owners() const {
 }
 
 bool LockManager::LockedFile::is_unlocking(LockOwner owner) const {
-  if (is_draining) return false;
   const auto is_full_unlock = [owner](const std::shared_ptr<Change>& change) {
-    return change && !change->is_barrier && change->owner == owner &&
-           change->range.mode == LockMode::kUnlocked && change->range.first_byte == 0 &&
-           change->range.last_byte == kLastLockByte;
+    return change && change->owner == owner && change->is_full_unlock();
   };
   return is_full_unlock(running_change) || std::ranges::any_of(queued_changes, is_full_unlock);
 }
@@ -197,6 +169,8 @@ Task<Result<void>> LockManager::enqueue_change(const Call& call, ObjectId file, 
   std::erase_if(locked.queued_changes, [](const auto& queued) { return queued->is_cancelled(); });
   locked.queued_changes.push_back(change);
   update_unlocking(locked);
+  if (change->is_full_unlock())
+    session_.get_lock_fence().record_unlock_request({file, owner}, call.sequence);
   if (!has_partition) scope_.spawn(renew_while_locked(partition));
   if (!locked.running_change) scope_.spawn(run_changes(locked));
 
@@ -236,15 +210,15 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
 
   change.is_started_downgrade = mode == LockMode::kShared && mode < strongest.mode;
   const Call call;
-  file.is_draining = mode < strongest.mode && strongest.mode == LockMode::kExclusive &&
-                     file.lease != kExpiredLease;
-  update_unlocking(file);
-  if (mode < strongest.mode) std::ignore = co_await files_.synchronize(call, file.id);
-  if (file.is_draining) {
+  if (mode < strongest.mode) {
+    std::ignore = co_await files_.synchronize(call, file.id);
     // A lock may guard other files, such as the journal of a database, and any process's writes.
-    co_await files_.drain_files_written_since(file.start_sequence, file.threads[change.owner]);
-    file.is_draining = false;
-    update_unlocking(file);
+    // After an expiry the fence refuses them, but it knows the age only of buffered writes.
+    if (file.lease == kExpiredLease) {
+      co_await files_.drain_files_written_since(UINT64_MAX, {file.id, change.owner});
+    } else if (strongest.mode == LockMode::kExclusive) {
+      co_await files_.drain_files_written_since(file.start_sequence, {file.id, change.owner});
+    }
   }
   if (file.held_ranges.empty()) file.start_sequence = files_.get_sequence();
   const auto status = co_await store_range(file, change.owner, change.range);
@@ -265,6 +239,7 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
 // An unlock of a lock that has expired, or whose file was freed, succeeds.
 Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, LockRange range) {
   const bool is_unlock = range.mode == LockMode::kUnlocked;
+  bool is_freed_under_lease = false;
   if (file.lease != kExpiredLease) {
     const auto lease = co_await send_range(file.id, owner, range);
     if (lease.has_error(Error::kWouldBlock)) {
@@ -274,6 +249,7 @@ Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, L
       if (!held) co_return held;
     }
     if (!lease && !(is_unlock && lease.error() == Error::kStale)) co_return lease.error();
+    is_freed_under_lease = !lease && files_.get_lock_leases().is_lease_renewed(file.id);
     const bool is_same_lease = lease && (file.lease == 0 || file.lease == *lease);
     set_lease(file, is_same_lease ? *lease : kExpiredLease);
     // A new lease would hide that the file's other locks are gone.
@@ -283,7 +259,7 @@ Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, L
     }
   }
   if (file.lease == kExpiredLease && !is_unlock) co_return Error::kLockLost;
-  record_range(file, owner, range);
+  record_range(file, owner, range, file.lease == kExpiredLease && !is_freed_under_lease);
   co_return {};
 }
 
@@ -328,12 +304,15 @@ Task<Result<std::optional<LockRange>>> LockManager::find_conflict(const Call& ca
   co_return conflict;
 }
 
-void LockManager::record_range(LockedFile& file, LockOwner owner, const LockRange& range) {
+void LockManager::record_range(LockedFile& file, LockOwner owner, const LockRange& range,
+                               bool has_expired) {
   protocol::LockRanges& ranges = file.held_ranges[owner];
   ranges = protocol::set_lock_range(ranges, encode_range(range));
   if (ranges.empty()) {
     file.held_ranges.erase(owner);
-    file.threads.erase(owner);
+    session_.get_lock_fence().record_release({file.id, owner}, has_expired);
+  } else {
+    session_.get_lock_fence().record_grant({file.id, owner});
   }
   if (file.held_ranges.empty()) set_lease(file, 0);
   update_unlocking(file);

@@ -32,9 +32,6 @@ class LockManager {
   Task<Result<std::optional<LockRange>>> test_lock(Call call, ObjectId file, LockOwner owner,
                                                    LockRange range);
   Task<Result<void>> release_all_locks(Call call);
-  [[nodiscard]] bool holds_lock(const HeldLock& lock) const;
-  [[nodiscard]] std::vector<HeldLock> list_unconfirmed_locks() const;
-  void add_lock_thread(const HeldLock& lock, std::int32_t thread);
 
  private:
   struct Change {
@@ -46,6 +43,10 @@ class LockManager {
     bool has_caller = true;
     bool is_started_downgrade = false;
 
+    [[nodiscard]] bool is_full_unlock() const {
+      return !is_barrier && range.mode == LockMode::kUnlocked && range.first_byte == 0 &&
+             range.last_byte == kLastLockByte;
+    }
     // An unlock does not depend on its caller.
     [[nodiscard]] bool is_cancelled() const {
       return !has_caller && (is_barrier || range.mode != LockMode::kUnlocked);
@@ -59,15 +60,12 @@ class LockManager {
     // The lease of `held_ranges`: 0 without any, and kExpiredLease once the partition has none.
     std::uint64_t lease = 0;
     std::uint64_t start_sequence = 0;  // FileTable::get_sequence before the first of `held_ranges`.
-    std::map<LockOwner, std::set<std::int32_t>> threads;  // From add_lock_thread.
-    bool is_draining = false;  // The running change is storing the writes under the locks.
     std::shared_ptr<Change> running_change;
     std::deque<std::shared_ptr<Change>> queued_changes;
 
     // Returns the owners that hold a lock or have a change.
     [[nodiscard]] std::set<LockOwner> get_owners() const;
-    // Returns whether a change that unlocks all ranges of `owner` is running or queued. The
-    // result is false while `is_draining`, because an expiry must still fence those writes.
+    // Returns whether a change that unlocks all ranges of `owner` is running or queued.
     [[nodiscard]] bool is_unlocking(LockOwner owner) const;
   };
   using LockedFiles = std::map<ObjectId, LockedFile>;
@@ -85,7 +83,7 @@ class LockManager {
   Task<Result<std::optional<LockRange>>> find_conflict(const Call& call, ObjectId file,
                                                        LockOwner owner, LockRange range,
                                                        bool waits);
-  void record_range(LockedFile& file, LockOwner owner, const LockRange& range);
+  void record_range(LockedFile& file, LockOwner owner, const LockRange& range, bool has_expired);
   void update_unlocking(const LockedFile& file);
   void set_lease(LockedFile& file, std::uint64_t lease);
   Task<void> renew_while_locked(GroupId partition);

@@ -74,22 +74,22 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
 }
 
 Task<Reply> await_change(Upcall upcall, std::uint64_t descriptor, client::HeldLock lock,
-                         Task<Result<void>> change, LockMode mode) {
-  const auto status = co_await change;
-  if (status && mode != LockMode::kUnlocked) {
-    MountState& state = upcall.get_state();
-    state.lock_holders.record_lock(
-        lock, descriptor, upcall.get_thread(),
-        state.descriptors.get_open_file(descriptor).get_opening_thread());
-  }
-  co_return make_empty_reply(status);
+                         Task<Result<void>> change) {
+  MountState& state = upcall.get_state();
+  const LockHolders::LockRequest request{
+      .lock = lock,
+      .descriptor = descriptor,
+      .thread = upcall.get_thread(),
+      .uid = upcall.get_context_without_groups().credentials.uid,
+      .opening_thread = state.descriptors.get_open_file(descriptor).get_opening_thread()};
+  co_return make_empty_reply(co_await state.lock_holders.run_change(request, std::move(change)));
 }
 
 // Any signal ends a wait for a lock. The client reverts a grant that crosses with the signal.
 void serve_change(const Upcall& upcall, std::uint64_t descriptor, client::HeldLock lock,
                   Task<Result<void>> change, LockMode mode, OnLockConflict on_conflict) {
   const bool may_wait = on_conflict == OnLockConflict::kWait && mode != LockMode::kUnlocked;
-  upcall.spawn(await_change(upcall, descriptor, lock, std::move(change), mode),
+  upcall.spawn(await_change(upcall, descriptor, lock, std::move(change)),
                may_wait ? CancelOn::kAnySignal : CancelOn::kFatalSignal);
 }
 

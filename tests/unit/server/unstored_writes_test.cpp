@@ -15,7 +15,11 @@ class UnstoredWritesTest : public testing::Test {
     simulation_.run_for(5s);
     results_ =
         run_task(other_->create_directory({}, kRootId, "results", {.partition = 1})).value().id;
-    attributes_ = run_task(writer_->create_file({}, kRootId, "out", {})).value().attributes;
+    open_new_file(kRootId);
+  }
+
+  void open_new_file(ObjectId directory) {
+    attributes_ = run_task(writer_->create_file({}, directory, "out", {})).value().attributes;
     file_ = writer_->open_file(attributes_, std::nullopt);
   }
 
@@ -47,11 +51,27 @@ class UnstoredWritesTest : public testing::Test {
   Result<void> publish_file() {
     return run_task(other_->rename({}, kRootId, "out", results_, "out", RenameMode::kReplace));
   }
+  Result<void> publish_directory() {
+    return run_task(other_->rename({}, kRootId, "results", kRootId, "done", RenameMode::kReplace));
+  }
   Result<Attributes> truncate_file() {
     return run_task(other_->set_attributes({}, attributes_.id, {.size = 0}, Via::kHandle));
   }
   FileContent read_stored_file(ObjectId file) {
     return run_task(other_->read({}, file, 0, 100, Via::kHandle)).value();
+  }
+
+  // Starts `publication` under a lock on "out" that expires before the writer is reconnected.
+  template <typename T>
+  void expect_fenced_publication(const std::function<Task<Result<T>>(Context)>& publication) {
+    ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
+                                           OnLockConflict::kFail)));
+    ASSERT_TRUE(run_task(writer_->lookup({}, kRootId, "out")));
+    disconnect_writer();
+    runtime::Timer timer(cluster_.get_client_loop());
+    timer.start_after(20s, [this] { simulation_.get_network().heal_partitions(); });
+    EXPECT_FALSE(run_task(publication({.timeout = std::nullopt})));
+    EXPECT_TRUE(run_task(other_->lookup({}, kRootId, "done")).has_error(Error::kNotFound));
   }
 
   Task<void> write_repeatedly() {
@@ -86,6 +106,63 @@ TEST_F(UnstoredWritesTest, LostWriteBlocksPublicationByEveryClientUntilTruncatio
                   .has_error(Error::kWriteLost));
   ASSERT_TRUE(truncate_file());
   EXPECT_TRUE(publish_file());
+}
+
+TEST_F(UnstoredWritesTest, WriteAfterAnUnlockRequestSurvivesTheExpiry) {
+  ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kShared},
+                                         OnLockConflict::kFail)));
+  disconnect_writer();
+  ASSERT_FALSE(
+      run_task(writer_->set_lock({.timeout = 1s}, attributes_.id, {}, {}, OnLockConflict::kFail)));
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  simulation_.run_for(20s);
+  EXPECT_TRUE(reconnect_and_flush());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "result");
+}
+
+TEST_F(UnstoredWritesTest, BlockedRenameDoesNotOutlastTheLock) {
+  expect_fenced_publication<void>([&](const Context& context) {
+    return writer_->rename(context, kRootId, "out", kRootId, "done", RenameMode::kReplace);
+  });
+}
+
+TEST_F(UnstoredWritesTest, BlockedLinkDoesNotOutlastTheLock) {
+  expect_fenced_publication<Attributes>([&](const Context& context) {
+    return writer_->create_link(context, attributes_.id, kRootId, "done");
+  });
+}
+
+TEST_F(UnstoredWritesTest, LostWriteBlocksItsDirectoryUntilTheFileIsRemoved) {
+  open_new_file(results_);
+  lose_write_at_lock_expiry();
+  ASSERT_FALSE(reconnect_and_flush());
+  EXPECT_TRUE(publish_directory().has_error(Error::kWriteLost));
+  ASSERT_TRUE(run_task(other_->unlink({}, results_, "out")));
+  EXPECT_TRUE(publish_directory());
+}
+
+TEST_F(UnstoredWritesTest, SilentWriterBlocksItsDirectoryUntilTruncation) {
+  open_new_file(results_);
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  disconnect_writer();
+  EXPECT_TRUE(publish_directory().has_error(Error::kWritesPending));
+  ASSERT_TRUE(truncate_file());
+  EXPECT_TRUE(publish_directory());
+}
+
+TEST_F(UnstoredWritesTest, RenameOfADirectoryWaitsForOneCommitOfASteadyWriter) {
+  open_new_file(results_);
+  scope_.spawn(write_repeatedly());
+  simulation_.run_for(100ms);
+  ASSERT_TRUE(publish_directory());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, std::string(100, 'x'));
+}
+
+TEST_F(UnstoredWritesTest, WriteAfterATruncationHasRemovedTheReportIsReportedAgain) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "draft")) && truncate_file());
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  disconnect_writer();
+  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
 }
 
 TEST_F(UnstoredWritesTest, FileWithALostWriteCanBeReplaced) {
@@ -357,20 +434,19 @@ TEST_F(KnownIssueUnstoredWritesTest, FileOfAWriterThatWasAlreadyCutOffIsPublishe
   EXPECT_TRUE(publish_file());
 }
 
-TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesADirectoryWithALostWrite) {
+TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesALostWriteInASubdirectory) {
+  const ObjectId nested = run_task(other_->create_directory({}, results_, "nested", {})).value().id;
+  open_new_file(nested);
+  lose_write_at_lock_expiry();
+  ASSERT_FALSE(reconnect_and_flush());
+  EXPECT_TRUE(publish_directory());
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesALostWriteFromAnotherPartition) {
   ASSERT_TRUE(publish_file());
   lose_write_at_lock_expiry();
   ASSERT_FALSE(reconnect_and_flush());
-  const auto status =
-      run_task(other_->rename({}, kRootId, "results", kRootId, "done", RenameMode::kReplace));
-  EXPECT_TRUE(status);
-}
-
-TEST_F(KnownIssueUnstoredWritesTest, TruncationHidesTheWritesUntilTheNextCommit) {
-  ASSERT_TRUE(run_task(file_->write({}, 0, "draft")) && truncate_file());
-  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
-  disconnect_writer();
-  EXPECT_TRUE(publish_file());
+  EXPECT_TRUE(publish_directory());
 }
 
 TEST_F(KnownIssueUnstoredWritesTest, RenameDirectlyAfterACrashWaitsForTheWriter) {
