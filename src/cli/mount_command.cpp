@@ -28,11 +28,12 @@ struct MountArguments {
 };
 
 // The client's thread has ended on return, so the process may fork.
-Result<Attributes> read_root(const MountArguments& arguments) {
+Result<Handle> read_root(const MountArguments& arguments) {
   BlockingClient client(arguments.config_path,
                         {.timeout = std::chrono::seconds(arguments.timeout_seconds)},
                         {.cache_bytes = 0});
-  return client.get_attributes(kRootId);
+  if (const auto root = client.get_attributes(kRootId); !root) return root.error();
+  return client.get_handle(kRootId);
 }
 
 int report_unusable_cluster(const MountArguments& arguments, Error error) {
@@ -49,12 +50,11 @@ int report_unusable_cluster(const MountArguments& arguments, Error error) {
 int run_mount(const MountArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
   const std::filesystem::path mountpoint = mount::validate_mountpoint(arguments.mountpoint);
-  if (const auto root = read_root(arguments); !root) {
-    return report_unusable_cluster(arguments, root.error());
-  }
+  const auto root = read_root(arguments);
+  if (!root) return report_unusable_cluster(arguments, root.error());
   // A caller that reads an inherited pipe to its end would otherwise wait for the daemon.
   if (!arguments.is_foreground) closefrom(STDERR_FILENO + 1);
-  mount::Mount mount(mountpoint, arguments.options);
+  mount::Mount mount(mountpoint, root->file_system, arguments.options);
   if (!arguments.is_foreground) {
     if (fuse_daemonize(/*foreground=*/0) != 0) return kExitFailure;
     spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "tetherfs", LOG_PID, LOG_DAEMON));

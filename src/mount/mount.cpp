@@ -7,10 +7,12 @@
 
 #include <array>
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
 #include <string>
 #include <system_error>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
@@ -18,7 +20,10 @@
 #include "client/factory.h"
 #include "mount/device/connection_reaper.h"
 #include "mount/device/device_reader.h"
+#include "mount/device/init_flags.h"
+#include "mount/device/read_ahead.h"
 #include "mount/operations/operations.h"
+#include "mount/root_binding.h"
 #include "mount/upcall.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/tcp_network.h"
@@ -137,13 +142,28 @@ fs::path validate_mountpoint(const fs::path& mountpoint) {
   return fs::canonical(mountpoint);
 }
 
-Mount::Mount(const fs::path& path, const MountOptions& options)
-    : path_(path), session_(create_session(&state_, options), fuse_session_destroy) {
-  // libfuse prints the cause.
-  if (fuse_session_mount(session_.get(), path.c_str()) != 0) {
-    throw SetupError(fmt::format("cannot mount on {}", path.string()));
+Mount::Mount(const fs::path& path, FileSystemId file_system, const MountOptions& options)
+    : path_(path),
+      root_node_(NodeTable::make_root_node(file_system)),
+      session_(create_session(&state_, options), fuse_session_destroy) {
+  if (!mount_with_bound_root(*session_, path, root_node_, [this] { mount_session(); })) {
+    root_node_ = FUSE_ROOT_ID;
+    session_.reset(create_session(&state_, options));
+    mount_session();
   }
   device_number_ = read_device_number(path);
+}
+
+void Mount::mount_session() {
+  fuse_buf init{};
+  const absl::Cleanup free_buffer = [&init] { std::free(init.mem); };
+  // libfuse prints the cause.
+  if (fuse_session_mount(session_.get(), path_.c_str()) != 0 ||
+      fuse_session_receive_buf(session_.get(), &init) <= 0) {
+    throw SetupError(fmt::format("cannot mount on {}", path_.string()));
+  }
+  has_direct_mmap_ = negotiate_init_flags(*session_, init);
+  fuse_session_process_buf(session_.get(), &init);
 }
 
 // libfuse unmounts by path. After a lazy unmount or a move, that may name another file system.
@@ -161,6 +181,9 @@ bool Mount::serve(const client::ClientConfig& config) {
       });
   MountState state{loop, *client, *session_, path_};
   state_ = &state;
+  state.nodes.set_kernel_root(root_node_);
+  if (has_direct_mmap_) state.page_cache.enable_direct_mmap();
+  raise_read_ahead(path_);
   bool are_writes_stored = false;
   runtime::TaskScope shutdown;
   const auto start_shutdown = [&] {

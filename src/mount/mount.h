@@ -2,11 +2,13 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <optional>
 
 #include "client/config.h"
+#include "tetherfs/types.h"
 
 struct fuse_session;
 
@@ -26,13 +28,13 @@ struct MountOptions {
 // unavailable.
 [[nodiscard]] std::filesystem::path validate_mountpoint(const std::filesystem::path& mountpoint);
 
-// One mounted file system. Construction starts no thread and opens no socket, so the process may
+// One mounted file system. Construction leaves no thread and opens no socket, so the process may
 // fork before it calls serve. System calls on the mount wait until then.
 class Mount {
  public:
   // `path` is a result of validate_mountpoint. Throws SetupError. A mount by root is open to all
   // users, and any other only to its user.
-  Mount(const std::filesystem::path& path, const MountOptions& options);
+  Mount(const std::filesystem::path& path, FileSystemId file_system, const MountOptions& options);
   Mount(const Mount&) = delete;
   Mount& operator=(const Mount&) = delete;
   // Unmounts, if the file system is still the topmost one at its path.
@@ -44,7 +46,12 @@ class Mount {
   [[nodiscard]] bool serve(const client::ClientConfig& config);
 
  private:
+  // Mounts `session_` in the calling thread's mount namespace, and answers INIT.
+  void mount_session();
+
   std::filesystem::path path_;
+  std::uint64_t root_node_;  // The kernel's node id.
+  bool has_direct_mmap_ = false;
   std::optional<dev_t> device_number_;
   MountState* state_ = nullptr;  // Set during serve. Its address is the session's user data.
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;

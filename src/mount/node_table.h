@@ -38,6 +38,16 @@ class NodeTable {
   [[nodiscard]] static constexpr bool is_portable(fuse_ino_t node) {
     return !is_alias(node) || (node & ~kAliasBit) >= kLowestMarkerBit;
   }
+  // Returns the node id of a bound root. See root_binding.h. It has the form of an alias that is
+  // not portable, so it is stale on every mount that has another one.
+  [[nodiscard]] static constexpr fuse_ino_t make_root_node(FileSystemId file_system) {
+    return kAliasBit | (to_underlying(file_system) % kLowestMarkerBit);
+  }
+  void set_kernel_root(fuse_ino_t node) { kernel_root_ = node; }
+  // The daemon always calls the root FUSE_ROOT_ID. Returns the kernel's id of `node`.
+  [[nodiscard]] fuse_ino_t get_kernel_node(fuse_ino_t node) const {
+    return node == FUSE_ROOT_ID ? kernel_root_ : node;
+  }
   // For any other alias that the kernel does not hold, the result names no object.
   [[nodiscard]] ObjectId get_object(fuse_ino_t node) const;
   // Returns the primary node id and the aliases.
@@ -98,6 +108,7 @@ class NodeTable {
   std::optional<fuse_ino_t> unpin_entry(const NodeEntry& entry);
 
   std::uint64_t next_alias_;
+  fuse_ino_t kernel_root_ = FUSE_ROOT_ID;
   absl::flat_hash_map<fuse_ino_t, Node> nodes_;
   absl::flat_hash_map<fuse_ino_t, ObjectId> alias_objects_;
   absl::btree_set<std::pair<ObjectId, fuse_ino_t>> aliases_;

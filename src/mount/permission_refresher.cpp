@@ -180,7 +180,7 @@ Task<std::optional<PermissionRefresher::Permissions>> PermissionRefresher::refre
 InodeIdentity PermissionRefresher::get_identity(fuse_ino_t node) const {
   const Handle handle = client_.get_handle(nodes_.get_object(node));
   const fuse_entry_param entry = to_entry({.id = handle.id}, handle.file_system);
-  return {threads_.get_mount_device().value_or(0), entry.attr.st_ino, node,
+  return {threads_.get_mount_device().value_or(0), entry.attr.st_ino, nodes_.get_kernel_node(node),
           static_cast<std::uint32_t>(entry.generation)};
 }
 
@@ -188,7 +188,7 @@ Task<int> PermissionRefresher::open_node(SyscallThread& thread, fuse_ino_t node)
   const Handle handle = client_.get_handle(nodes_.get_object(node));
   const auto open_handle = [&threads = threads_, inode = get_identity(node)] {
     const int root = threads.open_root();
-    return inode.node == FUSE_ROOT_ID ? root : open_by_node_id(root, inode);
+    return inode.number == FUSE_ROOT_ID ? root : open_by_node_id(root, inode);
   };
   const int file = co_await run_unless_blocked(thread, open_handle);
   if (file != -EPERM && file != -EBADF) co_return file;

@@ -36,8 +36,9 @@ Task<bool> refresh_permissions(const Upcall& upcall, const fuse_entry_param& ent
   // An error would detach the mounts in a directory. Each check of one either follows a GETATTR or
   // is repeated by a server.
   const bool is_directory = S_ISDIR(entry.attr.st_mode);
-  if (is_directory && fuse_lowlevel_notify_inval_inode(&state.session, entry.ino, /*off=*/-1,
-                                                       /*len=*/0) == -ENOENT) {
+  if (is_directory && fuse_lowlevel_notify_inval_inode(
+                          &state.session, state.nodes.get_kernel_node(entry.ino), /*off=*/-1,
+                          /*len=*/0) == -ENOENT) {
     // The LOOKUP has overtaken the FORGET of the inode.
     state.permissions.record_unordered_reply(entry.ino, entry.attr);
     co_return true;
@@ -228,6 +229,9 @@ Reply Upcall::make_mutation_reply(const Result<Attributes>& attributes) const {
 
 void Upcall::send_reply(Reply reply) const {
   MountState& state = get_state();
+  if (auto* entry = std::get_if<fuse_entry_param>(&reply)) {
+    entry->ino = state.nodes.get_kernel_node(entry->ino);
+  }
   // A caller whose reply waits in a queue sleeps, and so would count as having applied it.
   if (state.sizes.is_reply_tracked(get_thread()) || header_.opcode == FUSE_SETATTR ||
       state.link_counts.has_removals()) {

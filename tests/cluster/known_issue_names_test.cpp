@@ -75,13 +75,6 @@ TEST_F(KnownIssueNameTest, LinkFailsIfALocalUnlinkRemovesItsReplacedSource) {
   expect_known_race(error == ENOENT, "link gives ENOENT");
 }
 
-TEST_F(KnownIssueNameTest, RootHandleOpensOnAnotherFileSystem) {
-  const TestCluster other_cluster(1);
-  const TestMount other_mount(other_cluster, "other");
-  expect_known_issue(KernelHandle(a).open_on(other_mount.get_path()).is_open(),
-                     "the handle opens the other root");
-}
-
 TEST_F(KnownIssueNameTest, NewOwnerCannotFchmodAnEarlierDescriptor) {
   write_text_file(b / "file", "");
   const FileDescriptor file = open_file(a / "file", O_RDONLY);

@@ -9,8 +9,7 @@
 #include <utility>
 
 #include "base/limits.h"
-#include "mount/device/init_flags.h"
-#include "mount/device/read_ahead.h"
+#include "mount/root_binding.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -51,14 +50,12 @@ void DeviceReader::read_upcalls() {
       device_.set_interest({});
       return on_unmount_();
     }
-    const bool is_init = !std::exchange(has_read_init_, true);
-    if (is_init && negotiate_init_flags(state_.session, buffer_)) {
-      state_.page_cache.enable_direct_mmap();
-    }
     byte_count += result;
     state_.poller.record_upcall();
     const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
-    if (state_.sync_marker.try_serve_upcall(header)) continue;
+    if (state_.sync_marker.try_serve_upcall(header)) continue;  // Needs the kernel's node id.
+    const fuse_ino_t root_node = state_.nodes.get_kernel_node(FUSE_ROOT_ID);
+    if (!translate_root_node(state_.session, root_node, buffer_)) continue;
     if (has_waiting_caller(header) &&
         (std::exchange(last_thread, header.pid) != header.pid || header.pid == kUnknownThread) &&
         ++caller_count >= kMinBacklogCallerCount) {
@@ -66,7 +63,6 @@ void DeviceReader::read_upcalls() {
     }
     state_.current_header = {header.opcode, header.nodeid};
     fuse_session_process_buf(&state_.session, &buffer_);
-    if (is_init) raise_read_ahead(state_.mountpoint);
   }
 }
 

@@ -22,7 +22,6 @@ class DeviceReader {
   MountState& state_;
   runtime::Callback on_unmount_;
   runtime::DescriptorWatcher device_;
-  bool has_read_init_ = false;
   fuse_buf buffer_{};  // libfuse allocates its memory with malloc.
 };
 

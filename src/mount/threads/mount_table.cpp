@@ -13,6 +13,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
+#include "mount/root_binding.h"
+
 namespace tetherfs::mount {
 namespace {
 
@@ -34,6 +36,8 @@ std::map<int, MountRecord> read_mount_table(dev_t device, const std::filesystem:
     if (std::istringstream(line) >> id >> mount.parent_id >> number >> root >> mountpoint &&
         absl::CUnescape(root, &mount.root) && absl::CUnescape(mountpoint, &mount.mountpoint)) {
       mount.has_device = number == device_number;
+      if (mount.root.starts_with(kBoundRootPath)) mount.root.erase(0, kBoundRootPath.size());
+      if (mount.root.empty()) mount.root = "/";
       mounts.emplace(id, std::move(mount));
     }
   }

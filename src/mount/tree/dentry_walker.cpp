@@ -180,15 +180,16 @@ Result<void> DentryWalker::answer_rename() {
 }
 
 Task<int> DentryWalker::open_root() {
-  return thread_->run([&threads = threads_, control = control_] {
-    int root = threads.open_root();
-    if (root < 0 && control.caller != 0) {
-      const dev_t device = threads.get_mount_device().value_or(0);
-      root = open_through_thread(control.caller, {device, FUSE_ROOT_ID, FUSE_ROOT_ID});
-    }
-    if (root < 0 || !control.uses_mount_clone) return root;
-    return open_tree(root, "", OPEN_TREE_CLONE | AT_EMPTY_PATH);
-  });
+  return thread_->run(
+      [&threads = threads_, control = control_, node = nodes_.get_kernel_node(FUSE_ROOT_ID)] {
+        int root = threads.open_root();
+        if (root < 0 && control.caller != 0) {
+          const dev_t device = threads.get_mount_device().value_or(0);
+          root = open_through_thread(control.caller, {device, FUSE_ROOT_ID, node});
+        }
+        if (root < 0 || !control.uses_mount_clone) return root;
+        return open_tree(root, "", OPEN_TREE_CLONE | AT_EMPTY_PATH);
+      });
 }
 
 Task<int> DentryWalker::open_node(fuse_ino_t node) {

@@ -1,0 +1,105 @@
+#include "mount/root_binding.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <chrono>
+#include <cstdlib>
+#include <future>
+#include <tuple>
+
+#include "runtime/file_descriptor.h"
+
+namespace tetherfs::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+void write_raw_reply(fuse_session& session, const fuse_in_header& request, int error,
+                     iovec results = {}) {
+  fuse_out_header header{.error = -error, .unique = request.unique};
+  header.len = sizeof header + results.iov_len;
+  const std::array parts{iovec{&header, sizeof header}, results};
+  std::ignore = writev(fuse_session_fd(&session), parts.data(), parts.size());
+}
+
+// No reply has a timeout, so no later call uses these attributes for a permission check.
+void answer_setup_upcall(fuse_session& session, const fuse_in_header& request,
+                         fuse_ino_t root_node) {
+  const fuse_attr directory{
+      .ino = FUSE_ROOT_ID, .mode = S_IFDIR | S_IXUSR, .nlink = 1, .uid = geteuid()};
+  if (request.opcode == FUSE_GETATTR) {
+    fuse_attr_out results{.attr = directory};
+    write_raw_reply(session, request, /*error=*/0, {&results, sizeof results});
+  } else if (request.opcode == FUSE_LOOKUP) {
+    fuse_entry_out results{.nodeid = root_node, .attr = directory};
+    write_raw_reply(session, request, /*error=*/0, {&results, sizeof results});
+  } else {
+    write_raw_reply(session, request, EOPNOTSUPP);
+  }
+}
+
+// Returns a detached mount of `root_node`. Changes the thread's working directory.
+runtime::FileDescriptor clone_root(fuse_session& session, const fs::path& mountpoint,
+                                   fuse_ino_t root_node) {
+  pollfd device{.fd = fuse_session_fd(&session), .events = POLLIN};
+  auto has_entered = std::async(std::launch::async, [&mountpoint, descriptor = device.fd] {
+    // A killed thread that kept the device open would wait for its reply for ever.
+    return unshare(CLONE_FILES) == 0 && close(descriptor) == 0 &&
+           chdir((mountpoint / kBoundRootPath.substr(1)).c_str()) == 0;
+  });
+  fuse_buf upcall{};
+  while (has_entered.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    if (poll(&device, 1, /*timeout=*/1) > 0 && fuse_session_receive_buf(&session, &upcall) > 0) {
+      answer_setup_upcall(session, *static_cast<fuse_in_header*>(upcall.mem), root_node);
+    }
+  }
+  std::free(upcall.mem);
+  if (!has_entered.get()) return {};
+  return runtime::FileDescriptor(
+      open_tree(AT_FDCWD, "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+}
+
+}  // namespace
+
+bool mount_with_bound_root(fuse_session& session, const fs::path& mountpoint, fuse_ino_t root_node,
+                           absl::FunctionRef<void()> mount_session) {
+  const auto create_root = [&]() -> runtime::FileDescriptor {
+    if (unshare(CLONE_NEWNS) != 0 ||
+        ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
+      return {};
+    }
+    mount_session();
+    return clone_root(session, mountpoint, root_node);
+  };
+  const runtime::FileDescriptor root = std::async(std::launch::async, create_root).get();
+  return root.is_open() &&
+         move_mount(root.get(), "", AT_FDCWD, mountpoint.c_str(), MOVE_MOUNT_F_EMPTY_PATH) == 0;
+}
+
+bool translate_root_node(fuse_session& session, fuse_ino_t root_node, const fuse_buf& upcall) {
+  auto* header = static_cast<fuse_in_header*>(upcall.mem);
+  // The kernel sends these two for the superblock.
+  const bool is_global = header->opcode == FUSE_STATFS || header->opcode == FUSE_SYNCFS;
+  if (header->nodeid == root_node) {
+    header->nodeid = FUSE_ROOT_ID;
+  } else if (header->nodeid == FUSE_ROOT_ID && !is_global) {
+    write_raw_reply(session, *header, ESTALE);
+    return false;
+  }
+  if (header->opcode == FUSE_RENAME || header->opcode == FUSE_RENAME2) {
+    // fuse_rename2_in starts with the same field.
+    auto& target_parent = reinterpret_cast<fuse_rename_in*>(header + 1)->newdir;
+    if (target_parent == root_node) target_parent = FUSE_ROOT_ID;
+  }
+  return true;
+}
+
+}  // namespace tetherfs::mount
