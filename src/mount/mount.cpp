@@ -22,6 +22,7 @@
 #include "mount/device/device_reader.h"
 #include "mount/device/init_flags.h"
 #include "mount/device/read_ahead.h"
+#include "mount/inode_polling.h"
 #include "mount/operations/operations.h"
 #include "mount/root_binding.h"
 #include "mount/upcall.h"
@@ -97,6 +98,7 @@ std::optional<dev_t> read_device_number(const fs::path& path) {
 Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are_writes_stored) {
   const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kShutdownTimeout;
   const std::uint64_t lost_write_count = state.client.get_lost_write_count();
+  state.polls.cancel_all();
   // The kernel's modified pages arrive as upcalls, so those are answered during the first drain.
   state.is_draining = true;
   const auto first_drain =
@@ -191,6 +193,8 @@ bool Mount::serve(const client::ClientConfig& config) {
   };
   const DeviceReader reader(loop, state, start_shutdown);
   const runtime::TerminationWatcher termination(loop, start_shutdown);
+  state.polls.spawn(poll_owners(state));
+  state.polls.spawn(poll_directory_paths(state));
   loop.run();
   state_ = nullptr;
   return are_writes_stored;

@@ -77,6 +77,11 @@ Task<bool> PermissionRefresher::wait_for_refresh(pid_t thread, fuse_ino_t node,
   co_return true;
 }
 
+void PermissionRefresher::start_refresh(fuse_ino_t node) {
+  if (is_refreshing(node)) return;
+  scope_.spawn(refresh_inode(node, std::make_shared<Refresh>(Refresh{.number = ++refresh_count_})));
+}
+
 void PermissionRefresher::record_mutation_reply(pid_t thread, fuse_ino_t node,
                                                 const struct stat& attributes) {
   Inode& inode = get_inode(node, attributes);

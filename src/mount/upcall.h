@@ -83,6 +83,7 @@ struct MountState {
   bool is_draining = false;
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
   runtime::TaskScope upcalls{};
+  runtime::TaskScope polls{};  // See inode_polling.h.
 };
 
 // Removes `count` of the references that replies have added to `node`, and with the last its state.

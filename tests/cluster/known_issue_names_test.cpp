@@ -19,7 +19,7 @@ TEST_F(KnownIssueNameTest, GetcwdGivesTheOldPathAfterARemoteMove) {
   create_directories({"old"});
   run_in_directory(a / "old", [&] {
     fs::rename(b / "old", b / "new");
-    expect_known_issue(get_working_directory() == a / "old", "getcwd gives the old path");
+    expect_known_race(get_working_directory() == a / "old", "getcwd gives the old path");
   });
 }
 
@@ -29,7 +29,7 @@ TEST_F(KnownIssueNameTest, LookupOfAnOldNameDetachesTheMountsInside) {
   fs::rename(b / "old", b / "new");
   ASSERT_EQ(try_stat(a / "old"), ENOENT);
   ASSERT_EQ(try_stat(a / "new/scratch"), 0);
-  expect_known_issue(!is_mounted(a / "new/scratch"), "the mount is detached");
+  expect_known_race(!is_mounted(a / "new/scratch"), "the mount is detached");
 }
 
 TEST_F(KnownIssueNameTest, SecondInodeMakesGetcwdFailInTheFirst) {
@@ -80,7 +80,7 @@ TEST_F(KnownIssueNameTest, NewOwnerCannotFchmodAnEarlierDescriptor) {
   const FileDescriptor file = open_file(a / "file", O_RDONLY);
   ASSERT_EQ(get_errno(chown((b / "file").c_str(), kUser.uid, kUser.gid)), 0);
   run_as(kUser, [&] {
-    expect_known_issue(get_errno(fchmod(file.get(), 0600)) == EPERM, "fchmod gives EPERM");
+    expect_known_race(get_errno(fchmod(file.get(), 0600)) == EPERM, "fchmod gives EPERM");
   });
 }
 

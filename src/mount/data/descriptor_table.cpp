@@ -20,6 +20,19 @@ void DescriptorTable::remove(std::uint64_t descriptor) {
   client_.release(object);
 }
 
+absl::btree_set<ObjectId> DescriptorTable::list_objects(std::uint64_t last_descriptor,
+                                                        ObjectId cursor,
+                                                        std::size_t max_count) const {
+  absl::btree_set<ObjectId> objects;
+  for (const auto& [number, descriptor] : descriptors_) {
+    if (number > last_descriptor || descriptor.object <= cursor) continue;
+    if (objects.size() == max_count && descriptor.object > *objects.rbegin()) continue;
+    objects.insert(descriptor.object);
+    if (objects.size() > max_count) objects.erase(std::prev(objects.end()));
+  }
+  return objects;
+}
+
 std::optional<Attributes> DescriptorTable::take_creation(pid_t thread, ObjectId file) {
   const auto creation = creations_.find(file);
   if (creation == creations_.end() || creation->second.thread != thread) return std::nullopt;

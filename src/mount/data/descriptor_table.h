@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
@@ -26,6 +27,11 @@ class DescriptorTable {
   void remove(std::uint64_t descriptor);
   // Each later descriptor is higher.
   [[nodiscard]] std::uint64_t get_last_descriptor() const { return last_descriptor_; }
+  // Returns the lowest `max_count` objects above `cursor` that have a descriptor up to
+  // `last_descriptor`.
+  [[nodiscard]] absl::btree_set<ObjectId> list_objects(std::uint64_t last_descriptor,
+                                                       ObjectId cursor,
+                                                       std::size_t max_count) const;
 
   // The kernel follows a CREATE with a GETATTR from the same thread. If that failed with ESTALE,
   // because the file has been unlinked and collected meanwhile, it would create the file again.

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <cstring>
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include <fmt/core.h>
@@ -30,6 +31,22 @@ std::vector<fs::path> list_proc_links(pid_t thread) {
   return links;
 }
 
+fuse_ino_t read_link_node(const fs::path& link, dev_t device) {
+  std::array<std::uint32_t, 3> words{};
+  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + sizeof words> storage{};
+  auto* handle = reinterpret_cast<file_handle*>(storage.data());
+  handle->handle_bytes = sizeof words;
+  struct statx status{};
+  int mount_id = 0;
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0 ||
+      makedev(status.stx_dev_major, status.stx_dev_minor) != device ||
+      name_to_handle_at(AT_FDCWD, link.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW) != 0) {
+    return 0;
+  }
+  std::memcpy(words.data(), &storage[sizeof(file_handle)], sizeof words);
+  return fuse_ino_t{words[0]} << 32 | words[1];
+}
+
 }  // namespace
 
 int open_by_node_id(int directory, const InodeIdentity& inode) {
@@ -46,20 +63,17 @@ int open_by_node_id(int directory, const InodeIdentity& inode) {
 }
 
 fuse_ino_t read_root_node(pid_t thread, dev_t device) {
-  const std::string link = fmt::format("/proc/{}/root", thread);
-  std::array<std::uint32_t, 3> words{};
-  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + sizeof words> storage{};
-  auto* handle = reinterpret_cast<file_handle*>(storage.data());
-  handle->handle_bytes = sizeof words;
-  struct statx status{};
-  int mount_id = 0;
-  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0 ||
-      makedev(status.stx_dev_major, status.stx_dev_minor) != device ||
-      name_to_handle_at(AT_FDCWD, link.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW) != 0) {
-    return 0;
+  return read_link_node(fmt::format("/proc/{}/root", thread), device);
+}
+
+std::set<fuse_ino_t> read_working_directory_nodes(dev_t device) {
+  std::set<fuse_ino_t> nodes;
+  std::error_code error;
+  for (fs::directory_iterator process("/proc", error); process != fs::directory_iterator();
+       process.increment(error)) {
+    if (const fuse_ino_t node = read_link_node(process->path() / "cwd", device)) nodes.insert(node);
   }
-  std::memcpy(words.data(), &storage[sizeof(file_handle)], sizeof words);
-  return fuse_ino_t{words[0]} << 32 | words[1];
+  return nodes;
 }
 
 int open_through_thread(pid_t thread, const InodeIdentity& inode) {

@@ -44,6 +44,12 @@ std::map<int, MountRecord> read_mount_table(dev_t device, const std::filesystem:
   return mounts;
 }
 
+// Returns the path of the mountpoint of `mount` from the root of the file system of `parent`.
+std::filesystem::path get_covered_path(const MountRecord& mount, const MountRecord& parent) {
+  return parent.root /
+         std::filesystem::path(mount.mountpoint).lexically_relative(parent.mountpoint);
+}
+
 bool shows_mount_below(const std::filesystem::path& process, dev_t device,
                        const std::string& directory) {
   const std::map<int, MountRecord> mounts = read_mount_table(device, process);
@@ -57,9 +63,7 @@ bool shows_mount_below(const std::filesystem::path& process, dev_t device,
              (root + mount.mountpoint + '/').find(directory + '/') != std::string::npos;
     }
     if (!parent->second.has_device) return false;
-    const auto relative_path =
-        std::filesystem::path(mount.mountpoint).lexically_relative(parent->second.mountpoint);
-    return (parent->second.root / relative_path / "").string().starts_with(directory + '/');
+    return (get_covered_path(mount, parent->second) / "").string().starts_with(directory + '/');
   });
 }
 
@@ -71,6 +75,18 @@ std::vector<std::string> list_mountpoints(dev_t device) {
     if (mount.has_device && mount.root == "/") mountpoints.push_back(mount.mountpoint);
   }
   return mountpoints;
+}
+
+std::vector<std::string> list_covered_paths(dev_t device) {
+  const std::map<int, MountRecord> mounts = read_mount_table(device, "/proc/self");
+  std::vector<std::string> paths;
+  for (const auto& [id, mount] : mounts) {
+    const auto parent = mounts.find(mount.parent_id);
+    if (parent != mounts.end() && parent->second.has_device) {
+      paths.push_back(get_covered_path(mount, parent->second));
+    }
+  }
+  return paths;
 }
 
 std::vector<int> list_other_mount_ids(pid_t thread, dev_t device) {

@@ -10,6 +10,9 @@ namespace tetherfs::mount {
 // Returns the paths at which the root of `device` is mounted in the daemon's mount namespace.
 [[nodiscard]] std::vector<std::string> list_mountpoints(dev_t device);
 
+// Returns the paths, from the root of `device`, of the mountpoints on it in that namespace.
+[[nodiscard]] std::vector<std::string> list_covered_paths(dev_t device);
+
 // Returns the mounts that the mount table of `thread` shows with a device other than `device`.
 [[nodiscard]] std::vector<int> list_other_mount_ids(pid_t thread, dev_t device);
 

@@ -80,6 +80,7 @@ class DentryTable {
   // Returns the name that `node` has while its real name is being looked up.
   [[nodiscard]] static std::string make_temporary_name(fuse_ino_t node);
 
+  [[nodiscard]] bool is_empty() const { return dentries_.empty(); }
   // The result is valid until the next call that adds or removes a node.
   [[nodiscard]] Dentry* find(fuse_ino_t node);
   // Return the last node that got `entry`. The second returns it only while it is hashed.

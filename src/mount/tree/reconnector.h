@@ -45,8 +45,14 @@ class Reconnector {
   // Like reconnect_node for the node of a file handle, but waits much longer while it has no entry.
   // Returns whether it has one.
   Task<bool> connect_handle(fuse_ino_t node, pid_t caller);
-  // Starts that work if `node` still has its temporary name. Call when the LOOKUP of prepare_lookup
-  // ends.
+  // Starts that work, with Takeover::kRefused.
+  void reconnect_in_background(fuse_ino_t node) { start_reconnection(node); }
+  // Makes getcwd(2) fail in `node`, whose directory was removed, unless it contains a mount.
+  void unhash_in_background(fuse_ino_t node) {
+    start_job([node](DentryWalker& walker) { return walker.unhash_node(node); });
+  }
+  // Starts a reconnection if `node` still has its temporary name. Call when the LOOKUP of
+  // prepare_lookup ends.
   void finish_lookup(fuse_ino_t node);
 
   // Call while a LOOKUP of `move.target` is held. Tries to give `move.node` that parent, or else to

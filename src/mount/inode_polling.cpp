@@ -1,0 +1,123 @@
+#include "mount/inode_polling.h"
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include <absl/strings/str_split.h>
+
+#include "mount/threads/inode_opener.h"
+#include "mount/threads/mount_table.h"
+
+namespace tetherfs::mount {
+namespace {
+
+constexpr std::chrono::milliseconds kOwnerPollInterval{400};
+constexpr std::size_t kMaxObjectsPerPoll = 256;
+constexpr std::chrono::seconds kPathPollInterval{1};
+constexpr std::chrono::seconds kRequestTimeout{1};
+// The first poll leaves the update to a call that may be about to make it.
+constexpr int kOutdatedPollsBeforeUpdate = 2;
+// An update can fail for ever, as for a directory whose second inode has the name.
+constexpr int kPollsPerRetry = 30;
+
+struct OutdatedPath {
+  std::string path;
+  int poll_count = 0;
+};
+
+// Returns the last directory node on `path`, which may end with a non-directory.
+fuse_ino_t find_last_directory(const DentryTable& dentries, const std::string& path) {
+  fuse_ino_t node = FUSE_ROOT_ID;
+  for (const auto name : absl::StrSplit(path, '/', absl::SkipEmpty())) {
+    const auto child = dentries.find_hashed_node({node, std::string(name)});
+    if (!child) break;
+    node = *child;
+  }
+  return node;
+}
+
+// Returns the nodes of working directories and of mountpoints, except the root.
+Task<std::vector<fuse_ino_t>> list_polled_directories(MountState& state) {
+  struct Usage {
+    std::set<fuse_ino_t> nodes;
+    std::vector<std::string> covered_paths;
+  };
+  const SyscallThreadPool::Handle thread = state.syscall_threads.try_acquire();
+  const auto usage = std::make_shared<Usage>();
+  const auto read_usage = [usage, device = state.syscall_threads.get_mount_device().value_or(0)] {
+    *usage = {read_working_directory_nodes(device), list_covered_paths(device)};
+    return 0;
+  };
+  if (thread) co_await thread->run(read_usage);
+  DentryTable& dentries = state.nodes.get_directories();
+  for (const std::string& path : usage->covered_paths) {
+    usage->nodes.insert(find_last_directory(dentries, path));
+  }
+  std::erase_if(usage->nodes, [&](fuse_ino_t node) { return dentries.find(node) == nullptr; });
+  co_return std::vector(usage->nodes.begin(), usage->nodes.end());
+}
+
+}  // namespace
+
+Task<void> poll_owners(MountState& state) {
+  for (ObjectId cursor{};;) {
+    const std::uint64_t last_descriptor = state.descriptors.get_last_descriptor();
+    co_await runtime::sleep_for(state.loop, kOwnerPollInterval);
+    const auto objects =
+        state.descriptors.list_objects(last_descriptor, cursor, kMaxObjectsPerPoll);
+    cursor = objects.size() == kMaxObjectsPerPoll ? *objects.rbegin() : ObjectId{};
+    if (objects.empty()) continue;
+    std::vector<Handle> handles;
+    handles.reserve(objects.size());
+    for (const ObjectId object : objects) handles.push_back(state.client.get_handle(object));
+    const auto results =
+        co_await state.client.open_handles({.timeout = kRequestTimeout}, std::move(handles));
+    for (const Result<Attributes>& object : results) {
+      if (!object) continue;
+      for (const fuse_ino_t node : state.nodes.list_nodes(object->id)) {
+        const auto cached = state.permissions.find_permissions(node);
+        if (cached && cached->uid != object->uid) state.permissions.start_refresh(node);
+      }
+    }
+  }
+}
+
+Task<void> poll_directory_paths(MountState& state) {
+  DentryTable& dentries = state.nodes.get_directories();
+  absl::flat_hash_map<fuse_ino_t, OutdatedPath> outdated_paths;
+  while (true) {
+    co_await runtime::sleep_for(state.loop, kPathPollInterval);
+    auto previous_paths = std::exchange(outdated_paths, {});
+    if (dentries.is_empty()) continue;
+    const std::vector<fuse_ino_t> nodes = co_await list_polled_directories(state);
+    if (nodes.empty()) continue;
+    std::vector<Handle> handles;
+    handles.reserve(nodes.size());
+    for (const fuse_ino_t node : nodes) {
+      handles.push_back(state.client.get_handle(state.nodes.get_object(node)));
+    }
+    const auto paths =
+        co_await state.client.resolve_paths({.timeout = kRequestTimeout}, std::move(handles));
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const fuse_ino_t node = nodes[index];
+      const Dentry* dentry = dentries.find(node);
+      if (dentry == nullptr || dentry->is_private) continue;
+      const std::string cached_path = dentries.get_path(node);
+      const bool is_moved = paths[index] && *paths[index] != cached_path;
+      const bool is_removed = paths[index].has_error(Error::kStale) && dentry->is_hashed;
+      if (!is_moved && !is_removed) continue;
+      const OutdatedPath& previous = previous_paths[node];
+      const int poll_count = previous.path == cached_path ? previous.poll_count + 1 : 1;
+      outdated_paths[node] = {cached_path, poll_count % kPollsPerRetry};
+      if (poll_count != kOutdatedPollsBeforeUpdate) continue;
+      if (is_moved) state.reconnector.reconnect_in_background(node);
+      if (is_removed) state.reconnector.unhash_in_background(node);
+    }
+  }
+}
+
+}  // namespace tetherfs::mount

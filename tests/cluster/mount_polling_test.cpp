@@ -1,0 +1,55 @@
+// Mount b changes state that the kernel of mount a reads without an upcall.
+#include <sys/mount.h>
+
+#include "cluster/mount_name_fixture.h"
+#include "cluster/run_as.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+using MountPollingTest = MountNameTest;
+
+TEST_F(MountPollingTest, WorkingDirectoryOfAnIdleProcessFollowsMovesAndARemoval) {
+  create_directories({"old/job", "new"});
+  const Process job({"sh", "-c", R"(cd "$1" && exec sleep 600)", "job", a / "old/job"});
+  const auto expect_path = [&](const fs::path& expected_path) {
+    const fs::path link = fmt::format("/proc/{}/cwd", job.get_pid());
+    EXPECT_TRUE(wait_until([&] { return fs::read_symlink(link) == expected_path; }))
+        << expected_path;
+  };
+  expect_path(a / "old/job");
+  fs::rename(b / "old/job", b / "new/job");
+  expect_path(a / "new/job");
+  fs::rename(b / "new", b / "renamed");
+  expect_path(a / "renamed/job");
+  fs::remove(b / "renamed/job");
+  expect_path(a / "renamed/job (deleted)");
+}
+
+TEST_F(MountPollingTest, MountInsideAMovedDirectorySurvivesALaterLookupOfTheOldName) {
+  create_directories({"old/scratch", "source", "parent"});
+  const auto scratch = create_bind_mount(b / "source", a / "old/scratch");
+  fs::rename(b / "old", b / "parent/new");
+  EXPECT_TRUE(wait_until([&] { return is_mounted(a / "parent/new/scratch"); }));
+  EXPECT_EQ(try_stat(a / "old"), ENOENT);
+  EXPECT_EQ(get_errno(umount2((a / "parent/new/scratch").c_str(), MNT_DETACH)), 0);
+}
+
+TEST_F(MountPollingTest, NewOwnerCanFchmodAnEarlierDescriptor) {
+  const Credentials new_owner{.uid = 1001, .gid = 2001};
+  write_text_file(b / "file", "");
+  create_directories({"directory"});
+  for (const char* name : {"file", "directory", "."}) {
+    const FileDescriptor object = open_file(a / name, O_RDONLY);
+    ASSERT_EQ(get_errno(chown((b / name).c_str(), new_owner.uid, new_owner.gid)), 0);
+    run_as(new_owner, [&] {
+      EXPECT_TRUE(wait_until([&] { return fchmod(object.get(), 0711) == 0; })) << name;
+    });
+    EXPECT_EQ(get_stat(b / name).st_mode & ALLPERMS, 0711);
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
