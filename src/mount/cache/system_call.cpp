@@ -155,6 +155,13 @@ bool SystemCall::is_replacing_rename() const {
   return is_rename && (number != SYS_renameat2 || static_cast<int>(arguments[4]) == 0);
 }
 
+bool SystemCall::is_chown() const {
+#ifdef SYS_chown
+  if (number == SYS_chown || number == SYS_lchown) return true;
+#endif
+  return number == SYS_fchown || number == SYS_fchownat;
+}
+
 std::optional<mode_t> SystemCall::find_new_mode() const {
   constexpr long kFchmodat2 = 452;  // From Linux 6.6 on.
 #ifdef SYS_chmod

@@ -23,6 +23,7 @@ struct SystemCall {
   [[nodiscard]] bool is_link_of_name() const;
   // True only for a rename(2) without flags.
   [[nodiscard]] bool is_replacing_rename() const;
+  [[nodiscard]] bool is_chown() const;
   // Returns the mode that a chmod(2) sets.
   [[nodiscard]] std::optional<mode_t> find_new_mode() const;
 

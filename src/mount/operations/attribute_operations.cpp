@@ -1,3 +1,5 @@
+#include <absl/algorithm/container.h>
+
 #include "base/limits.h"
 #include "mount/cache/system_call.h"
 #include "mount/implied_groups.h"
@@ -112,6 +114,25 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   co_return *attributes;
 }
 
+// chown(path, -1, -1) clears setuid and setgid, which only the owner may do. The SETATTR before
+// another user's write is equal, and must succeed.
+Task<Result<Attributes>> clear_privilege_bits(const Upcall& upcall, Context context, ObjectId id) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  const Credentials& caller = context.credentials;
+  if (call.is_chown() && caller.uid != 0) {
+    const auto object = co_await upcall.get_client().get_attributes(context, id, Via::kDescriptor);
+    if (!object) co_return object;
+    const bool is_in_group = caller.gid == object->gid ||
+                             absl::c_linear_search(caller.supplementary_groups, object->gid);
+    const bool keeps_setgid = is_in_group && (object->mode & S_IXGRP) == 0;
+    const mode_t cleared_bits = object->mode & (keeps_setgid ? S_ISUID : S_ISUID | S_ISGID);
+    if (caller.uid != object->uid && object->type != ObjectType::kDirectory && cleared_bits != 0) {
+      co_return Error::kNotPermitted;
+    }
+  }
+  co_return co_await upcall.get_client().clear_privilege_bits(context, id);
+}
+
 Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object,
                                            AttributeChanges changes, bool has_descriptor) {
   client::ExtendedClient& client = upcall.get_client();
@@ -124,7 +145,7 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
     if (call.find_new_mode() == (*changes.mode | S_ISGID)) *changes.mode |= S_ISGID;
   }
   if (changes == AttributeChanges{})
-    co_return co_await client.clear_privilege_bits(context, object);
+    co_return co_await clear_privilege_bits(upcall, context, object);
   // Via::kDescriptor would skip the write permission that truncate(2) requires.
   if (changes.size && !has_descriptor) {
     const Context permitted_context = upcall.get_permitted_context(object, kAccessWrite);
