@@ -40,15 +40,25 @@ fuse_ino_t NodeTable::add_alias(ObjectId object) {
   return alias;
 }
 
+fuse_ino_t NodeTable::add_file_alias(ObjectId file) {
+  return add_portable_alias(file, [this](fuse_ino_t node) { return !contains(node); });
+}
+
 fuse_ino_t NodeTable::add_directory_node(ObjectId directory) {
+  const auto is_unused = [this](fuse_ino_t node) { return directories_.find(node) == nullptr; };
   const fuse_ino_t primary = to_underlying(directory);
-  if (directories_.find(primary) == nullptr) return primary;
+  return is_unused(primary) ? primary : add_portable_alias(directory, is_unused);
+}
+
+fuse_ino_t NodeTable::add_portable_alias(ObjectId object,
+                                         absl::FunctionRef<bool(fuse_ino_t)> is_unused) {
+  const fuse_ino_t primary = to_underlying(object);
   for (fuse_ino_t marker = kAliasBit / 2; marker >= kLowestMarkerBit && marker > primary;
        marker /= 2) {
     const fuse_ino_t alias = kAliasBit | marker | primary;
-    if (directories_.find(alias) == nullptr) return alias;
+    if (is_unused(alias)) return alias;
   }
-  return add_alias(directory);
+  return add_alias(object);
 }
 
 void NodeTable::pin_node(fuse_ino_t node, const NodeEntry& entry) {

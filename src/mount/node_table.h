@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "base/ids.h"
 #include "mount/fuse.h"
@@ -25,8 +26,9 @@ namespace tetherfs::mount {
 // node, or changes the entry under the directory lock that such a rename would hold.
 // Directories are pinned in the DentryTable instead.
 //
-// A directory's first aliases are portable: they contain its ObjectId, so that a file handle with
-// one opens on every mount. Below the alias bit, such an id has a marker bit and then the ObjectId.
+// The first aliases of a directory or a regular file are portable: they contain its ObjectId, so
+// that a file handle with one opens on every mount. Below the alias bit, such an id has a marker
+// bit and then the ObjectId.
 class NodeTable {
  public:
   // Aliases are numbered from `alias_seed`. It must be random, so that a file handle with the alias
@@ -72,6 +74,8 @@ class NodeTable {
   [[nodiscard]] std::optional<fuse_ino_t> find_node(const NodeEntry& entry, ObjectId object) const;
   // The alias must be used in a reply.
   [[nodiscard]] fuse_ino_t add_alias(ObjectId object);
+  // Like add_alias, but portable if possible. Pin the result before any suspension.
+  [[nodiscard]] fuse_ino_t add_file_alias(ObjectId file);
   // Returns a node id for `directory` that has no dentry, a portable one if possible. It must be
   // used in a reply.
   [[nodiscard]] fuse_ino_t add_directory_node(ObjectId directory);
@@ -103,6 +107,8 @@ class NodeTable {
   static constexpr fuse_ino_t kAliasBit = fuse_ino_t{1} << 63;
   static constexpr fuse_ino_t kLowestMarkerBit = fuse_ino_t{1} << 56;
 
+  // Falls back to add_alias if no portable alias of `object` is unused.
+  fuse_ino_t add_portable_alias(ObjectId object, absl::FunctionRef<bool(fuse_ino_t)> is_unused);
   [[nodiscard]] EntryKey make_key(const NodeEntry& entry) const;
   // Returns the node that was pinned to `entry`, if the lock of `entry.parent` ends that pin.
   std::optional<fuse_ino_t> unpin_entry(const NodeEntry& entry);

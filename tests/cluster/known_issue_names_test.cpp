@@ -97,15 +97,6 @@ TEST_F(KnownIssuePidNamespaceTest, ParentOfAMovedDirectoryIsStaleWhileTheRenameL
   expect_known_issue(try_stat(make_relative_path(job, "..")) == ESTALE, "\"..\" gives ESTALE");
 }
 
-TEST_F(KnownIssuePidNamespaceTest, HandleOfASecondLinkIsStaleOnAnotherMount) {
-  write_text_file(b / "first", "");
-  const FileDescriptor cached_inode = open_file(a / "first", O_PATH);
-  fs::create_hard_link(b / "first", b / "second");
-  ASSERT_TRUE(KernelHandle(a / "first").open_on(b).is_open());
-  expect_known_issue(get_errno(KernelHandle(a / "second").open_on(b).get()) == ESTALE,
-                     "the handle is stale");
-}
-
 TEST_F(KnownIssuePidNamespaceTest, SigkillDoesNotEndABlockedCall) {
   cluster->pause_server(1);
   // The creation needs the server even if the cache answers the upcalls before it.

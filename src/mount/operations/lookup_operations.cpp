@@ -21,10 +21,10 @@ Task<Reply> lookup_handle(Upcall upcall, fuse_ino_t node) {
   const auto attributes = co_await upcall.get_client().get_attributes(
       upcall.get_context_without_groups(), upcall.get_state().nodes.get_object(node), Via::kHandle);
   if (!attributes) co_return attributes.error();
-  if (NodeTable::is_alias(node) &&
-      (attributes->type != ObjectType::kDirectory || attributes->id == kRootId)) {
-    co_return Error::kStale;
-  }
+  const bool has_portable_aliases =
+      attributes->type == ObjectType::kFile ||
+      (attributes->type == ObjectType::kDirectory && attributes->id != kRootId);
+  if (NodeTable::is_alias(node) && !has_portable_aliases) co_return Error::kStale;
   co_return upcall.make_entry(*attributes, node);
 }
 
@@ -54,10 +54,15 @@ std::optional<fuse_ino_t> find_rename_source(const Upcall& upcall, const NodeEnt
                                                  entry.name);
 }
 
-fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object) {
+fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object,
+                            ObjectType type) {
   NodeTable& nodes = upcall.get_state().nodes;
   const std::optional<fuse_ino_t> existing_node = nodes.find_node(entry, object);
-  const fuse_ino_t node = existing_node ? *existing_node : nodes.add_alias(object);
+  // On another mount, the alias of a FIFO or a socket would not connect to the users of its name.
+  const auto add_alias = [&] {
+    return type == ObjectType::kFile ? nodes.add_file_alias(object) : nodes.add_alias(object);
+  };
+  const fuse_ino_t node = existing_node ? *existing_node : add_alias();
   // A pin makes other entries aliases for all callers. It is needless for a thread with an id,
   // because only its next lookup can be the target.
   if (upcall.get_thread() == kUnknownThread || !existing_node) nodes.pin_node(node, entry);
@@ -170,7 +175,8 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
       co_return upcall.make_entry(*object, alias);
     }
     if (object->type != ObjectType::kDirectory) {
-      co_return upcall.make_entry(*object, choose_file_node(upcall, entry, object->id));
+      co_return upcall.make_entry(*object,
+                                  choose_file_node(upcall, entry, object->id, object->type));
     }
     const auto moved_node = find_node_to_move(upcall, entry, object->id);
     if (moved_node && remaining_count > 0) {
