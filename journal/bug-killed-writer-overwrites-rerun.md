@@ -18,8 +18,8 @@ Each transmission of a mutation expires after 2 s on the server's clock, and the
 all unanswered ones have expired.
 
 A rename that arrived just before its expiry and waited for a silent reader's lease was still applied later. The
-coordinator now checks the expiry before it commits, and a forwarding server converts it to the leader's clock. The
-exceptions are a directory move whose ancestors are validated, which may take any time, and an entry that is already in the log.
+coordinator now checks the expiry before it commits, and a forwarding server converts it to the leader's clock. Directory
+moves and logged entries needed [another fix](bug-late-mutation.md).
 
 **Test.** `MountKilledCallerTest`, `CancelledMutationThatArrivesLateIsNotApplied`, `CancelledMutationTest`.
 

@@ -1,0 +1,29 @@
+# `getcwd` and `fchmod` missed a remote change for an unlimited time
+
+Found by independent testers (models). After a move on another mount, `getcwd` gave the old path and a lookup of it detached the mounts inside.
+After a `chown` there, the new owner's `fchmod` gave `EPERM`.
+
+## Cause
+
+The kernel answers from its dentries and inodes [without an upcall](bug-mount-name-limits.md).
+
+## Partial fix
+
+Every 400 ms the daemon reads the attributes of up to 256 objects that were already open at the previous poll, and refreshes the inodes whose owner differs.
+
+Every second it finds the working directories in `/proc` and the mountpoints in its own mount table, and resolves their paths in one request. It reconnects a dentry that is outdated in
+two successive polls, and unhashes that of a removed directory.
+
+| Rejected | Reason |
+| --- | --- |
+| Updating the kernel during a lease recall | A recall precedes its change, so the new owner or path is unknown. Unhashing the dentry would detach its mounts, and `setattr_prepare` ignores an invalidation |
+| Polling every cached dentry | One `find` leaves millions |
+| Reading the mount tables of all namespaces | That [took over 20 ms](bug-detached-submounts.md) with 50 namespaces |
+
+## Tests
+
+`MountPollingTest`. `KnownIssueNameTest` shows the time before the poll.
+
+## Cost
+
+Not measured. One `statx` per process and second. A mount with an open descriptor sends up to 2.5 requests a second to each partition that has one of its open objects.
