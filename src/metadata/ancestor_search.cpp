@@ -144,7 +144,7 @@ Task<Result<void>> AncestorSearch::read_objects(GroupId partition,
 
   const Sequence read_sequence = ++last_sequence_;
   const auto response = co_await partitions_.call_partition(
-      std::move(request), loop_.get_monotonic_time() + kRequestTimeout);
+      std::move(request), loop_.get_monotonic_time() + partitions_.get_request_timeout());
   // The objects of a partition that does not exist have no parent.
   if (!response && !response.has_error(Error::kStale)) co_return response.error();
 

@@ -17,10 +17,6 @@
 
 namespace tetherfs::metadata {
 
-// A request that waits longer for locks or other partitions gets Error::kUnavailable, and its
-// client sends it again. This bounds how long an unavailable partition can hold locks in another.
-inline constexpr runtime::Duration kRequestTimeout = std::chrono::seconds(2);
-
 struct Counters {
   std::uint64_t mutations = 0;
   std::uint64_t queries = 0;
@@ -66,7 +62,7 @@ struct LeaseUsage {
 // What the partitions of one shard share.
 struct ShardContext {
   [[nodiscard]] runtime::MonotonicTime make_deadline() const {
-    return loop.get_monotonic_time() + kRequestTimeout;
+    return loop.get_monotonic_time() + partition_monitor.get_request_timeout();
   }
 
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const {

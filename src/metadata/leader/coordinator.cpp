@@ -258,7 +258,8 @@ Task<Result<void>> Coordinator::stage_attempt() {
   encode(priority_, *command_.mutable_mutate()->mutable_staging_priority());
   auto proposal = term_.propose_before_expiry(command_, expiry_time_);
   command_.mutable_mutate()->clear_staging_priority();
-  const auto applied = co_await proposal;
+  const auto applied = co_await term_.shard.partition_monitor.watch_partition(term_.state.partition,
+                                                                              std::move(proposal));
   if (!applied) co_return applied.error();
   if (std::any_cast<bool>(*applied)) staged_attempt_.emplace(term_, registry_, *get_attempt(plan_));
   co_return {};

@@ -63,8 +63,8 @@ Task<bool> CycleDetector::is_name_absent(const proto::Credentials& caller, const
 // at once.
 Task<Result<bool>> CycleDetector::detect_cycle(DirectoryMove move, AttemptId attempt) {
   for (int wait_count = 0;; ++wait_count) {
-    auto found = co_await shard_.ancestor_search.find_route(move.new_parent, move.directory,
-                                                            kRequestTimeout);
+    auto found = co_await shard_.ancestor_search.find_route(
+        move.new_parent, move.directory, shard_.partition_monitor.get_request_timeout());
     if (!found) co_return found.error();
     if (!found->has_value()) co_return false;
     AncestorSearch::Route& route = **found;

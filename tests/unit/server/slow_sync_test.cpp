@@ -1,5 +1,6 @@
-// An expected failure, for a known issue in README.md.
 #include <array>
+#include <chrono>
+#include <utility>
 
 #include <gtest/gtest.h>
 
@@ -45,7 +46,10 @@ class SlowLogServer {
   simulation::SimulatedExecutor* log_executor_ = nullptr;
 };
 
-TEST(KnownIssueSlowSyncTest, RenameBetweenPartitionsDoesNotFinish) {
+// The parameter is the latency of every sync of every server, in milliseconds.
+using SlowSyncTest = testing::TestWithParam<int>;
+
+TEST_P(SlowSyncTest, OperationsOnSeveralPartitionsFinish) {
   SimulatedCluster cluster;
   simulation::Simulation& simulation = cluster.get_simulation();
   const proto::ClusterMap map = cluster.get_map();
@@ -57,21 +61,26 @@ TEST(KnownIssueSlowSyncTest, RenameBetweenPartitionsDoesNotFinish) {
   ASSERT_TRUE(target);
   simulation.run_for(5s);
 
-  for (SlowLogServer& server : servers) server.set_sync_latency(1200ms);
-  ASSERT_TRUE(simulation.run_task(client->create_file({.timeout = 60s}, kRootId, "file", {})));
-  const auto rename_file = [&] {
-    return simulation.try_run_task(client->rename({.timeout = std::nullopt}, kRootId, "file",
-                                                  target->id, "file", RenameMode::kReplace),
-                                   2min);
+  const std::chrono::milliseconds latency(GetParam());
+  for (SlowLogServer& server : servers) server.set_sync_latency(latency);
+  const Context context{.timeout = std::nullopt};
+  const auto is_successful = [&](auto task) {
+    const auto result = simulation.try_run_task(std::move(task), 100 * latency);
+    return result && *result;
   };
-  ASSERT_FALSE(rename_file()) << "the known issue is gone: replace this test and its README entry";
-
-  for (SlowLogServer& server : servers) server.set_sync_latency(100ms);
-  simulation.run_for(30s);
-  // The cancelled call may have been applied.
-  EXPECT_TRUE(rename_file());
-  EXPECT_TRUE(simulation.run_task(client->lookup({}, target->id, "file")));
+  const auto rename_entry = [&](const char* name) {
+    return client->rename(context, kRootId, name, target->id, name, RenameMode::kReplace);
+  };
+  for (int round = 0; round < 2; ++round) {  // The second round replaces the first one's objects.
+    ASSERT_TRUE(is_successful(client->create_file(context, kRootId, "file", {})));
+    ASSERT_TRUE(is_successful(rename_entry("file")));
+    ASSERT_TRUE(
+        is_successful(client->create_directory(context, kRootId, "directory", {.partition = 2})));
+    ASSERT_TRUE(is_successful(rename_entry("directory")));
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(Latencies, SlowSyncTest, testing::Values(400, 700, 1200, 1600));
 
 }  // namespace
 }  // namespace tetherfs::server
