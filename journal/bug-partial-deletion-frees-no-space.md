@@ -23,18 +23,19 @@ budget of 2 MiB. The budget now bounds them.
 With repeated fills, it still failed in 12 of 24 runs, and in 2 the stores did not shrink: a fill takes the space that a compaction has
 released from the ballast. That case is open, and the test now fills the disk once.
 
-Still open: a disk that was full before the ballast could grow, or a program that takes each byte that the ballast releases.
+## Compacting in steps
 
-## What would fix the rest
+The ballast does not help a disk that was full before it could grow. Key ranges do not bound a compaction, because RocksDB takes every
+overlapping table of level 0 whole, and a table of deletions spans them all. After a cancellation, `IncrementalCompactor` therefore names the
+input files: it moves the oldest tables of level 0 to the last level but one, cut at the boundaries of the last level's tables, and merges
+those pieces one at a time. `CompactFiles` has no cancellation flag, so a write that lacks space fails with the status of a canceled
+compaction. Random writes, range erasures, cancellations and reopenings agreed with a model in seven runs of a minute.
 
-Not tried. Each compaction needs an output that fits in the free space.
+The cost is that such a table is written twice; not measured.
 
-- Below level 0, compact a few adjacent tables at a time, chosen by their sizes.
-- Key ranges alone do not bound a compaction of level 0. Its tables overlap, each can have the size of a memtable (64 MiB), and RocksDB takes every
-  overlapping one whole. They would have to be smaller, or be moved down before the disk fills.
-- Increase the delay after each cancellation. That only reduces the wasted writes.
+Still open: less free space than one table. Tables are immutable, so their live values need a second copy before any byte is freed. A program
+that takes each byte that the ballast releases can keep it so. With repeated fills, too little space returned in 6 of 31 runs.
 
 ## Tests
 
-`LargeStoreFullDiskTest` shows the fix. `KnownIssueStoreCompactionSpaceTest` erases half of a store of 24 MiB. With 12 MiB free, two compactions are canceled and the store does not shrink.
-With 32 MiB free it shrinks. `StoreCompactionSpaceTest` is the control: it erases every value, and 12 MiB suffice.
+`LargeStoreFullDiskTest`, `StoreCompactionSpaceTest`, and `KnownIssueLargeStoreFullDiskTest` for the open case.

@@ -40,15 +40,18 @@ IOStatus retry_when_full(const std::function<bool()>& make_room,
 class RetryingFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
   RetryingFile(std::unique_ptr<rocksdb::FSWritableFile> file, std::function<bool()> make_room,
-               std::function<void()> before_write)
+               TableWriteGuard admit_write)
       : FSWritableFileOwnerWrapper(std::move(file)),
         make_room_(std::move(make_room)),
-        before_write_(std::move(before_write)) {}
+        admit_write_(std::move(admit_write)) {}
 
   // A failed write may have stored part of `data`, so each try states the offset.
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   IODebugContext* context) override {
-    before_write_();
+    if (admit_write_ && !admit_write_(data.size())) {
+      return rocksdb::status_to_io_status(
+          rocksdb::Status::Incomplete(rocksdb::Status::kManualCompactionPaused));
+    }
     const std::uint64_t offset = GetFileSize(options, context);
     IOStatus status = retry_when_full(
         make_room_, [&] { return PositionedAppend(data, offset, options, context); });
@@ -89,17 +92,17 @@ class RetryingFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
  private:
   std::function<bool()> make_room_;
-  std::function<void()> before_write_;
+  TableWriteGuard admit_write_;
   std::string unsynced_data_;
   bool needs_rewrite_ = false;
 };
 
 class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  explicit RetryingFileSystem(std::function<bool()> make_room, std::function<void()> before_write)
+  explicit RetryingFileSystem(std::function<bool()> make_room, TableWriteGuard admit_write)
       : FileSystemWrapper(rocksdb::FileSystem::Default()),
         make_room_(std::move(make_room)),
-        before_write_(std::move(before_write)) {}
+        admit_write_(std::move(admit_write)) {}
 
   const char* Name() const override { return "RetryingFileSystem"; }
 
@@ -108,8 +111,10 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
                            IODebugContext* context) override {
     IOStatus status = retry_when_full(
         make_room_, [&] { return target()->NewWritableFile(path, options, file, context); });
-    if (status.ok())
-      *file = std::make_unique<RetryingFile>(std::move(*file), make_room_, before_write_);
+    if (status.ok()) {
+      *file = std::make_unique<RetryingFile>(std::move(*file), make_room_,
+                                             path.ends_with(".sst") ? admit_write_ : nullptr);
+    }
     return status;
   }
 
@@ -140,15 +145,15 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
 
  private:
   std::function<bool()> make_room_;
-  std::function<void()> before_write_;
+  TableWriteGuard admit_write_;
 };
 
 }  // namespace
 
 std::unique_ptr<rocksdb::Env> make_retrying_env(std::function<bool()> make_room,
-                                                std::function<void()> before_write) {
+                                                TableWriteGuard admit_write) {
   return rocksdb::NewCompositeEnv(
-      std::make_shared<RetryingFileSystem>(std::move(make_room), std::move(before_write)));
+      std::make_shared<RetryingFileSystem>(std::move(make_room), std::move(admit_write)));
 }
 
 }  // namespace tetherfs::storage

@@ -310,11 +310,13 @@ class RocksDbStore final : public KeyValueStore {
 std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& directory,
                                                   const RocksDbOptions& options) {
   const auto reclaimer = std::make_shared<SpaceReclaimer>(options);
-  const std::shared_ptr<rocksdb::Env> env =
-      make_retrying_env(options.make_room, [reclaimer] { reclaimer->cancel_compaction_if_full(); });
+  const std::shared_ptr<rocksdb::Env> env = make_retrying_env(
+      options.make_room,
+      [reclaimer](std::uint64_t byte_count) { return reclaimer->admit_table_write(byte_count); });
+  rocksdb::Options database_options = make_database_options(options, *env);
+  database_options.sst_partitioner_factory = reclaimer->get_compactor();
   rocksdb::DB* database = nullptr;
-  const rocksdb::Status status =
-      rocksdb::DB::Open(make_database_options(options, *env), directory.string(), &database);
+  const rocksdb::Status status = rocksdb::DB::Open(database_options, directory.string(), &database);
   if (!status.ok()) {
     const std::string cause =
         fmt::format("{}: cannot open the store: {}", directory.string(), status.ToString());

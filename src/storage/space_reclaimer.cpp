@@ -40,6 +40,13 @@ void SpaceReclaimer::stop_thread() {
   thread_.join();
 }
 
+// CompactFiles has no cancellation flag, and must not wait for space while it holds some.
+bool SpaceReclaimer::admit_table_write(std::uint64_t byte_count) {
+  cancel_compaction_if_full();
+  return incremental_thread_id_.load() != std::this_thread::get_id() ||
+         options_.measure_free_bytes() >= kAssumedStoreCount * byte_count;
+}
+
 void SpaceReclaimer::cancel_compaction_if_full() {
   if (!is_canceled_ && options_.measure_free_bytes() < std::min(table_bytes_.load(), kMinFreeBytes))
     is_canceled_ = true;
@@ -89,16 +96,28 @@ bool SpaceReclaimer::try_compact_database() {
   rocksdb::CompactRangeOptions compaction;
   compaction.exclusive_manual_compaction = false;
   compaction.canceled = &is_canceled_;
-  const rocksdb::Status status = database_->CompactRange(compaction, nullptr, nullptr);
+  rocksdb::Status status = database_->CompactRange(compaction, nullptr, nullptr);
   is_canceled_ = true;
   if (status.IsIncomplete()) {
-    // This removes the unused output files, which RocksDB would keep for hours.
-    check_status_(database_->DisableFileDeletions());
-    check_status_(database_->EnableFileDeletions(/*force=*/false));
-  } else {
-    check_status_(status);
+    remove_unused_tables();
+    status = compact_incrementally();
   }
+  if (!status.IsIncomplete()) check_status_(status);
   return status.ok();
+}
+
+rocksdb::Status SpaceReclaimer::compact_incrementally() {
+  incremental_thread_id_ = std::this_thread::get_id();
+  rocksdb::Status status = compactor_->compact_database(*database_, options_.measure_free_bytes);
+  incremental_thread_id_ = std::thread::id();
+  if (status.IsIncomplete()) remove_unused_tables();
+  return status;
+}
+
+// RocksDB would keep the output of a canceled compaction for hours.
+void SpaceReclaimer::remove_unused_tables() {
+  check_status_(database_->DisableFileDeletions());
+  check_status_(database_->EnableFileDeletions(/*force=*/false));
 }
 
 }  // namespace tetherfs::storage

@@ -3,11 +3,13 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <thread>
 #include <utility>
 
 #include <rocksdb/db.h>
 
+#include "storage/incremental_compaction.h"
 #include "storage/rocksdb_store.h"
 
 namespace tetherfs::storage {
@@ -25,10 +27,17 @@ class SpaceReclaimer {
   void start_thread(rocksdb::DB& database, StatusHandler check_status);
   void stop_thread();
 
-  // Call before each write to a file of the database. Thread-safe.
-  void cancel_compaction_if_full();
+  // Must be the sst_partitioner_factory of the database.
+  [[nodiscard]] std::shared_ptr<IncrementalCompactor> get_compactor() const { return compactor_; }
+
+  // Call before each write of `byte_count` bytes to a table. Returns false if that write must fail,
+  // to cancel its compaction. Thread-safe.
+  [[nodiscard]] bool admit_table_write(std::uint64_t byte_count);
 
  private:
+  void cancel_compaction_if_full();
+  rocksdb::Status compact_incrementally();
+  void remove_unused_tables();
   void poll_database(const std::stop_token& stop_token);
   // Returns whether RocksDB's own compactions are enabled.
   bool update_automatic_compactions();
@@ -36,6 +45,9 @@ class SpaceReclaimer {
   bool try_compact_database();
 
   RocksDbOptions options_;
+  std::shared_ptr<IncrementalCompactor> compactor_ = std::make_shared<IncrementalCompactor>();
+  // Set during compact_incrementally, whose compactions write on the calling thread.
+  std::atomic<std::thread::id> incremental_thread_id_;
   rocksdb::DB* database_ = nullptr;
   StatusHandler check_status_;
   bool has_automatic_compactions_ = false;

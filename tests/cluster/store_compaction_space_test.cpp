@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <system_error>
 
@@ -10,7 +11,6 @@
 #include <gtest/gtest.h>
 
 #include "cluster/cluster_access.h"
-#include "cluster/known_issue.h"
 #include "cluster/random_bytes.h"
 #include "storage/rocksdb_store.h"
 
@@ -74,6 +74,14 @@ class StoreCompactionSpaceTest : public testing::Test {
 
   bool is_space_reclaimed() const { return table_bytes_ < kValueCount * kValueBytes * 9 / 10; }
 
+  void expect_half_of_the_values() const {
+    ASSERT_TRUE(wait_until([&] { return table_bytes_ < kValueCount * kValueBytes * 6 / 10; }));
+    for (int index = 0; index < kValueCount; index += 2) {
+      EXPECT_FALSE(store_->get(make_key(index)));
+      EXPECT_TRUE(store_->get(make_key(index + 1)) == make_random_bytes(kValueBytes, index + 1));
+    }
+  }
+
   TemporaryDirectory directory_;
   std::atomic<std::uint64_t> capacity_bytes_ = 1024 * kMebibyte;
   std::atomic<std::uint64_t> table_bytes_ = 0;
@@ -88,18 +96,43 @@ TEST_F(StoreCompactionSpaceTest, ErasingAllValuesReclaimsSpace) {
   EXPECT_TRUE(wait_until([&] { return is_space_reclaimed(); }));
 }
 
-using KnownIssueStoreCompactionSpaceTest = StoreCompactionSpaceTest;
-
-TEST_F(KnownIssueStoreCompactionSpaceTest, ErasingHalfOfTheValuesReclaimsNoSpace) {
+TEST_F(StoreCompactionSpaceTest, ErasingHalfOfTheValuesReclaimsSpace) {
   erase_values(/*stride=*/2);
   set_free_bytes(12 * kMebibyte);
-  ASSERT_TRUE(wait_until([&] { return cancellation_count_ >= 2 || is_space_reclaimed(); }));
-  const bool is_observed = !is_space_reclaimed();
+  expect_half_of_the_values();
+}
 
-  // The documented remedy: free space for the remaining values.
-  set_free_bytes(32 * kMebibyte);
-  ASSERT_TRUE(wait_until([&] { return is_space_reclaimed(); }));
-  expect_known_issue(is_observed, "a compaction whose output does not fit reclaims no space");
+TEST_F(StoreCompactionSpaceTest, StepIsCanceledIfItsSpaceIsTaken) {
+  erase_values(/*stride=*/2);
+  // The input of a step fits, but its last writes lack their margin for other stores.
+  set_free_bytes(8 * kMebibyte + 512 * kKibibyte);
+  ASSERT_TRUE(wait_until([&] { return cancellation_count_ >= 2; }));
+  EXPECT_FALSE(is_space_reclaimed());
+
+  erase_values(/*stride=*/2);  // The store still accepts writes.
+  set_free_bytes(12 * kMebibyte);
+  expect_half_of_the_values();
+}
+
+TEST_F(StoreCompactionSpaceTest, StepsKeepTheNewestValuesAndRangeErasures) {
+  constexpr int kFirstErasedIndex = 100;
+  constexpr int kEndErasedIndex = 200;
+  for (const char* value : {"older", "newest"}) {
+    for (int index = 0; index < kValueCount; index += 2)
+      store_->write({{storage::Mutation::Type::kPut, make_key(index), value}});
+    store_->sync();
+  }
+  store_->write({{storage::Mutation::Type::kEraseRange, make_key(kFirstErasedIndex),
+                  make_key(kEndErasedIndex)}});
+  store_->sync();
+  set_free_bytes(12 * kMebibyte);
+  ASSERT_TRUE(wait_until([&] { return table_bytes_ < kValueCount * kValueBytes / 2; }));
+  for (int index = 0; index < kValueCount; ++index) {
+    std::optional<std::string> expected;
+    if (index < kFirstErasedIndex || index >= kEndErasedIndex)
+      expected = index % 2 == 0 ? "newest" : make_random_bytes(kValueBytes, index);
+    EXPECT_TRUE(store_->get(make_key(index)) == expected) << index;
+  }
 }
 
 }  // namespace
