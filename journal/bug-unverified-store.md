@@ -23,3 +23,6 @@ reports no digest. A read that hits the damage, also that of a digest, still res
 and the command accepted that result. A server now reports pending damage in its status, which makes the cluster `degraded`. The restart can follow
 the detection between two polls, so the command also lists each server whose start id has changed. It waits for neither kind
 (`LogScrubTest.ScrubAndStatusReportPendingStoreDamage`).
+
+**The only replica.** A fourth tester saw the scrub discard a store with `--replicas 1`: the rule asked for all other replicas, of which there
+were none. Such a server now keeps serving, and `remove-server` copies its replicas (`SingleReplicaScrubTest`).

@@ -304,12 +304,14 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   runtime.backup = directory.get_backup();
   runtime.restart_server = [&config] { restart_process(config); };
   runtime.is_store_verifiable = true;
+  runtime.remove_quarantine = [&config] { remove_quarantined_storage(config.data_directory); };
   runtime.on_map_stored = std::bind_front(update_backup, std::cref(config));
   const Server server(std::move(runtime), config.server, directory.get_cluster_map(), options);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
   directory.record_start(*disk);
   update_backup(config, directory.get_cluster_map());
   restart_on_damage(config);
+  reserve.reallocate_released_bytes();
   threads.start_shards();
   spdlog::info("server {} of file system {} is listening on {} with {} shards",
                to_underlying(config.server), format_config_id(to_underlying(config.file_system)),

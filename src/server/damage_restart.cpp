@@ -16,7 +16,7 @@ namespace {
 constexpr std::chrono::seconds kRequestTimeout(1);
 constexpr std::chrono::seconds kSlotDuration(3);
 
-// A group of one or two replicas has no majority without `server`, so all others suffice.
+// In a group of two, the other replica has every committed entry. An only replica is never rebuilt.
 // Missing chunks do not count: a rebuild keeps the chunk files, and a lost chunk would block it.
 bool can_rebuild_replica(const control::ClusterHealth& health, const control::GroupHealth& group,
                          ServerId server) {
@@ -26,7 +26,27 @@ bool can_rebuild_replica(const control::ClusterHealth& health, const control::Gr
     const control::ServerHealth* peer = health.find_server(ServerId{id});
     return ServerId{id} != server && peer != nullptr && !peer->status.is_recovering();
   });
-  return other_count >= std::min(replica_count - 1, replica_count / 2 + 1);
+  return other_count >= (replica_count == 2 ? 1 : replica_count / 2 + 1);
+}
+
+Task<control::ClusterHealth> query_health(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
+                                          rpc::SharedClusterMap map) {
+  return control::query_cluster_health(loop, pool, std::move(map),
+                                       loop.get_monotonic_time() + kRequestTimeout,
+                                       control::Counters::kOmit);
+}
+
+// After a forced recovery, the quarantine may have the only copy of the discarded entries.
+bool is_quarantine_redundant(const control::ClusterHealth& health, ServerId server) {
+  const auto is_intact = [&](const control::GroupHealth& group) {
+    return group.leader && group.leader->membership().recovery_term() == 0 &&
+           group.placement.recovery_term() == 0 && can_rebuild_replica(health, group, server);
+  };
+  return !health.groups.empty() && health.map->recovery_epoch() == 0 &&
+         std::ranges::all_of(health.groups, is_intact) &&
+         std::ranges::none_of(health.servers, [](const control::ServerHealth& peer) {
+           return peer.status.has_store_damage();
+         });
 }
 
 }  // namespace
@@ -41,14 +61,28 @@ Task<void> restart_after_latent_damage(runtime::EventLoop& loop, rpc::Connection
     rpc::SharedClusterMap map = router.get_cluster_map();
     const int server_index = static_cast<int>(slot_index % map->servers_size());
     if (ServerId{map->servers(server_index).id()} != server) continue;
-    const control::ClusterHealth health = co_await control::query_cluster_health(
-        loop, pool, std::move(map), loop.get_monotonic_time() + kRequestTimeout,
-        control::Counters::kOmit);
+    const control::ClusterHealth health = co_await query_health(loop, pool, std::move(map));
     if (std::ranges::all_of(health.groups, [&](const control::GroupHealth& group) {
           return can_rebuild_replica(health, group, server);
         })) {
       report_damage("rebuilding the damaged store: its groups are in sync on the other servers");
     }
+  }
+}
+
+Task<void> release_blocking_quarantine(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
+                                       rpc::Router& router, ServerId server,
+                                       std::function<bool()> is_recovery_blocked,
+                                       std::function<void()> remove_quarantine) {
+  // A compaction can fill the disk for a moment, so one sample does not suffice.
+  bool was_blocked = false;
+  while (true) {
+    co_await runtime::sleep_for(loop, kSlotDuration);
+    const bool is_blocked = is_recovery_blocked();
+    if (!std::exchange(was_blocked, is_blocked) || !is_blocked) continue;
+    if (is_quarantine_redundant(co_await query_health(loop, pool, router.get_cluster_map()),
+                                server))
+      co_return remove_quarantine();
   }
 }
 

@@ -26,6 +26,12 @@ namespace {
 
 constexpr const char* kBallastFileName = "ballast";
 constexpr std::uint64_t kBallastStepBytes = kMebibyte;
+// Successive releases double from this size up to the step, since a start needs only a few blocks.
+constexpr std::uint64_t kMinReleaseBytes = 16 * kKibibyte;
+// Released bytes are reallocated between these times after the last release. Until the first, the
+// failed write may still need them. After the second, free space may be meant for another server.
+constexpr std::chrono::milliseconds kMinReallocationDelay(200);
+constexpr std::chrono::seconds kMaxReallocationDelay(5);
 // Bounds the duration of one refresh.
 constexpr std::uint64_t kMaxBallastGrowthBytes = 64 * kMebibyte;
 // Empty files, each of which holds an inode.
@@ -100,6 +106,12 @@ void discard_sparse_ballast(const std::filesystem::path& directory) {
     std::filesystem::resize_file(ballast, 0);
 }
 
+bool try_grow_ballast(const std::filesystem::path& ballast, std::uint64_t byte_count) {
+  const runtime::FileDescriptor file = try_create_file(ballast);
+  return file.is_open() && ::posix_fallocate(file.get(), static_cast<off_t>(get_file_size(ballast)),
+                                             static_cast<off_t>(byte_count)) == 0;
+}
+
 // After a failure, the next call tries again.
 void restore_ballast(const std::filesystem::path& directory, const DiskUsage& usage,
                      std::uint64_t full_bytes) {
@@ -108,9 +120,7 @@ void restore_ballast(const std::filesystem::path& directory, const DiskUsage& us
   if (size < full_bytes && usage.unallocated_bytes >= usage.bytes.reserve + kBallastStepBytes) {
     const std::uint64_t growth_bytes = std::min(
         {full_bytes - size, usage.unallocated_bytes - usage.bytes.reserve, kMaxBallastGrowthBytes});
-    const runtime::FileDescriptor file = try_create_file(ballast);
-    if (file.is_open())
-      ::posix_fallocate(file.get(), static_cast<off_t>(size), static_cast<off_t>(growth_bytes));
+    try_grow_ballast(ballast, growth_bytes);
   } else if (size > full_bytes) {
     std::error_code error;
     std::filesystem::resize_file(ballast, full_bytes, error);
@@ -125,7 +135,7 @@ void restore_ballast(const std::filesystem::path& directory, const DiskUsage& us
   }
 }
 
-// These return false if that part of the ballast is used up.
+// Returns false if no inode is left.
 bool release_ballast_inode(const std::filesystem::path& directory) {
   for (int index = 0; index < kBallastInodeCount; ++index) {
     if (std::filesystem::remove(get_inode_ballast_path(directory, index))) return true;
@@ -133,11 +143,14 @@ bool release_ballast_inode(const std::filesystem::path& directory) {
   return false;
 }
 
-bool release_ballast_bytes(const std::filesystem::path& directory) {
+// Returns the number of released bytes.
+std::uint64_t release_ballast_bytes(const std::filesystem::path& directory,
+                                    std::uint64_t max_bytes) {
   const std::filesystem::path ballast = directory / kBallastFileName;
   const std::uint64_t size = get_file_size(ballast);
-  if (size > 0) std::filesystem::resize_file(ballast, size - std::min(size, kBallastStepBytes));
-  return size > 0;
+  const std::uint64_t byte_count = std::min(size, max_bytes);
+  if (byte_count > 0) std::filesystem::resize_file(ballast, size - byte_count);
+  return byte_count;
 }
 
 // A device number is unique within one boot of one machine.
@@ -157,7 +170,22 @@ DiskReserve::DiskReserve(std::filesystem::path directory)
   refresh();
 }
 
+void DiskReserve::reallocate_released_bytes() {
+  const std::scoped_lock lock(ballast_mutex_);
+  const auto delay = std::chrono::steady_clock::now() - release_time_;
+  if (phase_ == Phase::kServing) {
+    if (delay < kMinReallocationDelay) return;
+    if (delay > kMaxReallocationDelay) released_bytes_ = 0;
+  }
+  if (released_bytes_ == 0) return;
+  const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_);
+  const std::uint64_t byte_count = usage ? std::min(released_bytes_, usage->unallocated_bytes) : 0;
+  if (byte_count > 0 && try_grow_ballast(directory_ / kBallastFileName, byte_count))
+    released_bytes_ -= byte_count;
+}
+
 void DiskReserve::refresh() {
+  reallocate_released_bytes();
   const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_);
   if (!usage) return;
   const Supply& bytes = usage->bytes;
@@ -243,8 +271,16 @@ void DiskReserve::make_room() {
   {
     const std::scoped_lock lock(ballast_mutex_);
     const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_);
-    const bool is_released = usage && usage->inodes.free == 0 ? release_ballast_inode(directory_)
-                                                              : release_ballast_bytes(directory_);
+    bool is_released = false;
+    if (usage && usage->inodes.free == 0) {
+      is_released = release_ballast_inode(directory_);
+    } else {
+      const std::uint64_t byte_count = release_ballast_bytes(
+          directory_, std::clamp(released_bytes_, kMinReleaseBytes, kBallastStepBytes));
+      released_bytes_ += byte_count;
+      release_time_ = std::chrono::steady_clock::now();
+      is_released = byte_count > 0;
+    }
     const bool was_used_up = std::exchange(is_ballast_used_up_, !is_released);
     if (is_released) return;
     if (!was_used_up) {

@@ -28,6 +28,9 @@ class DiskReserve {
 
   // Measures the disk, and restores the ballast if there is room. Call it periodically.
   void refresh();
+  // Returns to the ballast what it has released in the last seconds, as far as that is free, so
+  // that another program cannot take it. refresh does so too.
+  void reallocate_released_bytes();
   // Returns the last measurement. Does no I/O.
   [[nodiscard]] proto::Space get_space() const;
 
@@ -71,6 +74,8 @@ class DiskReserve {
 
   std::mutex ballast_mutex_;
   bool is_ballast_used_up_ = false;
+  std::uint64_t released_bytes_ = 0;  // Recently released, and not reallocated.
+  std::chrono::steady_clock::time_point release_time_;
 };
 
 }  // namespace tetherfs::server

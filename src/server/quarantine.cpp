@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <string>
+#include <system_error>
 #include <tuple>
 #include <vector>
 
@@ -21,6 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kPendingDirectoryName = "damaged-pending";
+constexpr const char* kFirstDirectoryName = "damaged-1";
+constexpr const char* kSecondDirectoryName = "damaged-2";
 
 // An unreadable header is damage, which the start of the log reports.
 bool is_log_interrupted(runtime::Disk& disk, const std::string& name,
@@ -79,14 +82,26 @@ void quarantine_storage(const fs::path& data_directory, bool is_recovering) {
   disk->sync_directory();
   if (fs::is_empty(pending_path)) return cancel_quarantine(data_directory);
 
-  const fs::path first_path = data_directory / "damaged-1";
-  const fs::path second_path = data_directory / "damaged-2";
+  const fs::path first_path = data_directory / kFirstDirectoryName;
+  const fs::path second_path = data_directory / kSecondDirectoryName;
   const fs::path& target = is_recovering && fs::exists(first_path) ? second_path : first_path;
   fs::remove_all(second_path);
   fs::remove_all(target);
   fs::rename(pending_path, target);
   disk->sync_directory();
   spdlog::warn("moved the log and the store to {}", target.string());
+}
+
+void remove_quarantined_storage(const fs::path& data_directory) {
+  for (const char* name : {kSecondDirectoryName, kFirstDirectoryName}) {
+    const fs::path path = data_directory / name;
+    std::error_code error;
+    if (!fs::exists(path, error)) continue;
+    spdlog::warn("deleting {}: the recovery needs its space, and the other servers have its data",
+                 path.string());
+    fs::remove_all(path, error);
+    if (error) spdlog::error("cannot delete {}: {}", path.string(), error.message());
+  }
 }
 
 void quarantine_leftover_segments(const fs::path& data_directory,

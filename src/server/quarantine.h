@@ -18,6 +18,9 @@ void cancel_quarantine(const std::filesystem::path& data_directory);
 // "damaged-1" has more data than they do, so they replace "damaged-2". A crash leaves the request.
 void quarantine_storage(const std::filesystem::path& data_directory, bool is_recovering);
 
+// Deletes "damaged-1" and "damaged-2". A failure is only logged.
+void remove_quarantined_storage(const std::filesystem::path& data_directory);
+
 // A copy over existing files leaves their log segments, which may be older or newer than the copy.
 // Keeps the contiguous segments of `log_names`, in ascending order, that contain
 // `witnessed_position`, and moves the others to "damaged-segments". Throws SetupError if the log

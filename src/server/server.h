@@ -70,6 +70,8 @@ struct ServerRuntime {
   std::function<void()> restart_server = [] { abort_process("the server must restart"); };
   // True if `store` verifies its files, and so can call report_latent_damage.
   bool is_store_verifiable = false;
+  // Deletes the damaged logs and stores of earlier starts. Called on a shard. May be null.
+  std::function<void()> remove_quarantine;
   // Called on `log_executor` with each map that the server has stored.
   std::function<void(const proto::ClusterMap&)> on_map_stored = [](const proto::ClusterMap&) {};
 };

@@ -131,6 +131,12 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
     if (runtime.is_store_verifiable) {
       tasks_.spawn(restart_after_latent_damage(loop_, pool_, router_, identity.endpoint.server));
     }
+    if (runtime.remove_quarantine) {
+      tasks_.spawn(release_blocking_quarantine(
+          loop_, pool_, router_, identity.endpoint.server,
+          [this] { return shared_.disk_state.is_old() && runtime_.get_disk_space().is_full(); },
+          runtime.remove_quarantine));
+    }
   }
   if (protocol::is_feature_version_pending(cluster_map_)) tasks_.spawn(poll_initial_map());
 }

@@ -202,6 +202,22 @@ TEST_F(FullDiskTest, ServerWithADamagedLogRecoversFromSnapshots) {
   cluster->wait_until_replicated();
 }
 
+TEST_F(FullDiskTest, QuarantineIsKeptWithoutAMajorityOnOtherServers) {
+  for (const int server : {2, 3}) cluster->kill_server(server);
+  const fs::path data_directory = cluster->get_server_directory(3) / "data";
+  write_text_file(data_directory / "wal-000000000001", "damage");
+  const Process third(make_server_command(*cluster, 3));
+  ASSERT_TRUE(
+      wait_until([&] { return get_status(*cluster)["servers"][2]["state"] == "recovering"; }));
+  // The server decides after two samples of a full disk, which are 3 s apart.
+  EXPECT_FALSE(wait_until(
+      [&] {
+        fill_disk();
+        return !fs::exists(data_directory / "damaged-1");
+      },
+      std::chrono::seconds(8)));
+}
+
 TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {
   fs::create_directory(a / "staging");
   fs::create_directory(a / "unrelated");
@@ -306,37 +322,30 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, DeletionAfterRepeatedFillsReturnsTooLit
                     "after repeated fills, deleted files' space does not become available");
 }
 
-using KnownIssueFullDiskTest = FullDiskTest;
-
-TEST_F(KnownIssueFullDiskTest, RestartsWithRepeatedFillsExhaustTheBallast) {
-  constexpr int kMaxRestartCount = 40;
+TEST_F(FullDiskTest, RestartsWithRepeatedFillsKeepTheBallast) {
+  constexpr int kRestartCount = 20;
   ASSERT_EQ(try_write_file(a / "file", "content"), 0);
   cluster->stop();
   const fs::path ballast = cluster->get_server_directory(1) / "data" / "ballast";
-  ASSERT_GT(fs::file_size(ballast), 0);
+  const std::uintmax_t initial_bytes = fs::file_size(ballast);
   const TemporaryDirectory log_directory;
   const fs::path log_path = log_directory.get_path() / "server.log";
-  bool is_observed = false;
-  for (int index = 0; index < kMaxRestartCount && !is_observed; ++index) {
+  for (int index = 0; index < kRestartCount; ++index) {
     fill_disk();
     write_text_file(log_path, "");
     const Process server(redirect_output(make_server_command(*cluster, 1), log_path));
     ASSERT_TRUE(wait_until([&] {
-      const std::string log = read_text_file(log_path);
-      is_observed = log.find("stopping the process: No space left") != std::string::npos;
-      return is_observed || log.find("is listening on") != std::string::npos;
+      return read_text_file(log_path).find("is listening on") != std::string::npos;
     })) << read_text_file(log_path);
+    ASSERT_GT(fs::file_size(ballast), initial_bytes * 3 / 4) << index;
   }
-  EXPECT_EQ(fs::file_size(ballast), 0);
 
   fs::remove(disk_ / "filler");
   cluster->start();
   EXPECT_EQ(read_text_file(b / "file"), "content");
-  expect_known_issue(is_observed,
-                     "a server does not start once restarts have consumed its ballast");
 }
 
-TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantinedStoreBlocksTheRecovery) {
+TEST_F(LargeStoreFullDiskTest, RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpace) {
   ASSERT_NO_FATAL_FAILURE(create_inline_files());
   cluster->kill_server(3);
   // Server 3 gets a disk of its own, with room for its store but not for two.
@@ -359,17 +368,9 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantinedStoreBlocksTheRecovery) {
             0);
 
   cluster->start();
-  const auto is_healthy = [&] { return get_status(*cluster)["state"] == "healthy"; };
-  const auto is_recovered = [&] { return get_status(*cluster)["servers"][2]["state"] == "up"; };
-  ASSERT_TRUE(wait_until([&] { return fs::exists(data_directory / "damaged-1"); }));
-  ASSERT_TRUE(wait_until(
-      [&] { return fs::space(data_directory).available < 3 * kMebibyte || is_healthy(); }));
-  const bool is_observed = !wait_until(is_recovered, std::chrono::seconds(3));
-
-  fs::remove_all(data_directory / "damaged-1");
-  ASSERT_TRUE(wait_until(is_recovered))
+  ASSERT_TRUE(wait_until([&] { return get_status(*cluster)["servers"][2]["state"] == "up"; }))
       << get_status(*cluster)["problems"] << run_command({"du", "-k", data_directory}).output;
-  expect_known_issue(is_observed, "a recovery waits for the space that damaged-1 holds");
+  EXPECT_FALSE(fs::exists(data_directory / "damaged-1"));
 }
 
 class FewInodesTest : public FullDiskTest {

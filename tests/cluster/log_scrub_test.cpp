@@ -1,4 +1,5 @@
 // The scrub replaces files of the log and the store that would fail the next start.
+#include <chrono>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -17,6 +18,9 @@ namespace fs = std::filesystem;
 class LogScrubTest : public testing::Test {
  protected:
   static constexpr int kServerCount = 3;
+
+  explicit LogScrubTest(const Arguments& options = {"--partitions", "1"})
+      : cluster_(kServerCount, options) {}
 
   void create_file() {
     file_ = get_value(create_client(cluster_)->create_file(kRootId, "file", {.content = content_}))
@@ -56,7 +60,7 @@ class LogScrubTest : public testing::Test {
     }
   }
 
-  const TestCluster cluster_{kServerCount, {"--partitions", "1"}};
+  const TestCluster cluster_;
   const std::string content_ = "acknowledged content";
   ObjectId file_{};
 };
@@ -175,6 +179,27 @@ TEST_F(LogScrubTest, ScrubAndStatusReportPendingStoreDamage) {
   ASSERT_TRUE(wait_until([&] { return get_status(cluster_)["state"] == "healthy"; }));
   EXPECT_TRUE(fs::exists(cluster_.get_server_directory(1) / "data/damaged-1"));
   EXPECT_EQ(run_tetherfs(scrub).exit_status, 0);
+}
+
+class SingleReplicaScrubTest : public LogScrubTest {
+ protected:
+  SingleReplicaScrubTest() : LogScrubTest({"--partitions", "3", "--replicas", "1"}) {}
+};
+
+TEST_F(SingleReplicaScrubTest, DamagedStoreIsKeptUntilItsReplicasHaveMoved) {
+  file_ = get_value(create_client(cluster_)->create_file(kRootId, "file", {.content = content_}))
+              .attributes.id;
+  damage_manifest(1);
+  ASSERT_EQ(run_tetherfs({"scrub", "--config", cluster_.get_admin_config()}).exit_status, 1);
+  // Each server has a slot for its rebuild every 9 s.
+  ASSERT_FALSE(
+      wait_until([&] { return fs::exists(cluster_.get_server_directory(1) / "data/damaged-1"); },
+                 std::chrono::seconds(10)));
+
+  const CommandResult result =
+      run_tetherfs({"remove-server", "1", "--config", cluster_.get_admin_config()});
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(get_value(create_client(cluster_)->read(file_, 0, content_.size())).data, content_);
 }
 
 TEST_F(LogScrubTest, IntactSegmentsRemain) {

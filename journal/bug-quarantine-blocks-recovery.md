@@ -1,0 +1,15 @@
+# A damaged store held the space that its replacement needed
+
+**Found by** an independent tester (a model), from the code.
+
+**Symptom.** On a disk with room for one store, a server with a damaged log never finished its recovery.
+
+**Cause.** Nothing deleted `damaged-1`, because it may be the last copy of something.
+
+**Fix.** A recovering server whose disk stays full for 3 s deletes it if it is redundant: every group has a leader, each of the server's
+groups has an in-sync majority on other servers that are not recovering, no store has pending damage, and no group has had a forced recovery.
+The others then have every committed entry. After a forced recovery the directory may hold discarded entries, so it is left to the operator.
+
+**Tests.** `LargeStoreFullDiskTest.RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpace`, `FullDiskTest.QuarantineIsKeptWithoutAMajorityOnOtherServers`.
+
+**Cost.** One timer per server.
