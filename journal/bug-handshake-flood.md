@@ -16,3 +16,7 @@ connect. An independent tester (a model) found that.
 `LoweredDescriptorLimitTest.IdleConnectionsKeepNoAdminOut`.
 
 **Cost.** Two system calls per connection; not measured.
+
+**The rest cannot be fixed for released clients.** Their first connection proves its key only in the last message of the handshake, after the
+server has held a descriptor and computed a signature. Until then the server sees the same from a client and from a flood at its address, so any bound
+on those costs affects both. A proof in the first message would need new clients (`KnownIssueHandshakeTest`).

@@ -28,6 +28,16 @@ std::string make_column(ChunkKey key) {
 
 }  // namespace
 
+bool Catalog::is_cell_valid(storage::RowKey row, std::string_view column, std::string_view value) {
+  if (row == kHeaderRow) {
+    const auto header = storage::try_parse_record<proto::ChunkGroupHeader>(value);
+    return header && header->format_version() <= kFormatVersion;
+  }
+  if (row.table != kChunkTable && row.table != kUnconfirmedTable) return true;
+  return column.size() == sizeof(ChunkKey::counter) &&
+         storage::try_parse_record<proto::ChunkRecord>(value);
+}
+
 void Catalog::load() {
   header_ = storage::find_record<proto::ChunkGroupHeader>(store_, kHeaderRow, kHeaderColumn)
                 .value_or(proto::ChunkGroupHeader());

@@ -22,6 +22,10 @@ class Catalog {
 
   explicit Catalog(storage::RowStore& store) : store_(store) {}
 
+  // A storage::CellValidator.
+  [[nodiscard]] static bool is_cell_valid(storage::RowKey row, std::string_view column,
+                                          std::string_view value);
+
   // Throws SetupError for a newer format.
   void load();
   Changes apply(const proto::ChunkCommand& command, std::uint64_t membership_version);

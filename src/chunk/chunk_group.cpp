@@ -84,6 +84,10 @@ Result<proto::OfferChunksReply> ChunkGroup::answer_offer(
 // A chunk is immutable, so verified bytes need no barrier. Only their absence needs one.
 Task<Result<proto::ReadChunkReply>> ChunkGroup::read_chunk(const proto::ReadChunkRequest& range) {
   if (!is_valid(range.chunk(), range.length())) co_return Error::kInvalidArgument;
+  if (range.is_root_squashed()) {
+    const Result<void> status = co_await squashed_reads_.authorize_read(get_key(range.chunk()));
+    if (!status) co_return status.error();
+  }
   Result<proto::ReadChunkReply> reply = co_await files_.read_chunk(range);
   if (!reply.has_error(Error::kNotFound) || !co_await replica_.wait_for_read_barrier()) {
     co_return reply;

@@ -8,6 +8,7 @@
 #include "chunk/leader.h"
 #include "chunk/local_files.h"
 #include "chunk/shard_context.h"
+#include "chunk/squashed_reads.h"
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
 
@@ -22,7 +23,8 @@ class ChunkGroup final : public replication::StateMachine {
         catalog_(replica.get_store()),
         files_(shard, replica.get_group(), catalog_),
         scrubber_(shard, replica.get_group(), catalog_, files_),
-        leader_(shard, replica, catalog_, files_) {}
+        leader_(shard, replica, catalog_, files_),
+        squashed_reads_(shard, replica, catalog_) {}
 
   // Requests are untrusted, and must outlive the Tasks.
 
@@ -36,6 +38,9 @@ class ChunkGroup final : public replication::StateMachine {
   void fill_status(proto::ReplicaStatus& status) const;
 
   void load() override;
+  [[nodiscard]] storage::CellValidator get_cell_validator() const override {
+    return Catalog::is_cell_valid;
+  }
   std::any apply(LogIndex index, std::string_view command) override;
   void on_leadership_gained(Term term) override { leader_.begin_term(term); }
   void on_leadership_lost() override { leader_.end_term(); }
@@ -57,6 +62,7 @@ class ChunkGroup final : public replication::StateMachine {
   LocalFiles files_;
   ChunkScrubber scrubber_;
   Leader leader_;
+  SquashedReadGuard squashed_reads_;
 };
 
 }  // namespace tetherfs::chunk

@@ -11,6 +11,7 @@
 #include "protocol/raft.pb.h"
 #include "raft/progress.h"
 #include "runtime/event_loop.h"
+#include "storage/cell_validator.h"
 #include "storage/row_store.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
@@ -43,6 +44,12 @@ class StateMachine {
   // Returns whether `effects`, those of the last call of apply, are all that a follower needs.
   [[nodiscard]] virtual bool can_replace_command(std::string_view /*effects*/) const {
     return false;
+  }
+  // Returns whether a peer's `effects` are well formed. If not, the replica applies the command.
+  [[nodiscard]] virtual bool are_effects_valid(std::string_view /*effects*/) const { return true; }
+  // A snapshot is refused unless all its cells pass the result, which may outlive this object.
+  [[nodiscard]] virtual storage::CellValidator get_cell_validator() const {
+    return storage::accept_any_cell;
   }
   // The store has received the leader's `effects` of `command`, in place of a call of apply.
   virtual void on_effects_applied(std::string_view /*command*/, std::string_view /*effects*/) {}

@@ -10,7 +10,15 @@
 
 namespace tetherfs::storage {
 
-// The store and the log are checksummed, so bytes that do not parse are a broken invariant.
+template <typename Record>
+[[nodiscard]] std::optional<Record> try_parse_record(std::string_view bytes) {
+  std::optional<Record> record(std::in_place);
+  if (!record->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) record.reset();
+  return record;
+}
+
+// The store and the log are checksummed, and a peer's cells have passed a CellValidator, so bytes
+// that do not parse are a broken invariant.
 template <typename Record>
 [[nodiscard]] Record parse_record(std::string_view bytes) {
   Record record;

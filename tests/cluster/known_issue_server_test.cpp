@@ -5,43 +5,14 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
 #include "cluster/cluster_access.h"
 #include "cluster/key_commands.h"
 #include "cluster/known_issue.h"
-#include "cluster/raw_connection.h"
 
 namespace tetherfs::cluster_test {
 namespace {
 
 using namespace std::chrono_literals;
-
-TEST(KnownIssueServerTest, RootSquashedKeyReadsAChunkOfAPrivateFile) {
-  const TestCluster cluster(1, {"--cores", "1"});
-  const auto root = create_client(cluster);
-  const ObjectId file = get_value(root->create_file(kRootId, "file", {.mode = 0600})).attributes.id;
-  const std::string content(kMaxInlineBytes + 1, 's');
-  get_value(root->write(file, 0, content));
-  proto::Request query;
-  query.mutable_query()->mutable_read()->set_object(to_underlying(file));
-  query.mutable_query()->mutable_read()->set_length(content.size());
-  RawConnection privileged(cluster, load_client_key(cluster));
-  ASSERT_EQ(privileged.send_hello(), "");
-  const proto::ExtentPage page = privileged.send_request(query).value().query().read().content();
-  ASSERT_EQ(page.extents_size(), 1);
-  RawConnection squashed(cluster,
-                         load_key(cluster, issue_key(cluster, "squashed.key", {"--root-squash"})));
-  ASSERT_EQ(squashed.send_hello(), "");
-  ASSERT_EQ(squashed.send_request(query).value().error(), to_underlying(Error::kAccessDenied));
-
-  proto::Request request;
-  const proto::ChunkId& chunk = page.extents(0).slice().chunk().id();
-  request.set_group(chunk.group());
-  *request.mutable_read_chunk()->mutable_chunk() = chunk;
-  request.mutable_read_chunk()->set_length(content.size());
-  expect_known_issue(squashed.send_request(request).value().read_chunk().data() == content,
-                     "read_chunk checks no permission");
-}
 
 TEST(KnownIssueServerTest, IsolatedServerAcceptsARevokedKey) {
   const TestCluster cluster;

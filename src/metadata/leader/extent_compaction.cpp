@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <set>
 #include <string>
 #include <utility>
@@ -92,6 +93,32 @@ Task<Result<std::string>> read_extent(ShardContext& shard, const proto::Extent& 
                                                    extent.length(), deadline);
 }
 
+// A client can write an extent with the guessed id of another file's chunk. A copy would belong to
+// `file`, and so be readable with its permissions.
+Task<bool> are_chunks_owned(ShardContext& shard, ObjectId file,
+                            const std::vector<Fragment>& fragments,
+                            runtime::MonotonicTime deadline) {
+  std::map<std::uint32_t, std::vector<proto::ChunkId>> chunks_by_group;
+  for (const Fragment& fragment : fragments) {
+    if (!fragment.record.extent().has_slice()) continue;
+    const proto::ChunkId& chunk = fragment.record.extent().slice().chunk().id();
+    chunks_by_group[chunk.group()].push_back(chunk);
+  }
+  const auto is_owned = [&](const auto& record) { return ObjectId{record.owner()} == file; };
+  for (auto& [group, chunks] : chunks_by_group) {
+    while (!chunks.empty()) {
+      proto::Request request = make_request(GroupId{group});
+      auto& batch = *request.mutable_lookup_chunks()->mutable_chunks();
+      for (; !chunks.empty() && std::cmp_less(batch.size(), kMaxChunkBatch); chunks.pop_back())
+        *batch.Add() = chunks.back();
+      const auto response = co_await shard.caller.call(std::move(request), deadline);
+      if (!response || !std::ranges::all_of(response->lookup_chunks().records(), is_owned))
+        co_return false;
+    }
+  }
+  co_return true;
+}
+
 // Returns the bytes of `fragments`, concatenated.
 Task<Result<std::string>> read_fragments(ShardContext& shard,
                                          const std::vector<Fragment>& fragments,
@@ -138,6 +165,7 @@ proto::ReplaceExtentsCommand make_replacement(ObjectId file,
 Task<void> repack(LeaderTerm& term, const Object& file, const std::vector<Fragment>& fragments) {
   ShardContext& shard = term.shard;
   const runtime::MonotonicTime deadline = shard.loop.get_monotonic_time() + kTransferTimeout;
+  if (!co_await are_chunks_owned(shard, file.id, fragments, deadline)) co_return;
   auto data = co_await read_fragments(shard, fragments, deadline);
   if (!data) co_return;
 

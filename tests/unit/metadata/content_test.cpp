@@ -19,7 +19,7 @@ class ContentTest : public PartitionTest {
     if (data.size() <= kMaxInlineBytes) {
       extent.set_data(data);
     } else {
-      *extent.mutable_slice()->mutable_chunk() = chunk_group_.store_chunk(data);
+      *extent.mutable_slice()->mutable_chunk() = chunk_group_.store_chunk(file_, data);
     }
     return request;
   }

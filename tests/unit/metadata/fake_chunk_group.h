@@ -19,18 +19,19 @@ class FakeChunkGroup final : public rpc::ChunkClient {
 
   explicit FakeChunkGroup(runtime::EventLoop& loop) : loop_(loop) {}
 
-  proto::ChunkReference store_chunk(std::string data) {
+  proto::ChunkReference store_chunk(ObjectId owner, std::string data) {
     proto::ChunkReference chunk;
     chunk.mutable_id()->set_group(to_underlying(kFirstChunkGroup));
     chunk.mutable_id()->set_counter(++last_counter_);
     chunk.set_length(data.size());
     chunks[last_counter_] = std::move(data);
+    owners_[last_counter_] = owner;
     return chunk;
   }
 
-  Task<Result<proto::ChunkReference>> write_chunk(ObjectId /*owner*/, SharedBytes data,
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, SharedBytes data,
                                                   runtime::MonotonicTime /*deadline*/) override {
-    const proto::ChunkReference chunk = store_chunk(std::string(data.get_view()));
+    const proto::ChunkReference chunk = store_chunk(owner, std::string(data.get_view()));
     co_await runtime::sleep_for(loop_, kTransferTime);
     co_return chunk;
   }
@@ -48,11 +49,21 @@ class FakeChunkGroup final : public rpc::ChunkClient {
     return {};
   }
 
+  proto::Response lookup_chunks(const proto::LookupChunksRequest& request) {
+    proto::Response response;
+    for (const proto::ChunkId& chunk : request.chunks()) {
+      response.mutable_lookup_chunks()->add_records()->set_owner(
+          to_underlying(owners_[chunk.counter()]));
+    }
+    return response;
+  }
+
   std::map<std::uint64_t, std::string> chunks;  // By counter.
 
  private:
   runtime::EventLoop& loop_;
   std::uint64_t last_counter_ = 0;
+  std::map<std::uint64_t, ObjectId> owners_;  // By counter.
 };
 
 }  // namespace tetherfs::metadata

@@ -28,6 +28,7 @@ PartitionTest::PartitionTest(unsigned object_number_bits, bool commits_in_parall
 
 Task<Reply> PartitionTest::call(proto::Request request, runtime::MonotonicTime deadline) {
   if (request.has_delete_chunks()) co_return chunk_group_.delete_chunks(request.delete_chunks());
+  if (request.has_lookup_chunks()) co_return chunk_group_.lookup_chunks(request.lookup_chunks());
   if (request.group() >= kPartitionCount) co_return Error::kStale;
   runtime::EventLoop& loop = process_.get_loop();
   for (; loop.get_monotonic_time() < deadline;
