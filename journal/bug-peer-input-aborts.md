@@ -11,9 +11,23 @@ a staged commit with an inapplicable step. A stored map or a logged command abor
 other inputs have no effect. Skipping an unknown command is safe only because no server receives one of a later feature version
 ([bug-missed-feature-activation.md](bug-missed-feature-activation.md)).
 
-Still open: the cells in a snapshot or in the effects of an entry are stored unparsed, so a forged one aborts the server that reads it.
-Refusing those needs a check of every record and of the invariants between them, which was not attempted.
+The cells in a snapshot or in the effects of an entry were stored unparsed, so a malformed one aborted the server that read it. Each state
+machine now validates them first. A refused snapshot is sent again, and a replica that refuses effects applies the command itself.
+Treating such a cell as disk damage was rejected: one that reached a majority would have made all of them discard their stores.
 
-**Tests.** `InconsistentMapTest`, `MalformedCommandTest`, `MalformedChunkCommandTest`, `KnownIssueForgedRecordTest`.
+No single cell shows a contradiction between cells, and a logged decision cannot be refused. These checks no longer abort:
 
-**Cost.** One pass over each new map, and one more comparison of a link per step. Not measured.
+| Input | Now |
+| --- | --- |
+| A link without a name, or a link count without links | The object has no first link |
+| A queued orphan or an unconfirmed chunk without a record | Skipped |
+| A symbolic link without a target | `kCorrupt` |
+| A name that exceeds a column's 1,023 bytes | Truncated, equally on every replica |
+| A row that is declared empty and has cells | Logged. The check saw only cached rows, so the replay after an abort passed it |
+| An id that is allocated before the root's | No root is created |
+
+They were found by reading each invariant check, not by fuzzing. A peer can still replicate well-formed but false contents.
+
+**Tests.** `InconsistentMapTest`, `MalformedCommandTest`, `MalformedChunkCommandTest`, `MalformedSnapshotTest`, `GroupStoreTest`.
+
+**Cost.** One pass over each new map, one more comparison of a link per step, and one parse of each cell of a snapshot or of effects. Not measured.

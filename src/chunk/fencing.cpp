@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -32,7 +33,9 @@ Task<proto::ChunkCommand> fence_chunks(ShardContext& shard, GroupId group, const
                                        std::span<const ChunkKey> keys) {
   std::map<GroupId, proto::Request> requests;
   for (const ChunkKey key : keys) {
-    const std::uint64_t owner = catalog.find_chunk(key).value().owner();
+    const std::optional<proto::ChunkRecord> record = catalog.find_chunk(key);
+    if (!record) continue;  // Only after the snapshot of a faulty peer.
+    const std::uint64_t owner = record->owner();
     auto& item = *requests[get_partition(ObjectId{owner})].mutable_fence_chunks()->add_items();
     item.set_owner(owner);
     *item.mutable_chunk() = make_chunk_id(group, key);

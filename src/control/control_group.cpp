@@ -10,6 +10,7 @@
 #include "control/trust_policy.h"
 #include "protocol/map_update.h"
 #include "protocol/recovery_epoch.h"
+#include "storage/record.h"
 
 namespace tetherfs::control {
 namespace {
@@ -100,6 +101,15 @@ std::string ControlGroup::make_recovery_command(std::uint64_t epoch) const {
 void ControlGroup::on_leadership_lost() {
   controller_->fail_requests();
   controller_.reset();
+}
+
+storage::CellValidator ControlGroup::get_cell_validator() const {
+  return [parameters = seed_map_.parameters()](storage::RowKey row, std::string_view /*column*/,
+                                               std::string_view value) {
+    if (row != kMapRow) return true;
+    const auto map = storage::try_parse_record<proto::ClusterMap>(value);
+    return map && is_map_valid(*map, parameters);
+  };
 }
 
 void ControlGroup::load() {

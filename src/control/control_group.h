@@ -42,6 +42,7 @@ class ControlGroup final : public replication::StateMachine {
   Task<Result<void>> propose_command(proto::ControlCommand command);
 
   void load() override;
+  [[nodiscard]] storage::CellValidator get_cell_validator() const override;
   std::any apply(LogIndex index, std::string_view command) override;
   void on_leadership_gained(Term /*term*/) override { controller_.emplace(shard_, *this); }
   void on_leadership_lost() override;

@@ -52,7 +52,8 @@ class Applier {
 
  private:
   void create_root() {
-    check(state_.objects.allocate() == kRootId, "the root is the first object");
+    // Only a faulty leader allocates an id before the initialization.
+    if (state_.objects.allocate() != kRootId) return;
     Object root;
     root.id = kRootId;
     root.type = ObjectType::kDirectory;

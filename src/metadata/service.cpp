@@ -10,6 +10,7 @@
 #include "metadata/operations/validation.h"
 #include "metadata/path_resolver.h"
 #include "metadata/row_preloader.h"
+#include "metadata/state/cell_validation.h"
 #include "protocol/features.h"
 #include "storage/effects.h"
 #include "storage/wire_record.h"
@@ -73,14 +74,16 @@ class PartitionReplica final : public Partition {
     return std::move(applied.outcome);
   }
 
-  // Undo records, and the rows that are not listed here, also have state in memory.
+  bool are_effects_valid(std::string_view effects) const override {
+    return are_partition_effects_valid(effects);
+  }
+
+  storage::CellValidator get_cell_validator() const override { return is_cell_valid; }
+
+  // Undo records also have state in memory.
   bool can_replace_command(std::string_view effects) const override {
     while (!effects.empty()) {
-      const storage::RowKey row = storage::consume_effect(effects).row;
-      if (row.table != kObjectTable && row.table != kSessionTable && row != kHeaderRow &&
-          row != kOrphanRow) {
-        return false;
-      }
+      if (!can_effects_change_row(storage::consume_effect(effects).row)) return false;
     }
     return shard_.entry_history.get_added_count() == previous_undo_count_;
   }

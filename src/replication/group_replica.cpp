@@ -255,7 +255,7 @@ void GroupReplica::add_member_progress(ServerId member, proto::ReplicaStatus& st
 void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
   if (snapshot_receiver_.is_installing() || !node_.admit_message(sender, message)) return;
   lease_.observe_message(message);
-  effect_channel_.receive_effects(message);
+  if (is_partition(group_)) effect_channel_.receive_effects(message);
   if (message.has_vote_response()) update_term_floor();
   if (message.append_request().commit_index() >
       get_applied_index() + shard_.options.raft.max_apply_lag_entries) {
@@ -267,7 +267,8 @@ void GroupReplica::receive(ServerId sender, proto::RaftMessage message) {
   }
   if (message.has_snapshot_chunk()) {
     snapshot_receiver_.handle_chunk(sender, message.term(),
-                                    std::move(*message.mutable_snapshot_chunk()));
+                                    std::move(*message.mutable_snapshot_chunk()),
+                                    state_machine_->get_cell_validator());
   } else if (message.has_snapshot_response()) {
     const auto transfer = snapshot_senders_.find(sender);
     if (transfer != snapshot_senders_.end()) {
@@ -456,7 +457,8 @@ Task<void> GroupReplica::fetch_entries(raft::Output::Fetch fetch) {
 
 // Returns false if the entry waits for an event that schedules the replica's output.
 bool GroupReplica::try_apply_entry(LogIndex index) {
-  const std::optional<std::string_view> effects = effect_channel_.find_effects(index);
+  std::optional<std::string_view> effects = effect_channel_.find_effects(index);
+  if (effects && !state_machine_->are_effects_valid(*effects)) effects = "";
   const bool is_ready =
       effects && (effects->empty() ? preloader_.prepare_entry(*state_machine_, index)
                                    : preloader_.prepare_effects(*state_machine_, index, *effects));

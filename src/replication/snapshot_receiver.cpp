@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 #include "runtime/timer.h"
 
@@ -10,7 +12,8 @@ namespace tetherfs::replication {
 SnapshotReceiver::SnapshotReceiver(ReplicaParts replica, runtime::Callback on_store_replaced)
     : replica_(replica), on_store_replaced_(std::move(on_store_replaced)) {}
 
-void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotChunk chunk) {
+void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotChunk chunk,
+                                    storage::CellValidator is_cell_valid) {
   if (!replica_.node.accept_leader(sender, term)) return;
   const std::uint64_t transfer_id = chunk.transfer_id();
   const auto is_current = [&] { return transfer_ && transfer_->id == transfer_id; };
@@ -29,7 +32,7 @@ void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotC
   if (!is_current() || chunk.sequence() != transfer_->next_sequence) {
     respond(sender, transfer_id);
   } else if (chunk_write_.get_task_count() == 0) {
-    chunk_write_.spawn(store_chunk(sender, std::move(chunk)));
+    chunk_write_.spawn(store_chunk(sender, std::move(chunk), std::move(is_cell_valid)));
   }
 }
 
@@ -67,12 +70,17 @@ void SnapshotReceiver::abandon_transfer() {
   ++replica_.shard.counters.snapshots_abandoned;
 }
 
-Task<void> SnapshotReceiver::store_chunk(ServerId sender, proto::SnapshotChunk chunk) {
+Task<void> SnapshotReceiver::store_chunk(ServerId sender, proto::SnapshotChunk chunk,
+                                         storage::CellValidator is_cell_valid) {
   runtime::EventLoop& loop = replica_.shard.loop;
   co_await runtime::sleep_for(
       loop, transfer_->slot->reserve_bandwidth(loop.get_monotonic_time(), chunk.data().size()));
-  const Result<void> stored =
-      co_await replica_.store.write_snapshot_chunk(std::move(*chunk.mutable_data()));
+  const Result<void> stored = co_await replica_.store.write_snapshot_chunk(
+      std::move(*chunk.mutable_data()), std::move(is_cell_valid));
+  if (!stored) {
+    spdlog::error("refusing a malformed snapshot of group {} from server {}",
+                  to_underlying(replica_.group), to_underlying(sender));
+  }
   ++transfer_->next_sequence;
   transfer_->idle_time = {};
   // The node may have caught up, or lost its leader, during the write.

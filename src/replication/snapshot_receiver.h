@@ -9,6 +9,7 @@
 #include "replication/transfer_limiter.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
+#include "storage/cell_validator.h"
 #include "tetherfs/task.h"
 
 namespace tetherfs::replication {
@@ -27,7 +28,8 @@ class SnapshotReceiver {
   SnapshotReceiver(ReplicaParts replica, runtime::Callback on_store_replaced);
 
   // Neither may be called while is_installing holds.
-  void handle_chunk(ServerId sender, Term term, proto::SnapshotChunk chunk);
+  void handle_chunk(ServerId sender, Term term, proto::SnapshotChunk chunk,
+                    storage::CellValidator is_cell_valid);
   void tick();
 
   [[nodiscard]] bool needs_tick() const { return transfer_.has_value(); }
@@ -48,7 +50,8 @@ class SnapshotReceiver {
   // Returns false if the server has no free slot.
   [[nodiscard]] bool begin_transfer(ServerId sender, std::uint64_t transfer_id);
   void abandon_transfer();
-  Task<void> store_chunk(ServerId sender, proto::SnapshotChunk chunk);
+  Task<void> store_chunk(ServerId sender, proto::SnapshotChunk chunk,
+                         storage::CellValidator is_cell_valid);
   Task<void> install_snapshot(const proto::SnapshotMetadata& metadata);
   void respond(ServerId sender, std::uint64_t transfer_id, bool is_deferred = false);
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/big_endian.h"
 #include "base/check.h"
@@ -45,6 +46,9 @@ WriteBatch erase_if_present(const KeyValueStore& store, const std::string& first
 std::uint64_t count_cell_bytes(std::string_view column, std::optional<std::string_view> value) {
   return value ? kKeyPrefixBytes + column.size() + value->size() : 0;
 }
+
+// Only a name in the command of a faulty peer can exceed the limit, which no page could hold.
+std::string_view limit_column(std::string_view column) { return column.substr(0, kMaxColumnBytes); }
 
 }  // namespace
 
@@ -131,16 +135,19 @@ RowPage& GroupStore::acquire_page(RowKey row, std::string_view column, std::size
 }
 
 std::optional<std::string_view> GroupStore::get(RowKey row, std::string_view column) {
+  column = limit_column(column);
   const RowPage& page = acquire_page(row, column);
   return page.find_value(page.search_column(column));
 }
 
 void GroupStore::put(RowKey row, std::string_view column, std::string_view value) {
+  column = limit_column(column);
   if (effects_ != nullptr) append_effect(*effects_, {Effect::Type::kPut, row, column, value});
   set_cell({row, column}, value);
 }
 
 void GroupStore::erase(RowKey row, std::string_view column) {
+  column = limit_column(column);
   if (effects_ != nullptr) append_effect(*effects_, {Effect::Type::kErase, row, column, {}});
   set_cell({row, column}, std::nullopt);
 }
@@ -164,7 +171,11 @@ void GroupStore::declare_row_empty(RowKey row) {
   if (effects_ != nullptr) append_effect(*effects_, {Effect::Type::kDeclareRowEmpty, row, {}, {}});
   const CachedRowKey key(cache_namespace_, row);
   if (const RowPage* page = shard_.cache_.find_page(key, {})) {
-    check(page->is_empty(), "a row that is declared empty has no cell");
+    // An abort would protect nothing: the replay after a restart finds the row uncached.
+    if (!page->is_empty()) {
+      spdlog::error("group {}: row {} of table {} is declared empty, but has cells; run fsck",
+                    to_underlying(keys_.group), row.id, row.table);
+    }
   } else if (!shard_.cache_.is_large_row(key)) {
     shard_.cache_.insert_empty_row(key);
   }
@@ -185,7 +196,7 @@ void GroupStore::release_row(RowKey row) {
 void GroupStore::scan_row(RowKey row, std::string_view first_column, CellVisitor visitor) {
   std::optional<std::string> end_column;
   std::size_t cell_count = 1;
-  for (std::string_view column = first_column;; column = *end_column) {
+  for (std::string_view column = limit_column(first_column);; column = *end_column) {
     const RowPage& page = acquire_page(row, column, cell_count);
     if (!page.visit_cells(column, visitor) || page.cache_state.is_whole_row) return;
     cell_count += page.get_cell_count();
@@ -217,6 +228,7 @@ std::size_t GroupStore::scan_rows(CellKey first, RowKey last_row, CellKeyVisitor
 }
 
 bool GroupStore::prefetch_cells(RowKey row, std::string_view column, std::size_t cell_count) {
+  column = limit_column(column);
   const CachedRowKey key(cache_namespace_, row);
   std::optional<std::string> end_column;
   while (const RowPage* page = shard_.cache_.find_page(key, column)) {
@@ -314,12 +326,13 @@ void GroupStore::erase_in_background(std::string first_key, std::string end_key)
                                     std::move(first_key), std::move(end_key)));
 }
 
-Task<Result<void>> GroupStore::write_snapshot_chunk(std::string data) {
+Task<Result<void>> GroupStore::write_snapshot_chunk(std::string data, CellValidator is_cell_valid) {
   check(received_keys_.has_value(), "begin_snapshot precedes write_snapshot_chunk");
   const auto byte_count = std::make_shared<std::optional<std::uint64_t>>();
   co_await shard_.writer_.write(
-      shard_.loop_, [byte_count, data = std::move(data), keys = *received_keys_] {
-        std::optional<WriteBatch> batch = decode_snapshot_chunk(data, keys);
+      shard_.loop_, [byte_count, data = std::move(data), keys = *received_keys_,
+                     is_cell_valid = std::move(is_cell_valid)] {
+        std::optional<WriteBatch> batch = decode_snapshot_chunk(data, keys, is_cell_valid);
         if (!batch) return WriteBatch{};
         *byte_count = 0;
         for (const Mutation& cell : *batch) **byte_count += cell.key.size() + cell.operand.size();

@@ -88,7 +88,8 @@ class GroupStore final : public RowStore {
 
   // Stores the next SnapshotChunk::data in the background, or returns Error::kInvalidArgument if it
   // is malformed. The chunk belongs to the snapshot that is being received when the Task starts.
-  Task<Result<void>> write_snapshot_chunk(std::string data);
+  Task<Result<void>> write_snapshot_chunk(std::string data,
+                                          CellValidator is_cell_valid = accept_any_cell);
 
   // Replaces the state by the received snapshot, whose write_snapshot_chunk calls must all have
   // completed. The caller then reloads its state machine, and awaits sync_applied_state before it

@@ -98,7 +98,8 @@ Task<DigestProgress> SnapshotReader::extend_digest(std::uint64_t digest, std::si
   });
 }
 
-std::optional<WriteBatch> decode_snapshot_chunk(const std::string& data, KeySpace keys) {
+std::optional<WriteBatch> decode_snapshot_chunk(const std::string& data, KeySpace keys,
+                                                const CellValidator& is_cell_valid) {
   proto::StoreCells cells;
   if (!cells.ParseFromString(data)) return std::nullopt;
   WriteBatch batch;
@@ -106,6 +107,8 @@ std::optional<WriteBatch> decode_snapshot_chunk(const std::string& data, KeySpac
   for (proto::StoreCell& cell : *cells.mutable_cells()) {
     if (cell.table() > kLastRow.table) return std::nullopt;
     const RowKey row{static_cast<std::uint8_t>(cell.table()), cell.row()};
+    if (cell.column().size() > kMaxColumnBytes || !is_cell_valid(row, cell.column(), cell.value()))
+      return std::nullopt;
     batch.push_back({Mutation::Type::kPut, keys.encode_key({row, cell.column()}),
                      std::move(*cell.mutable_value())});
   }

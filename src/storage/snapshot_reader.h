@@ -10,6 +10,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
+#include "storage/cell_validator.h"
 #include "storage/log_types.h"
 #include "storage/store_keys.h"
 #include "storage/store_writer.h"
@@ -63,6 +64,7 @@ class SnapshotReader {
 
 // Returns the batch that stores a SnapshotChunk::data under `keys`, or nothing if it is malformed.
 [[nodiscard]] std::optional<WriteBatch> decode_snapshot_chunk(const std::string& data,
-                                                              KeySpace keys);
+                                                              KeySpace keys,
+                                                              const CellValidator& is_cell_valid);
 
 }  // namespace tetherfs::storage

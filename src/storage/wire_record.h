@@ -70,8 +70,10 @@ class RecordReader {
   [[gnu::always_inline]] std::uint64_t read_fixed64(int field_number) {
     if (!consume_tag(make_wire_tag(field_number, WireType::kFixed64))) return 0;
     std::uint64_t value = 0;
+    const std::string_view field = consume_bytes(sizeof value);
+    if (field.empty()) return 0;
     google::protobuf::io::CodedInputStream::ReadLittleEndian64FromArray(
-        reinterpret_cast<const std::uint8_t*>(consume_bytes(sizeof value).data()), &value);
+        reinterpret_cast<const std::uint8_t*>(field.data()), &value);
     return value;
   }
   [[gnu::always_inline]] std::string_view read_bytes(int field_number) {
@@ -79,8 +81,10 @@ class RecordReader {
     return consume_bytes(consume_varint());
   }
 
-  // The store is checksummed, so bytes that remain are a broken invariant.
-  void check_end() const { check(bytes_.empty(), "a record has only known fields"); }
+  // False if bytes remain, or if a field was truncated, which gives its default value.
+  [[nodiscard]] bool is_complete() const { return bytes_.empty() && !is_truncated_; }
+  // For a stored record: see parse_record.
+  void check_end() const { check(is_complete(), "a record has only known and complete fields"); }
 
  private:
   [[gnu::always_inline]] bool consume_tag(std::uint32_t tag) {
@@ -103,17 +107,22 @@ class RecordReader {
       value |= std::uint64_t{byte & 0x7fU} << shift;
       if (byte < 0x80) return value;
     }
-    abort_process("a record has an incomplete integer");
+    is_truncated_ = true;
+    return 0;
   }
 
   std::string_view consume_bytes(std::size_t size) {
-    check(size <= bytes_.size(), "a field ends within its record");
+    if (size > bytes_.size()) [[unlikely]] {
+      is_truncated_ = true;
+      return {};
+    }
     const std::string_view field = bytes_.substr(0, size);
     bytes_.remove_prefix(size);
     return field;
   }
 
   std::string_view bytes_;
+  bool is_truncated_ = false;
 };
 
 }  // namespace tetherfs::storage

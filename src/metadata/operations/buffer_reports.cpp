@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kFieldBytes = sizeof(std::uint64_t);
 constexpr std::size_t kChangeTimeOffset = kFieldBytes;
 constexpr std::size_t kReportTimeOffset = 2 * kFieldBytes;
-constexpr std::size_t kWriterBytes = 3 * kFieldBytes;
+constexpr std::size_t kWriterBytes = Object::kPendingWriterBytes;
 constexpr std::chrono::seconds kMaxReportAge{10};
 // Bounds the size of an ObjectRecord. Further writers are not recorded.
 constexpr std::size_t kMaxWriterCount = 256;

@@ -60,7 +60,9 @@ Result<void> read_symlink(const proto::ReadSymlinkRequest& request, View& view,
   const auto symlink = view.read_object(ObjectId{request.object()}, Via::kDescriptor);
   if (!symlink) return symlink.error();
   if (symlink->type != ObjectType::kSymlink) return Error::kInvalidArgument;
-  reply.set_target(view.get_state().extents.read(*symlink, 0, symlink->size).extents(0).data());
+  const proto::ExtentPage page = view.get_state().extents.read(*symlink, 0, symlink->size);
+  if (page.extents().empty()) return Error::kCorrupt;
+  reply.set_target(page.extents(0).data());
   return {};
 }
 

@@ -10,11 +10,14 @@ namespace {
 
 using Record = proto::EntryRecord;
 
+EntryTarget read_target(storage::RecordReader& record) {
+  return {ObjectId{record.read_varint(Record::kTargetFieldNumber)},
+          static_cast<ObjectType>(record.read_varint(Record::kTargetTypeFieldNumber))};
+}
+
 EntryTarget decode_target(std::string_view bytes) {
   storage::RecordReader record(bytes);
-  const EntryTarget target{
-      ObjectId{record.read_varint(Record::kTargetFieldNumber)},
-      static_cast<ObjectType>(record.read_varint(Record::kTargetTypeFieldNumber))};
+  const EntryTarget target = read_target(record);
   record.check_end();
   return target;
 }
@@ -113,6 +116,12 @@ void count_entry_change(Object& directory, std::optional<EntryTarget> previous,
     if (target->is_directory()) ++directory.link_count;
   }
   mark_modified(directory, time);
+}
+
+bool is_entry_record_valid(std::string_view bytes) {
+  storage::RecordReader record(bytes);
+  read_target(record);
+  return record.is_complete();
 }
 
 void decode_entry_cell(NamedColumn column, std::string_view value, proto::Entry& entry) {

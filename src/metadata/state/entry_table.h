@@ -59,6 +59,7 @@ class EntryTable {
 void count_entry_change(Object& directory, std::optional<EntryTarget> previous,
                         std::optional<EntryTarget> target, Timestamp time);
 
+[[nodiscard]] bool is_entry_record_valid(std::string_view bytes);
 void decode_entry_cell(NamedColumn column, std::string_view value, proto::Entry& entry);
 
 }  // namespace tetherfs::metadata

@@ -60,9 +60,10 @@ void encode_record(const Object& object, unsigned number_bits,
   store_bytes(record.get_bytes());
 }
 
-void decode_record(std::string_view bytes, ObjectId first_id, unsigned number_bits,
-                   Object& object) {
-  storage::RecordReader record(bytes);
+namespace {
+
+[[gnu::always_inline]] inline void read_fields(storage::RecordReader& record, ObjectId first_id,
+                                               unsigned number_bits, Object& object) {
   object.id = ObjectId{to_underlying(first_id) | record.read_varint(Record::kGenerationFieldNumber)
                                                      << number_bits};
   object.type = static_cast<ObjectType>(record.read_varint(Record::kTypeFieldNumber));
@@ -91,7 +92,22 @@ void decode_record(std::string_view bytes, ObjectId first_id, unsigned number_bi
       decode_offset(0, record.read_fixed64(Record::kTruncationTimeFieldNumber));
   object.has_lost_write = record.read_varint(Record::kHasLostWriteFieldNumber) != 0;
   object.pending_writers = record.read_bytes(Record::kPendingWritersFieldNumber);
+}
+
+}  // namespace
+
+void decode_record(std::string_view bytes, ObjectId first_id, unsigned number_bits,
+                   Object& object) {
+  storage::RecordReader record(bytes);
+  read_fields(record, first_id, number_bits, object);
   record.check_end();
+}
+
+bool is_object_record_valid(std::string_view bytes) {
+  storage::RecordReader record(bytes);
+  Object object;
+  read_fields(record, ObjectId{}, /*number_bits=*/0, object);
+  return record.is_complete() && object.pending_writers.size() % Object::kPendingWriterBytes == 0;
 }
 
 void encode(const Link& link, proto::ParentLink& message) {

@@ -21,6 +21,8 @@ struct Link {
 };
 
 struct Object : Attributes {
+  static constexpr std::size_t kPendingWriterBytes = 3 * sizeof(std::uint64_t);
+
   // The link that resolve_paths follows. Further hard links are separate cells. Empty for the root
   // and for an orphan, except that a removed directory may keep `directory`.
   Link first_link;
@@ -60,6 +62,7 @@ inline void mark_created(Attributes& attributes, Timestamp time) {
 void encode_record(const Object& object, unsigned number_bits,
                    absl::FunctionRef<void(std::string_view)> store_bytes);
 void decode_record(std::string_view bytes, ObjectId first_id, unsigned number_bits, Object& object);
+[[nodiscard]] bool is_object_record_valid(std::string_view bytes);
 
 void encode(const Link& link, proto::ParentLink& message);
 [[nodiscard]] Link decode(const proto::ParentLink& message);

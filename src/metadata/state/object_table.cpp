@@ -166,7 +166,6 @@ void ObjectTable::remove_link(Object& object, const Link& link) {
     }
     return false;
   });
-  check(!object.first_link.name.empty(), "an object has one stored link per link count");
   store_.erase(row, make_link_column(object.first_link));
 }
 

@@ -23,13 +23,22 @@ storage::RowKey get_row(std::uint64_t client) { return {kSessionTable, client}; 
 
 }  // namespace
 
+SessionTable::Session SessionTable::read_session(storage::RecordReader& record) {
+  return {record.read_varint(Record::kWatermarkFieldNumber),
+          static_cast<std::int64_t>(record.read_fixed64(Record::kLatestSendTimeFieldNumber)),
+          static_cast<std::int64_t>(record.read_fixed64(Record::kHorizonFieldNumber)),
+          record.read_varint(Record::kReplyCountFieldNumber)};
+}
+
+bool SessionTable::is_record_valid(std::string_view bytes) {
+  storage::RecordReader record(bytes);
+  read_session(record);
+  return record.is_complete();
+}
+
 SessionTable::Session SessionTable::decode_session(std::string_view bytes) {
   storage::RecordReader record(bytes);
-  const Session session{
-      record.read_varint(Record::kWatermarkFieldNumber),
-      static_cast<std::int64_t>(record.read_fixed64(Record::kLatestSendTimeFieldNumber)),
-      static_cast<std::int64_t>(record.read_fixed64(Record::kHorizonFieldNumber)),
-      record.read_varint(Record::kReplyCountFieldNumber)};
+  const Session session = read_session(record);
   record.check_end();
   return session;
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "metadata/state/header.h"
+#include "storage/wire_record.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::metadata {
@@ -29,6 +30,8 @@ class SessionTable {
 
   void expire(const proto::ExpireSessionsCommand& command);
 
+  [[nodiscard]] static bool is_record_valid(std::string_view bytes);
+
  private:
   // The fields of a SessionRecord.
   struct Session {
@@ -38,6 +41,7 @@ class SessionTable {
     std::uint64_t reply_count = 0;
   };
 
+  static Session read_session(storage::RecordReader& record);
   [[nodiscard]] static Session decode_session(std::string_view bytes);
   [[nodiscard]] std::optional<Session> find_session(std::uint64_t client) const;
   void put_session(std::uint64_t client, const Session& session);

@@ -27,7 +27,7 @@ Result<void> TrimQueue::resize(Object& file, std::uint64_t size, LogIndex index)
 
 void TrimQueue::delete_object(ObjectId id, LogIndex index) {
   auto object = objects_.find(id);
-  check(object.has_value(), "a queued orphan exists");
+  if (!object) return;  // Only the cells of a faulty peer queue an absent object.
   object->is_deleted = true;
   object->size = 0;
   if (!erase_deleted_object(*object, index)) store_.put(kTrimRow, get_column(id), {});

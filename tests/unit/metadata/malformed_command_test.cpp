@@ -7,6 +7,7 @@
 #include "metadata/operations/steps.h"
 #include "metadata/state/tables.h"
 #include "protocol/partition.pb.h"
+#include "storage/effects.h"
 #include "unit/metadata/partition_fixture.h"
 
 namespace tetherfs::metadata {
@@ -51,12 +52,41 @@ TEST_F(MalformedCommandTest, InapplicableStepOfAStagedCommitHasNoEffect) {
   }
 }
 
-class KnownIssueForgedRecordTest : public PartitionTest {};
+TEST_F(MalformedCommandTest, DecisionWithAnEmptyLinkNameDoesNotAbort) {
+  const ObjectId file = create(make_create(kRootId, "file"));
+  proto::Step step;
+  step.set_object(to_underlying(file));
+  step.mutable_add_link()->mutable_link()->set_directory(to_underlying(kRootId));
+  EntryHistory history({});
+  PartitionState state(kRootPartition, replicas_.front().get_store(), cluster_map_.parameters(),
+                       history);
+  state.load();
+  apply_step(state, decode(step), {});
 
-// A replica stores the cells of a snapshot without parsing them, and then loads its state.
-TEST_F(KnownIssueForgedRecordTest, MalformedCellOfASnapshotAbortsTheServer) {
-  replicas_.front().get_store().put(kHeaderRow, kRecordColumn, "\xff");
-  EXPECT_DEATH(partitions_.front()->load(), "a record parses");
+  EXPECT_TRUE(send(make_remove(kRootId, "file")));
+  EXPECT_EQ(get_attributes(file).value().link_count, 1);
+}
+
+TEST_F(MalformedCommandTest, EffectsWithAMalformedCellAreInvalid) {
+  const auto is_put_valid = [&](storage::RowKey row, std::string_view column,
+                                std::string_view value) {
+    std::string effects;
+    storage::append_effect(effects, {storage::Effect::Type::kPut, row, column, value});
+    return partitions_.front()->are_effects_valid(effects);
+  };
+  const storage::RowKey root_row{kObjectTable, 1};
+  const std::string record(replicas_.front().get_store().get(root_row, kRecordColumn).value());
+  EXPECT_TRUE(is_put_valid(root_row, kRecordColumn, record));
+  EXPECT_FALSE(is_put_valid(root_row, kRecordColumn, record.substr(0, record.size() - 1)));
+  EXPECT_FALSE(is_put_valid(root_row, kRecordColumn, record + record));
+  for (const std::string_view prefix : {kEntryPrefix, kExtentPrefix, kChunkUsePrefix}) {
+    EXPECT_FALSE(is_put_valid(root_row, prefix, ""));
+    EXPECT_FALSE(is_put_valid(root_row, std::string(prefix) + make_column({1, 1, 1}), "\xff"));
+  }
+  EXPECT_FALSE(is_put_valid(root_row, std::string(2000, 'a'), ""));
+  EXPECT_FALSE(is_put_valid({kSessionTable, 1}, kRecordColumn, "\xff"));
+  EXPECT_FALSE(is_put_valid(kOrphanRow, "short", ""));
+  EXPECT_FALSE(is_put_valid(kIntentRow, make_column({1}), ""));  // It has state in memory.
 }
 
 }  // namespace

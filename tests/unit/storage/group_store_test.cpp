@@ -325,6 +325,20 @@ TEST_F(GroupStoreTest, MalformedSnapshotChunkIsRejected) {
   }
 }
 
+TEST_F(GroupStoreTest, OversizedColumnIsTruncated) {
+  const std::string column(2 * kMaxColumnBytes, 'c');
+  get_group().put(kRow, column, "value");
+  finish_command(get_group());
+  EXPECT_EQ(get_group().get(kRow, column), "value");
+  EXPECT_EQ(get_group().get(kRow, column.substr(0, kMaxColumnBytes)), "value");
+}
+
+TEST_F(GroupStoreTest, RowThatIsWronglyDeclaredEmptyKeepsItsCells) {
+  put_cells(get_group(), 1);
+  get_group().declare_row_empty(kRow);
+  EXPECT_EQ(get_group().get(kRow, make_column(0)), "value");
+}
+
 TEST_F(GroupStoreTest, NewerFormatIsRefused) {
   proto::StoreManifest manifest;
   manifest.set_format_version(2);
