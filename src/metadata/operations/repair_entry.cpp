@@ -26,7 +26,9 @@ MutationResult remove_stale_entry(const Link& name, ObjectId object, Execution& 
 
 MutationResult add_missing_entry(const Link& name, EntryTarget target, const Link& link,
                                  Execution& execution) {
-  const auto moved = execution.run_step({target.id, Step::MoveLink{link, name, false, {}}});
+  Step::MoveLink move{link, name, false, {}};
+  move.is_repair = true;
+  const auto moved = execution.run_step({target.id, std::move(move)});
   if (!moved) return is_link_absent(moved) ? Error::kWouldBlock : moved.error();
   if (link != name) {
     const auto linked_entry = execution.inspect_entry(link);

@@ -68,6 +68,7 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
   if (changes_dot_dot && !has_access(view.get_caller(), *object, kAccessWrite)) {
     return Error::kAccessDenied;
   }
+  if (move.is_repair) return {};
   const auto stored = check_writes_stored(view.get_state().objects, *object,
                                           view.get_command_time(), move.write_barrier_time);
   if (!stored) return stored.error();

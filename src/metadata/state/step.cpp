@@ -43,6 +43,7 @@ struct StepEncoder {
     encode(move.old_link, *body.mutable_old_link());
     encode(move.new_link, *body.mutable_new_link());
     body.set_requires_owner(move.requires_owner);
+    body.set_is_repair(move.is_repair);
     if (move.expected_change_time) body.set_expected_change_time(*move.expected_change_time);
     if (move.write_barrier_time) body.set_write_barrier_time(*move.write_barrier_time);
   }
@@ -58,9 +59,12 @@ struct StepEncoder {
 
 Step::MoveLink decode_move(const proto::Step::MoveLink& body) {
   return {
-      decode(body.old_link()), decode(body.new_link()), body.requires_owner(),
+      decode(body.old_link()),
+      decode(body.new_link()),
+      body.requires_owner(),
       body.has_expected_change_time() ? std::optional(body.expected_change_time()) : std::nullopt,
-      get_write_barrier_time(body)};
+      get_write_barrier_time(body),
+      body.is_repair()};
 }
 
 }  // namespace

@@ -46,6 +46,7 @@ struct Step {
     bool requires_owner;
     std::optional<std::int64_t> expected_change_time;
     std::optional<std::int64_t> write_barrier_time{};
+    bool is_repair = false;
 
     bool operator==(const MoveLink&) const = default;
   };

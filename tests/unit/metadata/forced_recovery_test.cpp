@@ -85,5 +85,27 @@ TEST_F(ForcedRecoveryTest, RenameOntoALostEntryKeepsTheLinkCountCorrect) {
   EXPECT_EQ(resolve_path(file_).value(), "/directory/link");
 }
 
+TEST_F(ForcedRecoveryTest, RepairRestoresTheEntryOfAFileWithALostWrite) {
+  ASSERT_TRUE(send(make_rename(kRootId, "file", directory_, "file")));
+  proto::Request report = make_mutation(file_);
+  proto::WriteRequest& write = *report.mutable_mutation()->mutable_write();
+  write.set_object(to_underlying(file_));
+  write.mutable_buffer_report()->set_state(proto::BufferReport::LOST);
+  ASSERT_TRUE(send(std::move(report)));
+  lose_entries();
+
+  proto::Request request = make_mutation(directory_);
+  proto::RepairEntryRequest& repair = *request.mutable_mutation()->mutable_repair_entry();
+  repair.set_directory(to_underlying(directory_));
+  repair.set_name("file");
+  repair.set_object(to_underlying(file_));
+  repair.set_type(to_underlying(ObjectType::kFile));
+  repair.mutable_link()->set_directory(to_underlying(directory_));
+  repair.mutable_link()->set_name("file");
+  ASSERT_TRUE(send(std::move(request)));
+  EXPECT_TRUE(lookup(directory_, "file"));
+  EXPECT_TRUE(send(make_rename(directory_, "file", kRootId, "file")).has_error(Error::kCorrupt));
+}
+
 }  // namespace
 }  // namespace tetherfs::metadata
