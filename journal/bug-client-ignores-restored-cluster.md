@@ -1,4 +1,4 @@
-# A running client ignores a restored cluster (open)
+# A running client ignored a restored cluster
 
 **Found by** an independent tester (a model).
 
@@ -8,8 +8,10 @@ remounted. The restore procedure says to unmount first.
 **Cause.** The second recovery leaves the map version ahead of the clock, so the restored map has a lower one. A client ignores servers
 whose map version predates a recovery that it has seen.
 
-**Not fixed.** A response has only the map version, which does not tell this cluster from lost servers that serve a discarded history.
-Removing the rule would replace a wait with wrong answers. The time of the last recovery in each response could tell them apart, which
-was not built.
+**Fix.** `server.backup` keeps the last recovery term, so the restored map gets a higher version
+([bug-second-restore-same-ids.md](bug-second-restore-same-ids.md)). Removing the client's rule would replace a wait with wrong answers.
+The wait remains if every `server.backup` is restored too.
 
-**Tests.** `KnownIssueRestoreProcedureTest`.
+**Tests.** `ThirdRestoreTest`, `KnownIssueThirdRestoreTest`.
+
+**Cost.** None.

@@ -14,10 +14,11 @@ does not answer within 5 s is assumed to support the highest version, unless ano
 at the format was rejected: a configured `feature_version` would then prevent the first start.
 
 An independent tester (a model) then made a rolling upgrade end in an outage: a control leader of an earlier release commits the first
-map without the field and with the same version, so the stored maps kept it. A waiting server now asks the control group and serves in
-that case, and a leader of this release raises the map version. `status` ignores the field if a server reports a lower feature version.
-If an earlier release takes over from a leader that committed the field, servers of this release still wait for the next map.
+map without the field and with the same version, so the stored maps kept it. A waiting server now asks the control group, and clears
+the field in its stored map in that case. A flag in memory, as at first, was lost at a restart. The server does the same once the group
+has answered for 15 s without choosing a version, as when an earlier release has taken over a map with the field. `status` ignores the
+field if a server reports a lower feature version.
 
-**Tests.** `InitialFeatureVersionTest`.
+**Tests.** `InitialFeatureVersionTest`, `PendingFeatureVersionTest`.
 
 **Cost.** A new cluster serves one poll later, or 5 s later if a server is absent. Not measured.

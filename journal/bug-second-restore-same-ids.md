@@ -1,25 +1,29 @@
-# Two restores of a recovered backup issued the same ids
+# A second restore issued the ids of a discarded history
 
-**Found by** an independent tester (a model).
+**Found by** independent testers (models).
 
-**Symptom.** At feature version 2, the handle of a discarded file resolved to a new one. Terms and map versions repeated at every
-version.
+**Symptom.** The handle of a discarded file resolved to a new one, after two restores of a backup that directly followed a forced
+recovery, or after a restore of an older and then a newer backup.
 
-**Cause.** A recovery moves each counter to the age of the file system, or by a fixed margin if that is more. For 17 minutes after one
-recovery, the margin decided, and it was the same each time.
+**Cause.** A recovery moved each counter to the age of the file system, or by a fixed margin if that was more. After one recovery the
+margin decided, and it was the same each time. From feature version 3, the next skip also added the age of the backup, so a newer backup
+resumed below an older one and advanced through its serials.
 
-**Fix.** In that case the command chooses an epoch beyond the margin, with a part that depends on the time. Servers apply it as before,
-so no feature version is needed. Adding the whole age would also work, but would consume the serials of an old file system in a few
-recoveries.
+**Failed attempts.** An epoch beyond the margin, with the time modulo the margin added, was not monotonic: a later restore could start
+lower. Limiting it to feature version 2 left the backups whose version rises after the restore.
 
-That epoch is not monotonic in time. From feature version 3, serials advance with the time, and a second tester showed that a second
-restore then started below the discarded serials and advanced through them. The rule therefore applies only below version 3. From
-version 3 the time separates the serials, and terms and map versions can still repeat.
+**Fix.** The epoch is the sum of the age and a term that exceeds that of every earlier recovery by the margin. It rises at least as fast
+as any history, and by the margin with each recovery. The recovery command also carries a skip, which moves the partition's skip time to
+the present. `server.backup` keeps the last recovery term, because a restore erases it from the map. Servers apply the commands as
+before, so no feature version is needed.
 
-That case remains for a backup below version 3 whose version rises after a restore within 17 minutes of the previous recovery
-(`KnownIssueRecoveryEpochTest`). A constant lead over the clock would separate its restores, but a restore of an older backup would then
-start below them.
+**What remains.**
 
-**Tests.** `RepeatedRecoveryTest`.
+- If every `server.backup` is restored too, within 17 minutes of two recoveries, nothing records them (`KnownIssueThirdRestoreTest`).
+- An unmarked rollback to before a forced recovery resumes below that recovery's serials (`KnownIssueIdentifierSkipTest`). A recovery
+  cannot tell whether the clocks are behind, so it must lead them. Such a rollback cannot be told from a restart, so every restart would
+  have to add that lead.
 
-**Cost.** Such a recovery consumes up to 52 minutes' worth of serials instead of 17.
+**Tests.** `RepeatedRestoreTest`, `ThirdRestoreTest`, `RepeatedRecoveryTest`.
+
+**Cost.** A recovery moves the serials to twice the age, so the epoch reaches its limit after 17 years instead of 35.

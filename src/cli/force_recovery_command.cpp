@@ -18,6 +18,7 @@
 #include "control/membership_change.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
+#include "protocol/recovery_epoch.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::cli {
@@ -55,10 +56,31 @@ void validate_lost_servers(const ClusterHealth& health, const Arguments& argumen
   }
 }
 
+// Returns "" unless a restored server keeps its map, because the newest one would delete a group.
+std::string describe_map_conflict(const ClusterHealth& health) {
+  for (const auto* servers : {&health.servers, &health.removed_servers}) {
+    for (const ServerHealth& server : *servers) {
+      if (!server.status.is_recovering() || server.status.map_version() >= health.map->version())
+        continue;
+      for (const proto::ReplicaStatus& replica : server.status.replicas()) {
+        if (protocol::find_group(*health.map, GroupId{replica.group()}) != nullptr) continue;
+        return fmt::format(
+            "server {0} was restored with {1}, which the newest cluster map lacks. To resume from "
+            "that backup, stop every server; on each that was not restored, empty its data "
+            "directory and copy server.backup from server {0}. Otherwise restart server {0} with "
+            "an empty data directory and the server.backup of a server that was not restored",
+            server.info.id(), control::describe_group(replica.group()));
+      }
+    }
+  }
+  return "";
+}
+
 // The control group resumes with the map of its survivor, so that must be the newest.
 ClusterHealth wait_until_plannable(const client::ClientConfig& config, double timeout_seconds) {
   return wait_for_cluster(config, timeout_seconds, [](const ClusterHealth& health) {
     if (health.groups.empty()) throw UnavailableError("no server supplied the cluster map");
+    if (std::string conflict = describe_map_conflict(health); !conflict.empty()) return conflict;
     std::uint64_t version = 0;
     for (const ServerHealth& server : health.servers) {
       version = std::max(version, server.status.map_version());
@@ -76,7 +98,7 @@ std::vector<ForcedRecovery> plan_recoveries(const ClusterHealth& health,
   validate_lost_servers(health, arguments);
   control::ForcedRecoveryPlan plan = control::plan_forced_recovery(
       health, arguments.lost_servers,
-      control::choose_recovery_epoch(*health.map, std::chrono::system_clock::now()));
+      protocol::get_recovery_epoch(health.map->parameters(), std::chrono::system_clock::now()));
   if (!plan.awaited_servers.empty()) {
     throw SetupError(fmt::format(
         "server {} does not answer and may have newer data; start it, or pass --lost-server {} if "

@@ -90,12 +90,12 @@ Task<Result<void>> ControlGroup::propose_command(proto::ControlCommand command) 
 }
 
 // The server may have stored maps that its log lacks, and other servers have acted on those.
-std::string ControlGroup::make_recovery_command(std::uint64_t epoch) const {
+std::vector<std::string> ControlGroup::make_recovery_commands(std::uint64_t epoch) const {
   proto::ControlCommand command;
   *command.mutable_recovered_map() = seed_map_;
   command.mutable_recovered_map()->set_recovery_epoch(epoch);
   command.DiscardUnknownFields();
-  return command.SerializeAsString();
+  return {command.SerializeAsString()};
 }
 
 void ControlGroup::on_leadership_lost() {

@@ -34,7 +34,6 @@ class ControlGroup final : public replication::StateMachine {
 
   // Returns the applied map, or the seed map while there is none.
   [[nodiscard]] const proto::ClusterMap& get_map() const { return map_ ? *map_ : seed_map_; }
-  [[nodiscard]] const proto::ClusterMap& get_seed_map() const { return seed_map_; }
   // Succeeds once get_map includes every change that was committed before the Task started.
   Task<Result<void>> wait_for_current_map();
   // Returns the result of applying `command`. For an outdated MapUpdate that is
@@ -46,7 +45,7 @@ class ControlGroup final : public replication::StateMachine {
   std::any apply(LogIndex index, std::string_view command) override;
   void on_leadership_gained(Term /*term*/) override { controller_.emplace(shard_, *this); }
   void on_leadership_lost() override;
-  [[nodiscard]] std::string make_recovery_command(std::uint64_t epoch) const override;
+  [[nodiscard]] std::vector<std::string> make_recovery_commands(std::uint64_t epoch) const override;
 
  private:
   Task<proto::Response> change_membership(const proto::MembershipRequest& request);

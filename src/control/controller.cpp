@@ -99,12 +99,6 @@ Task<Result<bool>> Controller::run_round() {
       pending.reply.set_is_refusal_transient(refusal->is_transient);
     }
   }
-  // If an earlier release seeded the group without this field, only a new version clears it in the
-  // servers' stored maps.
-  if (const proto::ClusterMap& seed = group_.get_seed_map();
-      seed.version() == map->version() && protocol::is_feature_version_pending(seed)) {
-    base.set_awaits_feature_version(true);
-  }
   std::optional<proto::MapUpdate> update = make_map_update(base, std::move(next));
   if (!update) {
     co_return protocol::is_feature_version_pending(*map) ||

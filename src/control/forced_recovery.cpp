@@ -88,18 +88,30 @@ proto::Membership make_forced_membership(const proto::GroupPlacement& placement,
   return membership;
 }
 
+// Includes the recoveries that a restore has erased from the map.
+Term find_last_recovery_term(const ClusterHealth& health) {
+  Term term = protocol::get_last_recovery_term(*health.map);
+  for (const ServerHealth& server : health.servers) {
+    term = std::max(term, server.status.last_recovery_term());
+  }
+  return std::min(term, protocol::kMaxRecoveryEpoch);
+}
+
+// `min_term` exceeds that of each earlier recovery by kRecoveryMargin, and a history advances its
+// counters no faster than `clock_epoch`. Their sum therefore exceeds the counters of every history,
+// whichever backup it started from.
 ForcedRecovery make_recovery(const proto::GroupPlacement& placement, const Replicas& replicas,
-                             std::uint64_t map_version, std::uint64_t epoch) {
+                             std::uint64_t map_version, Term min_term, std::uint64_t clock_epoch) {
   const ServerId survivor = choose_survivor(replicas);
   Term term = placement.recovery_term();
   for (const auto& [server, status] : replicas) term = std::max(term, status->term());
 
   proto::ForceRecoveryRequest request;
-  request.set_epoch(epoch);
+  request.set_epoch(std::min(min_term + clock_epoch, protocol::kMaxRecoveryEpoch));
   proto::Membership& membership = *request.mutable_membership();
   membership = make_forced_membership(placement, replicas, survivor);
   membership.set_move_version(map_version);
-  membership.set_recovery_term(protocol::skip_lost_values(term, epoch));
+  membership.set_recovery_term(protocol::skip_lost_values(term, min_term));
   return {GroupId{placement.group()}, survivor, *replicas.at(survivor), std::move(request)};
 }
 
@@ -117,24 +129,10 @@ std::set<std::uint32_t> list_unqueried_removed_servers(const ClusterHealth& heal
 
 }  // namespace
 
-std::uint64_t choose_recovery_epoch(const proto::ClusterMap& map, Timestamp now) {
-  using protocol::kRecoveryMargin;
-  const std::uint64_t epoch = protocol::get_recovery_epoch(map.parameters(), now);
-  // Serials then advance with the time. That separates two restores only if the epoch is monotonic.
-  if (protocol::is_feature_active(map, protocol::Feature::kIdentifierSkip)) return epoch;
-  Term last_term = 0;
-  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
-    last_term = std::max(last_term, group->recovery_term());
-  }
-  if (epoch > last_term + kRecoveryMargin) return epoch;
-  // skip_lost_values would add only its fixed margin. The counters are within one of `last_term`.
-  const std::uint64_t later_epoch = last_term + 2 * kRecoveryMargin + epoch % kRecoveryMargin;
-  return later_epoch <= protocol::kMaxRecoveryEpoch ? later_epoch : epoch;
-}
-
 ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
                                         const std::set<std::uint32_t>& lost_servers,
-                                        std::uint64_t epoch) {
+                                        std::uint64_t clock_epoch) {
+  const Term min_term = protocol::skip_lost_values(find_last_recovery_term(health), clock_epoch);
   ForcedRecoveryPlan plan{.unqueried_removed_servers = list_unqueried_removed_servers(health)};
   for (const GroupHealth& group : health.groups) {
     if (group.is_available()) continue;
@@ -169,7 +167,7 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
       plan.needs_upgrade |= !protocol::has_replica_on(group.placement, choose_survivor(replicas)) &&
                             !std::ranges::all_of(health.servers, supports_retained_survivor);
       plan.recoveries.push_back(
-          make_recovery(group.placement, replicas, health.map->version(), epoch));
+          make_recovery(group.placement, replicas, health.map->version(), min_term, clock_epoch));
     }
   }
   return plan;

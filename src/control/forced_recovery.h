@@ -34,14 +34,10 @@ struct ForcedRecoveryPlan {
   bool needs_upgrade = false;
 };
 
-// Returns the recovery epoch for `now`. Two restores of one backup get epochs that advance the
-// counters differently, also if an earlier recovery has left those ahead of the clock.
-[[nodiscard]] std::uint64_t choose_recovery_epoch(const proto::ClusterMap& map, Timestamp now);
-
 // Plans a recovery for each group that cannot resume by itself, given that `lost_servers` never
-// return. `epoch` is a result of choose_recovery_epoch.
+// return. `clock_epoch` is a result of protocol::get_recovery_epoch.
 [[nodiscard]] ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
                                                       const std::set<std::uint32_t>& lost_servers,
-                                                      std::uint64_t epoch);
+                                                      std::uint64_t clock_epoch);
 
 }  // namespace tetherfs::control

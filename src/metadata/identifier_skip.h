@@ -11,7 +11,7 @@
 
 namespace tetherfs::metadata {
 
-// For a known loss. `epoch` is a result of protocol::get_recovery_epoch.
+// For a known loss. `epoch` is that of a ForceRecoveryRequest.
 void skip_identifiers_after_recovery(proto::PartitionHeader& header, std::uint64_t epoch);
 
 // For a loss without evidence. Advances both counters by the most that any history can have used

@@ -112,13 +112,23 @@ class PartitionReplica final : public Partition {
 
   bool hands_over_leases() const override { return leader_ && leader_->hands_over_leases(); }
 
-  std::string make_recovery_command(std::uint64_t epoch) const override {
+  std::vector<std::string> make_recovery_commands(std::uint64_t epoch) const override {
     proto::PartitionCommand command;
     command.mutable_recover()->set_format_version(kPartitionFormatVersion);
     command.mutable_recover()->set_recovery_epoch(epoch);
     command.mutable_recover()->set_defers_lock_erasure(
         protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kBoundedLockExpiry));
-    return command.SerializeAsString();
+    if (!protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kIdentifierSkip)) {
+      return {command.SerializeAsString()};
+    }
+    // The next skip would otherwise add the age of the backup to `epoch`, and a later restore of a
+    // newer backup would start below the resulting serials.
+    command.set_time(protocol::encode_time(shard_.clock.get_time()));
+    command.mutable_identifier_skip()->set_latest_time(command.time());
+    // After an empty log, the root must get the first serial before that skip.
+    proto::PartitionCommand initialization;
+    initialization.mutable_initialize()->set_format_version(kPartitionFormatVersion);
+    return {initialization.SerializeAsString(), command.SerializeAsString()};
   }
 
   Task<proto::Response> handle_request(const proto::Request& request) override {

@@ -36,6 +36,16 @@ std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& m
   return groups;
 }
 
+bool lacks_groups_of(const proto::ClusterMap& map, const proto::ClusterMap& other) {
+  return map.partitions_size() < other.partitions_size() ||
+         map.chunk_groups_size() < other.chunk_groups_size();
+}
+
+Term get_last_recovery_term(const proto::ClusterMap& map) {
+  return std::ranges::max(list_groups(map), {}, &proto::GroupPlacement::recovery_term)
+      ->recovery_term();
+}
+
 bool has_replica_on(const proto::GroupPlacement& group, ServerId server) {
   return find_replica_id(group, server).has_value();
 }

@@ -23,6 +23,12 @@ inline constexpr std::chrono::seconds kDefaultLockLeasePeriod{15};
 // Returns every group in ascending order: the partitions, the control group, the chunk groups.
 [[nodiscard]] std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& map);
 
+// True if `other` has a group that `map` lacks. For a later map, that takes a forced recovery.
+[[nodiscard]] bool lacks_groups_of(const proto::ClusterMap& map, const proto::ClusterMap& other);
+
+// Returns the highest recovery_term of any group, or 0 if there was no forced recovery.
+[[nodiscard]] Term get_last_recovery_term(const proto::ClusterMap& map);
+
 // True also for a server that a pending move adds or removes.
 [[nodiscard]] bool has_replica_on(const proto::GroupPlacement& group, ServerId server);
 

@@ -146,10 +146,10 @@ class Node {
     finished_membership_ = std::move(membership);
   }
   // Makes this node the only voter, which commits its whole log and loses every entry that it
-  // lacks. Appends `command`, which may be empty, and `membership` in membership.recovery_term,
+  // lacks. Appends `commands`, which may be empty, and `membership` in membership.recovery_term,
   // which must exceed every term of the group. Fails with Error::kInvalidArgument, or with
   // Error::kConflict if the node follows a leader or leads a majority.
-  Result<void> force_recovery(proto::Membership membership, std::string command);
+  Result<void> force_recovery(proto::Membership membership, std::vector<std::string> commands);
   [[nodiscard]] bool is_recovering() const { return comparison_ || required_log_end_; }
   [[nodiscard]] bool is_comparing_logs() const { return comparison_.has_value(); }
   // Returns the members whose responses the comparison lacks.

@@ -50,7 +50,7 @@ Term Node::get_recovery_term() const {
   return std::max(log_.get_membership().recovery_term(), reported_recovery_term_);
 }
 
-Result<void> Node::force_recovery(proto::Membership membership, std::string command) {
+Result<void> Node::force_recovery(proto::Membership membership, std::vector<std::string> commands) {
   const Term term = membership.recovery_term();
   if (!is_valid(membership) || membership.voters_size() != 1 || !is_voter(membership, id_) ||
       protocol::get_replica_id(membership, id_) != replica_id_ ||
@@ -66,11 +66,14 @@ Result<void> Node::force_recovery(proto::Membership membership, std::string comm
   set_hard_state({.term = term, .vote = id_});
   become_follower(std::nullopt);
 
-  // The command goes first, so that no log has the membership without it.
+  // The commands go first, so that no log has the membership without them.
   proto::RaftEntry entry;
   entry.set_term(term);
-  if (!command.empty()) entry.set_command(std::move(command));
-  append_entry(entry);
+  if (commands.empty()) append_entry(entry);
+  for (std::string& command : commands) {
+    entry.set_command(std::move(command));
+    append_entry(entry);
+  }
   membership.set_version(log_.get_membership().version() + 1);
   *entry.mutable_membership() = std::move(membership);
   append_entry(std::move(entry));

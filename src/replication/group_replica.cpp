@@ -166,7 +166,7 @@ Result<void> GroupReplica::force_recovery(const proto::ForceRecoveryRequest& req
   }
   if (snapshot_receiver_.is_installing()) return Error::kConflict;
   const Result<void> status = node_.force_recovery(
-      request.membership(), state_machine_->make_recovery_command(request.epoch()));
+      request.membership(), state_machine_->make_recovery_commands(request.epoch()));
   if (!status) return status;
   lease_.assume_new_leases();
   spdlog::warn(

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "protocol/raft.pb.h"
@@ -66,9 +67,10 @@ class StateMachine {
   // After end_leases: whether the transfer starts at once, and the successor waits for that time.
   [[nodiscard]] virtual bool hands_over_leases() const { return false; }
 
-  // Returns the command that a forced recovery appends to the surviving log, or "" for none. It
+  // Returns the commands that a forced recovery appends to the surviving log. They
   // must keep the identifiers of lost entries from being issued again: see recovery_epoch.h.
-  [[nodiscard]] virtual std::string make_recovery_command(std::uint64_t /*epoch*/) const {
+  [[nodiscard]] virtual std::vector<std::string> make_recovery_commands(
+      std::uint64_t /*epoch*/) const {
     return {};
   }
 

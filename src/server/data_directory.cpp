@@ -18,6 +18,7 @@
 #include "base/config_file.h"
 #include "control/lease_setting.h"
 #include "control/trust_policy.h"
+#include "protocol/cluster_map.h"
 #include "runtime/posix_disk.h"
 #include "server/disk_state_file.h"
 #include "server/message_file.h"
@@ -55,7 +56,7 @@ proto::TrustPolicy merge_trust_policies(const proto::ServerBackup& backup, proto
 }
 
 // Returns a backup without a map if the file is missing, damaged or of another file system. Its
-// trust_policy and last_server_id include those of its map.
+// trust_policy, last_server_id and last_recovery_term include those of its map.
 proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_system) {
   proto::ServerBackup backup;
   const bool is_usable =
@@ -67,6 +68,8 @@ proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_s
   control::remove_lease_marker(*backup.mutable_trust_policy());
   backup.set_last_server_id(
       std::max(backup.last_server_id(), backup.cluster_map().last_server_id()));
+  backup.set_last_recovery_term(std::max(backup.last_recovery_term(),
+                                         protocol::get_last_recovery_term(backup.cluster_map())));
   return backup;
 }
 

@@ -76,8 +76,7 @@ void MapPublisher::fill_response(std::uint64_t known_checksum, proto::Response& 
 
 void MapPublisher::publish_map(const proto::ClusterMap& next) {
   // A forced recovery of the control group can lose groups, which an update cannot express.
-  if (next.partitions_size() < cluster_map_.partitions_size() ||
-      next.chunk_groups_size() < cluster_map_.chunk_groups_size()) {
+  if (protocol::lacks_groups_of(next, cluster_map_)) {
     updates_.clear();
   } else {
     if (updates_.size() == kMaxUpdateCount) updates_.pop_front();

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/features.h"
 #include "server/message_file.h"
 #include "server/shard.h"
 
@@ -17,6 +18,11 @@ void validate_feature_version(const proto::ClusterMap& map, std::uint32_t suppor
       fmt::format("the cluster uses feature version {}, but this server supports only version {}; "
                   "run a later release, or raise feature_version in its config",
                   map.feature_version(), supported_version));
+}
+
+// Shard::poll_initial_map clears awaits_feature_version without changing the version.
+std::pair<std::uint64_t, bool> get_map_rank(const proto::ClusterMap& map) {
+  return {map.version(), !protocol::is_feature_version_pending(map)};
 }
 
 }  // namespace
@@ -34,7 +40,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       commit_policy_(options.replication.commits),
       snapshot_limiters_(options.replication),
       chunk_limiters_(options.chunk),
-      stored_map_version_(cluster_map.version()),
+      stored_map_rank_(get_map_rank(cluster_map)),
       feature_version_(options.feature_version) {
   validate_feature_version(cluster_map, feature_version_);
   disk_state_.begin_boot(log_);
@@ -100,8 +106,8 @@ void Server::send_notifications(ShardIndex shard, proto::NotifyClientsRequest ba
 void Server::adopt_cluster_map(rpc::SharedClusterMap cluster_map) {
   // The log's executor is the only other user of this directory.
   runtime_.log_executor.post([this, map = std::move(cluster_map)] {
-    if (map->version() <= stored_map_version_) return;
-    stored_map_version_ = map->version();
+    if (get_map_rank(*map) <= stored_map_rank_) return;
+    stored_map_rank_ = get_map_rank(*map);
     spdlog::info("adopting version {} of the cluster map", map->version());
     write_message_file(runtime_.disk, kClusterMapFileName, *map);
     runtime_.on_map_stored(*map);

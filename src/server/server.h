@@ -119,7 +119,7 @@ class Server {
   replication::SnapshotLimiters snapshot_limiters_;
   chunk::RateLimiters chunk_limiters_;
   CertificateCache certificates_;
-  std::uint64_t stored_map_version_;  // Used only on the log's executor.
+  std::pair<std::uint64_t, bool> stored_map_rank_;  // Used only on the log's executor.
   std::uint32_t feature_version_;
   std::vector<std::unique_ptr<Shard>> shards_;
 };

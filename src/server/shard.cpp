@@ -117,12 +117,17 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                             std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
   pool_.set_close_handler(
       std::bind_front(&replication::ReplicaHost::on_connection_closed, &replicas_));
-  router_.set_map_handler(shared.adopt_cluster_map);
+  // A map that would delete restored groups may be from the server.backup of a discarded history.
+  // recover_shard stores it once the control group has confirmed it.
+  router_.set_map_handler([this](rpc::SharedClusterMap map) {
+    if (shared_.disk_state.is_old() && protocol::lacks_groups_of(*map, cluster_map_)) return;
+    shared_.adopt_cluster_map(std::move(map));
+  });
   tasks_.spawn(correct_clock_periodically(loop_, router_, identity.endpoint.server,
                                           options.metadata.max_clock_skew / 4, *metadata_));
   if (shared.disk_state.is_old()) {
     tasks_.spawn(recover_shard(loop_, pool_, router_, cluster_map_, runtime.backup,
-                               replica_manager_, shared.disk_state));
+                               replica_manager_, shared.disk_state, shared.adopt_cluster_map));
   } else {
     resume_file_removals();
   }
@@ -141,24 +146,31 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   if (protocol::is_feature_version_pending(cluster_map_)) tasks_.spawn(poll_initial_map());
 }
 
-// A control leader of an earlier release commits the first map without awaits_feature_version and
-// with an unchanged version, so that map never replaces the stored one.
+// A control leader of an earlier release never clears awaits_feature_version in a new map. It
+// either commits the first map without the field, or takes over a map that has it.
 Task<void> Shard::poll_initial_map() {
   constexpr std::chrono::milliseconds kPollInterval(100);
   constexpr std::chrono::seconds kRequestTimeout(1);
+  // A leader of this release chooses the version in about 5 s.
+  constexpr std::int64_t kMaxResponseCount = std::chrono::seconds(15) / kPollInterval;
   proto::Request request;
   request.set_group(to_underlying(kControlGroup));
   request.mutable_get_cluster_map()->set_from_control_group(true);
   request.mutable_get_cluster_map()->set_accepts_pending_feature_version(true);
-  while (!is_seeded_by_earlier_release_) {
+  for (int response_count = 0;;) {
     co_await runtime::sleep_for(loop_, kPollInterval);
     if (!protocol::is_feature_version_pending(cluster_map_)) co_return;
     const Result<proto::Response> response =
         co_await router_.call(request, loop_.get_monotonic_time() + kRequestTimeout);
-    is_seeded_by_earlier_release_ = response &&
-                                    response->cluster_map().version() == cluster_map_.version() &&
-                                    !response->cluster_map().awaits_feature_version();
+    if (!response || response->cluster_map().version() != cluster_map_.version()) continue;
+    if (!response->cluster_map().awaits_feature_version() ||
+        ++response_count == kMaxResponseCount) {
+      break;
+    }
   }
+  auto map = std::make_shared<proto::ClusterMap>(cluster_map_);
+  map->clear_awaits_feature_version();
+  shared_.adopt_cluster_map(std::move(map));
 }
 
 std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
@@ -223,8 +235,7 @@ void Shard::offer_applied_map(const proto::ClusterMap& cluster_map) {
 
 Task<proto::Response> Shard::handle_request(proto::Request& request) {
   if (!request.lease_extensions().empty()) return handle_with_lease_extensions(request);
-  if (protocol::is_feature_version_pending(cluster_map_) && !is_seeded_by_earlier_release_ &&
-      depends_on_feature_version(request)) {
+  if (protocol::is_feature_version_pending(cluster_map_) && depends_on_feature_version(request)) {
     return answer_with_status(Error::kNotLeader);
   }
   if (request.has_mutation()) {
@@ -349,6 +360,7 @@ proto::ShardStatus Shard::get_status() const {
   status.set_process_cpu_microseconds(runtime_.get_cpu_time() / std::chrono::microseconds(1));
   status.set_is_recovering(shared_.disk_state.is_old());
   *status.mutable_disk_space() = runtime_.get_disk_space();
+  status.set_last_recovery_term(runtime_.backup.last_recovery_term());
   status.set_map_version(cluster_map_.version());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   status.set_has_store_damage(has_latent_damage());

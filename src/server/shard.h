@@ -102,7 +102,6 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   std::uint64_t request_count_ = 0;
   std::uint64_t start_id_ = loop_.generate_random();
   std::uint32_t feature_version_;
-  bool is_seeded_by_earlier_release_ = false;
 
   rpc::ConnectionPool pool_;
   rpc::Router router_;

@@ -71,10 +71,12 @@ Task<bool> can_delete_retained_replicas(runtime::EventLoop& loop, rpc::Connectio
 
 Task<void> recover_shard(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
                          const proto::ClusterMap& stored_map, const proto::ServerBackup& backup,
-                         replication::ReplicaManager& replicas, DiskStateFile& disk_state) {
+                         replication::ReplicaManager& replicas, DiskStateFile& disk_state,
+                         rpc::Router::MapHandler store_map) {
   do {
     co_await runtime::sleep_for(loop, kPollInterval);
   } while (!co_await confirm_map(loop, router, backup));
+  store_map(router.get_cluster_map());
   const std::uint64_t current_version = router.get_cluster_map()->version();
   while (stored_map.version() < current_version) co_await runtime::sleep_for(loop, kPollInterval);
   while (!co_await can_delete_retained_replicas(loop, pool, stored_map, replicas)) {

@@ -15,8 +15,10 @@ namespace tetherfs::server {
 // that `replicas` follows.
 //
 // If the control group was restored too, it first gets the revocations and server ids of `backup`.
+// It passes the map that the control group has confirmed to `store_map`.
 Task<void> recover_shard(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
                          const proto::ClusterMap& stored_map, const proto::ServerBackup& backup,
-                         replication::ReplicaManager& replicas, DiskStateFile& disk_state);
+                         replication::ReplicaManager& replicas, DiskStateFile& disk_state,
+                         rpc::Router::MapHandler store_map);
 
 }  // namespace tetherfs::server

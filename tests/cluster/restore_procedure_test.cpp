@@ -1,5 +1,4 @@
 // The steps of "Back up and restore the cluster" in docs/operations.md.
-#include <chrono>
 #include <filesystem>
 #include <string>
 
@@ -57,31 +56,24 @@ TEST(RestoreProcedureTest, RemovedServerWithARevokedKeyRejoinsAfterARotation) {
       [&] { return read_stored_map(cluster, 2).trust_policy().revoked_keys_size() == 1; }));
 }
 
-TEST(KnownIssueRestoreProcedureTest, ClientThatSawTwoRecoveriesIgnoresAnEarlierBackup) {
-  RestorableCluster cluster(1, {"--partitions", "1"});
-  const auto recover_cluster = [&] {
-    cluster.start_servers({1});
-    cluster.expect_success({"force-recovery", "--accept-data-loss"});
-  };
+TEST(RestoreProcedureTest, RemovedServerRejoinsWithANewKeyWhileTwoAuthoritiesAreTrusted) {
+  RestorableCluster cluster(4, {"--partitions", "4"});
+  const std::filesystem::path key_path = get_server_key_path(cluster, 2);
   cluster.stop();
-  cluster.back_up_data({1});
-  for (int round = 0; round < 2; ++round) {
-    cluster.stop();
-    ASSERT_EQ(
-        run_tetherfs({"mark-old", "--config", cluster.get_server_directory(1) / "server.toml"})
-            .exit_status,
-        0);
-    ASSERT_NO_FATAL_FAILURE(recover_cluster());
-  }
-  const auto client = create_client(cluster, kAnyServer, std::chrono::seconds(2));
-  ASSERT_TRUE(wait_until([&] { return client->get_attributes(kRootId).has_value(); }));
+  cluster.back_up_data({1, 2, 3, 4});
+  cluster.start();
+  cluster.expect_success({"remove-server", "2"});
+  require_key_command(cluster, {"revoke", get_key_id(key_path)});
+  require_key_command(cluster, {"rotate-authority"});
+  require_key_command(cluster, {"rotate", cluster.get_directory() / "admin.key"});
 
   cluster.stop();
-  cluster.restore_data({1});
-  ASSERT_NO_FATAL_FAILURE(recover_cluster());
-  get_value(create_client(cluster)->create_file(kRootId, "file"));
-  expect_known_issue(client->lookup(kRootId, "file").has_error(Error::kUnavailable),
-                     "the running client discards every response");
+  cluster.restore_data({1, 2, 3, 4});
+  std::filesystem::remove(key_path);
+  require_key_command(cluster, {"issue", "--role=server", "--server=2", key_path});
+  ASSERT_NO_FATAL_FAILURE(cluster.start_servers({1, 2, 3, 4}));
+  cluster.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster.wait_until_settled();
 }
 
 TEST(KnownIssueRevocationTest, KeyWorksAgainIfEveryRecordOfItIsRestored) {

@@ -1,5 +1,5 @@
 #include <chrono>
-#include <set>
+#include <memory>
 #include <utility>
 
 #include <gtest/gtest.h>
@@ -12,27 +12,29 @@
 namespace tetherfs::control {
 namespace {
 
-TEST(RepeatedRecoveryTest, EachRestoreOfARecoveredBackupSkipsToOtherValues) {
-  proto::ClusterMap map = ModelCluster(3).get_map();
-  map.set_feature_version(2);
-  const std::uint64_t counter = protocol::skip_lost_values(1, choose_recovery_epoch(map, {}));
-  map.mutable_partitions(1)->set_recovery_term(counter);
-
-  std::set<std::uint64_t> values;
-  for (int second = 1; second < 7200; ++second) {
-    const std::uint64_t epoch = choose_recovery_epoch(map, Timestamp(std::chrono::seconds(second)));
-    ASSERT_TRUE(values.insert(protocol::skip_lost_values(counter, epoch)).second) << second;
-  }
+// Returns the request for the only replica of a restored group whose map has `recovery_term`.
+proto::ForceRecoveryRequest plan_restore(Term recovery_term, std::chrono::seconds age) {
+  proto::ClusterMap map = ModelCluster(1).get_map();
+  map.mutable_partitions(0)->set_recovery_term(recovery_term);
+  ClusterHealth health{.map = std::make_shared<const proto::ClusterMap>(map)};
+  health.groups.push_back({.placement = map.partitions(0), .has_lost_majority = true});
+  health.servers.push_back({.info = map.servers(0)});
+  proto::ReplicaStatus& replica = *health.servers[0].status.add_replicas();
+  replica.set_is_recovering(true);
+  replica.mutable_membership()->add_voters(1);
+  return plan_forced_recovery(health, {}, protocol::get_recovery_epoch({}, Timestamp(age)))
+      .recoveries.at(0)
+      .request;
 }
 
-TEST(RepeatedRecoveryTest, EpochIsMonotonicIfSerialsAdvanceWithTheTime) {
-  proto::ClusterMap map = ModelCluster(3).get_map();
-  map.set_feature_version(3);
-  std::uint64_t previous_epoch = choose_recovery_epoch(map, {});
-  map.mutable_partitions(1)->set_recovery_term(previous_epoch);
+TEST(RepeatedRecoveryTest, EachRestoreOfARecoveredBackupExceedsThePreviousHistory) {
+  const proto::ForceRecoveryRequest first = plan_restore(0, {});
+  std::uint64_t previous_value = first.epoch();
   for (int second = 1; second < 7200; ++second) {
-    const std::uint64_t epoch = choose_recovery_epoch(map, Timestamp(std::chrono::seconds(second)));
-    ASSERT_GT(epoch, std::exchange(previous_epoch, epoch)) << second;
+    const std::uint64_t value = protocol::skip_lost_values(
+        first.epoch(),
+        plan_restore(first.membership().recovery_term(), std::chrono::seconds(second)).epoch());
+    ASSERT_GE(value, std::exchange(previous_value, value) + 1000) << second;
   }
 }
 

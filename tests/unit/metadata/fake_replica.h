@@ -100,7 +100,9 @@ class FakeReplica final : public replication::Replica {
     store_ = image.store;
     applied_index_ = image.applied_index;
     state_machine_->load();
-    state_machine_->apply(++applied_index_, state_machine_->make_recovery_command(epoch));
+    for (const std::string& command : state_machine_->make_recovery_commands(epoch)) {
+      state_machine_->apply(++applied_index_, command);
+    }
     start(*state_machine_);
   }
 

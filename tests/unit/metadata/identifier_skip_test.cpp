@@ -99,5 +99,17 @@ TEST_F(KnownIssueIdentifierSkipTest, SerialRepeatsIfTheMemoryAndEveryClockAreRes
       << "the known issue is gone: replace this test and its README entry";
 }
 
+TEST_F(KnownIssueIdentifierSkipTest, UnmarkedRollbackOfAForcedRecoveryLowersTheSerials) {
+  create_file();
+  const FakeReplica::Image image = replicas_[0].capture_image();
+  replicas_[0].force_recovery(image, 1);
+  const std::uint64_t lost_serial = create_file();
+  run_for(10s);
+  replicas_[0].restore_image(image);
+  replicas_[0].fail_over();
+  EXPECT_LT(create_file(), lost_serial)
+      << "the known issue is gone: replace this test and its README entry";
+}
+
 }  // namespace
 }  // namespace tetherfs::metadata

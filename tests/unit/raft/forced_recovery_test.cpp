@@ -26,7 +26,7 @@ TEST(NodeForcedRecoveryTest, LearnerAcceptsItAfterItsLeaderHasSteppedDown) {
 
   proto::Membership forced_membership = make_membership({&learner, 1}, {voters.data(), 1});
   forced_membership.set_recovery_term(1000);
-  EXPECT_TRUE(group.get_node(learner).force_recovery(forced_membership, ""));
+  EXPECT_TRUE(group.get_node(learner).force_recovery(forced_membership, {}));
 }
 
 }  // namespace

@@ -1,0 +1,207 @@
+// Each restore continues above the serials and map versions of every discarded history.
+#include <chrono>
+#include <cstdlib>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include <gmock/gmock.h>
+
+#include "base/ids.h"
+#include "cluster/build_paths.h"
+#include "cluster/cluster_access.h"
+#include "cluster/command_matchers.h"
+#include "cluster/known_issue.h"
+#include "cluster/membership_fixture.h"
+#include "cluster/restore_fixture.h"
+#include "protocol/features.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+// The server and the commands share a clock, which advance_clock sets forward.
+class RepeatedRestoreTest : public testing::Test {
+ protected:
+  RepeatedRestoreTest() {
+    set_clock_skew(skew_path_, skew_);
+    setenv("CLOCK_SKEW_FILE", skew_path_.c_str(), 1);
+    putenv(preload_variable_.data());
+  }
+  void TearDown() override { unsetenv("LD_PRELOAD"); }
+
+  void advance_clock(std::chrono::seconds duration) {
+    cluster_.stop();
+    set_clock_skew(skew_path_, skew_ += duration);
+    cluster_.start_servers({1});
+  }
+
+  // Copies the whole server directory, and returns the path of the copy.
+  fs::path create_backup() {
+    fs::path backup = cluster_.get_copy_path(++backup_count_);
+    cluster_.stop();
+    EXPECT_THAT(run_command({"cp", "-a", server_directory_, backup}), has_exit_status(0));
+    return backup;
+  }
+
+  void restore_backup(const fs::path& backup, const Arguments& names = {"data"}) {
+    cluster_.stop();
+    for (const std::string& name : names) {
+      fs::remove_all(server_directory_ / name);
+      EXPECT_THAT(run_command({"cp", "-a", backup / name, server_directory_}), has_exit_status(0));
+    }
+    cluster_.start_servers({1});
+    cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+  }
+
+  ObjectId create_file(const std::string& name) {
+    return get_value(create_client(cluster_)->create_file(kRootId, name)).attributes.id;
+  }
+
+  RestorableCluster cluster_{1, {"--partitions", "1"}};
+  fs::path server_directory_ = cluster_.get_server_directory(1);
+
+ private:
+  fs::path skew_path_ = cluster_.get_scratch_directory() / "clock-skew";
+  std::string preload_variable_ = make_preload_variable("skewed_clock");
+  std::chrono::seconds skew_{};
+  int backup_count_ = 0;
+};
+
+TEST_F(RepeatedRestoreTest, Version2BackupThatFollowsARecoveryContinuesAboveDiscardedSerials) {
+  cluster_.reformat_cluster({1}, {"--partitions=1"});
+  cluster_.set_feature_version({1}, 2);
+  create_file("initial");
+  restore_backup(create_backup());
+  const fs::path backup = create_backup();
+  advance_clock(10min);
+  restore_backup(backup);
+  cluster_.set_feature_version({1}, protocol::kMaxFeatureVersion);
+  const ObjectId discarded = create_file("discarded");
+
+  advance_clock(20min);
+  restore_backup(backup, {"data", "server.backup"});
+  EXPECT_GT(create_file("new"), discarded);
+}
+
+TEST_F(RepeatedRestoreTest, NewerBackupContinuesAboveTheSerialsOfARestoredOlderOne) {
+  create_file("initial");
+  const fs::path older_backup = create_backup();
+  advance_clock(40min);
+  create_file("later");
+  const fs::path newer_backup = create_backup();
+  advance_clock(1min);
+  restore_backup(older_backup);
+  const ObjectId discarded = create_file("discarded");
+
+  restore_backup(newer_backup, {"data", "server.backup"});
+  EXPECT_GT(create_file("new"), discarded);
+}
+
+TEST_F(RepeatedRestoreTest, DocumentedCommandsRestoreALinkedDataDirectory) {
+  const auto run_documented_command = [&](int index) {
+    const std::string script =
+        R"sh(
+      command=$(grep -o 'run `[^`]*BACKUP[^`]*' "$1" | sed -n "$2s/run .//p")
+      cd "$0" && test -n "$command" && eval "${command//server-I/server-1}")sh";
+    EXPECT_THAT(run_command({"bash", "-c", script, cluster_.get_directory(),
+                             fs::path(kExamplesDirectory) / "../docs/operations.md",
+                             std::to_string(index)}),
+                has_exit_status(0));
+  };
+  const fs::path disk = cluster_.get_scratch_directory() / "disk";
+  create_file("file");
+  cluster_.stop();
+  fs::rename(cluster_.get_data_path(1), disk);
+  fs::create_directory_symlink(disk, cluster_.get_data_path(1));
+  run_documented_command(1);
+  fs::remove_all(disk / "store");
+  run_documented_command(2);
+  EXPECT_TRUE(fs::is_symlink(cluster_.get_data_path(1)));
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1}));
+  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+  EXPECT_EQ(describe_result(create_client(cluster_)->lookup(kRootId, "file")), "success");
+}
+
+TEST(DiscardedMapTest, EmptyServerDoesNotDeleteTheGroupsOfARestoredNewerBackup) {
+  RestorableCluster cluster(3, {"--partitions", "3"});
+  const Arguments recovery = {"force-recovery", "--accept-data-loss"};
+  const auto get_newer_path = [&](int server) { return cluster.get_copy_path(10 + server); };
+  cluster.stop();
+  cluster.back_up_data({1, 2, 3});
+  cluster.start({"--servers", "4"});
+  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster, 1).partitions_size() == 4; }));
+  cluster.wait_until_settled();
+  const SavedFiles files(cluster);
+  const ObjectId directory = create_top_directory(*create_client(cluster), "added", 3);
+  ASSERT_EQ(get_partition(directory), GroupId{3});
+  cluster.stop();
+  for (const int server : {1, 2, 3, 4})
+    fs::rename(cluster.get_data_path(server), get_newer_path(server));
+  cluster.restore_data({1, 2, 3});
+  cluster.start_servers({1, 2, 3});
+  cluster.expect_success(recovery);
+
+  cluster.stop();
+  for (const int server : {1, 2, 4}) {
+    fs::remove_all(cluster.get_copy_path(server));
+    fs::rename(get_newer_path(server), cluster.get_copy_path(server));
+  }
+  cluster.restore_data({1, 2, 4});
+  fs::remove_all(cluster.get_data_path(3));
+  cluster.start_servers({1, 2, 3, 4});
+  ASSERT_THAT(
+      run_admin_command(cluster, {"force-recovery", "--accept-data-loss", "--timeout-seconds=5"}),
+      has_failure(4, "which the newest cluster map lacks"));
+
+  cluster.stop();
+  fs::remove_all(cluster.get_data_path(3));
+  fs::copy_file(cluster.get_server_directory(1) / "server.backup",
+                cluster.get_server_directory(3) / "server.backup",
+                fs::copy_options::overwrite_existing);
+  cluster.start_servers({1, 2, 3, 4});
+  cluster.expect_success(recovery);
+  cluster.wait_until_settled();
+  cluster.expect_success({"fsck"});
+  files.expect_intact();
+  EXPECT_EQ(describe_result(create_client(cluster)->get_attributes(directory)), "success");
+}
+
+// Two recoveries in direct succession leave the counters ahead of the clock.
+class ThirdRestoreTest : public RepeatedRestoreTest {
+ protected:
+  void SetUp() override {
+    restore_backup(backup_);
+    restore_backup(create_backup());
+    discarded_ = create_file("discarded");
+    client_ = create_client(cluster_, kAnyServer, 2s);
+    ASSERT_TRUE(wait_until([&] { return client_->get_attributes(discarded_).has_value(); }));
+  }
+
+  fs::path backup_ = create_backup();
+  ObjectId discarded_{};
+  std::unique_ptr<BlockingClient> client_;
+};
+
+TEST_F(ThirdRestoreTest, RunningClientFollowsTheRestoredCluster) {
+  restore_backup(backup_);
+  EXPECT_GT(create_file("new"), discarded_);
+  ASSERT_TRUE(wait_until([&] { return client_->lookup(kRootId, "new").has_value(); }));
+  EXPECT_TRUE(
+      wait_until([&] { return client_->get_attributes(discarded_).has_error(Error::kStale); }));
+}
+
+using KnownIssueThirdRestoreTest = ThirdRestoreTest;
+
+TEST_F(KnownIssueThirdRestoreTest, CountersDecreaseIfEveryServerBackupIsRestored) {
+  restore_backup(backup_, {"data", "server.backup"});
+  const ObjectId file = create_file("new");
+  expect_known_issue(
+      file < discarded_ && client_->lookup(kRootId, "new").has_error(Error::kUnavailable),
+      "the serial is below a discarded one, and the running client discards every response");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
