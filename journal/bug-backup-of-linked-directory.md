@@ -7,7 +7,7 @@
 **Cause.** The manual's commands copied and removed the path itself.
 
 **Fix.** They copy and remove the directory's content, and the restore first tests the backup. The manual also says to look for `EMPTY`
-logs in the plan, and to use `key issue` where `key rotate` needs a running cluster.
+logs in the plan.
 
 **Test.** `RepeatedRestoreTest.DocumentedCommandsRestoreALinkedDataDirectory` runs the commands from the manual.
 

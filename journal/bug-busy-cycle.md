@@ -5,11 +5,14 @@
 **Symptom.** A job kept changing a directory in a cycle that a restore had formed. `force-recovery` exited with status 0, and the
 directories stayed unreachable.
 
-**Cause.** A cycle is confirmed only if none of its directories changes between two reads. The repair ignored the unconfirmed ones.
+`fsck` also reported a consistent tree.
 
-**Fix.** It tries 8 times, and then fails with the advice to pause the clients and repeat the command. Breaking an unconfirmed cycle was
+**Cause.** A cycle was confirmed only if no attribute of its directories changed between two reads. Both commands ignored the others.
+
+**Fix.** They compare the versions of the parent links, which only a rename changes. That also finds a cycle of entries that is reachable
+from the root. If renames disturb 8 walks, both commands fail with the advice to pause the clients. Breaking an unconfirmed cycle was
 rejected, because concurrent renames can make a valid tree look cyclic.
 
-**Tests.** `TreeRepairTest.CycleThatClientsChangeIsRepairedOrReported`.
+**Tests.** `TreeRepairTest.CycleThatClientsChangeIsRepaired`, and the `FsckTest` cases with a changing cycle.
 
-**Cost.** At most 7 more walks from each suspect. Not measured.
+**Cost.** At most 7 more walks from each suspect, and 3 more reads for each changing directory. Not measured.

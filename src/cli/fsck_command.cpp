@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/config.h"
+#include "protocol/cluster_map.h"
 #include "rpc/connection_pool.h"
 #include "rpc/router.h"
 #include "runtime/epoll_event_loop.h"
@@ -31,12 +32,26 @@ struct Conclusion {
   int exit_status;
 };
 
+// Only the control group can confirm that the Router's map lists every partition.
+Task<verify::FsckReport> check_all_partitions(runtime::EventLoop& loop, rpc::Router& router,
+                                              const verify::FsckOptions& options) {
+  while (true) {
+    const rpc::SharedClusterMap map = router.get_cluster_map();
+    verify::FsckReport report = co_await verify::run_fsck(loop, router, *map, options);
+    if (!report.unavailable_groups.empty()) co_return report;
+    if (!co_await router.fetch_current_map(loop.get_monotonic_time() + options.request_timeout)) {
+      report.unavailable_groups.push_back(kControlGroup);
+    }
+    if (!protocol::lacks_groups_of(*map, *router.get_cluster_map())) co_return report;
+  }
+}
+
 Task<void> check_and_stop(runtime::EpollEventLoop& loop, rpc::Router& router,
                           verify::FsckOptions options, Result<verify::FsckReport>& report) {
   const Result<void> status =
       co_await router.refresh_cluster_map(loop.get_monotonic_time() + options.request_timeout);
   if (status) {
-    report = co_await verify::run_fsck(loop, router, *router.get_cluster_map(), options);
+    report = co_await check_all_partitions(loop, router, options);
   } else {
     report = status.error();
   }
@@ -66,8 +81,8 @@ Result<verify::FsckReport> check_cluster(const FsckArguments& arguments) {
 
 Conclusion get_conclusion(const verify::FsckReport& report) {
   if (report.is_consistent()) return {"consistent", kExitSuccess};
-  if (report.defects.empty()) return {"unavailable", kExitUnavailable};
-  return {"inconsistent", kExitFailure};
+  if (!report.defects.empty()) return {"inconsistent", kExitFailure};
+  return {report.has_unconfirmed_cycle ? "unverified" : "unavailable", kExitUnavailable};
 }
 
 void print_json(const verify::FsckReport& report) {
@@ -95,7 +110,10 @@ void print_json(const verify::FsckReport& report) {
 }
 
 void print_text(const verify::FsckReport& report) {
-  fmt::print("{}The tree is {}.\n", verify::format_report(report), get_conclusion(report).state);
+  fmt::print("{}The tree is {}{}.\n", verify::format_report(report), get_conclusion(report).state,
+             report.is_consistent() && report.changed_count > 0
+                 ? ", apart from the skipped objects, which were not checked"
+                 : "");
 }
 
 int print_report(const FsckArguments& arguments) {
@@ -114,7 +132,7 @@ int print_report(const FsckArguments& arguments) {
 void add_fsck_command(CLI::App& app) {
   const auto arguments = std::make_shared<FsckArguments>();
   CLI::App& command = *app.add_subcommand(
-      "fsck", "Check the tree online; exit status 0 is consistent, 1 is not, 4 is unavailable");
+      "fsck", "Check the tree online; exit status 0 is consistent, 1 is not, 4 is incomplete");
   add_config_option(command, arguments->config_path);
   add_json_flag(command, arguments->is_json);
   add_timeout_option(command, arguments->timeout_seconds);

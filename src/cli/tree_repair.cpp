@@ -34,7 +34,7 @@ std::string repair_tree(const client::ClientConfig& config, const rpc::SharedClu
   }
   if (report.has_unconfirmed_cycle) {
     throw SetupError(
-        "the groups serve, but clients keep changing directories that appear to form a cycle; "
+        "the groups serve, but clients keep renaming directories that appear to form a cycle; "
         "pause the clients, and run the command again");
   }
   if (report.removed_entry_count + report.restored_entry_count + report.relocated_count == 0) {

@@ -146,7 +146,7 @@ class Node {
     finished_membership_ = std::move(membership);
   }
   // Makes this node the only voter, which commits its whole log and loses every entry that it
-  // lacks. Appends `commands`, which may be empty, and `membership` in membership.recovery_term,
+  // lacks. Appends `commands` and `membership` in membership.recovery_term,
   // which must exceed every term of the group. Fails with Error::kInvalidArgument, or with
   // Error::kConflict if the node follows a leader or leads a majority.
   Result<void> force_recovery(proto::Membership membership, std::vector<std::string> commands);

@@ -98,6 +98,11 @@ std::string format_report(const FsckReport& report) {
                         defect.description);
   }
   if (report.has_spill_failed) text += "a temporary file failed, so the check is incomplete\n";
+  if (report.has_unconfirmed_cycle) {
+    text +=
+        "directories that keep changing appear to be unreachable; pause the clients and run fsck "
+        "again\n";
+  }
   for (const GroupId group : report.unavailable_groups) {
     text += fmt::format("{} {} is unavailable\n", is_partition(group) ? "partition" : "group",
                         to_underlying(group));

@@ -74,6 +74,8 @@ struct FsckReport {
   // If any group is listed, the check is incomplete.
   std::vector<GroupId> unavailable_groups;
   bool has_spill_failed = false;  // The check is then incomplete too.
+  // No walk from some directory reached the root, but each raced with a rename.
+  bool has_unconfirmed_cycle = false;
 
   // Returns the number of chunks that await their write's commit or their collection.
   [[nodiscard]] std::uint64_t get_unreferenced_chunk_count() const {
@@ -81,7 +83,8 @@ struct FsckReport {
   }
 
   [[nodiscard]] bool is_consistent() const {
-    return defects.empty() && unavailable_groups.empty() && !has_spill_failed;
+    return defects.empty() && unavailable_groups.empty() && !has_spill_failed &&
+           !has_unconfirmed_cycle;
   }
 };
 

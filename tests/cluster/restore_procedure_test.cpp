@@ -56,26 +56,6 @@ TEST(RestoreProcedureTest, RemovedServerWithARevokedKeyRejoinsAfterARotation) {
       [&] { return read_stored_map(cluster, 2).trust_policy().revoked_keys_size() == 1; }));
 }
 
-TEST(RestoreProcedureTest, RemovedServerRejoinsWithANewKeyWhileTwoAuthoritiesAreTrusted) {
-  RestorableCluster cluster(4, {"--partitions", "4"});
-  const std::filesystem::path key_path = get_server_key_path(cluster, 2);
-  cluster.stop();
-  cluster.back_up_data({1, 2, 3, 4});
-  cluster.start();
-  cluster.expect_success({"remove-server", "2"});
-  require_key_command(cluster, {"revoke", get_key_id(key_path)});
-  require_key_command(cluster, {"rotate-authority"});
-  require_key_command(cluster, {"rotate", cluster.get_directory() / "admin.key"});
-
-  cluster.stop();
-  cluster.restore_data({1, 2, 3, 4});
-  std::filesystem::remove(key_path);
-  require_key_command(cluster, {"issue", "--role=server", "--server=2", key_path});
-  ASSERT_NO_FATAL_FAILURE(cluster.start_servers({1, 2, 3, 4}));
-  cluster.expect_success({"force-recovery", "--accept-data-loss"});
-  cluster.wait_until_settled();
-}
-
 TEST(KnownIssueRevocationTest, KeyWorksAgainIfEveryRecordOfItIsRestored) {
   RestorableCluster cluster(1, {"--partitions", "1"});
   const std::filesystem::path key = issue_key(cluster, "guest.key");

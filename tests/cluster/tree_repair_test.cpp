@@ -177,7 +177,7 @@ TEST_F(TreeRepairTest, CycleMovesToLostAndFound) {
   expect_path(file, "/lost\\+found-[0-9]+/1-intact/restored/file");
 }
 
-TEST_F(TreeRepairTest, CycleThatClientsChangeIsRepairedOrReported) {
+TEST_F(TreeRepairTest, CycleThatClientsChangeIsRepaired) {
   // The depth makes the confirmation outlast the retry delay of the clients.
   ObjectId parent = restored_;
   for (int depth = 0; depth < 500; ++depth) {
@@ -196,13 +196,8 @@ TEST_F(TreeRepairTest, CycleThatClientsChangeIsRepairedOrReported) {
     }
   });
   restart_from_backup();
-  const Arguments command = {"force-recovery", "--accept-data-loss"};
-  const CommandResult result = run_admin_command(cluster_, command);
+  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
   writer = {};
-  if (result.exit_status != 0) {
-    EXPECT_THAT(result, has_failure(1, "appear to form a cycle"));
-    cluster_.expect_success(command);
-  }
   cluster_.expect_success({"fsck"});
   expect_path(intact_, "/lost\\+found-.+");
 }

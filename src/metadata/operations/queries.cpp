@@ -74,6 +74,7 @@ Result<void> get_parent(const proto::GetParentRequest& request, View& view,
   if (!directory) return directory.error();
   if (!directory->is_directory()) return Error::kNotDirectory;
   if (directory->is_orphan() && directory->first_link == Link{}) return Error::kStale;
+  reply.set_link_version(directory->link_version);
   const bool is_root_directory = directory->id == kRootId;
   reply.set_parent(to_underlying(is_root_directory ? kRootId : directory->first_link.directory));
   return {};

@@ -57,12 +57,14 @@ Task<std::optional<DirectoryEntry>> ClusterReader::lookup_entry(ObjectId directo
   co_return protocol::decode(reply->lookup().entry());
 }
 
-Task<std::optional<ObjectId>> ClusterReader::get_parent(ObjectId directory) {
+Task<std::optional<DirectoryLink>> ClusterReader::get_parent(ObjectId directory) {
   proto::Query query;
   query.mutable_get_parent()->set_directory(to_underlying(directory));
   const auto reply = co_await send_query(directory, std::move(query));
   if (!reply) co_return std::nullopt;
-  co_return ObjectId{reply->get_parent().parent()};
+  DirectoryLink link{.parent = ObjectId{reply->get_parent().parent()}};
+  if (reply->get_parent().has_link_version()) link.version = reply->get_parent().link_version();
+  co_return link;
 }
 
 Task<proto::ExtentPage> ClusterReader::read_extents(ObjectId file, std::uint64_t offset,

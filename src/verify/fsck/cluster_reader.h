@@ -16,6 +16,14 @@
 
 namespace tetherfs::verify {
 
+struct DirectoryLink {
+  ObjectId parent{};
+  // Increases with each rename of the directory. A server of an earlier release omits it.
+  std::optional<std::uint64_t> version;
+
+  bool operator==(const DirectoryLink&) const = default;
+};
+
 // The requests of fsck, sent as the superuser. All are linearizable except scan_partitions.
 //
 // A failed request marks its group as unavailable. It gives an empty result, as does every
@@ -41,7 +49,7 @@ class ClusterReader {
   // Each result is empty if there is no such object, entry or directory. Orphans have attributes.
   Task<std::optional<Attributes>> get_attributes(ObjectId object);
   Task<std::optional<DirectoryEntry>> lookup_entry(ObjectId directory, std::string name);
-  Task<std::optional<ObjectId>> get_parent(ObjectId directory);
+  Task<std::optional<DirectoryLink>> get_parent(ObjectId directory);
   Task<proto::ExtentPage> read_extents(ObjectId file, std::uint64_t offset, std::uint64_t length);
 
   // A reply has one record per chunk. A group that does not exist lists no chunk.

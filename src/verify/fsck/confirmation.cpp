@@ -14,6 +14,9 @@
 namespace tetherfs::verify {
 namespace {
 
+// Concurrent renames can make one walk of a valid tree miss the root.
+constexpr int kMaxWalkCount = 8;
+
 // Includes the change time, and the allocated bytes, which only decrease while that is constant.
 // Empty for an absent object, which stays absent: a read of an id waits
 // for the transaction that creates it, and no id is issued twice.
@@ -35,6 +38,21 @@ Task<void> refresh_naming_entries(ClusterReader& reader, ObjectId id, ObjectReco
   }
 }
 
+// For a directory whose attributes change. Reports each entry in another directory than its parent.
+// A cycle of entries has one, unless the parent links form the same cycle.
+Task<void> judge_directory_names(ClusterReader& reader, ObjectId id, ObjectRecords& records,
+                                 FsckReport& report) {
+  const std::optional<DirectoryLink> link = co_await reader.get_parent(id);
+  if (!link || !link->version) co_return;
+  co_await refresh_naming_entries(reader, id, records);
+  if (co_await reader.get_parent(id) != link || reader.has_failed()) co_return;
+  for (const auto& [name, type] : records.naming_entries) {
+    if (id == kRootId || name.directory != link->parent) {
+      report.defects.push_back(make_missing_link_defect(id, name));
+    }
+  }
+}
+
 Task<void> judge_object(ClusterReader& reader, ObjectId id, const Version& before,
                         ObjectRecords& records, FsckReport& report) {
   bool is_unchanged = records.attributes == before && !records.extent_findings.is_newer;
@@ -47,31 +65,56 @@ Task<void> judge_object(ClusterReader& reader, ObjectId id, const Version& befor
     std::ranges::move(find_defects(id, records), std::back_inserter(report.defects));
   } else {
     ++report.changed_count;
+    if (before && before->type == ObjectType::kDirectory) {
+      co_await judge_directory_names(reader, id, records, report);
+    }
   }
 }
 
-Task<void> judge_ancestry(ClusterReader& reader, ObjectId start, FsckReport& report) {
-  std::map<ObjectId, Version> versions;
+struct Ancestor {
+  Version attributes;
+  std::optional<DirectoryLink> link;  // Read after `attributes`.
+};
+
+Task<bool> is_link_unchanged(ClusterReader& reader, ObjectId id, const Ancestor& ancestor) {
+  if (ancestor.link && ancestor.link->version) {
+    co_return co_await reader.get_parent(id) == ancestor.link;
+  }
+  co_return co_await reader.get_attributes(id) == ancestor.attributes;
+}
+
+// Returns false if the walk from `start` missed the root, but one of its links may have changed.
+Task<bool> try_judge_ancestry(ClusterReader& reader, ObjectId start, FsckReport& report) {
+  std::map<ObjectId, Ancestor> ancestors;
   std::optional<ObjectId> directory = start;
   ObjectId last_directory = start;
-  while (directory && !versions.contains(*directory)) {
-    if (directory == kRootId) co_return;
+  while (directory && !ancestors.contains(*directory)) {
+    if (directory == kRootId) co_return true;
     last_directory = *directory;
-    versions[last_directory] = co_await reader.get_attributes(last_directory);
-    directory = co_await reader.get_parent(last_directory);
+    Ancestor& ancestor = ancestors[last_directory];
+    ancestor.attributes = co_await reader.get_attributes(last_directory);
+    ancestor.link = co_await reader.get_parent(last_directory);
+    directory = ancestor.link ? std::optional(ancestor.link->parent) : std::nullopt;
   }
-  if (!versions[start] || versions[start]->link_count == 0) co_return;
-  // If no directory has changed since before its link was read, all links held at one instant.
-  for (const auto& [id, version] : versions) {
-    if (co_await reader.get_attributes(id) == version) continue;
-    ++report.changed_count;
-    co_return;
+  const Version& attributes = ancestors[start].attributes;
+  if (!attributes || attributes->link_count == 0) co_return true;
+  // If no link has changed since it was read, all links held at one instant.
+  for (const auto& [id, ancestor] : ancestors) {
+    if (!co_await is_link_unchanged(reader, id, ancestor)) co_return false;
   }
-  if (reader.has_failed()) co_return;
+  if (reader.has_failed()) co_return true;
   report.defects.push_back(
       {DefectKind::kUnreachableDirectory, start,
        directory ? fmt::format("its parent links form a cycle through {}", format_id(*directory))
                  : fmt::format("its parent links end at {}", format_id(last_directory))});
+  co_return true;
+}
+
+Task<void> judge_ancestry(ClusterReader& reader, ObjectId start, FsckReport& report) {
+  for (int walk = 0; walk < kMaxWalkCount; ++walk) {
+    if (co_await try_judge_ancestry(reader, start, report)) co_return;
+  }
+  report.has_unconfirmed_cycle = true;
 }
 
 }  // namespace

@@ -8,9 +8,9 @@
 namespace tetherfs::verify {
 
 // A scan mixes instants and shows half-applied transactions, so it yields only suspects. These
-// functions judge each suspect over an interval in which its change time stayed the same. They add
-// the defects to `report`, and count the suspects that changed. After a failed request they add
-// nothing.
+// functions judge each suspect over an interval in which its change time, or the version of its
+// parent link, stayed the same. They add the defects to `report`, and count the suspects that
+// changed. After a failed request they add nothing.
 
 // `suspects` must be in ascending order.
 Task<void> confirm_object_defects(ClusterReader& reader, std::vector<ObjectId> suspects,

@@ -127,8 +127,7 @@ class DefectFinder {
         continue;
       }
       if (!records_.links.contains(name)) {
-        add_defect(DefectKind::kLinkMismatch,
-                   "has no parent link for the entry " + format_name(name));
+        defects_.push_back(make_missing_link_defect(id_, name));
       }
       if (type != records_.attributes->type) {
         add_defect(DefectKind::kWrongType, fmt::format("is a {}, but the entry {} says {}",
@@ -191,6 +190,10 @@ Task<std::map<ObjectId, ObjectRecords>> collect_records(ClusterReader& reader,
     collector.add_page(partition, page);
   });
   co_return collector.take_records();
+}
+
+Defect make_missing_link_defect(ObjectId id, const EntryName& entry) {
+  return {DefectKind::kLinkMismatch, id, "has no parent link for the entry " + format_name(entry)};
 }
 
 std::vector<Defect> find_defects(ObjectId id, const ObjectRecords& records) {

@@ -43,6 +43,9 @@ struct ObjectRecords {
 Task<std::map<ObjectId, ObjectRecords>> collect_records(ClusterReader& reader,
                                                         std::function<bool(ObjectId)> is_selected);
 
+// For an `entry` that names `id`, which lacks that parent link.
+[[nodiscard]] Defect make_missing_link_defect(ObjectId id, const EntryName& entry);
+
 // Returns every way in which `records` contradict each other.
 [[nodiscard]] std::vector<Defect> find_defects(ObjectId id, const ObjectRecords& records);
 

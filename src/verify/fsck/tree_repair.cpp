@@ -21,9 +21,6 @@
 namespace tetherfs::verify {
 namespace {
 
-// A cycle is confirmed only if none of its directories changes between two reads.
-constexpr int kMaxConfirmationAttempts = 8;
-
 // An entry or a parent link of `object`.
 struct ObjectName {
   ObjectId object{};
@@ -125,12 +122,8 @@ class TreeRepairer {
   // Once entries and parent links agree, only a cycle can detach a directory.
   Task<std::vector<ObjectName>> find_cycles() {
     FsckReport report;
-    for (int attempt = 0; attempt < kMaxConfirmationAttempts; ++attempt) {
-      report = {};
-      co_await confirm_unreachable_directories(reader_, detached_directories_, report);
-      if (report.changed_count == 0 || has_failed()) break;
-    }
-    report_.has_unconfirmed_cycle = report.changed_count > 0;
+    co_await confirm_unreachable_directories(reader_, detached_directories_, report);
+    report_.has_unconfirmed_cycle = report.has_unconfirmed_cycle;
     std::vector<ObjectId> directories(report.defects.size());
     std::ranges::transform(report.defects, directories.begin(), &Defect::object);
     std::ranges::sort(directories);
@@ -181,7 +174,12 @@ class TreeRepairer {
     rename.set_target_name(make_lost_and_found_entry(link).name);
     rename.set_mode(to_underlying(RenameMode::kNoReplace));
     const auto result = co_await send_mutation(link.entry.directory, std::move(mutation));
-    record_result(result, report_.relocated_count);
+    // A client has renamed the directory since the scan, which need not have ended the cycle.
+    if (result.has_error(Error::kWouldBlock) || result.has_error(Error::kNotFound)) {
+      report_.has_unconfirmed_cycle = true;
+    } else {
+      record_result(result, report_.relocated_count);
+    }
   }
 
   EntryName make_lost_and_found_entry(const ObjectName& link) {

@@ -16,7 +16,7 @@ struct RepairReport {
   std::uint64_t restored_entry_count = 0;
   std::uint64_t relocated_count = 0;
   std::string lost_and_found_name;  // The new directory in the root, if one was needed.
-  // Directories appear to form a cycle, but clients keep changing them, so it is not repaired.
+  // Directories appear to form a cycle, but clients keep renaming them, so it is not repaired.
   bool has_unconfirmed_cycle = false;
   // The first failure. It is Error::kUnsupported if a repair needs protocol::Feature::kEntryRepair.
   Result<void> status;

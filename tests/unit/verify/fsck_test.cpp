@@ -52,6 +52,13 @@ class FsckTest : public testing::Test {
     return *partitions_.objects.at(file_).extents.at(end_offset).mutable_extent();
   }
 
+  void modify_before_each_request(ObjectId directory) {
+    partitions_.on_request = [this, directory](const proto::Request& /*request*/) {
+      get_attributes(directory).change_time += runtime::Duration(1);
+      return true;
+    };
+  }
+
   simulation::Simulation simulation_;
   simulation::Process process_{simulation_, "fsck"};
   MockPartitions partitions_;
@@ -207,6 +214,34 @@ TEST_F(FsckTest, FindsCycleOnce) {
   partitions_.create_object(inner_, "below", ObjectType::kDirectory, 0);
   partitions_.add_name(inner_, "outer", partitions_.remove_name(kRootId, "outer"));
   EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kUnreachableDirectory, inner_)));
+}
+
+TEST_F(FsckTest, FindsCycleWhoseDirectoryKeepsChanging) {
+  partitions_.add_name(inner_, "outer", partitions_.remove_name(kRootId, "outer"));
+  modify_before_each_request(outer_);
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kUnreachableDirectory, outer_)));
+  partitions_.reports_link_version = false;
+  EXPECT_FALSE(check_tree().is_consistent());
+  modify_before_each_request(kRootId);
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kUnreachableDirectory, outer_)));
+}
+
+TEST_F(FsckTest, FindsReachableCycleWhoseDirectoryKeepsChanging) {
+  partitions_.add_name(inner_, "outer", outer_);
+  partitions_.objects.at(outer_).links.erase({inner_, "outer"});
+  modify_before_each_request(outer_);
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kLinkMismatch, outer_)));
+}
+
+TEST_F(FsckTest, CycleWhoseDirectoryIsRenamedContinuouslyIsNotConsistent) {
+  partitions_.add_name(inner_, "outer", partitions_.remove_name(kRootId, "outer"));
+  partitions_.on_request = [&](const proto::Request& /*request*/) {
+    partitions_.add_name(inner_, "outer", partitions_.remove_name(inner_, "outer"));
+    return true;
+  };
+  const FsckReport report = check_tree();
+  EXPECT_FALSE(report.is_consistent());
+  EXPECT_THAT(format_report(report), HasSubstr("appear to be unreachable"));
 }
 
 TEST_F(FsckTest, FindsSubtreeBelowRemovedDirectory) {

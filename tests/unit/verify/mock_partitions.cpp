@@ -70,6 +70,7 @@ ObjectId MockPartitions::create_object(ObjectId directory, const std::string& na
 void MockPartitions::add_name(ObjectId directory, const std::string& name, ObjectId object) {
   entries[directory].push_back({name, object, objects.at(object).attributes.type, ++counter_});
   objects.at(object).links.emplace(directory, name);
+  ++objects.at(object).link_version;
   update_attributes(directory);
   update_attributes(object);
 }
@@ -197,6 +198,9 @@ Result<proto::QueryReply> MockPartitions::answer_query(const proto::Query& query
     const auto& links = objects.at(id).links;
     if (links.empty()) return Error::kStale;
     reply.mutable_get_parent()->set_parent(to_underlying(links.begin()->first));
+    if (reports_link_version) {
+      reply.mutable_get_parent()->set_link_version(objects.at(id).link_version);
+    }
     return reply;
   }
   const auto entry = std::ranges::find(entries[id], query.lookup().name(), &DirectoryEntry::name);

@@ -27,6 +27,7 @@ class MockPartitions : public rpc::Caller {
     std::map<std::uint64_t, proto::ScanReply::StoredExtent> extents;  // By end offset.
     std::vector<proto::ScanReply::ChunkUse> chunk_uses;
     std::set<std::pair<ObjectId, std::string>> links;
+    std::uint64_t link_version = 0;
   };
 
   // Starts with an empty root.
@@ -49,6 +50,7 @@ class MockPartitions : public rpc::Caller {
   // Scans show this name for the entries of a directory, as if a rename had committed but were not
   // yet applied there. Lookups wait for it, and so show the real name.
   std::map<ObjectId, std::string> scanned_names;
+  bool reports_link_version = true;  // False in an earlier release.
   // Runs before each request. If it returns false, the group is unavailable.
   std::function<bool(const proto::Request&)> on_request = [](const proto::Request&) {
     return true;
