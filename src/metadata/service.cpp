@@ -143,7 +143,8 @@ class PartitionReplica final : public Partition {
       if (status && request.mutation().write().has_attribute_changes())
         status = Error::kUnsupported;
     }
-    if (status && request.mutation().has_repair_entry() &&
+    if (status &&
+        (request.mutation().has_repair_entry() || request.mutation().rename().is_repair()) &&
         !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kEntryRepair)) {
       status = Error::kUnsupported;
     }

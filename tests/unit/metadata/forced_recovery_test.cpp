@@ -17,6 +17,14 @@ class ForcedRecoveryTest : public PartitionTest {
     replicas_[1].force_recovery(image_, epoch);
   }
 
+  void report_lost_write(ObjectId file) {
+    proto::Request report = make_mutation(file);
+    proto::WriteRequest& write = *report.mutable_mutation()->mutable_write();
+    write.set_object(to_underlying(file));
+    write.mutable_buffer_report()->set_state(proto::BufferReport::LOST);
+    ASSERT_TRUE(send(std::move(report)));
+  }
+
   ObjectId file_ = create(make_create(kRootId, "file"));
   ObjectId directory_ = create(make_mkdir(kRootId, "directory", 1));
   int record_count_ = count_transaction_records();  // Also waits for the resolution.
@@ -87,11 +95,7 @@ TEST_F(ForcedRecoveryTest, RenameOntoALostEntryKeepsTheLinkCountCorrect) {
 
 TEST_F(ForcedRecoveryTest, RepairRestoresTheEntryOfAFileWithALostWrite) {
   ASSERT_TRUE(send(make_rename(kRootId, "file", directory_, "file")));
-  proto::Request report = make_mutation(file_);
-  proto::WriteRequest& write = *report.mutable_mutation()->mutable_write();
-  write.set_object(to_underlying(file_));
-  write.mutable_buffer_report()->set_state(proto::BufferReport::LOST);
-  ASSERT_TRUE(send(std::move(report)));
+  report_lost_write(file_);
   lose_entries();
 
   proto::Request request = make_mutation(directory_);
@@ -105,6 +109,15 @@ TEST_F(ForcedRecoveryTest, RepairRestoresTheEntryOfAFileWithALostWrite) {
   ASSERT_TRUE(send(std::move(request)));
   EXPECT_TRUE(lookup(directory_, "file"));
   EXPECT_TRUE(send(make_rename(directory_, "file", kRootId, "file")).has_error(Error::kCorrupt));
+}
+
+TEST_F(ForcedRecoveryTest, RepairMovesADirectoryWithALostWrite) {
+  report_lost_write(create(make_create(directory_, "file")));
+  for (const bool is_repair : {false, true}) {
+    proto::Request request = make_rename(kRootId, "directory", kRootId, "moved");
+    request.mutable_mutation()->mutable_rename()->set_is_repair(is_repair);
+    EXPECT_EQ(send(std::move(request)).has_value(), is_repair);
+  }
 }
 
 }  // namespace
