@@ -23,8 +23,9 @@ initializes the lock file only if it gets that.
 
 The exclusive attempt now takes the mount's lock and refreshes the data file, and a descriptor that it refuses gets no shared lock.
 The mount's locks also conflicted with a program's own `flock` of either file, so they are now `fcntl` locks of the last byte.
+Those conflicted with `lockf`, so the locks of a mount's callers end one byte earlier.
 
-**Open.** An `fcntl` lock to the end of either file conflicts with them (`KnownIssueLmdbTest`). Other programs with a mutex in a mapping are not detected (`TwoMountsAcquireOneMutexInAMapping`). Mounts of
+**Open.** Other programs with a mutex in a mapping are not detected (`TwoMountsAcquireOneMutexInAMapping`). Mounts of
 earlier releases do not take the lock.
 
 **Test.** `MountLmdbTest`.

@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "cluster/known_issue.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
 
@@ -101,13 +100,12 @@ TEST_F(MountLmdbTest, FlockDoesNotConflictWithAnOpenDatabase) {
   }
 }
 
-using KnownIssueLmdbTest = MountTest;
-
-TEST_F(KnownIssueLmdbTest, LockfOfTheWholeDataFileConflictsWithAnOpenDatabase) {
+TEST_F(MountLmdbTest, LockfOfTheWholeDataFileDoesNotConflictWithAnOpenDatabase) {
   const Environment writer(a, O_RDWR);
   ASSERT_EQ(writer.get_error(), 0);
   const FileDescriptor file = open_file(a / "data.mdb", O_RDWR);
-  expect_known_issue(get_errno(lockf(file.get(), F_TLOCK, 0)) == EAGAIN, "lockf gives EAGAIN");
+  EXPECT_EQ(get_errno(lockf(file.get(), F_TLOCK, 0)), 0);
+  EXPECT_EQ(get_errno(lockf(open_file(b / "data.mdb", O_RDWR).get(), F_TLOCK, 0)), EAGAIN);
 }
 
 TEST_F(MountLmdbTest, LockFileWithOtherContentIsShared) {

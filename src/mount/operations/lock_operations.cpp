@@ -8,6 +8,8 @@
 namespace tetherfs::mount {
 namespace {
 
+constexpr std::uint64_t kLastUserByte = kLastLockByte - 1;  // WalIndexGuard locks the last one.
+
 // libfuse gives an absolute start, and a length of 0 for a range without an end.
 LockRange to_lock_range(const struct flock& lock) {
   LockRange range{.first_byte = static_cast<std::uint64_t>(lock.l_start),
@@ -15,6 +17,8 @@ LockRange to_lock_range(const struct flock& lock) {
   if (lock.l_type == F_RDLCK) range.mode = LockMode::kShared;
   if (lock.l_type == F_WRLCK) range.mode = LockMode::kExclusive;
   if (lock.l_len != 0) range.last_byte = range.first_byte + lock.l_len - 1;
+  range.first_byte = std::min(range.first_byte, kLastUserByte);
+  if (range.mode != LockMode::kUnlocked) range.last_byte = std::min(range.last_byte, kLastUserByte);
   return range;
 }
 
@@ -24,7 +28,7 @@ struct flock to_flock(const LockRange& range) {
   if (range.mode == LockMode::kShared) lock.l_type = F_RDLCK;
   if (range.mode == LockMode::kExclusive) lock.l_type = F_WRLCK;
   lock.l_start = static_cast<off_t>(range.first_byte);
-  if (range.last_byte != kLastLockByte)
+  if (range.last_byte < kLastUserByte)
     lock.l_len = static_cast<off_t>(range.last_byte - range.first_byte + 1);
   lock.l_pid = static_cast<pid_t>(range.pid);
   return lock;
