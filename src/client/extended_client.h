@@ -45,7 +45,6 @@ class ExtendedClient : public Client {
   // For accepted bytes that the caller has dropped. Flushing and publishing `file`, which must have
   // a File, then fail with `error`, which must not be Error::kUnavailable.
   virtual void record_lost_write(ObjectId file, Error error) = 0;
-  [[nodiscard]] virtual bool has_lost_write(ObjectId file) const = 0;
   // Returns how often accepted writes to any file were lost.
   [[nodiscard]] virtual std::uint64_t get_lost_write_count() const = 0;
 

@@ -183,10 +183,6 @@ class ClusterClient final : public ExtendedClient {
     co_return co_await files_.mutate(
         call, file.id, client::write(session_, call, target, offset, std::move(data)));
   }
-  [[nodiscard]] bool has_lost_write(ObjectId file) const override {
-    const auto state = files_.find(file);
-    return state && state->failure;
-  }
   Task<Result<ChunkFingerprint>> read_chunk_fingerprint(Context context, ObjectId file) override {
     return content_.read_chunk_fingerprint(start_call(context), file);
   }

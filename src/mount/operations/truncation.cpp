@@ -37,9 +37,8 @@ Task<Result<bool>> should_keep_size(const Upcall& upcall, fuse_ino_t node, std::
   // ftruncate(2), that call can take effect at that instant. Neither then changes the size.
   if (!state.sizes.is_in_size_history(node, size)) co_return false;
   if (size != 0) co_return true;
-  // Only a real truncation to zero clears the error of a lost write.
+  // Only a real truncation to zero clears a lost write, or the record of a crashed writer.
   const OpenFile& file = state.descriptors.get_open_file(descriptor);
-  if (!state.client.has_lost_write(file.get_id())) co_return true;
   const auto current =
       co_await state.client.get_attributes(file.get_context(), file.get_id(), Via::kDescriptor);
   if (!current) co_return current.error();
