@@ -161,7 +161,7 @@ void InodeSizes::clear_replaced_sizes(fuse_ino_t node) {
 }
 
 Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid_t thread,
-                                           runtime::MonotonicTime lock_deadline) {
+                                           runtime::MonotonicTime lock_deadline, bool keeps_pages) {
   const InodePointer inode = get_inode(node, file.size);
   record_return(node, thread);
   const auto is_synchronized = [&, earlier_query_count = inode->query_count] {
@@ -169,7 +169,7 @@ Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid
            inode->applied_query_number > earlier_query_count;
   };
   if (!inode->mutex.is_locked() && is_synchronized()) co_return {};
-  for (bool has_evicted = !page_cache_.may_have_pages(node);;) {
+  for (bool has_evicted = keeps_pages || !page_cache_.may_have_pages(node);;) {
     FifoMutex::Guard guard = co_await inode->mutex.lock();
     if (is_synchronized()) co_return {};
     if (inode->confirmed_reply_count < inode->unobserved_reply_count) {

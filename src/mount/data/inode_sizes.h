@@ -48,10 +48,13 @@ class InodeSizes {
   // Gives the inode `file.size`, which must be current, or a newer size. Fails with
   // Error::kUnavailable if the inode may keep a larger one.
   //
+  // Growth evicts all pages, or with `keeps_pages` only those with padding.
+  //
   // After a reply to a caller that /proc does not show, a change waits for the kernel's lock of the
   // inode. If `thread` may hold that, pass a `lock_deadline`, which gives Error::kWouldBlock.
   Task<Result<void>> synchronize(fuse_ino_t node, Attributes file, pid_t thread,
-                                 runtime::MonotonicTime lock_deadline = runtime::kNoDeadline);
+                                 runtime::MonotonicTime lock_deadline = runtime::kNoDeadline,
+                                 bool keeps_pages = false);
   // Like synchronize, for a `thread` that holds that lock.
   Task<Result<void>> synchronize_under_lock(fuse_ino_t node, Attributes file, pid_t thread);
   // Returns a `lock_deadline` for an upcall that can do without the change.

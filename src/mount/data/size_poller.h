@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include <absl/container/flat_hash_set.h>
 
 #include "mount/data/page_cache.h"
@@ -24,6 +26,8 @@ class SizePoller {
 
  private:
   Task<void> poll_sizes();
+  Task<void> poll_orphans(std::vector<fuse_ino_t> nodes, runtime::TaskScope& refreshes);
+  void compare_size(fuse_ino_t node, const Result<Attributes>& file, runtime::TaskScope& refreshes);
   Task<void> refresh_size(fuse_ino_t node, Attributes file);
 
   runtime::EventLoop& loop_;
@@ -31,6 +35,7 @@ class SizePoller {
   const PageCache& page_cache_;
   InodeSizes& sizes_;
   bool is_polling_ = false;
+  absl::flat_hash_set<fuse_ino_t> idle_nodes_;
   absl::flat_hash_set<fuse_ino_t> refreshing_nodes_;
   runtime::Notifier refresh_finished_{loop_};
 };
