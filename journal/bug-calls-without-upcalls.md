@@ -10,7 +10,7 @@ Found by a review, and extended by an independent tester (a model).
 **Fix.** The daemon reads the flags of `pwritev2` from `/proc`. A lock also lowers the size, and a direct `read` beyond
 it raises it. The requests of `io_submit` are read from the caller's memory.
 
-io_uring leaves no such record, so its write at the kernel's end of the file may be an append or not. It is stored at
+io_uring leaves no reliable record, so its write at the kernel's end of the file may be an append or not. It is stored at
 once, if the file has not changed. If another client has data there, it fails with `EAGAIN` after the size is raised, and
 its repetition is right in either case. It also fails if another client has truncated the file.
 The same rule for callers that `/proc` does not show was rejected:
@@ -22,12 +22,21 @@ needs feature version 3, which the mounts of a new cluster lack for a moment. Th
 
 The first version omitted the condition after 7 conflicts, so that writers of other parts would not starve it. A second tester lost
 appends that way. With feature version 4 the condition is the size. With version 3, the write gives `EAGAIN` after 64 conflicts.
-The rule of 2 s also refuses a plain overwrite at such a size (`KnownIssueAsyncCallTest`). It stays, because the alternative loses appends.
+Those rules also refused plain overwrites, and let an append land in the hole of a remote `truncate`. On a conflict, the daemon now reads
+the caller's submission entries, which stay in the ring until it wraps around. An entry for that offset admits the write, unless any has
+`RWF_APPEND`, which also refuses it in a hole. Without a matching entry, `EAGAIN` remains (`KnownIssueAsyncCallTest`).
 
-The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends.
+The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends. The first version
+omitted unlinked files, which are now queried singly, and mapped ones, for which the poll now evicts only the padded last page.
 
 **Open.** Removing the early ends would need every append to wait until each mount with the file open has raised its size, which
-a stopped daemon cannot do. Locks on directories and stores of an unchanged value [send nothing
+a stopped daemon cannot do: `generic_copy_file_checks`, `fuse_direct_IO`, `filemap_splice_read` and `FIONREAD` read `i_size`, which has no
+expiry. A recall cannot carry the size either. It precedes the commit, and a size that is raised before that would expose zeros.
+
+For a caller that `/proc` does not show, `RWF_APPEND` cannot be detected: `fuse_write_flags` adds only the flags of synchronous writes,
+so its `WRITE` equals that of a plain write at the kernel's size.
+
+Locks on directories and stores of an unchanged value [send nothing
 either](kernel-page-cache.md#calls-on-which-the-daemon-cannot-act). `ETXTBSY` across mounts was not attempted: it needs a
 lock per `execve` and a request per `open` for writing.
 

@@ -35,6 +35,9 @@ messages whether it has written or not, so the rename has the same result in bot
 or the rename fails for every file that a silent client has open. The same holds for the modified pages of a killed mount.
 Mounts of earlier releases send no reports.
 
+The daemon cannot record a modified page: `fuse_page_mkwrite` sends no upcall, and the `READ` of a fault is the same for a load and a
+store. A record for each mapped file is the rejected record from `open` to `close`.
+
 **Test.** `UnstoredWritesTest`, `AnotherMountDoesNotPublishAFileWithALostWrite`. `KnownIssueUnstoredWritesTest` shows the
 remainder.
 

@@ -17,10 +17,14 @@ requires `PROT_READ`. Those bytes are now read back through `/proc/PID/mem` (`Re
 That needs `FOLL_FORCE`, so the error should remain on a kernel that restricts `proc_mem.force_override` (not tested).
 
 **AIO.** The buffer is that of the last request in the `io_submit` that covers the offset. An earlier one may be complete,
-and its buffer reused (`AioReadIntoAMappingSurvivesOtherMappings`).
+and its buffer reused (`AioReadIntoAMappingSurvivesOtherMappings`). If such an earlier one reads into a mapping of this mount, the
+reads fail (`AioReadsOfTheSameBytesIntoAMappingFail`).
 
-**Open.** `/proc` shows no buffer for io_uring, 32-bit calls or callers that the daemon may not trace
-(`IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain`). Refusing all of those would fail reads into private memory too.
+**io_uring.** The buffer is that of the only submission entry that may cover the offset (`IoUringReadIntoAMappingSurvivesOtherMappings`).
+That reads `/proc/PID/maps` and the ring for each `READ` (not measured), so it is done only while this mount has writable pages.
+
+**Open.** `/proc` shows no buffer for other io_uring reads, 32-bit calls or callers that the daemon may not trace
+(`IoUringReadIntoAMappingOfAnotherMountIsLost`). Refusing all of those would fail reads into private memory too.
 
 An `O_DIRECT` read of a local file into the mapping loses data too: 6 of 10 outputs in a tester's run
 (`DirectReadOfALocalFileIsLostWhenTheOutputIsMappedAgain`). The daemon gets no upcall for that read, and the kernel's

@@ -13,7 +13,6 @@
 
 #include "base/limits.h"
 #include "cluster/cluster_proxy.h"
-#include "cluster/io_uring_calls.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
@@ -25,7 +24,8 @@ namespace {
 constexpr std::size_t kChunkBytes = 2 * kMaxInlineBytes;
 
 // Reads the first kChunkBytes of `file` into each half of `mapping`, with one io_submit(2).
-void read_twice_in_one_batch(const FileDescriptor& file, const SharedMapping& mapping) {
+void read_twice_in_one_batch(const FileDescriptor& file, const SharedMapping& mapping,
+                             std::int64_t expected_result = kChunkBytes) {
   aio_context_t context = 0;
   ASSERT_EQ(get_errno(syscall(SYS_io_setup, 2, &context)), 0);
   const absl::Cleanup destroy_context = [&] { syscall(SYS_io_destroy, context); };
@@ -41,7 +41,18 @@ void read_twice_in_one_batch(const FileDescriptor& file, const SharedMapping& ma
   std::array<io_event, 2> events{};
   ASSERT_EQ(
       syscall(SYS_io_getevents, context, events.size(), events.size(), events.data(), nullptr), 2);
-  for (const io_event& event : events) ASSERT_EQ(event.res, kChunkBytes);
+  ASSERT_EQ(events[0].res, expected_result);
+  ASSERT_EQ(events[1].res, expected_result);
+}
+
+using MountDuplicateReadTest = MountTest;
+
+TEST_F(MountDuplicateReadTest, AioReadsOfTheSameBytesIntoAMappingFail) {
+  if (geteuid() != 0 || !has_direct_mmap()) GTEST_SKIP() << "requires root and Linux 6.6";
+  write_text_file(a / "input", std::string(kChunkBytes, 'x'));
+  write_text_file(a / "output", std::string(2 * kChunkBytes, '.'));
+  const SharedMapping mapping(open_file(a / "output", O_RDWR), 2 * kChunkBytes);
+  read_twice_in_one_batch(open_file(a / "input", O_RDONLY | O_DIRECT), mapping, -EIO);
 }
 
 class KnownIssuePendingIoTest : public MountTest {
@@ -98,13 +109,13 @@ TEST_F(KnownIssuePendingIoTest, ProcessThatSharesTheDescriptionOfAKilledWriterLo
                      "the write of the surviving process is discarded");
 }
 
-TEST_F(KnownIssuePendingIoTest, EarlierOfTwoAioReadsIntoAMappingIsLost) {
+TEST_F(KnownIssuePendingIoTest, EarlierOfTwoAioReadsIntoAMappingOfAnotherMountIsLost) {
   if (geteuid() != 0 || !has_direct_mmap()) GTEST_SKIP() << "requires root and Linux 6.6";
   const std::string old_bytes(kChunkBytes, '.');
   const std::string new_bytes(kChunkBytes, 'x');
   write_text_file(b / "input", new_bytes);
   write_text_file(a / "output", old_bytes + old_bytes);
-  const FileDescriptor output = open_file(a / "output", O_RDWR);
+  const FileDescriptor output = open_file(b / "output", O_RDWR);
   const SharedMapping mapping(output, 2 * kChunkBytes);
   ASSERT_TRUE(mapping.get_bytes() == old_bytes + old_bytes);
   block_requests([](const proto::Request& request) { return request.has_read_chunk(); });
@@ -119,7 +130,7 @@ TEST_F(KnownIssuePendingIoTest, EarlierOfTwoAioReadsIntoAMappingIsLost) {
         read_twice_in_one_batch(open_file(a / "input", O_RDONLY | O_DIRECT), mapping));
   }
   ASSERT_EQ(mapping.sync(), 0);
-  expect_known_issue(read_content(b / "output") == old_bytes + new_bytes,
+  expect_known_issue(read_content(a / "output") == old_bytes + new_bytes,
                      "only the second read is stored");
 }
 
@@ -144,19 +155,6 @@ TEST_F(MountPendingIoTest, UploadThatOutlastsTheUnlockOfAnExpiredLockIsFenced) {
   unblock_requests();
   EXPECT_EQ(get_errno(fsync(data.get())), EIO);
   EXPECT_EQ(read_content(b / "data"), "successor");
-}
-
-using KnownIssueIoUringAppendTest = MountTest;
-
-TEST_F(KnownIssueIoUringAppendTest, AppendIsWrittenIntoTheHoleOfARemoteTruncation) {
-  if (geteuid() != 0 || !has_io_uring()) GTEST_SKIP() << "requires root and io_uring";
-  write_text_file(a / "file", "a");
-  const FileDescriptor file = open_file(b / "file", O_WRONLY | O_DSYNC);
-  std::filesystem::resize_file(a / "file", 3);
-  const int result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
-  // The mount `b` polls the size after 2 s.
-  expect_known_race(result == 1 && read_content(a / "file") == std::string("ab") + '\0',
-                    "the append is written at the old size");
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 #include <atomic>
 #include <csignal>
 #include <future>
+#include <mutex>
+#include <set>
 
 #include "cluster/cluster_proxy.h"
 #include "cluster/known_issue.h"
@@ -33,8 +35,13 @@ class MountKilledCallerTest : public MountTest {
           is_commit_blocked && !extents.empty() && extents[0].data().starts_with(kBlockedData);
       if (frame.envelope.request().mutation().write().has_max_truncation_time())
         has_conditional_commit = true;
+      if (const auto& write = frame.envelope.request().mutation().write();
+          write.has_expected_change_time()) {
+        const std::scoped_lock lock(mutex_);
+        conditional_files_.insert(write.object());
+      }
       if (is_blocked) has_blocked_commit = true;
-      return is_blocked;
+      return is_blocked || (is_report_blocked && frame.envelope.request().mutation().has_write());
     });
   }
 
@@ -65,13 +72,22 @@ class MountKilledCallerTest : public MountTest {
     return finishes_unlock([&] { return holder.get().exit_status; }, timeout);
   }
 
+  // Counts the files with a commit that requires unchanged content.
+  std::size_t get_conditional_file_count() {
+    const std::scoped_lock lock(mutex_);
+    return conditional_files_.size();
+  }
+
   static constexpr std::string_view kBlockedData = "killed";
   std::atomic<bool> is_commit_blocked = true;
   std::atomic<bool> has_blocked_commit = false;
   std::atomic<bool> has_conditional_commit = false;
+  std::atomic<bool> is_report_blocked = false;
   std::atomic<bool> is_reply_blocked = false;
 
  private:
+  std::mutex mutex_;
+  std::set<std::uint64_t> conditional_files_;
   std::optional<ClusterProxy> proxy_;
 };
 
@@ -196,6 +212,34 @@ TEST_F(MountUnlockOrderTest, UnlockByARunningChildWaitsForTheFilesOfItsParent) {
       finishes_unlock([&] { return run_command({"flock", b / "lock", "true"}).exit_status; },
                       std::chrono::seconds(4)));
   EXPECT_EQ(job.get(), 0);
+}
+
+TEST_F(MountKilledCallerTest, SecondOutputOfAFailedProcessDoesNotOverwriteARerunInPlace) {
+  auto job = std::async(std::launch::async, [&] {
+    return run_command({"bash", "-c", R"(cd "$1"; exec 3>first 4>second
+        exec perl -MPOSIX -e 'POSIX::write($_, "killed", 6) for 3, 4; POSIX::_exit(1)')",
+                        "job", a});
+  });
+  EXPECT_TRUE(wait_until([&] { return get_conditional_file_count() == 2; }));
+  for (const char* name : {"first", "second"}) {
+    EXPECT_EQ(try_write(open_file(b / name, O_WRONLY), "rerun!"), 0);
+  }
+  is_commit_blocked = false;
+  EXPECT_EQ(job.get().exit_status, 1);
+  for (const char* name : {"first", "second"}) EXPECT_EQ(read_content(b / name), "rerun!");
+}
+
+TEST_F(MountKilledCallerTest, BlockedCloseOfARunningProcessKeepsWritesAfterAnUnseenTruncation) {
+  write_text_file(a / "log", "old");
+  FileDescriptor file = open_file(a / "log", O_WRONLY);
+  std::filesystem::resize_file(b / "log", 0);
+  is_report_blocked = true;
+  EXPECT_EQ(try_write(file, "killed"), 0);
+  auto error = std::async(std::launch::async, [&] { return get_errno(close(file.release())); });
+  EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);
+  is_report_blocked = is_commit_blocked = false;
+  EXPECT_EQ(error.get(), 0);
+  EXPECT_EQ(read_content(b / "log"), "killed");
 }
 
 using KnownIssueBlockedExitTest = MountKilledCallerTest;

@@ -60,6 +60,8 @@ class InodeControl {
   // Call afterwards. Returns whether one of them may instead have slept on a page, of any file.
   Task<bool> has_page_wait(std::vector<pid_t> threads);
   Task<bool> is_in_page_fault(pid_t thread);
+  // Runs `predicate`, which reads /proc, on a worker thread. Returns false after 5 s.
+  Task<bool> inspect_threads(std::function<bool()> predicate);
 
  private:
   struct Refresh;
@@ -68,7 +70,6 @@ class InodeControl {
                        runtime::Promise<bool> raised);
   Task<int> refresh_size(SyscallThread& thread, int file, fuse_ino_t node, std::uint64_t size);
   Task<void> run_refresh(SyscallThread& thread, int file, std::uint64_t size);
-  Task<bool> inspect_threads(std::function<bool()> predicate);
   Task<void> call_with_descriptor(fuse_ino_t node, int (*function)(int file));
   Task<void> run_write_back(fuse_ino_t node);
   Task<void> run_lock_barrier(fuse_ino_t node, runtime::Callback on_finished);

@@ -9,7 +9,6 @@
 #include <bit>
 #include <cerrno>
 #include <climits>
-#include <cstdlib>
 #include <fstream>
 #include <optional>
 #include <string>
@@ -19,7 +18,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
-#include "base/ids.h"
+#include "mount/data/caller_memory.h"
+#include "mount/data/io_uring_entries.h"
 #include "mount/threads/thread_progress.h"
 #include "runtime/file_descriptor.h"
 
@@ -32,28 +32,11 @@ constexpr int kMaxCopyAttempts = 100;
 // Each upcall of an io_submit(2) reads all of its requests.
 constexpr std::size_t kMaxAsyncRequestCount = IOV_MAX;
 
-// A range of the caller's memory, with the layout of iovec.
-struct AddressRange {
-  std::uintptr_t address = 0;
-  std::size_t length = 0;
-};
-
-// The buffers of a read, and the offset in the file of their first byte.
+// The buffers of a read, and the offset in the file of their first byte, unless the call has it.
 struct ReadRequest {
   std::vector<AddressRange> buffers;
-  std::uint64_t offset = 0;
+  std::optional<std::uint64_t> offset{};
 };
-
-using TransferFunction = decltype(&process_vm_readv);
-
-int transfer_bytes(TransferFunction transfer, pid_t thread, AddressRange range, const void* bytes) {
-  const auto local =
-      std::bit_cast<iovec>(AddressRange{std::bit_cast<std::uintptr_t>(bytes), range.length});
-  const auto remote = std::bit_cast<iovec>(range);
-  const ssize_t byte_count = transfer(thread, &local, 1, &remote, 1, /*flags=*/0);
-  if (byte_count < 0) return errno;
-  return std::cmp_equal(byte_count, range.length) ? 0 : EFAULT;
-}
 
 std::vector<AddressRange> read_io_vector(pid_t thread, std::uintptr_t address, std::size_t count) {
   std::vector<AddressRange> buffers(std::min<std::size_t>(count, IOV_MAX));
@@ -83,37 +66,6 @@ bool are_buffers_private(pid_t thread, const std::vector<AddressRange>& buffers)
     return pread(pages.get(), &entry, sizeof entry, offset) > 0 &&
            (entry & (kPresentBit | kFilePageBit)) == kPresentBit;
   });
-}
-
-// Returns the writable shared mappings that begin below `end_address`.
-std::vector<AddressRange> list_shared_mappings(pid_t thread, std::uintptr_t end_address) {
-  std::vector<AddressRange> mappings;
-  std::ifstream maps(fmt::format("/proc/{}/maps", thread));
-  for (std::string line; std::getline(maps, line);) {
-    char* rest = nullptr;
-    const std::uintptr_t begin = std::strtoull(line.c_str(), &rest, /*base=*/16);
-    if (begin >= end_address || *rest != '-') break;
-    const std::uintptr_t end = std::strtoull(rest + 1, &rest, /*base=*/16);
-    const std::string_view permissions = std::string_view(rest).substr(0, 5);
-    if (permissions.find('w') != std::string_view::npos && permissions.ends_with('s')) {
-      mappings.push_back({begin, end - begin});
-    }
-  }
-  return mappings;
-}
-
-// Returns nothing unless `descriptor` is of `file`: it may be of a file system that is stacked on
-// the mount.
-std::optional<std::uint64_t> read_position(pid_t thread, int descriptor, ObjectId file) {
-  std::ifstream fields(fmt::format("/proc/{}/fdinfo/{}", thread, descriptor));
-  std::uint64_t position = 0;
-  std::uint64_t inode_number = 0;
-  for (std::string name; fields >> name;) {
-    if (name == "pos:") fields >> position;
-    if (name == "ino:") fields >> inode_number;
-  }
-  if (inode_number != to_underlying(file)) return std::nullopt;
-  return position;
 }
 
 // Returns the offset at which `call` began, or nothing unless its descriptor is of `file`.
@@ -164,16 +116,46 @@ ReadRequest to_read_request(pid_t thread, const iocb& request) {
   return result;
 }
 
-// Of several requests that read `offset`, only the last is certain to be incomplete.
-ReadRequest find_async_read(pid_t thread, const SystemCall& call, ObjectId file,
-                            std::uint64_t offset) {
+bool has_buffer_on_device(const ReadRequest& request, const std::vector<SharedMapping>& mappings,
+                          dev_t device) {
+  return std::ranges::any_of(mappings, [&](const SharedMapping& mapping) {
+    return mapping.device == device &&
+           std::ranges::any_of(request.buffers, [&](const AddressRange& buffer) {
+             return buffer.address < mapping.address + mapping.length &&
+                    mapping.address < buffer.address + buffer.length;
+           });
+  });
+}
+
+// Of several requests that read `offset`, only the last is certain to be incomplete. Returns
+// nothing if another one reads into a mapping of `mapped_device`.
+std::optional<ReadRequest> find_async_read(pid_t thread, const SystemCall& call, ObjectId file,
+                                           std::uint64_t offset,
+                                           std::optional<dev_t> mapped_device) {
   const auto requests = list_async_requests(thread, call, file, [&](const iocb& request) {
     const ReadRequest read = to_read_request(thread, request);
-    std::uint64_t end_offset = read.offset;
+    std::uint64_t end_offset = request.aio_offset;
     for (const AddressRange& buffer : read.buffers) end_offset += buffer.length;
-    return read.offset <= offset && offset < end_offset;
+    return std::cmp_less_equal(request.aio_offset, offset) && offset < end_offset;
   });
+  if (requests.size() > 1 && mapped_device) {
+    const std::vector<SharedMapping> mappings = list_shared_mappings(thread);
+    const auto is_mapped = [&](const iocb& request) {
+      return has_buffer_on_device(to_read_request(thread, request), mappings, *mapped_device);
+    };
+    if (std::any_of(requests.begin(), requests.end() - 1, is_mapped)) return std::nullopt;
+  }
   return requests.empty() ? ReadRequest{} : to_read_request(thread, requests.back());
+}
+
+std::optional<ReadRequest> find_read(pid_t thread, const SystemCall& call, ObjectId file,
+                                     std::uint64_t offset, std::optional<dev_t> mapped_device) {
+  if (call.number == SYS_io_submit)
+    return find_async_read(thread, call, file, offset, mapped_device);
+  if (!mapped_device || !is_io_uring_call(thread, call))
+    return ReadRequest{list_buffers(thread, call)};
+  const auto entry = find_read_entry(thread, file, offset);
+  return entry ? ReadRequest{{{entry->addr, entry->len}}, entry->off} : ReadRequest{};
 }
 
 int merge_append_flags(std::uintptr_t call_flags, int descriptor_flags) {
@@ -241,18 +223,18 @@ bool is_io_uring_call(pid_t thread, const SystemCall& call) {
 }
 
 int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file, std::uint64_t offset,
-                          std::string_view data) {
-  const bool is_async = call.number == SYS_io_submit;
-  const ReadRequest request = is_async ? find_async_read(thread, call, file, offset)
-                                       : ReadRequest{list_buffers(thread, call)};
-  const std::vector<AddressRange>& buffers = request.buffers;
+                          std::string_view data, std::optional<dev_t> mapped_device) {
+  const auto request = find_read(thread, call, file, offset, mapped_device);
+  if (!request) return EINVAL;
+  const std::vector<AddressRange>& buffers = request->buffers;
   if (are_buffers_private(thread, buffers)) return 0;
   std::uintptr_t end_address = 0;
   for (const auto& [address, length] : buffers)
     end_address = std::max(end_address, address + length);
-  const std::vector<AddressRange> mappings = list_shared_mappings(thread, end_address);
+  const std::vector<SharedMapping> mappings = list_shared_mappings(thread, end_address);
   if (mappings.empty()) return 0;
-  const auto start_offset = is_async ? request.offset : read_start_offset(thread, call, file);
+  const auto start_offset =
+      request->offset ? request->offset : read_start_offset(thread, call, file);
   if (!start_offset) return 0;
   std::uint64_t buffer_offset = *start_offset;
   for (const auto& [address, length] : buffers) {

@@ -6,10 +6,13 @@
 #include <tuple>
 #include <utility>
 
+#include "mount/data/io_uring_entries.h"
+
 namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::seconds kInheritedCloseTimeout{2};
+constexpr std::chrono::seconds kWatchInterval{1};  // The client buffers a write this long.
 // Before Feature::kExpectedSize, an overwrite of another part of the file is a conflict too.
 constexpr int kMaxConditionalWriteAttempts = 64;
 constexpr std::uint64_t kMaxSinglePageCount = 16;
@@ -39,7 +42,8 @@ Task<void> refresh_size(OpenFile::Services services, ObjectId id) {
 
 OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& file, int flags,
                    pid_t thread, Credentials credentials)
-    : client_(services.client),
+    : loop_(services.loop),
+      client_(services.client),
       page_cache_(services.page_cache),
       inode_control_(services.inode_control),
       sizes_(services.sizes),
@@ -110,8 +114,6 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   const auto status = co_await file_->flush(
       {.credentials = context.credentials, .timeout = kInheritedCloseTimeout});
   if (!status.has_error(Error::kUnavailable)) co_return status;
-  // An exiting process receives no SIGKILL, so its rerun may start while it waits here.
-  client_.abandon_writes(*file_, client::WriteCondition::kNotTruncated);
   // A child closes the descriptors that it inherited, and may be the program that restarts the
   // servers. The writers still wait in their own close.
   if (writers_.has_only_other_processes(thread)) co_return {};
@@ -154,6 +156,7 @@ Task<Result<void>> OpenFile::write_back_pages(std::uint64_t offset, std::string 
       co_await file_->write_changes(get_context(), offset, std::move(baseline), std::move(data));
   // The stores may be those of a descriptor that ignores an earlier loss.
   if (!buffered) client_.record_lost_write(id_, buffered.error());
+  start_watch();
   const std::uint64_t number = ++write_back_count_;
   const FifoMutex::Guard guard = co_await commit_mutex_.lock();
   if (committed_write_back_count_ >= number) co_return {};
@@ -208,6 +211,13 @@ Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::ui
   for (int attempt = 1;; ++attempt) {
     const auto file = co_await client_.get_attributes(get_context(), id_, Via::kDescriptor);
     if (!file) co_return file.error();
+    if (file->size != offset) {
+      const auto is_positional = [thread, id = id_, offset] {
+        return has_only_positional_entries(thread, id, offset);
+      };
+      const bool keeps_offset = co_await inode_control_.inspect_threads(is_positional);
+      if (keeps_offset) break;
+    }
     if (file->size > offset) {
       // A repetition of the write gets the new size, and so has the right effect in either case.
       std::ignore = co_await sizes_.synchronize_under_lock(node_, *file, thread);
@@ -215,6 +225,9 @@ Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::ui
       const auto data_offset = co_await file_->seek(get_context(), offset, SeekTarget::kData);
       if (!data_offset) co_return data_offset.error();
       if (data_offset->value_or(UINT64_MAX) < offset + data.size()) co_return Error::kWouldBlock;
+      const auto may_append = [thread, id = id_] { return has_append_entry(thread, id); };
+      const bool is_refused = co_await inode_control_.inspect_threads(may_append);
+      if (is_refused) co_return Error::kWouldBlock;
       break;
     }
     if (file->size < offset) {
@@ -234,10 +247,37 @@ Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::s
                                    fuse_file_info request) {
   const auto status = co_await file_->write(context, offset, std::move(data));
   if (!status) co_return status;
+  start_watch();
   // O_SYNC includes the bit of O_DSYNC.
   if ((request.flags & (O_DSYNC | O_DIRECT)) != 0) co_return co_await file_->flush(context);
   co_await sync_marker_.track_node(node_);
   co_return {};
+}
+
+void OpenFile::start_watch() {
+  if (watch_.get_task_count() == 0) watch_.spawn(watch_buffered_writes());
+}
+
+// A job that is cut off from the servers may be run again elsewhere. No upcall needs to precede
+// that: an exiting process receives no SIGKILL, and may be blocked in the close of another file.
+Task<void> OpenFile::watch_buffered_writes() {
+  while (client_.has_buffered_writes(id_)) {
+    const auto deadline = loop_.get_monotonic_time() + kWatchInterval + kInheritedCloseTimeout;
+    co_await runtime::sleep_for(loop_, kWatchInterval);
+    if (loop_.get_monotonic_time() < deadline) {  // The daemon may have been paused.
+      const auto status = co_await client_.drain_writes({.timeout = kInheritedCloseTimeout}, id_);
+      if (status) continue;
+    }
+    // The condition also fails after an earlier truncation that this mount has not seen.
+    const auto may_have_ended = [writers = writers_] { return writers.may_have_exited(); };
+    const bool has_ended = co_await inode_control_.inspect_threads(may_have_ended);
+    if (!has_ended) continue;
+    client_.abandon_writes(*file_, client::WriteCondition::kNotTruncated);
+    // A successful process may have written its part of a shared file, and would see no error.
+    const auto have_failed = [writers = writers_] { return writers.has_only_failed_processes(); };
+    const bool is_abandoned = co_await inode_control_.inspect_threads(have_failed);
+    if (is_abandoned) client_.abandon_writes(*file_, client::WriteCondition::kUnchangedContent);
+  }
 }
 
 void OpenFile::confirm_version() {

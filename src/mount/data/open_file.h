@@ -75,8 +75,11 @@ class OpenFile {
                                   std::string data);
   Task<Result<void>> store(Context context, std::uint64_t offset, std::string data,
                            fuse_file_info request);
+  void start_watch();
+  Task<void> watch_buffered_writes();
   void confirm_version();
 
+  runtime::EventLoop& loop_;
   client::ExtendedClient& client_;
   PageCache& page_cache_;
   InodeControl& inode_control_;
@@ -102,6 +105,7 @@ class OpenFile {
   std::optional<Attributes> unconfirmed_version_;
   WriterSet writers_;
   std::unique_ptr<File> file_;
+  runtime::TaskScope watch_;
 };
 
 }  // namespace tetherfs::mount

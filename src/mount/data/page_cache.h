@@ -70,6 +70,7 @@ class PageCache {
   // Call for a write(2) through the page cache.
   void record_cached_write(fuse_ino_t node, std::uint64_t offset, std::string_view data);
 
+  [[nodiscard]] bool may_have_modified_pages() const { return baseline_bytes_ > 0; }
   // Each is false for a node without a descriptor.
   [[nodiscard]] bool may_have_pages(fuse_ino_t node) const;
   // Unlike may_be_modified, this includes the pages of an unanswered READ.

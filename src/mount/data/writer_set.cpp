@@ -5,8 +5,15 @@
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
+#include <fstream>
+#include <iterator>
+#include <set>
+#include <sstream>
+#include <string>
 
 #include <fmt/core.h>
+
+#include "mount/threads/thread_progress.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -21,6 +28,29 @@ bool is_in_same_process(pid_t first_thread, pid_t second_thread) {
 bool is_running(pid_t thread) { return is_in_same_process(thread, thread); }
 
 bool is_main_thread(pid_t thread) { return tgkill(thread, thread, 0) == 0 || errno == EPERM; }
+
+enum class ThreadState : std::uint8_t { kUnknown, kRunning, kExiting, kFailing, kAbsent };
+
+ThreadState read_thread_state(pid_t thread) {
+  // Counted from the state, which follows the name.
+  constexpr std::size_t kFlagsIndex = 6;
+  constexpr std::size_t kExitCodeIndex = 49;
+  constexpr unsigned long kExitingFlag = 4;  // PF_EXITING
+  if (thread == 0 || !has_own_proc_file_system()) return ThreadState::kUnknown;
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", thread)), text, '\0');
+  std::istringstream stream(text.substr(text.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>{stream}, {});
+  if (fields.size() <= kExitCodeIndex) return ThreadState::kAbsent;
+  if ((std::stoul(fields[kFlagsIndex]) & kExitingFlag) == 0) return ThreadState::kRunning;
+  return fields[kExitCodeIndex] != "0" ? ThreadState::kFailing : ThreadState::kExiting;
+}
+
+std::set<ThreadState> read_thread_states(const std::vector<pid_t>& threads) {
+  std::set<ThreadState> states;
+  for (const pid_t thread : threads) states.insert(read_thread_state(thread));
+  return states;
+}
 
 }  // namespace
 
@@ -47,6 +77,18 @@ bool WriterSet::may_include_process(pid_t thread) const {
     return !is_running(thread) || is_in_same_process(thread, writer) ||
            (!is_running(writer) && std::ranges::count(main_threads_, writer) == 0);
   });
+}
+
+bool WriterSet::may_have_exited() const {
+  using enum ThreadState;
+  const std::set<ThreadState> states = read_thread_states(threads_);
+  return states.contains(kExiting) || states.contains(kFailing) || !states.contains(kRunning);
+}
+
+bool WriterSet::has_only_failed_processes() const {
+  using enum ThreadState;
+  const std::set<ThreadState> states = read_thread_states(threads_);
+  return states.contains(kFailing) && !states.contains(kRunning) && !states.contains(kUnknown);
 }
 
 }  // namespace tetherfs::mount

@@ -34,8 +34,12 @@ Task<Reply> fill_mapped_buffer(Upcall upcall, ObjectId file, std::uint64_t offse
   const pid_t thread = upcall.get_thread();
   const SystemCall call = co_await wait_for_system_call(upcall);
   const auto shared_data = std::make_shared<std::string>(std::move(data));
+  const MountState& state = upcall.get_state();
+  const auto mapped_device = state.page_cache.may_have_modified_pages()
+                                 ? state.syscall_threads.get_mount_device()
+                                 : std::nullopt;
   const auto copy_data = [=] {
-    return copy_to_mapped_buffer(thread, call, file, offset, *shared_data);
+    return copy_to_mapped_buffer(thread, call, file, offset, *shared_data, mapped_device);
   };
   const int error = co_await upcall.get_state().workers.start(copy_data);
   if (error != 0) co_return Error::kUnavailable;
