@@ -22,13 +22,14 @@ and tested on 7.3.
 | A dirty page | Its `WRITE` is asynchronous |
 | Keeping the inode with an `inotify` watch | Not built. After SIGKILL, `fuse_evict_inode` would warn about a dirty inode. Closing a descriptor cleans it |
 
-**Open.** With `SB_I_NO_DATA_INTEGRITY`, `sync_inodes_sb` only wakes the flusher, so `sync` starts the storing and does not wait. The
-flusher ignores the result of the `SETATTR`, so `syncfs` reports no lost write. It also stops after as many pages as the host had dirty at the
+**Open.** With `SB_I_NO_DATA_INTEGRITY`, `sync_inodes_sb` only wakes the flusher, so `sync` starts the storing and does not wait: on Linux 7.3 it
+returned while all servers were stopped. The flusher ignores the result of the `SETATTR`, so `syncfs` reports no lost write. It also stops after as many pages as the host had dirty at the
 call, so a fast writer of a mapping could make it miss the inode (read from the source, not reproduced).
 A daemon that is not root, or cannot reach its mount, has no such inode.
 
 **Test.** `MountSyncfsTest`, and `KnownIssueSyncfsTest` for the remainder.
 
-**Cost.** Not measured: the first buffered write after 100 ms without one waits for about a dozen upcalls. A daemon exits up to 100 ms later
+**Cost.** The first buffered write after 100 ms without one took 5.4 instead of 1.9 ms (medians of 40, on a loaded machine).
+A daemon exits up to 100 ms later
 after an unmount. In an outage `syncfs` cannot be killed, and the flusher, which also writes the inode every 30 s, waits for the
 unavailable files. A process that modifies many pages of another file can then be throttled.
