@@ -14,6 +14,9 @@ Every 400 ms the daemon reads the attributes of up to 256 objects that were alre
 Every second it finds the working directories in `/proc` and the mountpoints in its own mount table, and resolves their paths in one request. It reconnects a dentry that is outdated in
 two successive polls, and unhashes that of a removed directory.
 
+At first the poll itself detached mounts: after `mv run previous; mv next run`, it could move `next` over the dentry of `run`. It now postpones such a move.
+Two exchanged directories that both contain mounts therefore keep their old paths.
+
 | Rejected | Reason |
 | --- | --- |
 | Updating the kernel during a lease recall | A recall precedes its change, so the new owner or path is unknown. Unhashing the dentry would detach its mounts, and `setattr_prepare` ignores an invalidation |

@@ -21,8 +21,10 @@ constexpr std::chrono::seconds kPathPollInterval{1};
 constexpr std::chrono::seconds kRequestTimeout{1};
 // The first poll leaves the update to a call that may be about to make it.
 constexpr int kOutdatedPollsBeforeUpdate = 2;
-// An update can fail for ever, as for a directory whose second inode has the name.
-constexpr int kPollsPerRetry = 30;
+// An update may need that of another directory first. It can also fail for ever, as for a directory
+// whose second inode has the name, so a series of attempts is followed by a pause.
+constexpr int kAttemptsPerSeries = 4;
+constexpr int kPollsPerSeries = 30;
 
 struct OutdatedPath {
   std::string path;
@@ -112,8 +114,9 @@ Task<void> poll_directory_paths(MountState& state) {
       if (!is_moved && !is_removed) continue;
       const OutdatedPath& previous = previous_paths[node];
       const int poll_count = previous.path == cached_path ? previous.poll_count + 1 : 1;
-      outdated_paths[node] = {cached_path, poll_count % kPollsPerRetry};
-      if (poll_count != kOutdatedPollsBeforeUpdate) continue;
+      outdated_paths[node] = {cached_path, poll_count % kPollsPerSeries};
+      const int attempt_index = poll_count - kOutdatedPollsBeforeUpdate;
+      if (attempt_index < 0 || attempt_index >= kAttemptsPerSeries) continue;
       if (is_moved) state.reconnector.reconnect_in_background(node);
       if (is_removed) state.reconnector.unhash_in_background(node);
     }

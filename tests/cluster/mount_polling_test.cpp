@@ -37,6 +37,23 @@ TEST_F(MountPollingTest, MountInsideAMovedDirectorySurvivesALaterLookupOfTheOldN
   EXPECT_EQ(get_errno(umount2((a / "parent/new/scratch").c_str(), MNT_DETACH)), 0);
 }
 
+TEST_F(MountPollingTest, PollDetachesNoMountAfterAnExchangeOrARotation) {
+  create_directories({"left/scratch", "right/scratch", "run/old", "next/new", "source"});
+  const auto left = create_bind_mount(b / "source", a / "left/scratch");
+  const auto right = create_bind_mount(b / "source", a / "right/scratch");
+  const auto run = create_bind_mount(b / "source", a / "run/old");
+  const auto next = create_bind_mount(b / "source", a / "next/new");
+  ASSERT_EQ(try_rename(b / "left", b / "right", RENAME_EXCHANGE), 0);
+  fs::rename(b / "run", b / "previous");
+  fs::rename(b / "next", b / "run");
+  for (const fs::path& mountpoint : {a / "run/new", a / "previous/old"}) {
+    ASSERT_TRUE(wait_until([&] { return is_mounted(mountpoint); })) << mountpoint;
+    EXPECT_EQ(get_errno(umount2(mountpoint.c_str(), MNT_DETACH)), 0);
+  }
+  EXPECT_TRUE(is_mounted(a / "left/scratch"));
+  EXPECT_TRUE(is_mounted(a / "right/scratch"));
+}
+
 TEST_F(MountPollingTest, NewOwnerCanFchmodAnEarlierDescriptor) {
   const Credentials new_owner{.uid = 1001, .gid = 2001};
   write_text_file(b / "file", "");

@@ -115,6 +115,14 @@ Task<bool> DentryWalker::would_detach_mount(DentryMove move) {
   co_return co_await contains_mount(move.target);
 }
 
+Task<bool> DentryWalker::must_postpone_move(DentryMove move) {
+  if (!control_.is_background || control_.takeover_count > 0 ||
+      dentries_.find_hashed_node(move.target).value_or(move.node) == move.node) {
+    co_return false;
+  }
+  co_return co_await contains_mount(move.target);
+}
+
 Task<bool> DentryWalker::contains_mount(NodeEntry entry) {
   const std::string path = dentries_.get_path(entry.parent) + '/' + entry.name;
   const dev_t device = threads_.get_mount_device().value_or(0);

@@ -29,6 +29,8 @@ struct WalkerControl {
   pid_t caller = 0;
   // Walks in a clone of the mount, which has no mounts inside. Needs CAP_SYS_ADMIN.
   bool uses_mount_clone = false;
+  // No upcall has started the work.
+  bool is_background = false;
 };
 
 // Changes the kernel's dentry tree, and nothing on the servers. FUSE has no notification for that,
@@ -66,6 +68,8 @@ class DentryWalker {
   [[nodiscard]] bool is_takeover_refused(const DentryMove& move) const;
   // Returns whether `move` needs a takeover that would make the kernel detach a mount.
   Task<bool> would_detach_mount(DentryMove move);
+  // Returns whether no caller waits for `move`, and it would detach a mount in another directory.
+  Task<bool> must_postpone_move(DentryMove move);
   Task<void> close_descriptors();
 
   // These answer the thread's upcalls. Error::kInterrupted stands for EINTR, after which the

@@ -263,6 +263,7 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node,
       move.target.name = DentryTable::make_temporary_name(move.node);
       removed_nodes.push_back(move.node);
     }
+    if (co_await walker.must_postpone_move(move)) co_return EBUSY;
     const bool keeps_mounts = co_await walker.would_detach_mount(move);
     if (keeps_mounts) move.target.name = DentryTable::make_temporary_name(move.node);
     int error = co_await walker.move_by_lookup(move);

@@ -45,8 +45,10 @@ class Reconnector {
   // Like reconnect_node for the node of a file handle, but waits much longer while it has no entry.
   // Returns whether it has one.
   Task<bool> connect_handle(fuse_ino_t node, pid_t caller);
-  // Starts that work, with Takeover::kRefused.
-  void reconnect_in_background(fuse_ino_t node) { start_reconnection(node); }
+  // Starts that work, with Takeover::kRefused. It stops at an entry whose dentry contains a mount.
+  void reconnect_in_background(fuse_ino_t node) {
+    if (!reconnections_.contains(node)) start_reconnection(node)->control.is_background = true;
+  }
   // Makes getcwd(2) fail in `node`, whose directory was removed, unless it contains a mount.
   void unhash_in_background(fuse_ino_t node) {
     start_job([node](DentryWalker& walker) { return walker.unhash_node(node); });
