@@ -151,7 +151,7 @@ class PartitionReplica final : public Partition {
     const proto::Request& effective_request = downgraded ? *downgraded : request;
     for (int round = 0;
          status && round < kMaxPreloadRounds && !metadata::preload_rows(state_, request); ++round) {
-      co_await state_.store.wait_for_prefetches();
+      co_await leader->wait_for_prefetches();
       if (leader != leader_) status = Error::kNotLeader;
     }
     if (status) status = co_await leader->handle_request(effective_request, response);

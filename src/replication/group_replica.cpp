@@ -315,15 +315,21 @@ void GroupReplica::tick() {
   compactor_.tick();
   effect_channel_.tick();
   is_batch_due_ = get_applied_index() < node_.get_commit_index();
-  if (!is_leading()) return;
-  move_executor_.tick(*state_machine_);
-  leadership_policy_.tick(*state_machine_);
+  if (is_leading()) move_executor_.tick(*state_machine_);
+  if (can_hand_over()) leadership_policy_.tick(*state_machine_);
+}
+
+// With a stalled disk, the winner of an election may never apply enough entries to begin leading.
+bool GroupReplica::can_hand_over() const {
+  return is_leading() ||
+         (node_.is_leader() && won_term_ == node_.get_term() && shard_.disk_monitor.is_stalled());
 }
 
 bool GroupReplica::needs_tick() const {
   return node_.needs_tick() || is_collecting_batch() || effect_channel_.needs_tick() ||
          compactor_.needs_tick() || snapshot_receiver_.needs_tick() ||
-         (is_leading() && (move_executor_.needs_tick() || leadership_policy_.needs_tick()));
+         (is_leading() && move_executor_.needs_tick()) ||
+         (can_hand_over() && leadership_policy_.needs_tick());
 }
 
 bool GroupReplica::hedge_if_late(runtime::MonotonicTime now) {
@@ -515,6 +521,7 @@ void GroupReplica::begin_leadership_when_due() {
   }
   leader_term_ = term;
   ++shard_.counters.elections_won;
+  lease_.begin_serving();
   leadership_policy_.begin_term();
   spdlog::debug("server {} leads group {} in term {}", to_underlying(shard_.server),
                 to_underlying(group_), term);

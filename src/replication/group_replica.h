@@ -115,6 +115,7 @@ class GroupReplica final : public Replica {
 
   [[nodiscard]] ReplicaParts get_parts() { return {shard_, group_, node_, store_, placement_}; }
   [[nodiscard]] bool is_leading() const;
+  [[nodiscard]] bool can_hand_over() const;
   [[nodiscard]] bool is_backlogged() const;
   [[nodiscard]] bool is_collecting_batch() const;
   void track_peers();

@@ -47,6 +47,7 @@ void LeadershipLease::observe_message(const proto::RaftMessage& message) {
 void LeadershipLease::begin_term() {
   is_handed_over_ = handover_.term == replica_.node.get_term();
   earlier_lease_expiry_ = is_handed_over_ ? handover_.expiry : known_lease_expiry_;
+  is_serving_ = false;
   end_time_.reset();
   last_round_ = 0;
   unconfirmed_rounds_.clear();
@@ -120,7 +121,7 @@ bool LeadershipLease::use_read_lease() {
 
 bool LeadershipLease::end_leases(StateMachine& state_machine) {
   if (!end_time_) end_time_ = get_time();
-  const MonotonicTime expiry = state_machine.end_leases();
+  const MonotonicTime expiry = is_serving_ ? state_machine.end_leases() : MonotonicTime();
   const MonotonicTime now = get_time();
   if (now < get_earlier_read_lease_expiry() ||
       (now < expiry && !state_machine.hands_over_leases())) {

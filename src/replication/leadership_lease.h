@@ -28,6 +28,8 @@ class LeadershipLease {
   void observe_message(const proto::RaftMessage& message);
   // Call when the node has won an election, before record_round.
   void begin_term();
+  // Call before StateMachine::on_leadership_gained.
+  void begin_serving() { is_serving_ = true; }
   // Call after each Node::take_output, and then stamp_message with each of its messages.
   void record_round();
   void stamp_message(proto::RaftMessage& message) const;
@@ -76,6 +78,7 @@ class LeadershipLease {
   // These belong to the latest term that the node has won.
   runtime::MonotonicTime earlier_lease_expiry_;
   runtime::MonotonicTime successor_lease_expiry_;  // The Handover::expiry of a transfer.
+  bool is_serving_ = false;
   bool is_handed_over_ = false;
   std::optional<runtime::MonotonicTime> end_time_;
   raft::ReadRound last_round_ = 0;

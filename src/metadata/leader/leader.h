@@ -24,6 +24,7 @@ class Leader {
   void stop();
   runtime::MonotonicTime end_leases() { return term_.leases.end_leases(); }
   [[nodiscard]] bool hands_over_leases() const { return term_.leases.hands_over_leases(); }
+  runtime::Future<std::monostate> wait_for_prefetches() { return term_.wait_for_prefetches(); }
 
   void on_command_applied(const AppliedCommand& applied);
 

@@ -64,6 +64,15 @@ class LeaderTerm {
     return track_proposal(propose(command), expiry_time);
   }
 
+  // As RowStore::wait_for_prefetches, but also completes when the term ends, because the disk may
+  // be stalled. Requires an active term.
+  runtime::Future<std::monostate> wait_for_prefetches() {
+    const runtime::Promise<std::monostate> completion(shard.loop);
+    runtime::Future<std::monostate> future = completion.get_future();
+    spawn(run_prefetches(completion));
+    return future;
+  }
+
   Task<Result<void>> wait_for_read_barrier() {
     const auto status = co_await replica_.wait_for_read_barrier();
     co_return is_active_ ? status : Error::kNotLeader;
@@ -112,6 +121,11 @@ class LeaderTerm {
   std::map<ObjectId, runtime::MonotonicTime> chunk_retention_times;
 
  private:
+  Task<void> run_prefetches(runtime::Promise<std::monostate> completion) const {
+    const absl::Cleanup complete_wait = [&] { completion.set_value({}); };
+    co_await state.store.wait_for_prefetches();
+  }
+
   static Task<Result<std::any>> refuse_proposal() { co_return Error::kOverloaded; }
 
   Task<Result<std::any>> track_proposal(Task<Result<std::any>> proposal,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <map>
 #include <string>
 #include <utility>
@@ -42,6 +43,12 @@ class MapRowStore final : public storage::RowStore {
     }
   }
 
+  bool prefetch_cells(storage::RowKey /*row*/, std::string_view /*column*/,
+                      std::size_t /*cell_count*/) override {
+    return !load_rows;
+  }
+  Task<void> wait_for_prefetches() override { return load_rows(); }
+
   int count_cells(storage::RowKey row) {
     int cell_count = 0;
     scan_row(row, {}, [&](auto /*column*/, auto /*value*/) { return ++cell_count > 0; });
@@ -49,6 +56,7 @@ class MapRowStore final : public storage::RowStore {
   }
 
   std::size_t scanned_cell_count = 0;
+  std::function<Task<void>()> load_rows;  // If set, no row counts as cached.
 
  private:
   std::map<std::pair<storage::RowKey, std::string>, std::string> cells_;

@@ -51,6 +51,23 @@ TEST_F(PartialFailureTest, LeadershipLeavesAStalledStoreOnceItBlocksApplying) {
   expect_convergence();
 }
 
+TEST_F(PartialFailureTest, ElectedLeaderThatCannotApplyHandsOver) {
+  start_cluster({.store = {.dirty_bytes = 2000, .flush_bytes = 500}});
+  cluster->get_store_executor(kServer2).set_paused(true);
+  ASSERT_TRUE(cluster->commit_commands(300));
+  // Only server 2 can win, because server 3 lacks an entry.
+  cluster->crash_server(kServer3);
+  ASSERT_TRUE(cluster->commit_commands(1));
+  cluster->crash_server(kServer1);
+  cluster->start_server(kServer3);
+  run_for(2s);
+  cluster->start_server(kServer1);
+  ASSERT_TRUE(write_until([&] { return cluster->find_leader().has_value(); }, 5s));
+  EXPECT_TRUE(cluster->commit_commands(10));
+  cluster->get_store_executor(kServer2).set_paused(false);
+  expect_convergence();
+}
+
 TEST_F(PartialFailureTest, KeepsLeaderWhenAllDisksAreSlow) {
   start_cluster();
   for (const ServerId server : cluster->get_servers()) {
