@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 class MutationExpiryTest : public ThreeDirectoryTest {
  protected:
-  static constexpr auto kLifetime = 100ms;
+  // Far below ServiceOptions::intent_timeout, so that an expired attempt is still staged.
+  static constexpr auto kLifetime = 20ms;
 
   MutationExpiryTest() : ThreeDirectoryTest(/*commits_in_parallel=*/true) {}
 
