@@ -18,13 +18,15 @@ constexpr std::chrono::seconds kSlotDuration(3);
 
 // In a group of two, the other replica has every committed entry. An only replica is never rebuilt.
 // Missing chunks do not count: a rebuild keeps the chunk files, and a lost chunk would block it.
+// A drained server may stop at any time.
 bool can_rebuild_replica(const control::ClusterHealth& health, const control::GroupHealth& group,
                          ServerId server) {
   if (!protocol::has_replica_on(group.placement, server)) return true;
   const int replica_count = group.placement.servers_size();
   const auto other_count = std::ranges::count_if(group.caught_up_servers, [&](std::uint32_t id) {
     const control::ServerHealth* peer = health.find_server(ServerId{id});
-    return ServerId{id} != server && peer != nullptr && !peer->status.is_recovering();
+    return ServerId{id} != server && peer != nullptr && !peer->status.is_recovering() &&
+           peer->info.drained_start_id() == 0;
   });
   return other_count >= (replica_count == 2 ? 1 : replica_count / 2 + 1);
 }

@@ -181,6 +181,21 @@ TEST_F(LogScrubTest, ScrubAndStatusReportPendingStoreDamage) {
   EXPECT_EQ(run_tetherfs(scrub).exit_status, 0);
 }
 
+TEST_F(LogScrubTest, RebuildWaitsWhileAnotherServerIsDrained) {
+  create_file();
+  const std::string config = cluster_.get_admin_config();
+  ASSERT_EQ(run_tetherfs({"drain", "3", "--config", config}).exit_status, 0);
+  damage_manifest(1);
+  ASSERT_EQ(run_tetherfs({"scrub", "--config", config}).exit_status, 1);
+  const auto is_rebuilt = [&] {
+    return fs::exists(cluster_.get_server_directory(1) / "data/damaged-1");
+  };
+  ASSERT_FALSE(wait_until(is_rebuilt, std::chrono::seconds(10)));
+  ASSERT_EQ(run_tetherfs({"undrain", "3", "--config", config}).exit_status, 0);
+  EXPECT_TRUE(wait_until(is_rebuilt));
+  cluster_.wait_until_replicated();
+}
+
 class SingleReplicaScrubTest : public LogScrubTest {
  protected:
   SingleReplicaScrubTest() : LogScrubTest({"--partitions", "3", "--replicas", "1"}) {}
