@@ -22,8 +22,10 @@ before, so no feature version is needed.
 - If every `server.backup` is restored too, within 17 minutes of two recoveries, nothing records them (`KnownIssueThirdRestoreTest`).
 - An unmarked rollback to before a forced recovery resumes below that recovery's serials (`KnownIssueIdentifierSkipTest`). A recovery
   cannot tell whether the clocks are behind, so it must lead them. Such a rollback cannot be told from a restart, so every restart would
-  have to add that lead.
+  have to add that lead. A tester reached a lost id after 35 minutes. Every epoch therefore has an offset of 8.7 years, which helps only
+  if the rollback undoes all recoveries: one offset per recovery would exhaust the serials.
 
 **Tests.** `RepeatedRestoreTest`, `ThirdRestoreTest`, `RepeatedRecoveryTest`.
 
-**Cost.** A recovery moves the serials to twice the age, so the epoch reaches its limit after 17 years instead of 35.
+**Cost.** A recovery moves the serials to twice the age plus 8.7 years' worth, of 70. The epoch reaches its limit after
+13 years instead of 35.

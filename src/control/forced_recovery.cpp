@@ -14,6 +14,10 @@
 namespace tetherfs::control {
 namespace {
 
+// About 8.7 years. After an unmarked rollback to before the first forced recovery, the serials
+// follow the clock, and take that long to reach those of the lost history.
+constexpr std::uint64_t kEpochOffset = std::uint64_t{1} << 38;
+
 using Replicas = std::map<ServerId, const proto::ReplicaStatus*>;
 
 // Returns the replicas of `placement` whose servers answered.
@@ -107,7 +111,7 @@ ForcedRecovery make_recovery(const proto::GroupPlacement& placement, const Repli
   for (const auto& [server, status] : replicas) term = std::max(term, status->term());
 
   proto::ForceRecoveryRequest request;
-  request.set_epoch(std::min(min_term + clock_epoch, protocol::kMaxRecoveryEpoch));
+  request.set_epoch(std::min(kEpochOffset + min_term + clock_epoch, protocol::kMaxRecoveryEpoch));
   proto::Membership& membership = *request.mutable_membership();
   membership = make_forced_membership(placement, replicas, survivor);
   membership.set_move_version(map_version);

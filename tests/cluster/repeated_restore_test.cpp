@@ -100,6 +100,14 @@ TEST_F(RepeatedRestoreTest, NewerBackupContinuesAboveTheSerialsOfARestoredOlderO
   EXPECT_GT(create_file("new"), discarded);
 }
 
+TEST_F(RepeatedRestoreTest, FirstRecoveryLeadsTheSerialsOfAnUnmarkedRollbackByYears) {
+  constexpr std::uint64_t kSerialsPerSecond = 128'000;
+  const std::uint64_t serial = to_underlying(create_file("initial"));
+  restore_backup(create_backup());
+  EXPECT_GT(to_underlying(create_file("new")),
+            serial + kSerialsPerSecond * (std::chrono::years(8) / 1s));
+}
+
 TEST_F(RepeatedRestoreTest, DocumentedCommandsRestoreALinkedDataDirectory) {
   const auto run_documented_command = [&](int index) {
     const std::string script =
