@@ -22,6 +22,18 @@ pages. Unidentified callers count as one process per user.
 | Only the leases in each block | A write under a shared lock that was released in time would be lost at a later expiry |
 | Reading the descriptors at each write | They may be 50,000. A snapshot is reused for about 100 times what it took, unless a lock is unconfirmed |
 
+Independent testers (models) found three regressions in the first version.
+
+| Symptom | Fix | Test |
+| --- | --- | --- |
+| Processes that shared a descriptor needed a commit per write while anybody held a lock | An origin keeps only what makes its caller a holder, so equal locks share a block | `LockFenceTest` |
+| An expiry discarded a job's mapped stores to a file that the holder only read | Only `O_RDWR` descriptors and writable mappings count, and unidentified openers have a user | `MappedStoreToAFileThatAHolderOnlyReadsIsStored` |
+| An unlock dropped the pages of a descendant during its direct read into them | It writes such pages back and keeps them. It still drops those of the locking process, whose mapping then shows the next holder's writes | `MountUnidentifiedUnlockTest` |
+
+**The library** still fences only the locked file, because a call does not name its lock owner. Making the client the holder
+of all its locks was tried. The simulator then reported violations in 11 of 100 seeds, which were not analyzed. That rule lets one
+task's expired lock fail the calls and discard the buffers of every other task.
+
 **Limits.** A process that receives a locked descriptor over a socket is a holder only from its next snapshot, 20 ms
 plus 1 ms per descriptor later. An unidentified holder is not fenced under another user id.
 

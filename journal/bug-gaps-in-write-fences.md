@@ -12,4 +12,4 @@ Found by two independent testers (models), in the fixes for [lost writes](bug-lo
 | A pause that the monotonic clock missed left a lock confirmed | Only that clock was read | Both are | `LockNeedsARenewalAfterAPauseThatOnlyTheWallClockShows` |
 | A downgrade gave `kUnavailable` and was applied later | Every timeout gave that error | It gives `kOutcomeUnknown` | `DowngradeThatTimesOutHasAnUnknownOutcome` |
 
-**Cost.** Not measured: processes that write one file in turn need a commit per turn while their mount has a lock.
+**Cost.** Not measured: processes with different locks that write one file in turn need a commit per turn.

@@ -20,8 +20,11 @@ struct ExternalCache {
   bool is_writable = false;
   // Optional. The client calls that of one File after it has taken a lock and called `evict`.
   std::function<Task<void>()> refresh;
-  // Set only by the mount: the opening thread, which relates the cache to locks on other files.
+  // Set only by the mount. The opening thread and its user relate the cache to locks on other
+  // files.
   std::int32_t thread = 0;
+  std::uint32_t uid = 0;
+  std::function<Task<void>()> write_back{};  // As `evict`, but may keep the bytes.
 };
 
 enum class SeekTarget : std::uint8_t { kData, kHole };

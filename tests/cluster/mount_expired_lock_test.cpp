@@ -123,6 +123,24 @@ TEST_F(MountExpiredLockTest, MappedStoreToAnotherFileIsFenced) {
   EXPECT_EQ(read_content(b / "data"), "old");
 }
 
+TEST_F(MountExpiredLockTest, MappedStoreToAFileThatAHolderOnlyReadsIsStored) {
+  write_text_file(a / "data", "old");
+  auto holder = std::async(std::launch::async, [&] {
+    return run_command({"bash", "-c", R"(exec 8< "$1/data" 9> "$1/lock"; flock 9; mkdir "$2/locked"
+                        until [ -d "$2/done" ]; do sleep 0.05; done)",
+                        "holder", a, b});
+  });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+  const FileDescriptor data = open_file(a / "data", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  expire_lock_of_a("lock");
+  mapping.store("new");
+  EXPECT_EQ(mapping.sync(), 0);
+  EXPECT_EQ(read_content(b / "data"), "new");
+  std::filesystem::create_directory(b / "done");
+  EXPECT_EQ(holder.get().exit_status, 0);
+}
+
 TEST_F(MountExpiredLockTest, MappedStoreBeforeTheUnlockDoesNotAffectTheRerun) {
   write_text_file(a / "out.tmp", "old");
   const FileDescriptor data = open_file(a / "out.tmp", O_RDWR);

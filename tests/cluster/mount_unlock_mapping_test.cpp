@@ -74,6 +74,26 @@ TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingOfAFileThatAnotherThreadHas
   EXPECT_EQ(read_content(b / "data"), "new");
 }
 
+class MountUnidentifiedUnlockTest : public MountTest {
+ protected:
+  MountUnidentifiedUnlockTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+TEST_F(MountUnidentifiedUnlockTest, UnlockStoresAndKeepsPagesThatMayBeOfAnotherProcess) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor data = open_file(a / "data", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  mapping.store("new");
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  unsigned char page_flags = 0;
+  ASSERT_EQ(get_errno(mincore(mapping.get_address(), 3, &page_flags)), 0);
+  EXPECT_EQ(page_flags & 1, 1);
+  EXPECT_EQ(read_content(b / "data"), "new");
+}
+
 TEST_F(MountUnlockMappingTest, UnlockStoresAnInheritedMapping) {
   write_text_file(a / "data", "old");
   write_text_file(a / "lock", "");

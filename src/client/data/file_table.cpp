@@ -33,9 +33,14 @@ bool has_writable_cache(const FileState& state) {
   return std::ranges::any_of(state.external_caches, &ExternalCache::is_writable);
 }
 
+bool is_waiting_for(const FileState* state, const FileState* input) {
+  while (state != nullptr && state != input) state = state->awaited_input;
+  return state != nullptr;
+}
+
 // Takes a copy of `cache`, whose File may be destroyed meanwhile.
-Task<void> evict(ExternalCache cache, Notifier& evicted) {
-  co_await cache.evict();
+Task<void> evict(ExternalCache cache, bool keeps_bytes, Notifier& evicted) {
+  co_await (keeps_bytes ? cache.write_back() : cache.evict());
   evicted.notify_all();
 }
 
@@ -89,7 +94,8 @@ std::shared_ptr<FileState> FileTable::find(ObjectId file) const {
 }
 
 FileTable::CacheRegistration FileTable::add_external_cache(FileState& state, ExternalCache cache) {
-  SharedCaller opener = cache.is_writable ? fence_.resolve_opener(cache.thread) : nullptr;
+  SharedCaller opener =
+      cache.is_writable ? fence_.resolve_opener(cache.thread, cache.uid) : nullptr;
   state.external_caches.push_front({std::move(cache), std::move(opener)});
   state.cache_openers.reset();
   update_unflushed(state);
@@ -196,9 +202,15 @@ Task<void> FileTable::drain_files_written_since(std::uint64_t sequence, HeldLock
   for (const ObjectId file : unflushed_) {
     const auto state = find(file);
     if (!state) continue;
-    // Dropping the pages of an unrelated process could discard its direct I/O into them.
-    if (fence_.depends_on_lock(get_cache_origin(*state), lock)) {
-      drains.push_back(evict_and_drain(call, file, EvictedCaches::kWritable, sequence));
+    if (file != lock.first && fence_.depends_on_lock(get_cache_origin(*state), lock)) {
+      // Dropping the pages of another process could discard its direct I/O into them.
+      const auto is_of_holder = [&](const RegisteredCache& cache) {
+        const std::int64_t process = cache.opener ? cache.opener->ancestry.front() : 0;
+        return process > 0 && fence_.is_recorded_holder(process, lock);
+      };
+      const bool drops_pages = std::ranges::any_of(state->external_caches, is_of_holder);
+      drains.push_back(evict_and_drain(
+          call, file, drops_pages ? EvictedCaches::kWritable : EvictedCaches::kNone, sequence));
     } else if (state->write_sequence > sequence) {
       drains.push_back(drain(call, file));
     }
@@ -219,14 +231,18 @@ WriteOrigin FileTable::get_cache_origin(FileState& state) {
   return {state.cache_openers, fence_.allocate_sequence(), state.id};
 }
 
-Task<void> FileTable::drain_inputs(runtime::MonotonicTime deadline, const FileState* output) {
+Task<void> FileTable::drain_inputs(runtime::MonotonicTime deadline, FileState* output) {
   deadline = std::min(deadline, session_.get_loop().get_monotonic_time() + kInputDrainTimeout);
   for (const ObjectId file : std::vector(buffered_inputs_.begin(), buffered_inputs_.end())) {
     const auto input = find(file);
     if (!input || !buffered_inputs_.contains(file)) continue;
     const std::uint64_t write_sequence = input->write_sequence;
     if (output != nullptr && write_sequence >= output->write_sequence) continue;
+    // Then `output` has older blocks, which were inputs of `input`.
+    if (is_waiting_for(input.get(), output)) continue;
+    if (output != nullptr) output->awaited_input = input.get();
     std::ignore = co_await input->buffer.drain(deadline);
+    if (output != nullptr) output->awaited_input = nullptr;
     if (input->write_sequence == write_sequence) buffered_inputs_.erase(file);
   }
 }
@@ -290,8 +306,11 @@ Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file, E
   absl::Cleanup finish_eviction = [&state] { --state->eviction_count; };
   Notifier evicted(session_.get_loop());
   runtime::TaskScope evictions;
+  const bool keeps_bytes = caches == EvictedCaches::kNone;
   for (const ExternalCache& cache : state->external_caches) {
-    if (cache.is_writable || caches == EvictedCaches::kAll) evictions.spawn(evict(cache, evicted));
+    if (cache.is_writable || caches == EvictedCaches::kAll)
+      evictions.spawn(evict(cache, keeps_bytes, evicted));
+    if (cache.is_writable && keeps_bytes) break;  // They share their bytes.
   }
   while (evictions.get_task_count() > 0) {
     if (!co_await evicted.wait(call.deadline)) co_return Error::kUnavailable;

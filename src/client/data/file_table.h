@@ -49,6 +49,7 @@ struct FileState {
   Attributes confirmed_attributes = committed.attributes;
   Attributes base_attributes{};  // `confirmed_attributes` before the buffered writes.
   bool is_writing_back = false;
+  const FileState* awaited_input = nullptr;  // Set while its next commit waits in drain_inputs.
   std::uint64_t write_sequence = 0;     // FileTable::get_sequence after the last buffered write.
   LockLeases::Pin lease_pin;            // For the buffered writes.
   std::optional<WriteFailure> failure;  // Cleared when this client truncates the file to zero.
@@ -118,7 +119,7 @@ class FileTable {
   // Buffered bytes get their time at the commit, and an output must not be older than an input.
   // So if they are read, drain_inputs stores them before any later write or creation.
   void record_buffered_read(ObjectId file) { buffered_inputs_.insert(file); }
-  Task<void> drain_inputs(runtime::MonotonicTime deadline, const FileState* output = nullptr);
+  Task<void> drain_inputs(runtime::MonotonicTime deadline, FileState* output = nullptr);
   // Stores the writes in external caches and buffers. Fails if any write to `file` was lost, or its
   // locks have expired.
   Task<Result<void>> flush_for_publication(const Call& call, ObjectId file);
@@ -135,7 +136,8 @@ class FileTable {
                                           Via via);
 
  private:
-  enum class EvictedCaches : std::uint8_t { kAll, kWritable };
+  // With kNone, the caches only write back.
+  enum class EvictedCaches : std::uint8_t { kAll, kWritable, kNone };
 
   // Does not wait for a buffer that has no write after `skipped_sequence`, unless that is 0.
   Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches,

@@ -95,7 +95,7 @@ std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
       baseline.empty() ? open_baseline_.empty()
                        : !open_baseline_.empty() && offset >= open_block_.get_end_offset();
   if (writer != writer_ || credentials.uid != credentials_.uid || lease != lease_ ||
-      origin.caller != origin_.caller || !fits_baseline) {
+      !origin.has_same_locks(origin_) || !fits_baseline) {
     seal();
   }
   if (open_block_.is_empty()) {
@@ -187,10 +187,9 @@ void WriteBuffer::discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_
   for (SealedBlock& sealed : sealed_blocks_) {
     if (is_refused(sealed)) refused_blocks.push_back(&sealed);
     const auto has_same_writer = [&sealed](const SealedBlock* refused) {
-      const SharedCaller& caller = refused->origin.caller;
+      const std::int64_t process = refused->origin.process;
       return refused->writer == sealed.writer &&
-             (!caller || !sealed.origin.caller ||
-              caller->ancestry.front() == sealed.origin.caller->ancestry.front());
+             (process == 0 || sealed.origin.process == 0 || process == sealed.origin.process);
     };
     if (std::ranges::any_of(refused_blocks, has_same_writer))
       sealed.is_discarded = sealed.writer->has_discarded_writes = true;
@@ -291,7 +290,7 @@ std::vector<WriteBlock*> WriteBuffer::select_batch() {
         inline_bytes > kMaxInlineBytes) {
       break;
     }
-    if (sealed.origin.caller != first.origin.caller) break;
+    if (!sealed.origin.has_same_locks(first.origin)) break;
     batch.push_back(&sealed.block);
     if (!sealed.changes.expired()) break;
   }

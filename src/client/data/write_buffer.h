@@ -108,7 +108,7 @@ class WriteBuffer {
     std::string baseline;  // If not empty, only the changes against it are stored.
     Credentials credentials;
     std::uint64_t lease = 0;
-    WriteOrigin origin;  // Of the first write. The others differ only by a later sequence.
+    WriteOrigin origin;  // Of the first write. The others have the same locks.
     std::shared_ptr<Writer> writer;
     WriteCondition condition = WriteCondition::kNone;
     bool is_discarded = false;

@@ -12,8 +12,14 @@ namespace {
 
 constexpr std::size_t kMaxHoldersPerLock = 64;
 constexpr std::size_t kMaxExpiredLockCount = 65536;
+constexpr std::size_t kMaxReducedCallerCount = 256;
 
 }  // namespace
+
+void LockFence::record_grant(const HeldLock& lock) {
+  held_locks_[lock].unlock_sequence = kMaxSequence;
+  reduced_callers_.clear();
+}
 
 void LockFence::add_holder(const HeldLock& lock, SharedCaller holder) {
   const auto entry = held_locks_.find(lock);
@@ -27,6 +33,7 @@ void LockFence::add_holder(const HeldLock& lock, SharedCaller holder) {
   // A dropped holder that still runs has the file open.
   if (holders.size() == kMaxHoldersPerLock) holders.erase(holders.end() - (kMaxHoldersPerLock / 2));
   holders.push_back(std::move(holder));
+  reduced_callers_.clear();
 }
 
 void LockFence::record_unlock_request(const HeldLock& lock, std::uint64_t sequence) {
@@ -37,6 +44,7 @@ void LockFence::record_unlock_request(const HeldLock& lock, std::uint64_t sequen
 
 void LockFence::record_release(const HeldLock& lock, bool has_expired) {
   const auto entry = held_locks_.extract(lock);
+  reduced_callers_.clear();
   if (!entry || !has_expired) return;
   expired_locks_.push_back({lock.first, std::move(entry.mapped()), allocate_sequence()});
   if (expired_locks_.size() > kMaxExpiredLockCount) {
@@ -45,8 +53,16 @@ void LockFence::record_release(const HeldLock& lock, bool has_expired) {
   }
 }
 
-SharedCaller LockFence::resolve_opener(std::int32_t thread) const {
-  return resolver_ != nullptr ? resolver_->resolve_opener(thread) : nullptr;
+SharedCaller LockFence::resolve_opener(std::int32_t thread, std::uint32_t uid) const {
+  return resolver_ != nullptr ? resolver_->resolve_opener(thread, uid) : nullptr;
+}
+
+bool LockFence::is_recorded_holder(std::int64_t process, const HeldLock& lock) const {
+  const auto entry = held_locks_.find(lock);
+  return entry != held_locks_.end() &&
+         std::ranges::any_of(entry->second.holders, [process](const SharedCaller& holder) {
+           return holder->ancestry.front() == process;
+         });
 }
 
 bool LockFence::depends_on_lock(const WriteOrigin& origin, const HeldLock& lock) const {
@@ -58,11 +74,33 @@ bool LockFence::depends_on_lock(const WriteOrigin& origin, const HeldLock& lock)
 Task<WriteOrigin> LockFence::resolve_origin(std::int32_t thread, std::uint32_t uid,
                                             std::uint64_t sequence) {
   WriteOrigin origin{.sequence = sequence};
-  const bool precedes_release =
-      !expired_locks_.empty() && sequence < expired_locks_.back().release_sequence;
-  if (resolver_ != nullptr && (has_locks() || precedes_release))
-    origin.caller = co_await resolver_->resolve_caller(thread, uid);
+  const auto precedes_release = [&] {
+    return !expired_locks_.empty() && sequence < expired_locks_.back().release_sequence;
+  };
+  if (resolver_ == nullptr || (!has_locks() && !precedes_release())) co_return origin;
+  origin.caller = co_await resolver_->resolve_caller(thread, uid);
+  origin.process = origin.caller->ancestry.front();
+  if (precedes_release()) co_return origin;
+  if (reduced_callers_.size() >= kMaxReducedCallerCount) reduced_callers_.clear();
+  const auto [reduced, is_new] = reduced_callers_.try_emplace(origin.caller);
+  if (is_new) reduced->second = reduce_caller(*origin.caller);
+  origin.caller = reduced->second;
   co_return origin;
+}
+
+SharedCaller LockFence::reduce_caller(const Caller& caller) const {
+  Caller reduced;
+  for (const auto& [lock, record] : held_locks_) {
+    const auto ancestor = std::ranges::find_if(record.holders, [&](const SharedCaller& holder) {
+      return absl::c_linear_search(caller.ancestry, holder->ancestry.front());
+    });
+    if (ancestor == record.holders.end()) {
+      if (caller.files.contains(lock.first)) reduced.files.insert(lock.first);
+    } else if (!absl::c_linear_search(reduced.ancestry, (*ancestor)->ancestry.front())) {
+      reduced.ancestry.push_back((*ancestor)->ancestry.front());
+    }
+  }
+  return reduced == Caller() ? nullptr : std::make_shared<Caller>(std::move(reduced));
 }
 
 Task<Result<void>> LockFence::confirm_locks(const WriteOrigin& origin,

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "client/locks/lock_leases.h"
@@ -20,7 +21,8 @@ using HeldLock = std::pair<ObjectId, LockOwner>;
 
 // A snapshot of what relates a process to locks.
 struct Caller {
-  std::vector<std::int64_t> ancestry;     // Its own id, then those of its ancestors.
+  // Its own id, then those of its ancestors. A negative id stands for several processes.
+  std::vector<std::int64_t> ancestry;
   absl::flat_hash_set<ObjectId> files{};  // Open or mapped.
 
   bool operator==(const Caller&) const = default;
@@ -33,6 +35,11 @@ struct WriteOrigin {
   std::uint64_t sequence = 0;  // From LockFence::allocate_sequence.
   // Set for the write-back of an external cache, whose bytes may be older than an unlock request.
   std::optional<ObjectId> cached_file{};
+  std::int64_t process = 0;  // The first id of the caller's ancestry, or 0 if it is unknown.
+
+  [[nodiscard]] bool has_same_locks(const WriteOrigin& other) const {
+    return caller == other.caller || (caller && other.caller && *caller == *other.caller);
+  }
 };
 
 // Implemented by the mount. `thread` is Context::thread or ExternalCache::thread.
@@ -43,7 +50,7 @@ class CallerResolver {
   // Returns the same pointer for as long as the snapshot is unchanged.
   virtual Task<SharedCaller> resolve_caller(std::int32_t thread, std::uint32_t uid) = 0;
   // The result has no files.
-  virtual SharedCaller resolve_opener(std::int32_t thread) = 0;
+  virtual SharedCaller resolve_opener(std::int32_t thread, std::uint32_t uid) = 0;
   // Returns when the unlocks of the already closed descriptors of `file` have been requested.
   virtual Task<void> wait_for_closed_descriptors(ObjectId file) = 0;
 };
@@ -63,7 +70,7 @@ class LockFence {
 
   // Locks. All but the first do nothing unless `lock` is held.
 
-  void record_grant(const HeldLock& lock) { held_locks_[lock].unlock_sequence = kMaxSequence; }
+  void record_grant(const HeldLock& lock);
   void add_holder(const HeldLock& lock, SharedCaller holder);
   // Calls after `sequence` do not depend on `lock`.
   void record_unlock_request(const HeldLock& lock, std::uint64_t sequence);
@@ -75,7 +82,8 @@ class LockFence {
   // External caches
 
   // May return null.
-  [[nodiscard]] SharedCaller resolve_opener(std::int32_t thread) const;
+  [[nodiscard]] SharedCaller resolve_opener(std::int32_t thread, std::uint32_t uid) const;
+  [[nodiscard]] bool is_recorded_holder(std::int64_t process, const HeldLock& lock) const;
   [[nodiscard]] bool depends_on_lock(const WriteOrigin& origin, const HeldLock& lock) const;
 
   // Changes
@@ -103,6 +111,9 @@ class LockFence {
     std::uint64_t release_sequence;
   };
 
+  // Keeps only what makes `caller` a holder, so that the writes of processes with the same locks
+  // share a block. Returns null if it holds none.
+  [[nodiscard]] SharedCaller reduce_caller(const Caller& caller) const;
   [[nodiscard]] bool has_released_expired_lock(const WriteOrigin& origin) const;
   // Prefers a file whose locks have expired.
   [[nodiscard]] std::optional<ObjectId> find_unconfirmed_file(const WriteOrigin& origin) const;
@@ -111,6 +122,7 @@ class LockFence {
   CallerResolver* resolver_ = nullptr;
   std::uint64_t sequence_ = 0;
   std::map<HeldLock, LockRecord> held_locks_;
+  absl::flat_hash_map<SharedCaller, SharedCaller> reduced_callers_;  // For the current locks.
   std::deque<ExpiredLock> expired_locks_;  // In the order of their release.
   // That of the last lock that was dropped from `expired_locks_`. Every earlier change fails.
   std::uint64_t dropped_release_sequence_ = 0;

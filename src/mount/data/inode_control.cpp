@@ -181,7 +181,7 @@ void InodeControl::start_write_back(fuse_ino_t node) {
   if (write_back_nodes_.insert(node).second) scope_.spawn(run_write_back(node));
 }
 
-Task<void> InodeControl::store_pages(fuse_ino_t node) { return call_with_descriptor(node, fsync); }
+Task<bool> InodeControl::store_pages(fuse_ino_t node) { return call_with_descriptor(node, fsync); }
 
 void InodeControl::start_lock_barrier(fuse_ino_t node, runtime::Callback on_finished) {
   scope_.spawn(run_lock_barrier(node, std::move(on_finished)));
@@ -266,15 +266,17 @@ Task<void> InodeControl::run_refresh(SyscallThread& thread, int file, std::uint6
   refresh_changed_.notify_all();
 }
 
-Task<void> InodeControl::call_with_descriptor(fuse_ino_t node, int (*function)(int file)) {
+Task<bool> InodeControl::call_with_descriptor(fuse_ino_t node, int (*function)(int file)) {
   const SyscallThreadPool::Handle thread = co_await threads_.acquire();
-  if (!thread) co_return;
+  if (!thread) co_return false;
   const int inode = co_await refresher_.open_node(*thread, node);
   const auto open_and_call = [inode, function] {
     return function(open(get_descriptor_path(inode).c_str(), O_RDONLY | O_NONBLOCK));
   };
-  if (inode >= 0) co_await thread->run(open_and_call);
+  int status = -1;
+  if (inode >= 0) status = co_await thread->run(open_and_call);
   co_await thread->close_descriptors();
+  co_return status == 0;
 }
 
 Task<void> InodeControl::run_write_back(fuse_ino_t node) {

@@ -48,7 +48,8 @@ class InodeControl {
   // Makes the kernel write all modified pages back, in large WRITEs, if the inode can be reached.
   void start_write_back(fuse_ino_t node);
   // Also waits for those WRITEs, and for the kernel's lock of the inode.
-  Task<void> store_pages(fuse_ino_t node);
+  // Returns false if the inode cannot be reached.
+  Task<bool> store_pages(fuse_ino_t node);
 
   // Calls `on_finished` once a thread of the daemon has had the kernel's lock of the inode, or has
   // failed to reach the inode.
@@ -70,7 +71,7 @@ class InodeControl {
                        runtime::Promise<bool> raised);
   Task<int> refresh_size(SyscallThread& thread, int file, fuse_ino_t node, std::uint64_t size);
   Task<void> run_refresh(SyscallThread& thread, int file, std::uint64_t size);
-  Task<void> call_with_descriptor(fuse_ino_t node, int (*function)(int file));
+  Task<bool> call_with_descriptor(fuse_ino_t node, int (*function)(int file));
   Task<void> run_write_back(fuse_ino_t node);
   Task<void> run_lock_barrier(fuse_ino_t node, runtime::Callback on_finished);
 

@@ -38,6 +38,14 @@ Task<void> refresh_size(OpenFile::Services services, ObjectId id) {
   }
 }
 
+Task<void> store_pages(OpenFile::Services services, ObjectId id) {
+  for (const fuse_ino_t node : services.page_cache.list_open_nodes(id)) {
+    if (!services.page_cache.may_be_modified(node)) continue;
+    if (!co_await services.inode_control.store_pages(node))
+      co_await services.page_cache.start_eviction(node);
+  }
+}
+
 }  // namespace
 
 OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& file, int flags,
@@ -64,10 +72,13 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
                  (uses_direct_io_ || !is_writable_);
   page_cache_.add_descriptor(node, can_modify_pages_, uses_direct_io_, keeps_pages_);
   file_ = client_.open_file(
-      file, ExternalCache{.evict = [services, id = id_] { return services.page_cache.evict(id); },
-                          .is_writable = can_modify_pages_,
-                          .refresh = [services, id = id_] { return refresh_size(services, id); },
-                          .thread = thread});
+      file,
+      ExternalCache{.evict = [services, id = id_] { return services.page_cache.evict(id); },
+                    .is_writable = can_modify_pages_,
+                    .refresh = [services, id = id_] { return refresh_size(services, id); },
+                    .thread = thread,
+                    .uid = credentials_.uid,
+                    .write_back = [services, id = id_] { return store_pages(services, id); }});
   if (!keeps_pages_ && !NodeTable::is_alias(node)) unconfirmed_version_ = file;
 }
 

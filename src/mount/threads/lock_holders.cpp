@@ -1,5 +1,6 @@
 #include "mount/threads/lock_holders.h"
 
+#include <fcntl.h>
 #include <linux/kcmp.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -73,14 +74,19 @@ std::vector<std::int64_t> read_ancestry(pid_t thread) {
 }
 
 // Sends no upcall. Linux shows the inode number from 5.14 on.
-void add_open_files(pid_t thread, std::optional<dev_t> device, Snapshot& snapshot) {
+void add_open_files(pid_t thread, std::optional<dev_t> device, bool requires_read_write,
+                    Snapshot& snapshot) {
   absl::flat_hash_map<int, std::vector<ObjectId>> files_by_mount;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread), error);
        !error && entry != end(entry); entry.increment(error)) {
     std::ifstream file(entry->path());
+    file >> std::oct;
+    const bool is_read_write = (read_field(file, "flags:") & O_ACCMODE) == O_RDWR;
+    file >> std::dec;
     const auto mount_id = static_cast<int>(read_field(file, "mnt_id:"));
-    files_by_mount[mount_id].push_back(ObjectId{read_field(file, "ino:")});
+    if (is_read_write || !requires_read_write)
+      files_by_mount[mount_id].push_back(ObjectId{read_field(file, "ino:")});
     snapshot.lifetime += kLifetimePerDescriptor;
   }
   if (device) {
@@ -97,7 +103,8 @@ void add_mapped_files(pid_t thread, std::optional<dev_t> device, Snapshot& snaps
   std::uint64_t inode = 0;
   for (std::string range, flags, offset, device_number;
        maps >> range >> flags >> offset >> device_number >> inode; skip_line(maps)) {
-    if (flags.ends_with('s') && (!device || device_number == expected_device))
+    if (flags.find('w') != std::string::npos && flags.ends_with('s') &&
+        (!device || device_number == expected_device))
       snapshot.caller.files.insert(ObjectId{inode});
     snapshot.lifetime += kLifetimePerMapping;
   }
@@ -112,14 +119,15 @@ Task<Result<void>> LockHolders::run_change(LockRequest request, Task<Result<void
   fence_.add_holder(request.lock, caller);  // An unlock stores the mapped files of `caller`.
   const auto status = co_await change;
   if (status) {
-    fence_.add_holder(request.lock, resolve_opener(request.opening_thread));
+    fence_.add_holder(request.lock, resolve_opener(request.opening_thread, request.uid));
     fence_.add_holder(request.lock, caller);
   }
   co_return status;
 }
 
-SharedCaller LockHolders::resolve_opener(pid_t thread) {
-  if (!is_identified(thread)) return std::make_shared<Caller>(Caller{{kUnknownThread}});
+SharedCaller LockHolders::resolve_opener(pid_t thread, uid_t uid) {
+  if (!is_identified(thread))
+    return std::make_shared<Caller>(Caller{{-1 - static_cast<std::int64_t>(uid)}});
   remove_expired_entries();
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   CacheEntry& entry = ancestries_[thread];
@@ -129,13 +137,8 @@ SharedCaller LockHolders::resolve_opener(pid_t thread) {
 }
 
 Task<SharedCaller> LockHolders::get_snapshot(pid_t thread, uid_t uid, bool includes_mappings) {
-  if (!is_identified(thread)) {
-    const std::int64_t id = -1 - static_cast<std::int64_t>(uid);
-    SharedCaller& user = snapshots_[{id, false}].caller;
-    if (!user) user = std::make_shared<Caller>(Caller{{id}});
-    co_return user;
-  }
-  const SharedCaller process = resolve_opener(thread);
+  const SharedCaller process = resolve_opener(thread, uid);
+  if (!is_identified(thread)) co_return process;
   const std::pair key(process->ancestry.front(), includes_mappings);
   // While a lock may have expired, the result decides at once whether the call fails.
   if (CacheEntry& entry = snapshots_[key];
@@ -147,7 +150,7 @@ Task<SharedCaller> LockHolders::get_snapshot(pid_t thread, uid_t uid, bool inclu
   }
   const auto snapshot = std::make_shared<Snapshot>(Snapshot{*process});
   const auto read_files = [=, device = device_] {
-    add_open_files(thread, device, *snapshot);
+    add_open_files(thread, device, /*requires_read_write=*/includes_mappings, *snapshot);
     if (includes_mappings) add_mapped_files(thread, device, *snapshot);
     return 0;
   };

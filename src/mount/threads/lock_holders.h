@@ -40,7 +40,7 @@ class LockHolders final : public client::CallerResolver {
   Task<client::SharedCaller> resolve_caller(pid_t thread, uid_t uid) override {
     return get_snapshot(thread, uid, /*includes_mappings=*/false);
   }
-  client::SharedCaller resolve_opener(pid_t thread) override;
+  client::SharedCaller resolve_opener(pid_t thread, uid_t uid) override;
   Task<void> wait_for_closed_descriptors(ObjectId file) override {
     return locks_.wait_for_closed_descriptors(file);
   }
@@ -53,6 +53,7 @@ class LockHolders final : public client::CallerResolver {
     std::optional<LockRequest> last_request{};
   };
 
+  // With `includes_mappings`, the files are those that `thread` can modify through a mapping.
   Task<client::SharedCaller> get_snapshot(pid_t thread, uid_t uid, bool includes_mappings);
   void remove_closed_lock_file(CacheEntry& entry) const;
   void remove_expired_entries();

@@ -18,7 +18,9 @@ class SingleProcessResolver final : public client::CallerResolver {
                                             std::uint32_t /*uid*/) override {
     co_return caller_;
   }
-  client::SharedCaller resolve_opener(std::int32_t /*thread*/) override { return caller_; }
+  client::SharedCaller resolve_opener(std::int32_t /*thread*/, std::uint32_t /*uid*/) override {
+    return caller_;
+  }
   Task<void> wait_for_closed_descriptors(ObjectId /*file*/) override { co_return; }
 
  private:
@@ -51,19 +53,25 @@ TEST(ResentMutationTest, StoredReplyDoesNotRaiseTheVersionOfACachedListing) {
       simulation.run_task(holder->create_file({}, locks, "lock", {})).value().attributes.id;
   ASSERT_TRUE(simulation.run_task(
       holder->set_lock({}, lock, {}, {.mode = LockMode::kExclusive}, OnLockConflict::kFail)));
+  const auto other = cluster.create_client();
+  ASSERT_TRUE(simulation.run_task(other->lookup({}, kRootId, "locks")));
   SingleProcessResolver resolver(lock);
   dynamic_cast<client::ExtendedClient&>(*holder.operator->())
       .get_lock_fence()
       .set_resolver(&resolver);
 
   // The reply is lost, and the next attempt waits for a renewal.
-  simulation.get_network().block_direction(SimulatedCluster::get_address(1),
-                                           holder.get_process().get_address());
-  cluster.stop_server(2);
-  cluster.stop_server(3);
+  for (const std::uint32_t server : cluster.list_running_servers()) {
+    simulation.get_network().block_direction(SimulatedCluster::get_address(server),
+                                             holder.get_process().get_address());
+  }
   bool has_returned = false;
   runtime::TaskScope scope;
   scope.spawn(create_output(holder, has_returned));
+  simulation.run_for(3s);
+  ASSERT_TRUE(simulation.run_task(other->lookup({}, kRootId, "output")));
+  cluster.stop_server(2);
+  cluster.stop_server(3);
   simulation.run_for(20s);
   simulation.get_network().heal_partitions();
   scope.spawn(poll_listing(holder, has_returned));

@@ -405,6 +405,21 @@ TEST_F(UnstoredWritesTest, BufferedBytesThatWereReadAreStoredBeforeLaterOutputs)
             read_stored_file(output.id).attributes.modification_time);
 }
 
+TEST_F(UnstoredWritesTest, CommitsOfTwoFilesThatWereReadBackDoNotWaitForEachOther) {
+  const std::unique_ptr<File> first = std::move(file_);
+  open_new_file(results_);
+  const runtime::Duration start_time = simulation_.get_time();
+  for (std::uint64_t offset = 0; offset < 16 * kMebibyte; offset += kMebibyte) {
+    for (File* file : {first.get(), file_.get()}) {
+      ASSERT_TRUE(run_task(file->write({}, offset, std::string(kMebibyte, 'x'))));
+      ASSERT_TRUE(run_task(file->read({}, offset, 1)));
+      simulation_.run_for(200us);
+    }
+  }
+  ASSERT_TRUE(run_task(first->flush({})) && run_task(file_->flush({})));
+  EXPECT_LT(simulation_.get_time() - start_time, 1500ms);
+}
+
 TEST(BufferedInputTest, UnavailableInputDelaysOnlyOneCreationInAnotherPartition) {
   SimulatedCluster cluster{1, {}, /*server_count=*/3, {.replica_count = 1}};
   simulation::Simulation& simulation = cluster.get_simulation();
