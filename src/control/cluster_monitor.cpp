@@ -27,6 +27,12 @@ void ClusterMonitor::record_server(const ServerHealth& health, runtime::Duration
   server.start_id = health.status.start_id();
   server.feature_version = health.status.feature_version();
   server.is_recovering = health.status.is_recovering();
+  if (health.status.is_disk_stalled()) {
+    server.stall_duration =
+        server.stall_duration ? *server.stall_duration + elapsed : runtime::Duration::zero();
+  } else {
+    server.stall_duration.reset();
+  }
   const proto::Space& space = health.status.disk_space();
   server.available_bytes =
       space.total_bytes() == 0 ? std::nullopt : std::optional(space.available_bytes());

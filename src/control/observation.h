@@ -19,7 +19,8 @@ struct ServerObservation {
   std::uint64_t start_id = 0;
   std::uint32_t feature_version = 0;
   bool is_recovering = false;
-  std::optional<std::uint64_t> available_bytes;  // Release 0.1.0 does not report it.
+  std::optional<std::uint64_t> available_bytes;     // Release 0.1.0 does not report it.
+  std::optional<runtime::Duration> stall_duration;  // Empty unless its disk is stalled.
 };
 
 struct GroupObservation {

@@ -19,6 +19,7 @@ struct ControlOptions {
   // A LOST server becomes ACTIVE once it has answered every poll for this long.
   runtime::Duration rejoin_delay = std::chrono::seconds(2);
   // A move is replaced or cancelled once its new server has been unreachable for this long.
+  // A repair also gets another server once the disk of the first has been stalled for this long.
   runtime::Duration move_target_timeout = std::chrono::seconds(10);
   // Moves that a server receives at a time, for metadata and again for chunks. Balancing uses at
   // most half, so that a repair can always start.

@@ -50,7 +50,9 @@ class KindPlanner {
 
   void repair_groups(std::vector<Placement*> groups) {
     for (const Placement* group : groups) account_group(*group, 1);
-    std::erase_if(groups, [&](const Placement* group) { return !needs_repair(*group); });
+    std::erase_if(groups, [&](const Placement* group) {
+      return !needs_repair(*group) && !has_stalled_target(*group);
+    });
     std::ranges::sort(groups, {}, [&](const Placement* group) {
       return std::tuple(GroupId{group->group()} != kControlGroup,
                         observe(*group).caught_up_servers.size(), group->group());
@@ -120,12 +122,11 @@ class KindPlanner {
       sizes_.add_load(server, count * get_weight(group));
     }
     // A move that cannot make progress must not keep others from starting.
-    if (group.move().add_server() == kNoServer || !observe(group).has_leader() ||
-        has_dead_target(group))
+    if (group.move().add_server() == kNoServer || !can_commit(group) || has_dead_target(group))
       return;
     incoming_counts_[group.move().add_server()] += count;
     incoming_bytes_[group.move().add_server()] += count * get_required_bytes(group);
-    outgoing_counts_[get_sender(group)] += count;
+    if (!has_stalled_target(group)) outgoing_counts_[get_sender(group)] += count;
   }
 
   [[nodiscard]] std::uint32_t get_sender(const Placement& group) const {
@@ -162,6 +163,25 @@ class KindPlanner {
            (!server.is_reachable && server.duration >= options_.move_target_timeout);
   }
 
+  [[nodiscard]] bool is_stalled(std::uint32_t server) const {
+    return observation_.get_server(server).stall_duration.has_value();
+  }
+
+  // A group keeps its leader if its majority includes a stalled disk, but completes no move.
+  [[nodiscard]] bool can_commit(const Placement& group) const {
+    const GroupObservation& observed = observe(group);
+    const auto stalled_count = std::ranges::count_if(
+        observed.caught_up_servers, [&](std::uint32_t server) { return is_stalled(server); });
+    if (stalled_count == 0) return observed.has_leader();
+    return 2 * (std::ssize(observed.caught_up_servers) - stalled_count) >
+           std::ssize(observed.voters);
+  }
+
+  [[nodiscard]] bool has_stalled_target(const Placement& group) const {
+    return can_commit(group) && observation_.get_server(group.move().add_server()).stall_duration >=
+                                    options_.move_target_timeout;
+  }
+
   // Returns a member that has to be replaced, an unreachable one if possible, or kNoServer.
   [[nodiscard]] std::uint32_t find_leaving_member(const Placement& group) const {
     std::uint32_t leaving = kNoServer;
@@ -174,7 +194,7 @@ class KindPlanner {
   }
 
   [[nodiscard]] bool needs_repair(const Placement& group) const {
-    if (!observe(group).has_leader()) return false;
+    if (!can_commit(group)) return false;
     const bool has_leaving_member = find_leaving_member(group) != kNoServer;
     if (!group.has_move())
       return has_leaving_member || std::cmp_less(group.servers_size(), group_size_);
@@ -189,7 +209,7 @@ class KindPlanner {
     const bool can_cancel =
         old_source == kNoServer || observation_.get_server(old_source).is_reachable;
     if (!can_cancel) {
-      if (!has_dead_target(group)) return;
+      if (!has_dead_target(group) && !has_stalled_target(group)) return;
       hit_probe<"control.source_and_target_of_move_dead">();
       source = old_source;
     }
@@ -200,6 +220,8 @@ class KindPlanner {
       // Waiting for the best target keeps the repair balanced.
       const std::uint64_t byte_count = get_required_bytes(group);
       const std::uint32_t target = find_target(others, byte_count);
+      // A stalled target keeps its move unless another server is better.
+      if (is_stalled(target) && has_stalled_target(group) && !has_dead_target(group)) return;
       const bool has_room = !needs_space(group) || can_receive(target, byte_count);
       if (has_room && has_capacity(group, target, 1)) return start_move(group, source, target);
       if (!has_room) ++space_blocked_count_;
@@ -223,7 +245,7 @@ class KindPlanner {
            topology_.get_neighbors(others.empty() ? source : others.front())) {
         const bool evens_loads =
             weight > 0 && sizes_.is_transfer_worthwhile(source, target, weight);
-        if ((!evens_loads && old_excess == 0) || target == source ||
+        if ((!evens_loads && old_excess == 0) || target == source || is_stalled(target) ||
             !topology_.can_join(target, others) ||
             !can_receive(target, get_required_bytes(group) + observe(group).stored_bytes))
           continue;
@@ -239,16 +261,16 @@ class KindPlanner {
     if (has_capacity(group, target, 0.5)) start_move(group, source, target);
   }
 
-  // Prefers space for `byte_count` bytes, then a low excess span, then a low load. May return
-  // kNoServer.
+  // Prefers space for `byte_count` bytes, then a disk that is not stalled, then a low excess span,
+  // then a low load. May return kNoServer.
   [[nodiscard]] std::uint32_t find_best_server(ServerSpan candidates, ServerSpan members,
                                                const LoadTable& loads,
                                                std::uint64_t byte_count) const {
     std::uint32_t best = kNoServer;
-    std::tuple<bool, int, double> best_cost;
+    std::tuple<bool, bool, int, double> best_cost;
     for (const std::uint32_t server : candidates) {
       if (!topology_.can_join(server, members)) continue;
-      const std::tuple cost(!can_receive(server, byte_count),
+      const std::tuple cost(!can_receive(server, byte_count), is_stalled(server),
                             topology_.get_excess_span(members, server), loads.get_load(server));
       if (best == kNoServer || cost < best_cost)
         std::tie(best, best_cost) = std::pair(server, cost);
@@ -262,7 +284,7 @@ class KindPlanner {
                                        ? kNoServer
                                        : find_best_server(topology_.get_neighbors(members.front()),
                                                           members, sizes_, byte_count);
-    return neighbor != kNoServer && can_receive(neighbor, byte_count)
+    return neighbor != kNoServer && can_receive(neighbor, byte_count) && !is_stalled(neighbor)
                ? neighbor
                : find_best_server(topology_.get_ring(), members, sizes_, byte_count);
   }

@@ -112,6 +112,7 @@ const ClusterObservation& ModelCluster::poll_servers(runtime::Duration elapsed) 
     ServerHealth& server = health.servers.emplace_back(ServerHealth{.info = info});
     if (stopped_servers_.contains(info.id())) server.error = Error::kUnavailable;
     server.status.set_start_id(start_counts_[info.id()] + 1);
+    server.status.set_is_disk_stalled(stalled_servers.contains(info.id()));
     if (available_bytes.contains(info.id())) {
       server.status.mutable_disk_space()->set_total_bytes(UINT64_MAX);
       server.status.mutable_disk_space()->set_available_bytes(available_bytes[info.id()]);
@@ -133,7 +134,12 @@ GroupHealth ModelCluster::poll_group(const proto::GroupPlacement& group,
 
   proto::GroupPlacement current = group;
   proto::ReplicaStatus& leader = health.leader.emplace();
-  if (group.has_move() && !are_moves_stalled && is_running(group.move().add_server())) {
+  const auto writable_count = std::ranges::count_if(group.servers(), [&](std::uint32_t server) {
+    return is_running(server) && !stalled_servers.contains(server);
+  });
+  if (group.has_move() && !are_moves_stalled && 2 * writable_count > group.servers_size() &&
+      is_running(group.move().add_server()) &&
+      !stalled_servers.contains(group.move().add_server())) {
     protocol::finish_move(current);
     leader.mutable_membership()->set_move_version(group.move().version());
   }
