@@ -19,6 +19,8 @@ constexpr std::size_t kBytesPerPong = 256 * kKibibyte;
 // A bulk query counts as a request of this size, which limits how many wait ahead of other
 // clients'.
 constexpr std::size_t kBulkQueryBytes = 256 * kKibibyte;
+// If none of a connection's bulk queries succeeds for this long, they count as blocked.
+constexpr runtime::Duration kBulkProgressTimeout = std::chrono::milliseconds(200);
 // The limit on the number of requests also bounds the memory of those up to this size.
 constexpr std::size_t kSmallRequestBytes = 2 * kKibibyte;
 // Replaces max_queued_bytes for clients while the shard's buffers are more than half full.
@@ -36,6 +38,10 @@ bool is_part_of_transaction(const proto::Request& request) {
 // writes and unlock of the lock's holder.
 bool is_lock_wait(const proto::Request& request) {
   return request.query().test_file_lock().waits();
+}
+
+bool is_bulk_request(const proto::Request& request) {
+  return request.has_scan() || protocol::is_bulk_query(request.query());
 }
 
 // With these a removed server learns of its removal and whether its groups can serve without it,
@@ -200,8 +206,8 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   if (!sender_) request.clear_forwarding_server();
   if (request.forwarding_server() == 0) request.set_connection_id(accepts_notifications_ ? id_ : 0);
   if (peer_.squashes_root) squash_root(request);
-  const bool is_bulk = request.has_scan() || protocol::is_bulk_query(request.query());
-  const std::size_t charged_bytes = std::max(frame_bytes, is_bulk ? kBulkQueryBytes : 0);
+  const std::size_t charged_bytes =
+      std::max(frame_bytes, is_bulk_request(request) ? kBulkQueryBytes : 0);
   if (!has_capacity_for(request, charged_bytes)) return send_error(call_id, Error::kOverloaded);
   server_.requests_.spawn(run_request(shared_from_this(), std::move(request), charged_bytes));
 }
@@ -218,11 +224,16 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   const std::size_t wait_count = is_lock_wait(request) ? 1 : 0;
   session->lock_wait_count_ += wait_count;
   const runtime::MonotonicTime start_time = session->frame_time_;
+  const std::size_t bulk_bytes = is_bulk_request(request) ? charged_bytes : 0;
+  if (session->active_bulk_bytes_ == 0) session->bulk_progress_time_ = start_time;
+  session->active_bulk_bytes_ += bulk_bytes;
   proto::Response response = co_await server.handler_.handle_request(request);
   const runtime::MonotonicTime now = server.loop_.get_monotonic_time();
   if (request.has_mutation() && response.error() == 0) {
     server.load_monitor_.record_mutation(start_time, now);
   }
+  if (bulk_bytes > 0 && response.error() == 0) session->bulk_progress_time_ = now;
+  session->active_bulk_bytes_ -= bulk_bytes;
   session->lock_wait_count_ -= wait_count;
   server.active_request_bytes_ -= shard_bytes;
   session->active_request_bytes_ -= charged_bytes;
@@ -278,6 +289,8 @@ bool Session::has_capacity_for(const proto::Request& request, std::size_t charge
                                 2 * active_count >= shard_limit)) {
     return false;
   }
+  if (active_bulk_bytes_ >= server_.options_.max_active_request_bytes && is_bulk_request(request))
+    return false;
   // A chunk that is refused has already crossed the link, and the shard bounds their bytes.
   if (request.has_store_chunk()) return active_count < shard_limit;
   const bool has_memory =
@@ -300,8 +313,12 @@ bool Session::exceeds_fair_share() const {
 }
 
 bool Session::has_too_many_requests() const {
-  return active_call_ids_.size() >= server_.options_.max_active_requests ||
-         active_request_bytes_ >= server_.options_.max_active_request_bytes;
+  if (active_call_ids_.size() >= server_.options_.max_active_requests) return true;
+  const std::size_t max_bytes = server_.options_.max_active_request_bytes;
+  if (active_request_bytes_ < max_bytes) return false;
+  // Listings that wait for an unavailable partition must not delay the connection's other requests.
+  return active_request_bytes_ - active_bulk_bytes_ >= max_bytes ||
+         server_.loop_.get_monotonic_time() < bulk_progress_time_ + kBulkProgressTimeout;
 }
 
 bool Session::is_queue_full() const {

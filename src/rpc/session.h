@@ -71,6 +71,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::uint64_t highest_call_id_ = 0;
   absl::flat_hash_set<std::uint64_t> active_call_ids_;
   std::size_t active_request_bytes_ = 0;
+  std::size_t active_bulk_bytes_ = 0;          // The part of bulk queries.
+  runtime::MonotonicTime bulk_progress_time_;  // When the first started, or the latest succeeded.
   std::size_t lock_wait_count_ = 0;
   std::size_t buffer_bytes_ = 0;  // As last measured.
   bool is_waiting_for_turn_ = false;
