@@ -44,6 +44,21 @@ Task<void> evict(ExternalCache cache, bool keeps_bytes, Notifier& evicted) {
   evicted.notify_all();
 }
 
+// Returns whether `file` was truncated to zero after `write_time`, then written, and then changed
+// as by a rename. A truncation alone may be the start of a rerun that is still writing.
+Task<Result<bool>> check_rewritten(Session& session, Attributes file, Timestamp write_time) {
+  if (!session.is_feature_active(protocol::Feature::kBufferReports) || file.size == 0 ||
+      file.change_time == file.modification_time) {
+    co_return false;
+  }
+  // A write without extents changes nothing.
+  const Call call;
+  const WriteTarget target{.file = file.id, .max_truncation_time = write_time};
+  const auto status = co_await commit_blocks(session, call, target, {});
+  if (!status && status.error() != Error::kWouldBlock) co_return status.error();
+  co_return !status;
+}
+
 }  // namespace
 
 Task<Result<void>> FileTable::synchronize(const Call& call, ObjectId file) {
@@ -152,6 +167,7 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
     state->write_sequence = ++sequence_;
     buffered_inputs_.erase(state->id);
     if (lease_pin) state->lease_pin = LockLeases::copy_pin(lease_pin);
+    state->write_time = session_.estimate_commit_time();
     offset += byte_count;
     data.remove_prefix(byte_count);
     if (!state->is_writing_back) scope_.spawn(write_back(state));
@@ -250,7 +266,7 @@ Task<void> FileTable::drain_inputs(runtime::MonotonicTime deadline, FileState* o
 Task<Result<void>> FileTable::flush_for_publication(const Call& call, ObjectId file) {
   const auto drained = co_await evict_and_drain(call, file, EvictedCaches::kWritable);
   const auto state = find(file);
-  if (state && state->failure) co_return state->failure->error;
+  if (state && state->failure && !state->failure->is_superseded) co_return state->failure->error;
   if (!drained) co_return drained;
   co_return co_await lock_leases_.confirm_lease(file, call.deadline);
 }
@@ -339,7 +355,8 @@ void FileTable::record_commit(FileState& state, const Attributes& attributes,
   new_commits_[state.id] = {attributes, ++sequence_};
 }
 
-void FileTable::record_failure(ObjectId file, Error error, bool has_only_abandoned_writes) {
+void FileTable::record_failure(ObjectId file, Error error, bool has_only_abandoned_writes,
+                               std::optional<Timestamp> write_time) {
   const auto state = find(file);
   if (!state) return;
   get_logger().warn("buffered writes to object {} were lost: {}", to_underlying(file),
@@ -348,9 +365,13 @@ void FileTable::record_failure(ObjectId file, Error error, bool has_only_abandon
   ++state->cache_epoch;
   if (state->failure && !state->failure->has_only_abandoned_writes)
     has_only_abandoned_writes = false;
+  const Timestamp loss_time = std::max({write_time.value_or(session_.estimate_commit_time()),
+                                        state->buffer.get_reporter().get_base_change_time(),
+                                        state->failure ? state->failure->write_time : Timestamp()});
   state->failure = {.error = error,
                     .sequence = ++state->failure_count,
-                    .has_only_abandoned_writes = has_only_abandoned_writes};
+                    .has_only_abandoned_writes = has_only_abandoned_writes,
+                    .write_time = loss_time};
   state->buffer.record_loss();
   if (!state->is_writing_back) scope_.spawn(write_back(state));
   if (!state->is_watching_failure) scope_.spawn(watch_failure(state));
@@ -385,9 +406,11 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
       record_commit(*state, *attributes, start_sequence);
       state->base_attributes = *attributes;
     } else if (attributes.error() == Error::kWouldBlock) {
-      record_failure(state->id, Error::kOutcomeUnknown, /*has_only_abandoned_writes=*/true);
+      record_failure(state->id, Error::kOutcomeUnknown, /*has_only_abandoned_writes=*/true,
+                     state->write_time);
     } else {
-      record_failure(state->id, attributes.error());
+      record_failure(state->id, attributes.error(), /*has_only_abandoned_writes=*/false,
+                     state->write_time);
     }
   }
   buffered_inputs_.erase(state->id);
@@ -399,10 +422,20 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
 // Keeps `state` while it has a failure and the file has a name that a rename could publish.
 Task<void> FileTable::watch_failure(std::shared_ptr<FileState> state) {
   state->is_watching_failure = true;
+  Timestamp checked_change_time;
   while (state->failure) {
     co_await runtime::sleep_for(session_.get_loop(), kFailurePollInterval);
     const auto file = co_await get_attributes(session_, {}, state->id, Via::kHandle);
     if (file.has_error(Error::kStale)) break;
+    if (!file || !state->failure || file->change_time == checked_change_time) continue;
+    const std::uint64_t failure_count = state->failure_count;
+    const auto is_rewritten = co_await check_rewritten(session_, *file, state->failure->write_time);
+    if (!is_rewritten || !state->failure || state->failure_count != failure_count) continue;
+    checked_change_time = file->change_time;
+    if (*is_rewritten) {
+      state->failure->is_superseded = state->failure->is_reported = true;
+      break;
+    }
   }
   state->is_watching_failure = false;
   update_unflushed(*state);

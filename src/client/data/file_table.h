@@ -34,6 +34,9 @@ struct FileState {
     std::uint64_t sequence = 0;  // `failure_count` after this failure.
     bool is_reported = false;    // A File has returned it.
     bool has_only_abandoned_writes = false;
+    Timestamp write_time;  // Of the last lost write.
+    // Another client has rewritten the file. Only the Files that were open still get the error.
+    bool is_superseded = false;
 
     [[nodiscard]] bool affects_writer(const Writer& writer) const {
       return !has_only_abandoned_writes || writer.has_discarded_writes || !writer.has_written;
@@ -55,6 +58,7 @@ struct FileState {
   std::optional<WriteFailure> failure;  // Cleared when this client truncates the file to zero.
   std::uint64_t failure_count = 0;      // Includes cleared failures.
   bool is_watching_failure = false;
+  Timestamp write_time{};         // The estimated server time of the last buffered write.
   std::uint64_t cache_epoch = 0;  // Increases whenever cached extents may be out of date.
   std::list<RegisteredCache> external_caches;
   SharedCaller cache_openers;      // Has all their ancestries. Null until it is needed.
@@ -102,7 +106,9 @@ class FileTable {
   // Returns how often writes to any file were lost.
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
   // Records that accepted writes to `file` were lost. Does nothing if `file` has no state.
-  void record_failure(ObjectId file, Error error, bool has_only_abandoned_writes = false);
+  // `write_time` is that of the last of them, by default the current time.
+  void record_failure(ObjectId file, Error error, bool has_only_abandoned_writes = false,
+                      std::optional<Timestamp> write_time = std::nullopt);
 
   // Buffers `data` as WriteBuffer::write does. Fails at the deadline, with Error::kLockLost for
   // kExpiredLease, or with the error of an earlier write that is lost meanwhile. If `data` is from

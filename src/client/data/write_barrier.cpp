@@ -187,11 +187,28 @@ class WriteBarrier {
 
   // A commit after the change time of `operand` shows that its client is still storing writes.
   void add_operand(const Result<Attributes>& operand) {
+    operands_.push_back(operand ? operand->id : ObjectId{});
     if (!operand) return;
     // The commits to the files of a directory do not change it.
     const Timestamp time = operand->type == ObjectType::kDirectory ? session_.estimate_commit_time()
                                                                    : operand->change_time;
     time_ = has_time() ? std::max(time_, time) : time;
+  }
+
+  // The time applies only to the objects of add_operand. Makes the rename conditional on them, or
+  // clears the time if an entry is known to name another.
+  void require_operands(RenamedEntry& source, RenamedEntry& target) {
+    const std::array entries{&source, &target};
+    for (std::size_t index = 0; index < operands_.size(); ++index) {
+      std::optional<ObjectId>& expected_object = entries.at(index)->expected_object;
+      if (!expected_object) expected_object = operands_[index];
+      if (expected_object != operands_[index]) return clear_operands();
+    }
+  }
+
+  void clear_operands() {
+    operands_.clear();
+    time_ = Timestamp::max();
   }
 
   // Returns false at the timeout, which excludes the attempts, because an outage delays writers
@@ -217,12 +234,13 @@ class WriteBarrier {
   runtime::EventLoop& loop_ = session_.get_loop();
   FileTable& files_;
   Timestamp time_ = Timestamp::max();
+  std::vector<ObjectId> operands_;
   runtime::Duration wait_duration_{};
 };
 
 Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& call,
                               RenamedEntry source, RenamedEntry target, RenameMode mode,
-                              Timestamp write_barrier_time) {
+                              WriteBarrier& barrier) {
   WriteOrigin origin;
   Call fenced_call = call;
   fenced_call.origin = &origin;
@@ -232,7 +250,7 @@ Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& ca
       if (!lost_writes) co_return lost_writes.error();
       if (lost_writes->empty()) {
         source.expected_object = target.expected_object = std::nullopt;
-        co_return co_await rename(session, fenced_call, source, target, mode, write_barrier_time);
+        co_return co_await rename(session, fenced_call, source, target, mode, Timestamp::max());
       }
     }
     const bool is_first_attempt = attempt == 0;
@@ -245,9 +263,12 @@ Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& ca
     if (mode == RenameMode::kExchange)
       moved_files.push_back(target.expected_object.value_or(ObjectId{}));
     origin = co_await resolve_publisher(session, call, std::move(moved_files));
-    status = co_await rename(session, fenced_call, source, target, mode, write_barrier_time);
+    barrier.require_operands(source, target);
+    status = co_await rename(session, fenced_call, source, target, mode, barrier.get_time());
     if (!status.has_error(Error::kWouldBlock)) co_return status;
-    if (target.required_object && !source.expected_change_time) co_return status;
+    if (source.expected_change_time) continue;
+    if (target.required_object && !barrier.has_time()) co_return status;
+    barrier.clear_operands();
   }
 }
 
@@ -256,10 +277,10 @@ Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& ca
 Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call call,
                                     RenamedEntry source, RenamedEntry target, RenameMode mode) {
   for (WriteBarrier barrier(session, files);;) {
-    const auto status =
-        co_await try_rename(session, files, call, source, target, mode, barrier.get_time());
+    const auto status = co_await try_rename(session, files, call, source, target, mode, barrier);
     if (!WriteBarrier::is_blocked(status)) co_return status;
     if (!barrier.has_time()) {
+      barrier.clear_operands();
       barrier.add_operand(co_await lookup(session, call, source.directory, source.name));
       if (mode == RenameMode::kExchange) {
         barrier.add_operand(co_await lookup(session, call, target.directory, target.name));
