@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
 #include <cstdio>
 #include <filesystem>
 #include <iostream>
@@ -23,6 +24,7 @@ namespace tetherfs::cli {
 namespace {
 
 constexpr std::uint32_t kBlockBytes = kMebibyte;
+constexpr std::chrono::seconds kProgressQueryTimeout{10};
 
 struct FsArguments {
   std::filesystem::path config_path;
@@ -71,6 +73,20 @@ std::string read_input(std::size_t length) {
   return data;
 }
 
+// A slow link needs longer than one timeout for the buffered writes, so the flush is repeated while
+// the stored size of `id` grows. The writing client's own queries would include its buffer.
+Result<void> flush_while_growing(BlockingFile& file, ObjectId id, std::uint64_t stored_bytes,
+                                 const std::filesystem::path& config_path) {
+  while (true) {
+    const Result<void> status = file.flush();
+    if (!status.has_error(Error::kUnavailable)) return status;
+    BlockingClient observer(config_path, {.timeout = kProgressQueryTimeout}, {.cache_bytes = 0});
+    const Result<Attributes> stored = observer.get_attributes(id);
+    if (!stored || stored->size <= stored_bytes) return status;
+    stored_bytes = stored->size;
+  }
+}
+
 void create_file(BlockingClient& client, const FsArguments& arguments) {
   const std::string& path = arguments.path;
   validate_trailing_slash(path, ObjectType::kFile);
@@ -82,7 +98,7 @@ void create_file(BlockingClient& client, const FsArguments& arguments) {
   for (std::uint64_t offset = attributes.size; std::feof(stdin) == 0; offset += kBlockBytes) {
     get_value(path, file.write(offset, read_input(kBlockBytes)));
   }
-  get_value(path, file.flush());
+  get_value(path, flush_while_growing(file, attributes.id, attributes.size, arguments.config_path));
 }
 
 void print_file(BlockingClient& client, const FsArguments& arguments) {

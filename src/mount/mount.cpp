@@ -116,7 +116,8 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
                   (first_drain ? kShutdownTimeout : kFirstDrainTimeout).count());
   }
   are_writes_stored = is_drained && state.client.get_lost_write_count() == lost_write_count;
-  // Only now, so that no write of a process that believes it holds a lock follows the unlock.
+  co_await state.client.wait_for_cancelled_mutations();
+  // Only now, so that no change of a process that believes it holds a lock follows the unlock.
   if (!co_await state.client.release_all_locks({.timeout = kUnlockTimeout})) {
     spdlog::error(
         "file locks remain until they expire: the cluster did not release them within {} s",
