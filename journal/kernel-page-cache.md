@@ -203,7 +203,7 @@ database's pages after it takes it. It locks the log too, or a mount whose locks
 | `RWF_APPEND` | `generic_write_checks` sets the position to `i_size`, and `fuse_write_flags` passes on only the flags of the descriptor and those for syncing. The upcall equals that of a `pwrite` at this offset |
 | `sendfile`, `splice` | `fuse_splice_read` calls `filemap_splice_read`, without the `fuse_update_attributes` of `fuse_cache_read_iter` |
 | Locks on directories | `fuse_dir_operations` has neither `lock` nor `flock`, so the kernel locks locally |
-| `syncfs` | `fuse_sync_fs` returns unless `fc->sync_fs` is set, as for virtiofs. A later kernel adds the opt-in `FUSE_HAS_SYNCFS`. The `INIT` of 7.3 does not offer it, so the daemon [uses a dirty inode](bug-syncfs-stores-nothing.md) |
+| `syncfs` | `fuse_sync_fs` returns unless `fc->sync_fs` is set, as for virtiofs. A later kernel adds the opt-in `FUSE_HAS_SYNCFS`. The `INIT` of 7.3 does not offer it, so it could not be tested and is not used |
 
 The daemon can act at a lock, and now raises the kernel's size there. `RWF_APPEND` and `sendfile` under a lock are therefore right
 (`LockGivesSendfileAndAppendFlagTheCurrentSize`). It costs one query per lock.

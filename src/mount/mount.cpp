@@ -123,7 +123,6 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
         "file locks remain until they expire: the cluster did not release them within {} s",
         kUnlockTimeout.count());
   }
-  state.sync_marker.stop();
   co_await state.syscall_threads.stop();
   co_await state.client.close_cache();
   co_await state.workers.wait_until_idle();

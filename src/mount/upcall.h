@@ -15,7 +15,6 @@
 #include "mount/device/busy_poller.h"
 #include "mount/device/reply_writer.h"
 #include "mount/device/signal_watcher.h"
-#include "mount/device/sync_marker.h"
 #include "mount/fuse.h"
 #include "mount/link_count_guard.h"
 #include "mount/locks/kernel_locks.h"
@@ -72,7 +71,6 @@ struct MountState {
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   InodeControl inode_control{loop, session, workers, syscall_threads, permissions};
   InodeSizes sizes{loop, client, page_cache, inode_control};
-  SyncMarker sync_marker{loop, client, session, syscall_threads, page_cache, inode_control};
   TruncationFilter truncation_filter{};
   LargeWriteQueue large_writes{loop};
   LinkCountGuard link_counts{loop, client, nodes, syscall_threads, permissions};

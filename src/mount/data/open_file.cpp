@@ -55,7 +55,6 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
       page_cache_(services.page_cache),
       inode_control_(services.inode_control),
       sizes_(services.sizes),
-      sync_marker_(services.sync_marker),
       node_(node),
       id_(file.id),
       credentials_(std::move(credentials)),
@@ -140,7 +139,6 @@ Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offse
                                                std::uint32_t length) {
   const auto page_upcall = page_cache_.track_page_upcall(node_);
   page_cache_.start_read(node_);
-  co_await sync_marker_.track_node(node_);
   const auto read_range = [=, this] { return file_->read(get_context(), offset, length); };
   auto data = co_await sizes_.read_pages(node_, id_, offset, length, thread, read_range);
   if (data) page_cache_.finish_read(node_, offset, length, *data);
@@ -260,9 +258,8 @@ Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::s
   if (!status) co_return status;
   start_watch();
   // O_SYNC includes the bit of O_DSYNC.
-  if ((request.flags & (O_DSYNC | O_DIRECT)) != 0) co_return co_await file_->flush(context);
-  co_await sync_marker_.track_node(node_);
-  co_return {};
+  if ((request.flags & (O_DSYNC | O_DIRECT)) == 0) co_return status;
+  co_return co_await file_->flush(context);
 }
 
 void OpenFile::start_watch() {

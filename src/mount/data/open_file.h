@@ -7,7 +7,6 @@
 
 #include "mount/data/inode_sizes.h"
 #include "mount/data/writer_set.h"
-#include "mount/device/sync_marker.h"
 #include "mount/fuse.h"
 #include "tetherfs/client.h"
 
@@ -22,7 +21,6 @@ class OpenFile {
     PageCache& page_cache;
     InodeControl& inode_control;
     InodeSizes& sizes;
-    SyncMarker& sync_marker;
   };
 
   // `file` must have been read during the open(2) of `node` with `flags` by `thread`, and
@@ -84,7 +82,6 @@ class OpenFile {
   PageCache& page_cache_;
   InodeControl& inode_control_;
   InodeSizes& sizes_;
-  SyncMarker& sync_marker_;
   const fuse_ino_t node_;
   const ObjectId id_;
   const Credentials credentials_;

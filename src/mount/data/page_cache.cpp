@@ -107,10 +107,6 @@ bool PageCache::may_have_pages(fuse_ino_t node) const {
   return open_node && open_node->may_have_pages;
 }
 
-bool PageCache::may_have_writable_pages(fuse_ino_t node) const {
-  return may_be_modified(node) || (has_page_upcalls(node) && find_node(node)->writer_count > 0);
-}
-
 bool PageCache::may_be_modified(fuse_ino_t node) const {
   const auto open_node = find_node(node);
   return open_node && open_node->baselines.get_byte_count() > 0;

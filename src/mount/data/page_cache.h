@@ -73,8 +73,6 @@ class PageCache {
   [[nodiscard]] bool may_have_modified_pages() const { return baseline_bytes_ > 0; }
   // Each is false for a node without a descriptor.
   [[nodiscard]] bool may_have_pages(fuse_ino_t node) const;
-  // Unlike may_be_modified, this includes the pages of an unanswered READ.
-  [[nodiscard]] bool may_have_writable_pages(fuse_ino_t node) const;
   [[nodiscard]] bool may_be_modified(fuse_ino_t node) const;
   [[nodiscard]] bool may_be_modified(fuse_ino_t node, std::uint64_t offset,
                                      std::uint64_t length) const;

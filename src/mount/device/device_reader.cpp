@@ -53,7 +53,6 @@ void DeviceReader::read_upcalls() {
     byte_count += result;
     state_.poller.record_upcall();
     const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
-    if (state_.sync_marker.try_serve_upcall(header)) continue;  // Needs the kernel's node id.
     const fuse_ino_t root_node = state_.nodes.get_kernel_node(FUSE_ROOT_ID);
     if (!translate_root_node(state_.session, root_node, buffer_)) continue;
     if (has_waiting_caller(header) &&

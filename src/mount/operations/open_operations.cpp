@@ -18,8 +18,8 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
   fuse_file_info reply{};
   std::unique_ptr<OpenFile> file;
   if (object.type == ObjectType::kFile) {
-    const OpenFile::Services services{state.loop,          state.client, state.page_cache,
-                                      state.inode_control, state.sizes,  state.sync_marker};
+    const OpenFile::Services services{state.loop, state.client, state.page_cache,
+                                      state.inode_control, state.sizes};
     file = std::make_unique<OpenFile>(services, node, object, flags, upcall.get_thread(),
                                       context.credentials);
     file->set_cache_flags(reply);
