@@ -37,8 +37,7 @@ For a caller that `/proc` does not show, `RWF_APPEND` cannot be detected: `fuse_
 so its `WRITE` equals that of a plain write at the kernel's size.
 
 Locks on directories and stores of an unchanged value [send nothing
-either](kernel-page-cache.md#calls-on-which-the-daemon-cannot-act). `ETXTBSY` across mounts was not attempted: it needs a
-lock per `execve` and a request per `open` for writing.
+either](kernel-page-cache.md#calls-on-which-the-daemon-cannot-act).
 
 **Test.** `AppendFlagKeepsARemoteAppend`, `NoAppendFlagOverwrites`, `LockLowersTheSizeAfterARemoteTruncation`,
 `DirectReadRaisesTheSize`, `MountAsyncCallTest`, and `KnownIssueMountDataTest` for what is open.

@@ -20,7 +20,10 @@ sent during an `lseek`, which then waited for its own lock (`SeekFinishesWhileAn
 **Open.** With a cached descriptor, `lseek` and `read` send the same upcall, which proceeds after 2 s. The wait for the
 lock of an alias has that limit too. The daemon does
 not wait if it cannot reach the inode. The permission check of `setxattr` holds the lock and cannot be told from a `stat`,
-so it waits for the whole timeout (`KnownIssueInodeLockTest`). A shorter one would leave more sizes old after `fstat`.
+so it waits for the whole timeout (`KnownIssueInodeLockTest`). In both cases the daemon sees a `GETATTR` of thread 0 and a held
+lock, whose holder the kernel does not show. A shorter timeout would replace this delay by old sizes after `fstat`. Taking the lock
+right after each `SETATTR` would only narrow the case, and the daemon's descriptor would make an `umount` after `tar` fail with `EBUSY`.
+Neither was built.
 
 **Test.** `DelayedCallerOfUtimensatDoesNotRestoreAnOldSize`, in both kinds of PID namespace, and
 `CallsUnderTheInodeLockFinishAfterARemoteAppend`.

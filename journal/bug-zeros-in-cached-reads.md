@@ -13,7 +13,13 @@ The split between cached and direct reads is unchanged.
 
 **Open.** By the source, [three windows](../docs/posix.md#files-that-grow-while-they-are-read) remain. None was
 reproduced. The second now needs an append during the `truncate`, because the size is refreshed in the upcall before it
-(`ExtensionEvictsAModifiedPageThatHidesARemoteAppend`).
+(`ExtensionEvictsAModifiedPageThatHidesARemoteAppend`). No further patch was built, for these reasons:
+
+| Window | Why it stays |
+| --- | --- |
+| A preempted `sendfile` or `splice` | `filemap_splice_read` takes a reference to the page and then reads the size. An eviction does not wait for references, and a cached page causes no upcall, so the daemon does not know the thread. Each growth would have to wait for every runnable thread of the host |
+| An extending `truncate` with a modified last page | The kernel blocks write-back (`fuse_set_nowrite`) before it sends the `SETATTR`, and until it has applied the size. The page therefore cannot be evicted first. A reply with the old size would give `SIGBUS` inside the extended file |
+| A page fault during two resizes | The `READ` [must get zeros or an error](bug-page-read-fails-during-resizes.md). An error is `SIGBUS` for the mapping, and readers share its page |
 
 **Test.** `CachedReadsGetNoZerosDuringAppendsAndTruncations`. The black-box scenarios `truncate` and `follow`, and four
 cluster tests, have cached readers again.
