@@ -170,10 +170,9 @@ class KindPlanner {
   // A group keeps its leader if its majority includes a stalled disk, but completes no move.
   [[nodiscard]] bool can_commit(const Placement& group) const {
     const GroupObservation& observed = observe(group);
-    const auto stalled_count = std::ranges::count_if(
-        observed.caught_up_servers, [&](std::uint32_t server) { return is_stalled(server); });
-    if (stalled_count == 0) return observed.has_leader();
-    return 2 * (std::ssize(observed.caught_up_servers) - stalled_count) >
+    const auto is_writable = [&](std::uint32_t server) { return !is_stalled(server); };
+    if (std::ranges::all_of(observed.voters, is_writable)) return observed.has_leader();
+    return 2 * std::ranges::count_if(observed.caught_up_servers, is_writable) >
            std::ssize(observed.voters);
   }
 

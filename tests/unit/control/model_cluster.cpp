@@ -147,6 +147,11 @@ GroupHealth ModelCluster::poll_group(const proto::GroupPlacement& group,
   *leader.mutable_membership()->mutable_replicas() = current.replicas();
   std::ranges::copy_if(current.servers(), std::back_inserter(health.caught_up_servers), is_running);
   leader.set_leader(health.caught_up_servers.front());
+  // A stalled replica is caught up until its group has a new entry.
+  if (group.has_move()) {
+    std::erase_if(health.caught_up_servers,
+                  [&](std::uint32_t server) { return stalled_servers.contains(server); });
+  }
   leader.set_stored_bytes(stored_bytes[group.group()]);
   const double request_count =
       request_rates[group.group()] * std::chrono::duration<double>(elapsed).count();
