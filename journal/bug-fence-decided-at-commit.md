@@ -28,14 +28,15 @@ Independent testers (models) found three regressions in the first version.
 | --- | --- | --- |
 | Processes that shared a descriptor needed a commit per write while anybody held a lock | An origin keeps only what makes its caller a holder, so equal locks share a block | `LockFenceTest` |
 | An expiry discarded a job's mapped stores to a file that the holder only read | Only `O_RDWR` descriptors and writable mappings count, and unidentified openers have a user | `MappedStoreToAFileThatAHolderOnlyReadsIsStored` |
-| An unlock dropped the pages of a descendant during its direct read into them | It writes such pages back and keeps them. It still drops those of the locking process, whose mapping then shows the next holder's writes | `MountUnidentifiedUnlockTest` |
+| An unlock dropped the pages of a descendant during its direct read into them | Undone for descendants and unidentified processes, unless the lock has expired. Only writing their pages back left a parent 5 SQLite commits in 8.8 s | `KnownIssueUnidentifiedUnlockTest` |
 
 **The library** still fences only the locked file, because a call does not name its lock owner. Making the client the holder
 of all its locks was tried. The simulator then reported violations in 11 of 100 seeds, which were not analyzed. That rule lets one
 task's expired lock fail the calls and discard the buffers of every other task.
 
 **Limits.** A process that receives a locked descriptor over a socket is a holder only from its next snapshot, 20 ms
-plus 1 ms per descriptor later. An unidentified holder is not fenced under another user id.
+plus 1 ms per descriptor later. An unidentified holder is not fenced under another user id. Mapped stores are not fenced
+for a process that only has the lock file open, such as an orphan (`KnownIssueExpiredLockTest`).
 
 **Test.** `MountWriteFenceTest`, `MountExpiredLockTest`, `MountUnidentifiedHolderTest`, `MountUnlockMappingTest`,
 `UploadThatOutlastsTheUnlockOfAnExpiredLockIsFenced`.

@@ -24,10 +24,13 @@ reports, which would otherwise block a rerun's output.
 of a directory checks its own. That needs no request and no other partition, and the blocking file is one of the directory's
 entries. It misses subdirectories, further hard links, and files that were moved in from another partition. Finding those
 takes a walk of the tree or a query to every partition, so any unavailable partition would stop a directory's rename.
+The leader's clock dates the rename, so a writer that has seen a faster clock is missed for the difference after its last commit.
 
 **Truncation.** It removes the record of a running writer too, whose later writes were then unrecorded. Now each write compares the
 file's change time with that of the last report, and reports again if it is later. The cache usually answers, because a truncation
-recalls it. A write skips this while a commit is in progress, since that commit reports again. Keeping recent records at a
+recalls it. A write skips this while a commit is in progress, since that commit reports again. Without a lease it
+also skips it for 10 times the last query's latency, at most 20 ms, and a write in that interval can still be unrecorded: a query per
+write made small writes 4 to 10 times slower. Keeping recent records at a
 truncation was rejected: a rerun directly after a crash could not publish.
 
 **A writer that is already cut off** cannot be covered while its `write` returns. The servers and the publisher receive the same
@@ -41,7 +44,6 @@ store. A record for each mapped file is the rejected record from `open` to `clos
 **Test.** `UnstoredWritesTest`, `AnotherMountDoesNotPublishAFileWithALostWrite`. `KnownIssueUnstoredWritesTest` shows the
 remainder.
 
-**Cost.** Not measured: one more commit each time a buffer stops being empty, so two per `write` and `fsync`. Without a
-cache, one query per buffered write. A file that
+**Cost.** Not measured: one more commit each time a buffer stops being empty, so two per `write` and `fsync`. A file that
 a crashed host was writing cannot be renamed until it is truncated; it can be copied and removed. With a buffered write
 to its `LOG` at the kill, RocksDB 7.8 did not open, and `logrotate` failed. LevelDB and `O_APPEND` logs were not affected.

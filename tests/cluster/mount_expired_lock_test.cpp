@@ -157,6 +157,29 @@ TEST_F(MountExpiredLockTest, MappedStoreBeforeTheUnlockDoesNotAffectTheRerun) {
   EXPECT_EQ(read_content(b / "out"), "two");
 }
 
+using KnownIssueExpiredLockTest = MountExpiredLockTest;
+
+TEST_F(KnownIssueExpiredLockTest, MappedStoreOfAHolderThatOnlyHasTheLockFileOpenIsNotFenced) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor data = open_file(a / "data", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  auto locker = std::async(std::launch::async, [&] {
+    return run_command({"flock", a / "lock", "bash", "-c",
+                        R"(mkdir "$1/locked"; until [ -d "$1/done" ]; do sleep 0.05; done)",
+                        "locker", b});
+  });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+  expire_lock_of_a("lock");
+  EXPECT_EQ(try_rename(a / "locked", a / "renamed"), EIO);
+  mapping.store("new");
+  const int error = mapping.sync();
+  std::filesystem::create_directory(b / "done");
+  EXPECT_EQ(locker.get().exit_status, 0);
+  expect_known_issue(error == 0 && read_content(b / "data") == "new",
+                     "the mapped store of an expired holder is stored");
+}
+
 class MountUnidentifiedHolderTest : public MountExpiredLockTest {
  protected:
   MountUnidentifiedHolderTest() { pid_namespace = PidNamespace::kOwn; }

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -74,24 +75,21 @@ TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingOfAFileThatAnotherThreadHas
   EXPECT_EQ(read_content(b / "data"), "new");
 }
 
-class MountUnidentifiedUnlockTest : public MountTest {
+class KnownIssueUnidentifiedUnlockTest : public MountTest {
  protected:
-  MountUnidentifiedUnlockTest() { pid_namespace = PidNamespace::kOwn; }
+  KnownIssueUnidentifiedUnlockTest() { pid_namespace = PidNamespace::kOwn; }
 };
 
-TEST_F(MountUnidentifiedUnlockTest, UnlockStoresAndKeepsPagesThatMayBeOfAnotherProcess) {
+TEST_F(KnownIssueUnidentifiedUnlockTest, UnlockSkipsTheMappingOfAnotherFile) {
   write_text_file(a / "data", "old");
   const FileDescriptor data = open_file(a / "data", O_RDWR);
   const SharedMapping mapping(data, 3);
-  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
   mapping.store("new");
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
-  unsigned char page_flags = 0;
-  ASSERT_EQ(get_errno(mincore(mapping.get_address(), 3, &page_flags)), 0);
-  EXPECT_EQ(page_flags & 1, 1);
-  EXPECT_EQ(read_content(b / "data"), "new");
+  // The kernel may write the page back at any time.
+  expect_known_race(read_content(b / "data") == "old", "the next holder misses the mapped store");
 }
 
 TEST_F(MountUnlockMappingTest, UnlockStoresAnInheritedMapping) {

@@ -8,6 +8,12 @@
 #include "protocol/conversions.h"
 
 namespace tetherfs::client {
+namespace {
+
+constexpr int kValidationIntervalFactor = 10;  // Times the latency of a query.
+constexpr runtime::Duration kMaxValidationInterval = std::chrono::milliseconds(20);
+
+}  // namespace
 
 void BufferReporter::set_base_change_time(Timestamp change_time) {
   base_change_time_ = estimated_write_time_ = change_time;
@@ -25,9 +31,16 @@ void BufferReporter::record_write(bool is_lock_confirmed) {
 }
 
 Task<void> BufferReporter::validate_report(runtime::MonotonicTime deadline) {
-  if (!is_pending_ || !reported_change_time_) co_return;
+  const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
+  if (!is_pending_ || !reported_change_time_ || start_time < next_validation_time_) co_return;
   const Call call{.deadline = deadline};
   const auto file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
+  // Without a lease, each write would need a query.
+  if (!session_.view_cache(call).find_attributes(file_, /*access_mask=*/0)) {
+    const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+    next_validation_time_ =
+        now + std::min(kValidationIntervalFactor * (now - start_time), kMaxValidationInterval);
+  }
   if (!is_pending_ || !reported_change_time_ ||
       (file && file->change_time <= *reported_change_time_))
     co_return;

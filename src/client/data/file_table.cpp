@@ -214,19 +214,25 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
 
 Task<void> FileTable::drain_files_written_since(std::uint64_t sequence, HeldLock lock) {
   const Call call;
+  const auto no_ancestry = std::make_shared<Caller>();
   std::vector<Task<Result<void>>> drains;
   for (const ObjectId file : unflushed_) {
     const auto state = find(file);
     if (!state) continue;
-    if (file != lock.first && fence_.depends_on_lock(get_cache_origin(*state), lock)) {
+    const auto is_of_holder = [&](const RegisteredCache& cache) {
+      const std::int64_t process = cache.opener ? cache.opener->ancestry.front() : 0;
+      return process > 0 && fence_.is_recorded_holder(process, lock);
+    };
+    // Descendants and unidentified processes count only after an expiry: each unlock would store
+    // their unrelated mappings.
+    WriteOrigin origin = get_cache_origin(*state);
+    if (origin.caller && lock_leases_.get_lease(lock.first) != kExpiredLease)
+      origin.caller = no_ancestry;
+    if (file != lock.first && std::ranges::any_of(state->external_caches, is_of_holder)) {
+      drains.push_back(evict_and_drain(call, file, EvictedCaches::kWritable, sequence));
+    } else if (file != lock.first && fence_.depends_on_lock(origin, lock)) {
       // Dropping the pages of another process could discard its direct I/O into them.
-      const auto is_of_holder = [&](const RegisteredCache& cache) {
-        const std::int64_t process = cache.opener ? cache.opener->ancestry.front() : 0;
-        return process > 0 && fence_.is_recorded_holder(process, lock);
-      };
-      const bool drops_pages = std::ranges::any_of(state->external_caches, is_of_holder);
-      drains.push_back(evict_and_drain(
-          call, file, drops_pages ? EvictedCaches::kWritable : EvictedCaches::kNone, sequence));
+      drains.push_back(evict_and_drain(call, file, EvictedCaches::kNone, sequence));
     } else if (state->write_sequence > sequence) {
       drains.push_back(drain(call, file));
     }
