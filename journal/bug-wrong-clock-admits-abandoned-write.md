@@ -8,12 +8,14 @@ rerun had truncated, synced and published.
 **Cause.** The [fence](bug-exiting-writer-overwrites-rerun.md) compared the truncation's time with the client's estimate
 of the servers' time at the write.
 
-**Fix.** An abandoned write is stored only if its writer had seen the last truncation. The estimate now decides only
-whether a refused write blocks publication. Bounding the estimate by the partition's own replies was rejected: a leader
-with a slow clock can still stamp the truncation.
+**Fix.** The write is stored only if its writer had seen the last truncation, or if the leader's monotonic clock proves
+that the truncation came first. The estimate decides only whether a refused write blocks publication. The first attempt
+had no such proof, and lost the write of a second rank that had opened one output with `O_TRUNC`. Exempting running
+processes from the fence then let a blocked `close` overwrite its rerun.
 
 **Test.** `WrongClockDoesNotLetAnAbandonedWriteOverwriteTheRerun`,
-`AbandonedWriteAfterAnUnseenTruncationBlocksPublication`.
+`UnseenEarlierTruncationDoesNotDiscardAWriteInAnOutage`.
 
-**Cost.** A process that writes and exits in an outage loses that write if another client truncated the file before the
-outage and after the process's last call on it. The file then cannot be published.
+**Cost.** Each replica keeps 4,096 truncations in memory. The proof fails after a restart of the leader, or if the
+truncation preceded the write by less than a tenth of the outage, because clock rates may differ by 10%. The write is
+then lost, with an error (`LongOutageHidesThatATruncationPrecededTheWrite`).

@@ -9,6 +9,7 @@
 #include "metadata/leader/leader.h"
 #include "metadata/operations/validation.h"
 #include "metadata/path_resolver.h"
+#include "metadata/recent_truncations.h"
 #include "metadata/row_preloader.h"
 #include "metadata/state/cell_validation.h"
 #include "protocol/features.h"
@@ -69,6 +70,7 @@ class PartitionReplica final : public Partition {
     if (recycled_count != 0 && replica_.get_applying_term() == last_led_term_) {
       shard_.counters.numbers_recycled += recycled_count;
     }
+    record_truncation(command, applied);
     if (leader_) leader_->on_command_applied(applied);
     commands_.get_parser(index).forget_command();
     return std::move(applied.outcome);
@@ -155,6 +157,11 @@ class PartitionReplica final : public Partition {
       if (leader != leader_) status = Error::kNotLeader;
     }
     if (status) status = co_await leader->handle_request(effective_request, response);
+    const proto::GetAttributesRequest& query = request.query().get_attributes();
+    if (status && query.reports_last_truncation() && !query.objects().empty()) {
+      truncations_.report_truncation(query.objects(0),
+                                     *response.mutable_query()->mutable_get_attributes());
+    }
     finish_response(shard_, status, response);
     co_return response;
   }
@@ -162,6 +169,15 @@ class PartitionReplica final : public Partition {
   std::uint64_t get_object_count() const override { return state_.header->object_count(); }
 
  private:
+  void record_truncation(const proto::PartitionCommand& command, const AppliedCommand& applied) {
+    const proto::SetAttributesRequest& changes = command.mutate().mutation().set_attributes();
+    if (!changes.has_size() || changes.size() != 0) return;
+    const auto* outcome = std::any_cast<MutateOutcome>(&applied.outcome);
+    if (outcome != nullptr && outcome->reply && outcome->reply->reply().has_attributes()) {
+      truncations_.record_truncation(outcome->reply->reply().attributes());
+    }
+  }
+
   void stop_leader() {
     if (leader_) std::exchange(leader_, nullptr)->stop();
     state_.extents.get_snapshots() = {};
@@ -171,6 +187,7 @@ class PartitionReplica final : public Partition {
   replication::Replica& replica_;
   PartitionState state_;
   CommandWindow commands_;
+  RecentTruncations truncations_{shard_.loop};
   std::shared_ptr<Leader> leader_;
   Term last_led_term_ = 0;
   std::uint64_t previous_undo_count_ = 0;  // Before the last command.

@@ -19,6 +19,29 @@ void BufferReporter::set_base_change_time(Timestamp change_time) {
   base_change_time_ = estimated_write_time_ = change_time;
 }
 
+Task<bool> BufferReporter::adopt_earlier_truncation(runtime::MonotonicTime write_time) {
+  if (!is_enabled()) co_return false;
+  const runtime::MonotonicTime return_time =
+      std::clamp(overdue_time_, write_time, write_time + kTimeout);
+  proto::Query query;
+  proto::GetAttributesRequest& request = *query.mutable_get_attributes();
+  request.add_objects(to_underlying(file_));
+  request.set_via_descriptor(true);
+  request.set_reports_last_truncation(true);
+  const Call call;
+  const auto reply = co_await session_.send_query(call, get_partition(file_), std::move(query));
+  if (!reply) co_return false;
+  const auto& truncation = reply->get_attributes().last_truncation();
+  const Timestamp change_time = protocol::decode_time(truncation.change_time());
+  const std::chrono::milliseconds min_age(truncation.min_age_milliseconds());
+  if (change_time <= base_change_time_ ||
+      session_.get_loop().get_monotonic_time() - min_age > return_time) {
+    co_return false;
+  }
+  base_change_time_ = change_time;
+  co_return true;
+}
+
 void BufferReporter::record_write(bool is_lock_confirmed) {
   if (is_lock_confirmed)
     estimated_write_time_ = std::max(estimated_write_time_, session_.estimate_commit_time());
@@ -54,6 +77,7 @@ Task<bool> BufferReporter::wait_until_reported(runtime::MonotonicTime deadline) 
   while (reported_write_count_ < write_count) {
     if (co_await reported_.wait(deadline)) continue;
     is_overdue_ = has_unreported_writes();
+    overdue_time_ = deadline;
     co_return false;
   }
   co_return true;

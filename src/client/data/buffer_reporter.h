@@ -57,6 +57,7 @@ class BufferReporter {
   std::optional<Timestamp> reported_change_time_;  // Empty while a report is being sent.
   runtime::MonotonicTime return_time_;             // The unreported writes wait until this.
   runtime::MonotonicTime next_validation_time_ = runtime::MonotonicTime::min();
+  runtime::MonotonicTime overdue_time_;  // When a write last stopped waiting for its report.
   std::uint64_t write_count_ = 0;
   std::uint64_t started_write_count_ = 0;  // `write_count_` at the last start_report.
   std::uint64_t reported_write_count_ = 0;

@@ -218,6 +218,8 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
       attributes = upload_status.error();
     }
     if (attributes.has_error(Error::kWouldBlock)) {
+      if (co_await reporter_.adopt_earlier_truncation(sealed_blocks_.front().first_write_time))
+        continue;
       discard_blocks(
           [&](const SealedBlock& sealed) { return sealed.condition >= commit_condition_; });
       continue;
@@ -260,7 +262,8 @@ void WriteBuffer::seal() {
                             .credentials = credentials_,
                             .lease = lease_,
                             .origin = std::exchange(origin_, {}),
-                            .writer = writer_});
+                            .writer = writer_,
+                            .first_write_time = first_write_time_});
   uploads_.spawn(upload(sealed_blocks_.back()));
 }
 

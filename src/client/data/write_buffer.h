@@ -110,6 +110,7 @@ class WriteBuffer {
     std::uint64_t lease = 0;
     WriteOrigin origin;  // Of the first write. The others have the same locks.
     std::shared_ptr<Writer> writer;
+    runtime::MonotonicTime first_write_time;
     WriteCondition condition = WriteCondition::kNone;
     bool is_discarded = false;
     std::optional<Result<void>> upload_status;

@@ -42,7 +42,7 @@ class ForcedRecoveryPlanTest : public testing::Test {
 
   ForcedRecoveryPlan plan_without(const std::set<std::uint32_t>& lost_servers) {
     stop_servers(lost_servers);
-    return plan_forced_recovery(health_, lost_servers, /*epoch=*/1);
+    return plan_forced_recovery(health_, lost_servers, /*clock_epoch=*/1);
   }
 
   ClusterHealth health_{.map = std::make_shared<const proto::ClusterMap>()};

@@ -312,15 +312,13 @@ TEST_F(UnstoredWritesTest, OnlyALaterTruncationViolatesTheWeakerCondition) {
   EXPECT_EQ(read_stored_file(attributes_.id).data, "");
 }
 
-// Only clocks could tell this order from that of the next test.
-TEST_F(UnstoredWritesTest, AbandonedWriteAfterAnUnseenTruncationBlocksPublication) {
+TEST_F(UnstoredWritesTest, UnseenEarlierTruncationDoesNotDiscardAWriteInAnOutage) {
   ASSERT_TRUE(truncate_file());
   simulation_.run_for(50ms);
   disconnect_writer();
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
-  EXPECT_FALSE(reconnect_and_flush());
-  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+  EXPECT_TRUE(reconnect_and_flush());
 }
 
 TEST_F(UnstoredWritesTest, WrongClockDoesNotLetAnAbandonedWriteOverwriteTheRerun) {
@@ -462,6 +460,16 @@ TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesALostWriteFromAnother
   lose_write_at_lock_expiry();
   ASSERT_FALSE(reconnect_and_flush());
   EXPECT_TRUE(publish_directory());
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, LongOutageHidesThatATruncationPrecededTheWrite) {
+  ASSERT_TRUE(truncate_file());
+  disconnect_writer();
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
+  simulation_.run_for(20s);
+  EXPECT_FALSE(reconnect_and_flush());
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
 }
 
 TEST_F(KnownIssueUnstoredWritesTest, RenameDirectlyAfterACrashWaitsForTheWriter) {
