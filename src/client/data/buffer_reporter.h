@@ -22,6 +22,9 @@ class BufferReporter {
   // The latest change time of the file that is known to precede the unstored writes.
   void set_base_change_time(Timestamp change_time);
   [[nodiscard]] Timestamp get_base_change_time() const { return base_change_time_; }
+  // Raises that time to a truncation that is proved to precede the write that started at
+  // `write_time`. Returns whether it has risen.
+  Task<bool> adopt_earlier_truncation(runtime::MonotonicTime write_time);
   [[nodiscard]] bool is_enabled() const;
 
   // A write under a lock that may have expired does not count against a later truncation.
