@@ -10,14 +10,13 @@ using namespace std::chrono_literals;
 // Sends chunks in order. An attempt is repeated after 30 s, and its bytes still use the link.
 class SlowChunkClient final : public rpc::ChunkClient {
  public:
-  static constexpr std::chrono::nanoseconds kTimePerByte{1000};
-
-  explicit SlowChunkClient(runtime::EventLoop& loop) : loop_(loop) {}
+  SlowChunkClient(runtime::EventLoop& loop, runtime::Duration time_per_byte)
+      : loop_(loop), time_per_byte_(time_per_byte) {}
 
   Task<Result<proto::ChunkReference>> write_chunk(ObjectId /*owner*/, SharedBytes data,
                                                   runtime::MonotonicTime deadline) override {
     for (auto now = loop_.get_monotonic_time(); now < deadline; now = loop_.get_monotonic_time()) {
-      idle_time_ = std::max(idle_time_, now) + kTimePerByte * static_cast<int>(data.size());
+      idle_time_ = std::max(idle_time_, now) + time_per_byte_ * static_cast<int>(data.size());
       const runtime::MonotonicTime end_time = std::min({idle_time_, now + 30s, deadline});
       const bool is_delivered = end_time == idle_time_;
       co_await runtime::sleep_for(loop_, end_time - now);
@@ -34,20 +33,37 @@ class SlowChunkClient final : public rpc::ChunkClient {
 
  private:
   runtime::EventLoop& loop_;
+  runtime::Duration time_per_byte_;
   runtime::MonotonicTime idle_time_;
 };
 
-TEST_F(ClientTest, UploadsOverASlowLinkSendEachByteOnce) {
-  runtime::EventLoop& loop = client_process.get_loop();
-  client = create_client(loop, client_process.get_network(), config, {}, [&](rpc::ChunkClient&) {
-    return std::make_unique<SlowChunkClient>(loop);
-  });
+class SlowUploadTest : public ClientTest {
+ protected:
+  void create_slow_client(runtime::Duration time_per_byte) {
+    runtime::EventLoop& loop = client_process.get_loop();
+    client = create_client(loop, client_process.get_network(), config, {}, [&](rpc::ChunkClient&) {
+      return std::make_unique<SlowChunkClient>(loop, time_per_byte);
+    });
+  }
+};
+
+TEST_F(SlowUploadTest, UploadsOverASlowLinkSendEachByteOnce) {
+  constexpr auto kTimePerByte = 1us;
+  create_slow_client(kTimePerByte);
   constexpr int kFileBytes = 64 * kMebibyte;
   const auto file = client->open_file({.id = ObjectId{2}}, std::nullopt);
   ASSERT_TRUE(simulation.run_task(file->write({}, 0, std::string(kFileBytes, 'x'))));
-  const auto transfer_time =
-      std::chrono::ceil<std::chrono::seconds>(SlowChunkClient::kTimePerByte * kFileBytes);
+  const auto transfer_time = std::chrono::ceil<std::chrono::seconds>(kTimePerByte * kFileBytes);
   EXPECT_TRUE(simulation.run_task(file->flush({.timeout = transfer_time + 1s})));
+}
+
+using KnownIssueSlowUploadTest = SlowUploadTest;
+
+TEST_F(KnownIssueSlowUploadTest, ChunkThatTakesLongerThanAnAttemptIsNeverStored) {
+  create_slow_client(8us);
+  const auto file = client->open_file({.id = ObjectId{2}}, std::nullopt);
+  ASSERT_TRUE(simulation.run_task(file->write({}, 0, std::string(kMaxChunkBytes, 'x'))));
+  EXPECT_TRUE(simulation.run_task(file->flush({.timeout = 5min})).has_error(Error::kUnavailable));
 }
 
 }  // namespace
