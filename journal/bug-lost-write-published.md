@@ -20,11 +20,12 @@ reports, which would otherwise block a rerun's output.
 | Waiting until no record is left | The log of a steady writer could not be rotated |
 | A write that waits without limit | No write would be buffered in an outage. It waits 1 s |
 
-**Directories.** Each partition indexes its recorded and marked files by the directory of their first link, and the rename
-of a directory checks its own. That needs no request and no other partition, and the blocking file is one of the directory's
-entries. It misses subdirectories, further hard links, and files that were moved in from another partition. Finding those
-takes a walk of the tree or a query to every partition, so any unavailable partition would stop a directory's rename.
-The leader's clock dates the rename, so a writer that has seen a faster clock is missed for the difference after its last commit.
+**Directories: failed fix.** In 6ad6ec2, each partition indexed its recorded and marked files by directory, and a directory's
+rename checked that index. An independent tester (a model) found that a failover then undid half of an acknowledged rename. No intent locks the index, so
+a new leader that evaluated the staged attempt again saw a later report and aborted it
+(`BufferReportBelowAStagedDirectoryDoesNotChangeTheDecision`). The check also missed subdirectories and files of other partitions, and
+refused `mv work work.failed` after a crash. It was removed. A complete check needs a walk of the tree or a query to every
+partition before the transaction, so any unavailable partition would stop a directory's rename.
 
 **Truncation.** It removes the record of a running writer too, whose later writes were then unrecorded. Now each write compares the
 file's change time with that of the last report, and reports again if it is later. The cache usually answers, because a truncation

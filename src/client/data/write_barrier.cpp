@@ -13,7 +13,6 @@
 #include "client/operations/lookups.h"
 #include "client/operations/queries.h"
 #include "client/run_concurrently.h"
-#include "protocol/conversions.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -187,20 +186,10 @@ class WriteBarrier {
   [[nodiscard]] bool has_time() const { return time_ != Timestamp::max(); }
 
   // A commit after the change time of `operand` shows that its client is still storing writes.
-  Task<void> add_operand(Result<Attributes> operand, runtime::MonotonicTime deadline) {
+  void add_operand(const Result<Attributes>& operand) {
     operands_.push_back(operand ? operand->id : ObjectId{});
-    if (!operand) co_return;
-    Timestamp time = operand->change_time;
-    // The commits to the files of a directory do not change it, so its leader's clock dates them.
-    if (operand->type == ObjectType::kDirectory) {
-      proto::Request request;
-      request.mutable_query()->mutable_get_attributes()->add_objects(to_underlying(operand->id));
-      const auto response =
-          co_await session_.send_request(get_partition(operand->id), std::move(request), deadline);
-      if (!response) co_return;
-      time = protocol::decode_time(response->time());
-    }
-    time_ = has_time() ? std::max(time_, time) : time;
+    if (!operand || operand->type != ObjectType::kFile) return;
+    time_ = has_time() ? std::max(time_, operand->change_time) : operand->change_time;
   }
 
   // The time applies only to the objects of add_operand. Makes the rename conditional on them, or
@@ -289,11 +278,9 @@ Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call cal
     if (!WriteBarrier::is_blocked(status)) co_return status;
     if (!barrier.has_time()) {
       barrier.clear_operands();
-      co_await barrier.add_operand(co_await lookup(session, call, source.directory, source.name),
-                                   call.deadline);
+      barrier.add_operand(co_await lookup(session, call, source.directory, source.name));
       if (mode == RenameMode::kExchange) {
-        co_await barrier.add_operand(co_await lookup(session, call, target.directory, target.name),
-                                     call.deadline);
+        barrier.add_operand(co_await lookup(session, call, target.directory, target.name));
       }
     }
     if (!co_await barrier.wait_for_retry(status.error(), call.deadline))
@@ -312,8 +299,7 @@ Task<Result<Attributes>> flush_and_link(Session& session, FileTable& files, Call
                                              barrier.get_time());
     if (!WriteBarrier::is_blocked(linked)) co_return linked;
     if (!barrier.has_time())
-      co_await barrier.add_operand(co_await get_attributes(session, call, object, Via::kHandle),
-                                   call.deadline);
+      barrier.add_operand(co_await get_attributes(session, call, object, Via::kHandle));
     if (!co_await barrier.wait_for_retry(linked.error(), call.deadline))
       co_return Error::kWritesPending;
   }

@@ -10,8 +10,6 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr std::size_t kFieldBytes = sizeof(std::uint64_t);
-constexpr std::size_t kChangeTimeOffset = kFieldBytes;
-constexpr std::size_t kReportTimeOffset = 2 * kFieldBytes;
 constexpr std::size_t kWriterBytes = Object::kPendingWriterBytes;
 constexpr std::chrono::seconds kMaxReportAge{10};
 // Bounds the size of an ObjectRecord. Further writers are not recorded.
@@ -21,31 +19,10 @@ std::uint64_t read_writer_field(const Object& file, std::size_t offset) {
   return read_big_endian(std::string_view(file.pending_writers).substr(offset, kFieldBytes));
 }
 
-// Compares `write_barrier_time` with the field at `time_offset` of each writer.
-Result<void> check_file(const Object& object, std::size_t time_offset, Timestamp time,
-                        std::optional<std::int64_t> write_barrier_time) {
-  // A client of an earlier release sends no time, and does not know Error::kWriteLost.
-  if (object.has_lost_write) return write_barrier_time ? Error::kWriteLost : Error::kCorrupt;
-  if (!write_barrier_time) return {};
-  Result<void> status;
-  for (std::size_t offset = 0; offset < object.pending_writers.size(); offset += kWriterBytes) {
-    const auto commit_time =
-        static_cast<std::int64_t>(read_writer_field(object, offset + time_offset));
-    if (commit_time > *write_barrier_time) continue;
-    const auto report_time =
-        static_cast<std::int64_t>(read_writer_field(object, offset + kReportTimeOffset));
-    if (protocol::decode_time(report_time) < time - kMaxReportAge) return Error::kWritesOverdue;
-    status = Error::kWritesPending;
-  }
-  return status;
-}
-
 }  // namespace
 
-void apply_buffer_report(ObjectTable& objects, const proto::WriteRequest& request, Timestamp time,
-                         Object& file) {
+void apply_buffer_report(const proto::WriteRequest& request, Timestamp time, Object& file) {
   const proto::BufferReport& report = request.buffer_report();
-  objects.remove_unstored_file(file);
   for (std::size_t offset = 0; offset < file.pending_writers.size(); offset += kWriterBytes) {
     if (read_writer_field(file, offset) != report.client()) continue;
     // A repeated report is no commit, and must not end the wait of a rename.
@@ -66,24 +43,28 @@ void apply_buffer_report(ObjectTable& objects, const proto::WriteRequest& reques
   }
 }
 
-void clear_buffer_reports(ObjectTable& objects, Object& file) {
-  objects.remove_unstored_file(file);
+void clear_buffer_reports(Object& file) {
   file.truncation_time = file.change_time;
   file.has_lost_write = false;
   file.pending_writers.clear();
 }
 
-Result<void> check_writes_stored(const ObjectTable& objects, const Object& object, Timestamp time,
+Result<void> check_writes_stored(const Object& object, Timestamp time,
                                  std::optional<std::int64_t> write_barrier_time) {
-  if (!object.is_directory())
-    return check_file(object, kChangeTimeOffset, time, write_barrier_time);
-  for (const ObjectId id : objects.list_unstored_files(object.id)) {
-    const auto file = objects.find(id);
-    if (!file) continue;
-    if (const auto status = check_file(*file, kReportTimeOffset, time, write_barrier_time); !status)
-      return status;
+  // A client of an earlier release sends no time, and does not know Error::kWriteLost.
+  if (object.has_lost_write) return write_barrier_time ? Error::kWriteLost : Error::kCorrupt;
+  if (!write_barrier_time) return {};
+  Result<void> status;
+  for (std::size_t offset = 0; offset < object.pending_writers.size(); offset += kWriterBytes) {
+    const auto change_time =
+        static_cast<std::int64_t>(read_writer_field(object, offset + kFieldBytes));
+    if (change_time > *write_barrier_time) continue;
+    const auto report_time =
+        static_cast<std::int64_t>(read_writer_field(object, offset + (2 * kFieldBytes)));
+    if (protocol::decode_time(report_time) < time - kMaxReportAge) return Error::kWritesOverdue;
+    status = Error::kWritesPending;
   }
-  return {};
+  return status;
 }
 
 }  // namespace tetherfs::metadata

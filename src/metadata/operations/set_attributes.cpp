@@ -73,7 +73,7 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
     mark_modified(*object, mutation.point.time);
     if (request.size() == 0 &&
         mutation.state.header.has_feature(protocol::Feature::kBufferReports)) {
-      clear_buffer_reports(mutation.state.objects, *object);
+      clear_buffer_reports(*object);
     }
   } else {
     mark_changed(*object, mutation.point.time);

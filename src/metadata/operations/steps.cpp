@@ -30,9 +30,8 @@ Result<StepResult> check_add_link(View& view, const Step& step) {
   if (!object) return object.error();
   if (object->is_directory()) return Error::kNotPermitted;
   if (object->link_count >= kMaxLinkCount) return Error::kTooManyLinks;
-  const auto stored =
-      check_writes_stored(view.get_state().objects, *object, view.get_command_time(),
-                          step.get_if<Step::AddLink>()->write_barrier_time);
+  const auto stored = check_writes_stored(*object, view.get_command_time(),
+                                          step.get_if<Step::AddLink>()->write_barrier_time);
   if (!stored) return stored.error();
   return StepResult{{}, static_cast<const Attributes&>(*object)};
 }
@@ -69,8 +68,8 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
     return Error::kAccessDenied;
   }
   if (move.is_repair) return {};
-  const auto stored = check_writes_stored(view.get_state().objects, *object,
-                                          view.get_command_time(), move.write_barrier_time);
+  const auto stored =
+      check_writes_stored(*object, view.get_command_time(), move.write_barrier_time);
   if (!stored) return stored.error();
   return {};
 }

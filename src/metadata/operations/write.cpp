@@ -34,7 +34,7 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
       request.has_buffer_report() && state.header.has_feature(protocol::Feature::kBufferReports);
   if (request.extents().empty()) {
     if (has_report) {
-      apply_buffer_report(state.objects, request, mutation.point.time, *file);
+      apply_buffer_report(request, mutation.point.time, *file);
       state.objects.put(*file);
     }
     return make_attributes_reply(*file);
@@ -58,7 +58,7 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
   const proto::Credentials& caller = mutation.execution.get_caller();
   if (!is_root(caller)) clear_privilege_bits(caller, *file);
   mark_modified(*file, mutation.point.time);
-  if (has_report) apply_buffer_report(state.objects, request, mutation.point.time, *file);
+  if (has_report) apply_buffer_report(request, mutation.point.time, *file);
   state.objects.put(*file);
   if (request.has_attribute_changes()) {
     return apply_set_attributes(request.attribute_changes(), mutation);

@@ -35,7 +35,6 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
     case kCommitRow.id:
       return is_record<proto::CommitRecord>(value);
     case kOrphanRow.id:
-    case kUnstoredRow.id:
       return has_numbers(column, 2);
     case kTrimRow.id:
       return has_numbers(column, 1);

@@ -20,14 +20,6 @@ ColumnBuffer make_link_column(const Link& link) {
   return {kLinkPrefix, {to_underlying(link.directory), link.name}};
 }
 
-bool is_unstored_file(const Object& object) {
-  return (object.has_lost_write || !object.pending_writers.empty()) && !object.is_orphan();
-}
-
-NumericColumn<2> make_unstored_column(const Object& file) {
-  return NumericColumn(to_underlying(file.first_link.directory), to_underlying(file.id));
-}
-
 }  // namespace
 
 ObjectTable::ObjectTable(storage::RowStore& store, Header& header, GroupId partition,
@@ -68,22 +60,6 @@ void ObjectTable::put(const Object& object) {
   encode_record(object, number_bits_, [&](std::string_view bytes) {
     store_.put(get_row(object.id), kRecordColumn, bytes);
   });
-  if (is_unstored_file(object)) store_.put(kUnstoredRow, make_unstored_column(object), {});
-}
-
-std::vector<ObjectId> ObjectTable::list_unstored_files(ObjectId directory) const {
-  std::vector<ObjectId> files;
-  const NumericColumn prefix(to_underlying(directory));
-  store_.scan_row(kUnstoredRow, prefix, [&](std::string_view column, std::string_view /*value*/) {
-    if (!column.starts_with(prefix)) return false;
-    files.push_back(ObjectId{get_column_number(column, 1)});
-    return true;
-  });
-  return files;
-}
-
-void ObjectTable::remove_unstored_file(const Object& file) {
-  if (is_unstored_file(file)) store_.erase(kUnstoredRow, make_unstored_column(file));
 }
 
 Result<ObjectId> ObjectTable::allocate() {
@@ -149,7 +125,6 @@ void ObjectTable::add_link(Object& object, const Link& link) {
 }
 
 void ObjectTable::remove_link(Object& object, const Link& link) {
-  remove_unstored_file(object);
   const storage::RowKey row = get_row(object.id);
   object.link_count = object.is_directory() ? 0 : object.link_count - 1;
   if (link != object.first_link) {
@@ -178,7 +153,6 @@ Link ObjectTable::make_removed_link(const Object& object) const {
 void ObjectTable::move_link(Object& object, const Link& old_link, Link new_link) {
   if (new_link != old_link && has_link(object, new_link)) return remove_link(object, old_link);
   if (old_link == object.first_link) {
-    remove_unstored_file(object);
     object.first_link = std::move(new_link);
     ++object.link_version;
     return;

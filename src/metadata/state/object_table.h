@@ -4,7 +4,6 @@
 #include <string>
 #include <string_view>
 #include <utility>
-#include <vector>
 
 #include "base/ids.h"
 #include "metadata/state/header.h"
@@ -43,12 +42,6 @@ class ObjectTable {
   // Returns the `first_link` that `object` gets when that link is removed.
   [[nodiscard]] Link make_removed_link(const Object& object) const;
   void move_link(Object& object, const Link& old_link, Link new_link);
-
-  // Returns the files of this partition with pending or lost writes whose first link is in
-  // `directory`.
-  [[nodiscard]] std::vector<ObjectId> list_unstored_files(ObjectId directory) const;
-  // Call before a change to the buffer reports of `file`. `put` adds it again if it still has any.
-  void remove_unstored_file(const Object& file);
 
   [[nodiscard]] storage::RowKey get_row(ObjectId id) const;
   [[nodiscard]] Object parse_object(std::uint64_t number, std::string_view record_bytes) const;

@@ -39,7 +39,6 @@ inline constexpr storage::RowKey kWindowRow{kPartitionTable, 7};   // By object 
 inline constexpr storage::RowKey kReceiptRow{kPartitionTable, 8};  // By log index.
 inline constexpr storage::RowKey kFencedTermRow{kPartitionTable, 9};  // By home partition.
 inline constexpr storage::RowKey kUndoRow{kPartitionTable, 10};       // By slot.
-inline constexpr storage::RowKey kUnstoredRow{kPartitionTable, 11};   // By directory and file id.
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;

@@ -74,6 +74,34 @@ TEST_F(ParallelCommitTest, NewLeaderCommitsFromAnIntent) {
   EXPECT_EQ(count_transaction_records(), 0);
 }
 
+TEST_F(ParallelCommitTest, BufferReportBelowAStagedDirectoryDoesNotChangeTheDecision) {
+  const ObjectId local = create(make_mkdir(a_, "local", 1));
+  const ObjectId remote = create(make_mkdir(a_, "remote", 2));
+  const ObjectId log = create(make_create(local, "log"));
+  ASSERT_EQ(count_transaction_records(), 0);
+  is_held_ = [](const proto::Request& request) { return request.has_prepare(); };
+  start(make_rename(a_, "local", a_, "remote", RenameMode::kExchange));
+  run_for(10ms);
+  ASSERT_GT(count_cells(1, kIntentRow), 0);
+
+  proto::Request report = make_create(local, "replaced by the write");
+  proto::WriteRequest& write = *report.mutable_mutation()->mutable_write();
+  write.set_object(to_underlying(log));
+  write.set_via_descriptor(true);
+  write.mutable_buffer_report()->set_state(proto::BufferReport::LOST);
+  ASSERT_TRUE(send(report));
+  release_requests();
+  is_held_ = is_decision;
+  for (int count = 0; count < 1000 && count_cells(2, kIntentRow) == 0; ++count) run_for(100us);
+  ASSERT_EQ(count_cells(2, kIntentRow), 1);
+  replicas_[1].fail_over();
+  release_requests();
+  EXPECT_EQ(lookup(a_, "local").value(), remote);
+  EXPECT_EQ(resolve_path(remote).value(), "/a/local");
+  EXPECT_EQ(resolve_path(log).value(), "/a/remote/log");
+  EXPECT_FALSE(send(make_rename(local, "log", local, "published")));
+}
+
 TEST_F(ParallelCommitTest, NewLeaderCommitsFromAReceipt) {
   ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
   create(make_create(b_, "carrier"));

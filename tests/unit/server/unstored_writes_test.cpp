@@ -132,32 +132,6 @@ TEST_F(UnstoredWritesTest, BlockedLinkDoesNotOutlastTheLock) {
   });
 }
 
-TEST_F(UnstoredWritesTest, LostWriteBlocksItsDirectoryUntilTheFileIsRemoved) {
-  open_new_file(results_);
-  lose_write_at_lock_expiry();
-  ASSERT_FALSE(reconnect_and_flush());
-  EXPECT_TRUE(publish_directory().has_error(Error::kWriteLost));
-  ASSERT_TRUE(run_task(other_->unlink({}, results_, "out")));
-  EXPECT_TRUE(publish_directory());
-}
-
-TEST_F(UnstoredWritesTest, SilentWriterBlocksItsDirectoryUntilTruncation) {
-  open_new_file(results_);
-  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
-  disconnect_writer();
-  EXPECT_TRUE(publish_directory().has_error(Error::kWritesPending));
-  ASSERT_TRUE(truncate_file());
-  EXPECT_TRUE(publish_directory());
-}
-
-TEST_F(UnstoredWritesTest, RenameOfADirectoryWaitsForOneCommitOfASteadyWriter) {
-  open_new_file(results_);
-  scope_.spawn(write_repeatedly());
-  simulation_.run_for(100ms);
-  ASSERT_TRUE(publish_directory());
-  EXPECT_EQ(read_stored_file(attributes_.id).data, std::string(100, 'x'));
-}
-
 TEST_F(UnstoredWritesTest, WriteAfterATruncationHasRemovedTheReportIsReportedAgain) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "draft")) && truncate_file());
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
@@ -447,15 +421,7 @@ TEST_F(KnownIssueUnstoredWritesTest, FileOfAWriterThatWasAlreadyCutOffIsPublishe
   EXPECT_TRUE(publish_file());
 }
 
-TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesALostWriteInASubdirectory) {
-  const ObjectId nested = run_task(other_->create_directory({}, results_, "nested", {})).value().id;
-  open_new_file(nested);
-  lose_write_at_lock_expiry();
-  ASSERT_FALSE(reconnect_and_flush());
-  EXPECT_TRUE(publish_directory());
-}
-
-TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesALostWriteFromAnotherPartition) {
+TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesADirectoryWithALostWrite) {
   ASSERT_TRUE(publish_file());
   lose_write_at_lock_expiry();
   ASSERT_FALSE(reconnect_and_flush());
