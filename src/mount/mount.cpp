@@ -95,6 +95,14 @@ std::optional<dev_t> read_device_number(const fs::path& path) {
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
+// Blocks or unblocks the signals of TerminationWatcher in the calling thread.
+void set_termination_mask(int operation) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, signal_number);
+  pthread_sigmask(operation, &signals, nullptr);
+}
+
 Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are_writes_stored) {
   const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kShutdownTimeout;
   const std::uint64_t lost_write_count = state.client.get_lost_write_count();
@@ -148,6 +156,7 @@ Mount::Mount(const fs::path& path, FileSystemId file_system, const MountOptions&
     : path_(path),
       root_node_(NodeTable::make_root_node(file_system)),
       session_(create_session(&state_, options), fuse_session_destroy) {
+  set_termination_mask(SIG_BLOCK);
   if (!mount_with_bound_root(*session_, path, root_node_, [this] { mount_session(); })) {
     root_node_ = FUSE_ROOT_ID;
     session_.reset(create_session(&state_, options));
@@ -193,6 +202,7 @@ bool Mount::serve(const client::ClientConfig& config) {
   };
   const DeviceReader reader(loop, state, start_shutdown);
   const runtime::TerminationWatcher termination(loop, start_shutdown);
+  set_termination_mask(SIG_UNBLOCK);
   state.polls.spawn(poll_owners(state));
   state.polls.spawn(poll_directory_paths(state));
   loop.run();

@@ -29,7 +29,7 @@ struct MountOptions {
 [[nodiscard]] std::filesystem::path validate_mountpoint(const std::filesystem::path& mountpoint);
 
 // One mounted file system. Construction leaves no thread and opens no socket, so the process may
-// fork before it calls serve. System calls on the mount wait until then.
+// fork before it calls serve. System calls on the mount and termination signals wait until then.
 class Mount {
  public:
   // `path` is a result of validate_mountpoint. Throws SetupError. A mount by root is open to all

@@ -46,6 +46,20 @@ void answer_setup_upcall(fuse_session& session, const fuse_in_header& request,
   }
 }
 
+// Stops the propagation of mounts out of the thread's mount namespace.
+bool disable_propagation() {
+  const auto set_slave_type = [] {
+    return ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) == 0;
+  };
+  if (set_slave_type()) return true;
+  // After chroot(2), "/" may be no mountpoint. setns(2) makes it the root of the namespace.
+  const runtime::FileDescriptor root(open("/", O_PATH | O_CLOEXEC));
+  const runtime::FileDescriptor mount_namespace(
+      open("/proc/thread-self/ns/mnt", O_RDONLY | O_CLOEXEC));
+  return setns(mount_namespace.get(), CLONE_NEWNS) == 0 && set_slave_type() &&
+         fchdir(root.get()) == 0 && chroot(".") == 0;
+}
+
 // Returns a detached mount of `root_node`. Changes the thread's working directory.
 runtime::FileDescriptor clone_root(fuse_session& session, const fs::path& mountpoint,
                                    fuse_ino_t root_node) {
@@ -72,10 +86,7 @@ runtime::FileDescriptor clone_root(fuse_session& session, const fs::path& mountp
 bool mount_with_bound_root(fuse_session& session, const fs::path& mountpoint, fuse_ino_t root_node,
                            absl::FunctionRef<void()> mount_session) {
   const auto create_root = [&]() -> runtime::FileDescriptor {
-    if (unshare(CLONE_NEWNS) != 0 ||
-        ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
-      return {};
-    }
+    if (unshare(CLONE_NEWNS) != 0 || !disable_propagation()) return {};
     mount_session();
     return clone_root(session, mountpoint, root_node);
   };
