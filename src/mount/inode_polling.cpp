@@ -16,8 +16,11 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::milliseconds kOwnerPollInterval{400};
-constexpr std::size_t kMaxObjectsPerPoll = 256;
+// Each may be in another partition, and then needs a request of its own.
+constexpr std::size_t kMaxObjectsPerPoll = 4;
 constexpr std::chrono::seconds kPathPollInterval{1};
+constexpr std::chrono::seconds kMinIdleTime{30};
+constexpr std::chrono::seconds kIdlePollInterval{20};
 constexpr std::chrono::seconds kRequestTimeout{1};
 // The first poll leaves the update to a call that may be about to make it.
 constexpr int kOutdatedPollsBeforeUpdate = 2;
@@ -65,10 +68,18 @@ Task<std::vector<fuse_ino_t>> list_polled_directories(MountState& state) {
 
 }  // namespace
 
+Task<void> wait_for_next_poll(runtime::EventLoop& loop, const BusyPoller& poller,
+                              runtime::Duration interval) {
+  for (runtime::Duration duration{}; duration < kIdlePollInterval; duration += interval) {
+    co_await runtime::sleep_for(loop, interval);
+    if (loop.get_monotonic_time() - poller.get_last_upcall_time() < kMinIdleTime) break;
+  }
+}
+
 Task<void> poll_owners(MountState& state) {
   for (ObjectId cursor{};;) {
     const std::uint64_t last_descriptor = state.descriptors.get_last_descriptor();
-    co_await runtime::sleep_for(state.loop, kOwnerPollInterval);
+    co_await wait_for_next_poll(state.loop, state.poller, kOwnerPollInterval);
     const auto objects =
         state.descriptors.list_objects(last_descriptor, cursor, kMaxObjectsPerPoll);
     cursor = objects.size() == kMaxObjectsPerPoll ? *objects.rbegin() : ObjectId{};
@@ -81,8 +92,7 @@ Task<void> poll_owners(MountState& state) {
     for (const Result<Attributes>& object : results) {
       if (!object) continue;
       for (const fuse_ino_t node : state.nodes.list_nodes(object->id)) {
-        const auto cached = state.permissions.find_permissions(node);
-        if (cached && cached->uid != object->uid) state.permissions.start_refresh(node);
+        state.permissions.refresh_owner(node, object->uid);
       }
     }
   }
@@ -92,7 +102,7 @@ Task<void> poll_directory_paths(MountState& state) {
   DentryTable& dentries = state.nodes.get_directories();
   absl::flat_hash_map<fuse_ino_t, OutdatedPath> outdated_paths;
   while (true) {
-    co_await runtime::sleep_for(state.loop, kPathPollInterval);
+    co_await wait_for_next_poll(state.loop, state.poller, kPathPollInterval);
     auto previous_paths = std::exchange(outdated_paths, {});
     if (dentries.is_empty()) continue;
     const std::vector<fuse_ino_t> nodes = co_await list_polled_directories(state);

@@ -6,6 +6,10 @@
 // that state misses another client's change. They run until they are cancelled.
 namespace tetherfs::mount {
 
+// Waits for `interval`. After 30 s without an upcall in `poller`, waits up to 20 s for one.
+Task<void> wait_for_next_poll(runtime::EventLoop& loop, const BusyPoller& poller,
+                              runtime::Duration interval);
+
 // Updates the owners of open objects, which fchmod(2), fchown(2) and futimens(2) check.
 Task<void> poll_owners(MountState& state);
 

@@ -77,8 +77,9 @@ Task<bool> PermissionRefresher::wait_for_refresh(pid_t thread, fuse_ino_t node,
   co_return true;
 }
 
-void PermissionRefresher::start_refresh(fuse_ino_t node) {
-  if (is_refreshing(node)) return;
+void PermissionRefresher::refresh_owner(fuse_ino_t node, uid_t owner) {
+  const std::optional<Permissions> cached = find_permissions(node);
+  if (!inodes_.contains(node) || is_refreshing(node) || (cached && cached->uid == owner)) return;
   scope_.spawn(refresh_inode(node, std::make_shared<Refresh>(Refresh{.number = ++refresh_count_})));
 }
 

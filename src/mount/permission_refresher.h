@@ -45,8 +45,8 @@ class PermissionRefresher {
   // the upcall must fail unless no permission check follows it.
   [[nodiscard]] bool record_reply(pid_t thread, fuse_ino_t node, const struct stat& attributes);
   Task<bool> wait_for_refresh(pid_t thread, fuse_ino_t node, struct stat attributes);
-  // Updates the inode without an upcall to hold. Requires a result of find_permissions.
-  void start_refresh(fuse_ino_t node);
+  // Starts an update of the inode without an upcall to hold, unless it is known to have `owner`.
+  void refresh_owner(fuse_ino_t node, uid_t owner);
 
   // Call before the reply to a SETATTR, LINK or a creation, which the kernel never discards.
   void record_mutation_reply(pid_t thread, fuse_ino_t node, const struct stat& attributes);

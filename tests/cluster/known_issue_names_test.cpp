@@ -75,6 +75,28 @@ TEST_F(KnownIssueNameTest, LinkFailsIfALocalUnlinkRemovesItsReplacedSource) {
   expect_known_race(error == ENOENT, "link gives ENOENT");
 }
 
+TEST_F(KnownIssueNameTest, RemovedFileCannotBeReopenedThroughAPathDescriptor) {
+  write_text_file(b / "file", "");
+  const FileDescriptor file = open_file(a / "file", O_PATH);
+  ASSERT_TRUE(file.is_open());
+  ASSERT_TRUE(std::filesystem::remove(b / "file"));
+  const std::string link = fmt::format("/proc/self/fd/{}", file.get());
+  expect_known_issue(get_errno(open_file(link, O_RDONLY).get()) == ESTALE, "open gives ESTALE");
+}
+
+TEST_F(KnownIssueNameTest, RenameBetweenLinksOfOneFileNeedsWritePermission) {
+  ASSERT_EQ(get_errno(mkdir((b / "directory").c_str(), 0555)), 0);
+  write_text_file(b / "directory/first", "");
+  ASSERT_EQ(try_link(b / "directory/first", b / "directory/second"), 0);
+  const FileDescriptor directory = open_file(a / "directory", O_RDONLY);
+  int error = 0;
+  run_as({.uid = 1001, .gid = 2001}, [&] {
+    ASSERT_EQ(get_errno(faccessat(directory.get(), ".", X_OK, AT_EACCESS)), 0);
+    error = get_errno(renameat(directory.get(), "first", directory.get(), "second"));
+  });
+  expect_known_issue(error == EACCES, "rename gives EACCES");
+}
+
 TEST_F(KnownIssueNameTest, NewOwnerCannotFchmodAnEarlierDescriptor) {
   write_text_file(b / "file", "");
   const FileDescriptor file = open_file(a / "file", O_RDONLY);

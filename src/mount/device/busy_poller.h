@@ -16,6 +16,7 @@ class BusyPoller {
 
   void record_reply();
   void record_upcall();
+  [[nodiscard]] runtime::MonotonicTime get_last_upcall_time() const { return last_upcall_time_; }
 
  private:
   void poll();

@@ -115,12 +115,19 @@ Task<bool> DentryWalker::would_detach_mount(DentryMove move) {
   co_return co_await contains_mount(move.target);
 }
 
-Task<bool> DentryWalker::must_postpone_move(DentryMove move) {
-  if (!control_.is_background || control_.takeover_count > 0 ||
-      dentries_.find_hashed_node(move.target).value_or(move.node) == move.node) {
-    co_return false;
+Task<std::optional<DentryMove>> DentryWalker::find_prerequisite_move(DentryMove move) {
+  const auto node = dentries_.find_hashed_node(move.target);
+  if (!control_.is_background || !node) co_return std::nullopt;
+  const ObjectId directory = nodes_.get_object(*node);
+  if (directory == move.object) co_return std::nullopt;
+  if (!co_await contains_mount(move.target)) co_return std::nullopt;
+  const Context context{.timeout = std::nullopt};
+  const auto attributes = co_await client_.get_attributes(context, directory, Via::kHandle);
+  if (attributes.has_error(Error::kStale) || dentries_.find_hashed_node(move.target) != node) {
+    co_return std::nullopt;
   }
-  co_return co_await contains_mount(move.target);
+  move.target.name = DentryTable::make_temporary_name(*node);
+  co_return DentryMove{*node, directory, move.target, move.observation};
 }
 
 Task<bool> DentryWalker::contains_mount(NodeEntry entry) {

@@ -68,8 +68,9 @@ class DentryWalker {
   [[nodiscard]] bool is_takeover_refused(const DentryMove& move) const;
   // Returns whether `move` needs a takeover that would make the kernel detach a mount.
   Task<bool> would_detach_mount(DentryMove move);
-  // Returns whether no caller waits for `move`, and it would detach a mount in another directory.
-  Task<bool> must_postpone_move(DentryMove move);
+  // If `move` is background work and would detach a mount in another directory that still exists,
+  // returns the move that gives that directory its temporary name.
+  Task<std::optional<DentryMove>> find_prerequisite_move(DentryMove move);
   Task<void> close_descriptors();
 
   // These answer the thread's upcalls. Error::kInterrupted stands for EINTR, after which the

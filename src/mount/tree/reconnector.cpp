@@ -213,6 +213,7 @@ Task<void> Reconnector::run_job(JobPointer job, Attempt attempt) {
   }
   job->error = error;
   absl::erase_if(reconnections_, [&](const auto& running) { return running.second == job; });
+  for (const fuse_ino_t node : job->renamed_nodes) reconnect_in_background(node);
   progress_.notify_all();
 }
 
@@ -263,7 +264,10 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node,
       move.target.name = DentryTable::make_temporary_name(move.node);
       removed_nodes.push_back(move.node);
     }
-    if (co_await walker.must_postpone_move(move)) co_return EBUSY;
+    if (const auto prerequisite = co_await walker.find_prerequisite_move(move)) {
+      reconnections_.at(node)->renamed_nodes.insert(prerequisite->node);
+      if (const int error = co_await walker.move_by_lookup(*prerequisite)) co_return error;
+    }
     const bool keeps_mounts = co_await walker.would_detach_mount(move);
     if (keeps_mounts) move.target.name = DentryTable::make_temporary_name(move.node);
     int error = co_await walker.move_by_lookup(move);

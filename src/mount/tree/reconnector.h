@@ -5,6 +5,7 @@
 #include <optional>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/any_invocable.h>
 #include <absl/functional/function_ref.h>
 
@@ -45,7 +46,7 @@ class Reconnector {
   // Like reconnect_node for the node of a file handle, but waits much longer while it has no entry.
   // Returns whether it has one.
   Task<bool> connect_handle(fuse_ino_t node, pid_t caller);
-  // Starts that work, with Takeover::kRefused. It stops at an entry whose dentry contains a mount.
+  // Starts that work, with Takeover::kRefused. It detaches mounts only in removed directories.
   void reconnect_in_background(fuse_ino_t node) {
     if (!reconnections_.contains(node)) start_reconnection(node)->control.is_background = true;
   }
@@ -70,6 +71,7 @@ class Reconnector {
     ObservationId start{};
     WalkerControl control;
     std::optional<DentryWalker> walker;
+    absl::flat_hash_set<fuse_ino_t> renamed_nodes;  // Those of its prerequisite moves.
     bool is_backing_off = false;
     std::optional<int> error;  // Set at the end, to 0 on success.
   };
