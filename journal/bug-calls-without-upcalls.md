@@ -22,9 +22,9 @@ needs feature version 3, which the mounts of a new cluster lack for a moment. Th
 
 The first version omitted the condition after 7 conflicts, so that writers of other parts would not starve it. A second tester lost
 appends that way. With feature version 4 the condition is the size. With version 3, the write gives `EAGAIN` after 64 conflicts.
-Those rules also refused plain overwrites, and let an append land in the hole of a remote `truncate`. On a conflict, the daemon now reads
-the caller's submission entries, which stay in the ring until it wraps around. An entry for that offset admits the write, unless any has
-`RWF_APPEND`, which also refuses it in a hole. Without a matching entry, `EAGAIN` remains (`KnownIssueAsyncCallTest`).
+These rules also refuse plain overwrites (`KnownIssueAsyncCallTest`), and let an append land in the hole of a remote `truncate`
+(`KnownIssueIoUringAppendTest`). Reading the flags from the caller's submission ring was [tried and reverted](bug-read-into-mapping.md):
+a completed append to another file made plain writes fail.
 
 The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends. The first version
 omitted unlinked files, which are now queried singly, and mapped ones, for which the poll now evicts only the padded last page.

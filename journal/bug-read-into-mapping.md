@@ -20,11 +20,16 @@ That needs `FOLL_FORCE`, so the error should remain on a kernel that restricts `
 and its buffer reused (`AioReadIntoAMappingSurvivesOtherMappings`). If such an earlier one reads into a mapping of this mount, the
 reads fail (`AioReadsOfTheSameBytesIntoAMappingFail`).
 
-**io_uring.** The buffer is that of the only submission entry that may cover the offset (`IoUringReadIntoAMappingSurvivesOtherMappings`).
-That reads `/proc/PID/maps` and the ring for each `READ` (not measured), so it is done only while this mount has writable pages.
+**io_uring (3d2d5bb, reverted).** The daemon took the buffer of the only entry in the caller's submission ring that could cover the offset.
+But the kernel copies an entry at submission, so the ring holds completed requests and may lack the pending one. Two independent testers
+(models) found these effects:
 
-**Open.** `/proc` shows no buffer for other io_uring reads, 32-bit calls or callers that the daemon may not trace
-(`IoUringReadIntoAMappingOfAnotherMountIsLost`). Refusing all of those would fail reads into private memory too.
+- After the ring had wrapped, the daemon wrote into the buffer of a completed read, over synced stores.
+- A completed entry with a reused descriptor number hid the pending one, so data was still lost.
+- Beside one idle SQLite database, reads into private memory fell from about 10,000 to between 200 and 1,100 per second.
+
+**Open.** `/proc` shows no buffer for io_uring, 32-bit calls or callers that the daemon may not trace
+(`IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain`). Refusing all of those would fail reads into private memory too.
 
 An `O_DIRECT` read of a local file into the mapping loses data too: 6 of 10 outputs in a tester's run
 (`DirectReadOfALocalFileIsLostWhenTheOutputIsMappedAgain`). The daemon gets no upcall for that read, and the kernel's

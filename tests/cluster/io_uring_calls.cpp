@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -23,17 +22,6 @@ FileDescriptor create_ring(io_uring_params& parameters) {
 bool has_io_uring() {
   io_uring_params parameters{};
   return create_ring(parameters).get() >= 0;
-}
-
-bool has_readable_io_uring() {
-  io_uring_params parameters{};
-  const FileDescriptor ring = create_ring(parameters);
-  char byte = 0;
-  const iovec local{&byte, 1};
-  const iovec remote{mmap(nullptr, 1, PROT_READ, MAP_SHARED, ring.get(), IORING_OFF_SQES), 1};
-  const bool is_readable = process_vm_readv(getpid(), &local, 1, &remote, 1, 0) == 1;
-  munmap(remote.iov_base, 1);
-  return is_readable;
 }
 
 int run_io_uring(std::uint8_t opcode, const FileDescriptor& file, std::span<const char> buffer,

@@ -10,8 +10,6 @@
 namespace tetherfs::cluster_test {
 
 [[nodiscard]] bool has_io_uring();
-// Returns whether another process can read the submission entries.
-[[nodiscard]] bool has_readable_io_uring();
 
 // Runs one request and returns its byte count or a negative errno value. `opcode` is IORING_OP_READ
 // or IORING_OP_WRITE, and `flags` are those of pwritev2(2).

@@ -13,6 +13,7 @@
 
 #include "base/limits.h"
 #include "cluster/cluster_proxy.h"
+#include "cluster/io_uring_calls.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
@@ -155,6 +156,19 @@ TEST_F(MountPendingIoTest, UploadThatOutlastsTheUnlockOfAnExpiredLockIsFenced) {
   unblock_requests();
   EXPECT_EQ(get_errno(fsync(data.get())), EIO);
   EXPECT_EQ(read_content(b / "data"), "successor");
+}
+
+using KnownIssueIoUringAppendTest = MountTest;
+
+TEST_F(KnownIssueIoUringAppendTest, AppendIsWrittenIntoTheHoleOfARemoteTruncation) {
+  if (geteuid() != 0 || !has_io_uring()) GTEST_SKIP() << "requires root and io_uring";
+  write_text_file(a / "file", "a");
+  const FileDescriptor file = open_file(b / "file", O_WRONLY | O_DSYNC);
+  std::filesystem::resize_file(a / "file", 3);
+  const int result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
+  // The mount `b` polls the size after 2 s.
+  expect_known_race(result == 1 && read_content(a / "file") == std::string("ab") + '\0',
+                    "the append is written at the old size");
 }
 
 }  // namespace

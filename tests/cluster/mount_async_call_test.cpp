@@ -157,36 +157,14 @@ TEST_F(MountAsyncCallTest, PollFindsARemoteTruncation) {
 
 using KnownIssueAsyncCallTest = MountAsyncCallTest;
 
-TEST_F(KnownIssueAsyncCallTest, IoUringOverwriteAtTheFilePositionGivesEagain) {
+TEST_F(KnownIssueAsyncCallTest, IoUringOverwriteAtARecentSizeGivesEagain) {
   if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
-  const FileDescriptor file = open_file(b / "f", O_CREAT | O_WRONLY);
-  write_text_file(a / "f", "aa");
-  const int result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), /*offset=*/-1);
-  expect_known_race(result == -EAGAIN, "the write at position 0 gives EAGAIN");
-}
-
-TEST_F(MountAsyncCallTest, IoUringAppendSkipsTheHoleOfARemoteTruncation) {
-  if (!has_readable_io_uring()) GTEST_SKIP() << "requires io_uring of Linux 6.10";
-  write_text_file(a / "f", "a");
-  const FileDescriptor file = open_file(b / "f", O_WRONLY | O_DSYNC);
-  std::filesystem::resize_file(a / "f", 3);
-  const auto append = [&] {
-    return run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
-  };
-  const int result = append();
-  EXPECT_EQ(result == -EAGAIN ? append() : result, 1);
-  EXPECT_EQ(read_content(a / "f"), std::string("a\0\0b", 4));
-}
-
-TEST_F(MountAsyncCallTest, IoUringOverwritesAtARecentSize) {
-  if (!has_readable_io_uring()) GTEST_SKIP() << "requires io_uring of Linux 6.10";
   const FileDescriptor file = open_file(b / "f", O_CREAT | O_WRONLY);
   write_text_file(a / "f", "aa");
   ASSERT_EQ(std::filesystem::file_size(b / "f"), 2);
   const int result =
       run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, 0, /*uses_worker=*/true);
-  EXPECT_EQ(result, 1);
-  EXPECT_EQ(read_content(b / "f"), "ba");
+  expect_known_race(result == -EAGAIN, "the write at offset 0 gives EAGAIN");
 }
 
 TEST_F(MountAsyncCallTest, IoUringWriteBelowTheBytesOfAnotherMountSucceeds) {
@@ -207,38 +185,19 @@ TEST_F(MountAsyncCallTest, IoUringOverwritesARemoteAppendAfterAnOpen) {
   EXPECT_EQ(read_content(b / "f"), "ab");
 }
 
-class MountAsyncMappedReadTest : public MountAsyncCallTest {
- protected:
-  // `read_file` returns the byte count.
-  void expect_read_to_survive_other_mappings(
-      const std::function<std::int64_t(const FileDescriptor&, std::string_view)>& read_file) const {
-    const std::string expected = make_random_bytes(4 * kMebibyte, 1);
-    write_text_file(a / "input", expected);
-    write_text_file(a / "output", std::string(expected.size(), '.'));
-    const SharedMapping mapping(open_file(a / "output", O_RDWR), expected.size());
-    const std::jthread opener = start_loop([&] {
-      const SharedMapping other_mapping(open_file(a / "output", O_RDWR), 1);
-      usleep(1000);
-    });
-    ASSERT_EQ(read_file(open_file(a / "input", O_RDONLY), mapping.get_bytes()), expected.size());
-    ASSERT_EQ(mapping.sync(), 0);
-    EXPECT_TRUE(compare_bytes(read_content(b / "output"), expected));
-  }
-};
-
-TEST_F(MountAsyncMappedReadTest, AioReadIntoAMappingSurvivesOtherMappings) {
-  expect_read_to_survive_other_mappings([](const FileDescriptor& file, std::string_view buffer) {
-    return run_async_io(IOCB_CMD_PREAD, file, buffer).at(0);
+TEST_F(MountAsyncCallTest, AioReadIntoAMappingSurvivesOtherMappings) {
+  const std::string expected = make_random_bytes(4 * kMebibyte, 1);
+  write_text_file(a / "input", expected);
+  write_text_file(a / "output", std::string(expected.size(), '.'));
+  const SharedMapping mapping(open_file(a / "output", O_RDWR), expected.size());
+  const std::jthread opener = start_loop([&] {
+    const SharedMapping other_mapping(open_file(a / "output", O_RDWR), 1);
+    usleep(1000);
   });
-}
-
-TEST_F(MountAsyncMappedReadTest, IoUringReadIntoAMappingSurvivesOtherMappings) {
-  if (!has_readable_io_uring()) GTEST_SKIP() << "requires io_uring of Linux 6.10";
-  for (const bool uses_worker : {false, true}) {
-    expect_read_to_survive_other_mappings([=](const FileDescriptor& file, std::string_view buffer) {
-      return run_io_uring(IORING_OP_READ, file, buffer, 0, 0, uses_worker);
-    });
-  }
+  ASSERT_THAT(run_async_io(IOCB_CMD_PREAD, open_file(a / "input", O_RDONLY), mapping.get_bytes()),
+              ElementsAre(expected.size()));
+  ASSERT_EQ(mapping.sync(), 0);
+  EXPECT_TRUE(compare_bytes(read_content(b / "output"), expected));
 }
 
 bool wait_for_available_bytes(const FileDescriptor& file, int expected_count) {

@@ -63,7 +63,7 @@ TEST_F(KnownIssueUnnamedWriterTest, AppendFlagOverwritesARecentRemoteAppend) {
                     "RWF_APPEND from another PID namespace overwrites a remote append");
 }
 
-TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingOfAnotherMountIsLost) {
+TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain) {
   if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
   const std::string expected(4 * kMebibyte, 'x');
   write_text_file(a / "input", expected);
@@ -73,7 +73,7 @@ TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingOfAnotherMountIsLost) {
     const SharedMapping other_mapping(open_file(a / "output", O_RDWR), 1);
     usleep(1000);
   });
-  ASSERT_EQ(run_io_uring(IORING_OP_READ, open_file(b / "input", O_RDONLY), mapping.get_bytes()),
+  ASSERT_EQ(run_io_uring(IORING_OP_READ, open_file(a / "input", O_RDONLY), mapping.get_bytes()),
             expected.size());
   expect_known_race(mapping.get_bytes().find('.') != std::string_view::npos,
                     "an io_uring read into a shared mapping leaves old bytes");

@@ -1,6 +1,5 @@
 #include "mount/data/caller_memory.h"
 
-#include <linux/io_uring.h>
 #include <sys/sysmacros.h>
 
 #include <bit>
@@ -35,13 +34,11 @@ std::vector<SharedMapping> list_shared_mappings(pid_t thread, std::uintptr_t end
     const std::uintptr_t end = std::strtoull(rest + 1, &rest, /*base=*/16);
     const std::string_view permissions = std::string_view(rest).substr(0, 5);
     if (permissions.find('w') != std::string_view::npos && permissions.ends_with('s')) {
-      const std::uint64_t offset = std::strtoull(rest + permissions.size(), &rest, /*base=*/16);
+      std::strtoull(rest + permissions.size(), &rest, /*base=*/16);  // Skips the file offset.
       const unsigned major_number = std::strtoul(rest, &rest, /*base=*/16);
       if (*rest != ':') break;
       const unsigned minor_number = std::strtoul(rest + 1, &rest, /*base=*/16);
-      mappings.push_back({{begin, end - begin},
-                          makedev(major_number, minor_number),
-                          offset == IORING_OFF_SQES && line.ends_with(" anon_inode:[io_uring]")});
+      mappings.push_back({{begin, end - begin}, makedev(major_number, minor_number)});
     }
   }
   return mappings;

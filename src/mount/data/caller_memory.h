@@ -22,7 +22,6 @@ struct AddressRange {
 
 struct SharedMapping : AddressRange {
   dev_t device = 0;
-  bool has_submission_entries = false;  // Of io_uring.
 };
 
 using TransferFunction = decltype(&process_vm_readv);

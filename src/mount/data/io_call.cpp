@@ -19,7 +19,6 @@
 #include <fmt/core.h>
 
 #include "mount/data/caller_memory.h"
-#include "mount/data/io_uring_entries.h"
 #include "mount/threads/thread_progress.h"
 #include "runtime/file_descriptor.h"
 
@@ -148,16 +147,6 @@ std::optional<ReadRequest> find_async_read(pid_t thread, const SystemCall& call,
   return requests.empty() ? ReadRequest{} : to_read_request(thread, requests.back());
 }
 
-std::optional<ReadRequest> find_read(pid_t thread, const SystemCall& call, ObjectId file,
-                                     std::uint64_t offset, std::optional<dev_t> mapped_device) {
-  if (call.number == SYS_io_submit)
-    return find_async_read(thread, call, file, offset, mapped_device);
-  if (!mapped_device || !is_io_uring_call(thread, call))
-    return ReadRequest{list_buffers(thread, call)};
-  const auto entry = find_read_entry(thread, file, offset);
-  return entry ? ReadRequest{{{entry->addr, entry->len}}, entry->off} : ReadRequest{};
-}
-
 int merge_append_flags(std::uintptr_t call_flags, int descriptor_flags) {
   if ((call_flags & RWF_APPEND) != 0) return descriptor_flags | O_APPEND;
   return (call_flags & kNoAppendFlag) != 0 ? descriptor_flags & ~O_APPEND : descriptor_flags;
@@ -224,7 +213,9 @@ bool is_io_uring_call(pid_t thread, const SystemCall& call) {
 
 int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file, std::uint64_t offset,
                           std::string_view data, std::optional<dev_t> mapped_device) {
-  const auto request = find_read(thread, call, file, offset, mapped_device);
+  const auto request = call.number == SYS_io_submit
+                           ? find_async_read(thread, call, file, offset, mapped_device)
+                           : ReadRequest{list_buffers(thread, call)};
   if (!request) return EINVAL;
   const std::vector<AddressRange>& buffers = request->buffers;
   if (are_buffers_private(thread, buffers)) return 0;

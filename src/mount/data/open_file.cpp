@@ -6,8 +6,6 @@
 #include <tuple>
 #include <utility>
 
-#include "mount/data/io_uring_entries.h"
-
 namespace tetherfs::mount {
 namespace {
 
@@ -220,13 +218,6 @@ Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::ui
   for (int attempt = 1;; ++attempt) {
     const auto file = co_await client_.get_attributes(get_context(), id_, Via::kDescriptor);
     if (!file) co_return file.error();
-    if (file->size != offset) {
-      const auto is_positional = [thread, id = id_, offset] {
-        return has_only_positional_entries(thread, id, offset);
-      };
-      const bool keeps_offset = co_await inode_control_.inspect_threads(is_positional);
-      if (keeps_offset) break;
-    }
     if (file->size > offset) {
       // A repetition of the write gets the new size, and so has the right effect in either case.
       std::ignore = co_await sizes_.synchronize_under_lock(node_, *file, thread);
@@ -234,9 +225,6 @@ Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::ui
       const auto data_offset = co_await file_->seek(get_context(), offset, SeekTarget::kData);
       if (!data_offset) co_return data_offset.error();
       if (data_offset->value_or(UINT64_MAX) < offset + data.size()) co_return Error::kWouldBlock;
-      const auto may_append = [thread, id = id_] { return has_append_entry(thread, id); };
-      const bool is_refused = co_await inode_control_.inspect_threads(may_append);
-      if (is_refused) co_return Error::kWouldBlock;
       break;
     }
     if (file->size < offset) {
