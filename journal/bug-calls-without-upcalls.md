@@ -28,6 +28,7 @@ a completed append to another file made plain writes fail.
 
 The daemon also polls the sizes of open files, in one batch per partition, which bounds the early ends. The first version
 omitted unlinked files, which are now queried singly, and mapped ones, for which the poll now evicts only the padded last page.
+The next `stat` evicts the others. Without that, a tester's reader kept the old bytes of a rewritten file (`StatEvictsTheMappedPagesThatAPollHasKept`).
 
 **Open.** Removing the early ends would need every append to wait until each mount with the file open has raised its size, which
 a stopped daemon cannot do: `generic_copy_file_checks`, `fuse_direct_IO`, `filemap_splice_read` and `FIONREAD` read `i_size`, which has no

@@ -225,6 +225,18 @@ TEST_F(MountAsyncCallTest, PollFindsAnAppendToAFileWithAModifiedPage) {
   EXPECT_EQ(mapping.get_bytes(), "xb");
 }
 
+TEST_F(MountAsyncCallTest, StatEvictsTheMappedPagesThatAPollHasKept) {
+  const std::string expected(3 * kMebibyte, 'n');
+  write_text_file(a / "f", std::string(2 * kMebibyte, 'o'));
+  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  const SharedMapping mapping(file, 1);
+  ASSERT_EQ(mapping.get_bytes(), "o");
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY), expected), 0);
+  ASSERT_TRUE(wait_for_available_bytes(file, static_cast<int>(expected.size())));
+  ASSERT_EQ(std::filesystem::file_size(b / "f"), expected.size());
+  EXPECT_EQ(mapping.get_bytes(), "n");
+}
+
 TEST_F(MountAsyncCallTest, CallsWithoutAnUpcallSeeARemoteAppendAfterAPoll) {
   write_text_file(a / "f", "a");
   const FileDescriptor file = open_file(b / "f", O_RDONLY);

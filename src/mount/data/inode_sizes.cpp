@@ -104,6 +104,7 @@ struct InodeSizes::Inode {
   std::uint64_t min_size = size;
   std::uint64_t max_size = size;
   std::uint64_t padding_end_offset = 0;  // Pages may have padding from `size` up to this.
+  bool has_deferred_eviction = false;    // Of a growth with `keeps_pages`.
   bool is_growing = false;
   bool is_truncating = false;
   runtime::MonotonicTime lowering_deadline = runtime::MonotonicTime::min();
@@ -168,6 +169,10 @@ Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid
     return (inode->is_exact() && inode->size == file.size) ||
            inode->applied_query_number > earlier_query_count;
   };
+  if (inode->has_deferred_eviction && !keeps_pages) {
+    if (page_cache_.may_have_pages(node)) co_await page_cache_.start_eviction(node);
+    inode->has_deferred_eviction = false;
+  }
   if (!inode->mutex.is_locked() && is_synchronized()) co_return {};
   for (bool has_evicted = keeps_pages || !page_cache_.may_have_pages(node);;) {
     FifoMutex::Guard guard = co_await inode->mutex.lock();
@@ -186,6 +191,7 @@ Task<Result<void>> InodeSizes::synchronize(fuse_ino_t node, Attributes file, pid
     auto& replaced_sizes = inode->replaced_sizes;
     replaced_sizes.push_back({inode->size, thread, now});
     while (replaced_sizes.front().time < now - kMaxWriteDelay) replaced_sizes.pop_front();
+    if (keeps_pages && current->size > inode->size) inode->has_deferred_eviction = true;
     Step step = Step::kDone;
     if (current->size < inode->max_size) step = co_await lower_size(inode, current->size, thread);
     if (current->size > inode->size && (!has_evicted || has_installers(*inode))) {

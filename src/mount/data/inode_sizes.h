@@ -48,7 +48,8 @@ class InodeSizes {
   // Gives the inode `file.size`, which must be current, or a newer size. Fails with
   // Error::kUnavailable if the inode may keep a larger one.
   //
-  // Growth evicts all pages, or with `keeps_pages` only those with padding.
+  // Growth evicts all pages. With `keeps_pages` it evicts only those with padding, and the next
+  // call without it evicts the others.
   //
   // After a reply to a caller that /proc does not show, a change waits for the kernel's lock of the
   // inode. If `thread` may hold that, pass a `lock_deadline`, which gives Error::kWouldBlock.
