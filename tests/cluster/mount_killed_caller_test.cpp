@@ -7,6 +7,7 @@
 #include <future>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "cluster/cluster_proxy.h"
 #include "cluster/known_issue.h"
@@ -41,6 +42,9 @@ class MountKilledCallerTest : public MountTest {
         conditional_files_.insert(write.object());
       }
       if (is_blocked) has_blocked_commit = true;
+      const auto& query = frame.envelope.request().query();
+      if (is_poll_blocked && query.has_get_attributes() && !query.get_attributes().via_descriptor())
+        return true;
       return is_blocked || (is_report_blocked && frame.envelope.request().mutation().has_write());
     });
   }
@@ -83,6 +87,7 @@ class MountKilledCallerTest : public MountTest {
   std::atomic<bool> has_blocked_commit = false;
   std::atomic<bool> has_conditional_commit = false;
   std::atomic<bool> is_report_blocked = false;
+  std::atomic<bool> is_poll_blocked = false;
   std::atomic<bool> is_reply_blocked = false;
 
  private:
@@ -233,13 +238,38 @@ TEST_F(MountKilledCallerTest, BlockedCloseOfARunningProcessKeepsWritesAfterAnUns
   write_text_file(a / "log", "old");
   FileDescriptor file = open_file(a / "log", O_WRONLY);
   std::filesystem::resize_file(b / "log", 0);
-  is_report_blocked = true;
-  EXPECT_EQ(try_write(file, "killed"), 0);
+  is_report_blocked = is_poll_blocked = true;
+  // The truncation must precede the write by a tenth of the outage.
+  std::this_thread::sleep_for(std::chrono::seconds(3));
+  // The writing thread exits, and its process keeps running.
+  EXPECT_EQ(std::async(std::launch::async, write, file.get(), "killed", 6).get(), 6);
   auto error = std::async(std::launch::async, [&] { return get_errno(close(file.release())); });
   EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);
-  is_report_blocked = is_commit_blocked = false;
+  is_report_blocked = is_poll_blocked = is_commit_blocked = false;
   EXPECT_EQ(error.get(), 0);
   EXPECT_EQ(read_content(b / "log"), "killed");
+}
+
+TEST_F(MountKilledCallerTest, BlockedCloseDoesNotOverwriteATruncatingRerun) {
+  FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
+  EXPECT_EQ(try_write(file, "killed"), 0);
+  auto error = std::async(std::launch::async, [&] { return get_errno(close(file.release())); });
+  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
+  write_text_file(b / "out.tmp", "rerun output");
+  is_commit_blocked = false;
+  EXPECT_EQ(error.get(), EIO);
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
+  EXPECT_EQ(read_content(b / "out"), "rerun output");
+}
+
+TEST_F(MountKilledCallerTest, OverdueWritesToAnOpenFileDoNotOverwriteATruncatingRerun) {
+  const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
+  EXPECT_EQ(try_write(file, "killed"), 0);
+  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
+  write_text_file(b / "out.tmp", "rerun output");
+  is_commit_blocked = false;
+  EXPECT_EQ(get_errno(fsync(file.get())), EIO);
+  EXPECT_EQ(read_content(b / "out.tmp"), "rerun output");
 }
 
 using KnownIssueBlockedExitTest = MountKilledCallerTest;

@@ -125,6 +125,7 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   // A child closes the descriptors that it inherited, and may be the program that restarts the
   // servers. The writers still wait in their own close.
   if (writers_.has_only_other_processes(thread)) co_return {};
+  client_.abandon_writes(*file_, client::WriteCondition::kNotTruncated);
   co_return co_await file_->flush(std::move(context));
 }
 
@@ -264,10 +265,6 @@ Task<void> OpenFile::watch_buffered_writes() {
       const auto status = co_await client_.drain_writes({.timeout = kInheritedCloseTimeout}, id_);
       if (status) continue;
     }
-    // The condition also fails after an earlier truncation that this mount has not seen.
-    const auto may_have_ended = [writers = writers_] { return writers.may_have_exited(); };
-    const bool has_ended = co_await inode_control_.inspect_threads(may_have_ended);
-    if (!has_ended) continue;
     client_.abandon_writes(*file_, client::WriteCondition::kNotTruncated);
     // A successful process may have written its part of a shared file, and would see no error.
     const auto have_failed = [writers = writers_] { return writers.has_only_failed_processes(); };

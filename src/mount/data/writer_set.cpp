@@ -46,12 +46,6 @@ ThreadState read_thread_state(pid_t thread) {
   return fields[kExitCodeIndex] != "0" ? ThreadState::kFailing : ThreadState::kExiting;
 }
 
-std::set<ThreadState> read_thread_states(const std::vector<pid_t>& threads) {
-  std::set<ThreadState> states;
-  for (const pid_t thread : threads) states.insert(read_thread_state(thread));
-  return states;
-}
-
 }  // namespace
 
 void WriterSet::add(pid_t thread) {
@@ -79,15 +73,10 @@ bool WriterSet::may_include_process(pid_t thread) const {
   });
 }
 
-bool WriterSet::may_have_exited() const {
-  using enum ThreadState;
-  const std::set<ThreadState> states = read_thread_states(threads_);
-  return states.contains(kExiting) || states.contains(kFailing) || !states.contains(kRunning);
-}
-
 bool WriterSet::has_only_failed_processes() const {
   using enum ThreadState;
-  const std::set<ThreadState> states = read_thread_states(threads_);
+  std::set<ThreadState> states;
+  for (const pid_t thread : threads_) states.insert(read_thread_state(thread));
   return states.contains(kFailing) && !states.contains(kRunning) && !states.contains(kUnknown);
 }
 

@@ -17,12 +17,8 @@ class WriterSet {
   // Returns false only if no thread of the process of `thread` has written.
   [[nodiscard]] bool may_include_process(pid_t thread) const;
 
-  // These must not run on the event loop.
-
-  // Returns true if a writer is exiting, or /proc shows none running.
-  [[nodiscard]] bool may_have_exited() const;
   // Returns true only if no writer is running, and one is exiting with a signal or a status other
-  // than 0.
+  // than 0. Must not run on the event loop.
   [[nodiscard]] bool has_only_failed_processes() const;
 
  private:
