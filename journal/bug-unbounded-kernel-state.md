@@ -9,13 +9,14 @@ The kernel answers from its dentries and inodes [without an upcall](bug-mount-na
 
 ## Partial fix
 
-Every 400 ms the daemon reads the attributes of up to 256 objects that were already open at the previous poll, and refreshes the inodes whose owner differs.
+Every 400 ms the daemon reads the attributes of up to 4 objects that were already open at the previous poll, and refreshes the inodes whose owner differs or is unknown.
 
 Every second it finds the working directories in `/proc` and the mountpoints in its own mount table, and resolves their paths in one request. It reconnects a dentry that is outdated in
 two successive polls, and unhashes that of a removed directory.
 
-At first the poll itself detached mounts: after `mv run previous; mv next run`, it could move `next` over the dentry of `run`. It now postpones such a move.
-Two exchanged directories that both contain mounts therefore keep their old paths.
+At first the poll itself detached mounts: after `mv run previous; mv next run`, it could move `next` over the dentry of `run`. Postponing such a move
+never ended after an exchange, a move below a new directory of the same name, or behind a mount of another namespace. The dentry in the way now gets its temporary
+name first, and is reconnected afterwards. That of a removed directory is replaced.
 
 | Rejected | Reason |
 | --- | --- |
@@ -29,4 +30,4 @@ Two exchanged directories that both contain mounts therefore keep their old path
 
 ## Cost
 
-Not measured. One `statx` per process and second. A mount with an open descriptor sends up to 2.5 requests a second to each partition that has one of its open objects.
+Not measured. One `statx` per process and second. The requests [are limited](bug-idle-mount-load.md).

@@ -102,7 +102,11 @@ Task<void> poll_directory_paths(MountState& state) {
   DentryTable& dentries = state.nodes.get_directories();
   absl::flat_hash_map<fuse_ino_t, OutdatedPath> outdated_paths;
   while (true) {
-    co_await wait_for_next_poll(state.loop, state.poller, kPathPollInterval);
+    if (outdated_paths.empty()) {
+      co_await wait_for_next_poll(state.loop, state.poller, kPathPollInterval);
+    } else {
+      co_await runtime::sleep_for(state.loop, kPathPollInterval);
+    }
     auto previous_paths = std::exchange(outdated_paths, {});
     if (dentries.is_empty()) continue;
     const std::vector<fuse_ino_t> nodes = co_await list_polled_directories(state);

@@ -1,5 +1,6 @@
 #include "mount/data/size_poller.h"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -12,7 +13,9 @@ namespace {
 constexpr std::chrono::seconds kPollInterval{1};
 // A file that has not changed for kMinIdleTime is polled once in kIdleRoundCount rounds.
 constexpr std::chrono::minutes kMinIdleTime{1};
-constexpr int kIdleRoundCount = 10;
+constexpr std::size_t kIdleRoundCount = 10;
+// With many open files, that interval grows so that the mean per round stays at this count.
+constexpr std::size_t kMaxIdleFilesPerRound = 500;
 constexpr std::chrono::milliseconds kOrphanQueryInterval{100};
 
 }  // namespace
@@ -33,7 +36,10 @@ Task<void> SizePoller::poll_sizes() {
     if (!page_cache_.has_open_nodes() && refreshing_nodes_.empty()) break;
     std::vector<fuse_ino_t> nodes =
         page_cache_.list_nodes_opened_before(loop_.get_monotonic_time() - kPollInterval);
-    if (round % kIdleRoundCount == 0) idle_nodes_.clear();
+    if (round >= std::max(kIdleRoundCount, nodes.size() / kMaxIdleFilesPerRound)) {
+      idle_nodes_.clear();
+      round = 0;
+    }
     std::erase_if(nodes, [&](fuse_ino_t node) { return idle_nodes_.contains(node); });
     std::vector<Handle> handles;
     handles.reserve(nodes.size());
