@@ -12,8 +12,10 @@ of the servers' time at the write.
 that the truncation came first. The estimate decides only whether a refused write blocks publication. The first attempt
 had no such proof, and lost the write of a second rank that had opened one output with `O_TRUNC`. Exempting running
 processes from the fence then let a blocked `close` overwrite its rerun.
+A write-back of a mapping gets no such proof, because the time of its stores is unknown.
 
-**Test.** `WrongClockDoesNotLetAnAbandonedWriteOverwriteTheRerun`,
+**Test.** `WriteBackAfterATruncationDoesNotOverwriteTheRerun`,
+`WrongClockDoesNotLetAnAbandonedWriteOverwriteTheRerun`,
 `UnseenEarlierTruncationDoesNotDiscardAWriteInAnOutage`.
 
 **Cost.** Each replica keeps 4,096 truncations in memory. The proof fails after a restart of the leader, or if the

@@ -218,8 +218,13 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
       attributes = upload_status.error();
     }
     if (attributes.has_error(Error::kWouldBlock)) {
-      if (co_await reporter_.adopt_earlier_truncation(sealed_blocks_.front().first_write_time))
+      // The stores that a write-back contains may be older than any truncation.
+      const bool has_write_back = std::ranges::any_of(
+          sealed_blocks_, [](const SealedBlock& sealed) { return !sealed.baseline.empty(); });
+      if (!has_write_back &&
+          co_await reporter_.adopt_earlier_truncation(sealed_blocks_.front().first_write_time)) {
         continue;
+      }
       discard_blocks(
           [&](const SealedBlock& sealed) { return sealed.condition >= commit_condition_; });
       continue;

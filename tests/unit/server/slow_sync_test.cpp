@@ -46,22 +46,20 @@ class SlowLogServer {
   simulation::SimulatedExecutor* log_executor_ = nullptr;
 };
 
-// The parameter is the latency of every sync of every server, in milliseconds.
-using SlowSyncTest = testing::TestWithParam<int>;
-
-TEST_P(SlowSyncTest, OperationsOnSeveralPartitionsFinish) {
+// Returns whether operations on several partitions finish while every sync takes `latency`.
+bool run_operations(runtime::Duration latency) {
   SimulatedCluster cluster;
   simulation::Simulation& simulation = cluster.get_simulation();
   const proto::ClusterMap map = cluster.get_map();
   std::array<SlowLogServer, 3> servers{{{cluster, 1, map}, {cluster, 2, map}, {cluster, 3, map}}};
   simulation.run_for(30s);
   const auto client = cluster.create_client();
-  const auto target =
-      simulation.run_task(client->create_directory({}, kRootId, "target", {.partition = 1}));
-  ASSERT_TRUE(target);
+  const ObjectId target =
+      simulation.run_task(client->create_directory({}, kRootId, "target", {.partition = 1}))
+          .value()
+          .id;
   simulation.run_for(5s);
 
-  const std::chrono::milliseconds latency(GetParam());
   for (SlowLogServer& server : servers) server.set_sync_latency(latency);
   const Context context{.timeout = std::nullopt};
   const auto is_successful = [&](auto task) {
@@ -69,18 +67,29 @@ TEST_P(SlowSyncTest, OperationsOnSeveralPartitionsFinish) {
     return result && *result;
   };
   const auto rename_entry = [&](const char* name) {
-    return client->rename(context, kRootId, name, target->id, name, RenameMode::kReplace);
+    return client->rename(context, kRootId, name, target, name, RenameMode::kReplace);
   };
   for (int round = 0; round < 2; ++round) {  // The second round replaces the first one's objects.
-    ASSERT_TRUE(is_successful(client->create_file(context, kRootId, "file", {})));
-    ASSERT_TRUE(is_successful(rename_entry("file")));
-    ASSERT_TRUE(
-        is_successful(client->create_directory(context, kRootId, "directory", {.partition = 2})));
-    ASSERT_TRUE(is_successful(rename_entry("directory")));
+    EXPECT_TRUE(is_successful(client->create_file(context, kRootId, "file", {})));
+    if (!is_successful(rename_entry("file")) ||
+        !is_successful(client->create_directory(context, kRootId, "directory", {.partition = 2})) ||
+        !is_successful(rename_entry("directory"))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+TEST(SlowSyncTest, OperationsOnSeveralPartitionsFinish) {
+  for (const auto latency : {400ms, 700ms, 1200ms, 1600ms}) {
+    EXPECT_TRUE(run_operations(latency)) << latency.count();
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Latencies, SlowSyncTest, testing::Values(400, 700, 1200, 1600));
+// An expected failure, for a known issue in README.md.
+TEST(KnownIssueSlowSyncTest, OperationsOnSeveralPartitionsDoNotFinish) {
+  EXPECT_FALSE(run_operations(4s));
+}
 
 }  // namespace
 }  // namespace tetherfs::server

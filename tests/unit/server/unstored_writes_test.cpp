@@ -295,6 +295,17 @@ TEST_F(UnstoredWritesTest, UnseenEarlierTruncationDoesNotDiscardAWriteInAnOutage
   EXPECT_TRUE(reconnect_and_flush());
 }
 
+TEST_F(UnstoredWritesTest, WriteBackAfterATruncationDoesNotOverwriteTheRerun) {
+  disconnect_writer();
+  ASSERT_TRUE(truncate_file() &&
+              run_task(other_->write({}, attributes_.id, 0, "rerun", Via::kHandle)));
+  simulation_.run_for(5s);
+  ASSERT_TRUE(run_task(file_->write_changes({}, 0, "stale", std::string(5, '\0'))));
+  client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
+  EXPECT_FALSE(reconnect_and_flush());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
+}
+
 TEST_F(UnstoredWritesTest, WrongClockDoesNotLetAnAbandonedWriteOverwriteTheRerun) {
   cluster_.step_wall_clock(2, 50s);
   ASSERT_TRUE(run_task(writer_->lookup({}, results_, "absent")).has_error(Error::kNotFound));
