@@ -11,7 +11,9 @@ Left open by [an earlier fix](bug-killed-writer-overwrites-rerun.md). The late p
 
 ## Fix
 
-A leader proposes no mutation, staging record or staged intent after the expiry. A read waits for the proposals that had expired at its start.
+A leader proposes no mutation, staging record or staged intent after the expiry. A read waits for the proposals that had expired at its start
+and that name its entry or object. Waiting for all of them stopped every read of a partition with full disks, as an independent tester (a model)
+found. A directory's times, and a handle's path and link count, can therefore still change after the exit.
 An entry may still commit after the exit, but no request can tell.
 
 A slow validation is refused once. The retry's lifetime is longer by the latency of that refusal, which is now stored in the request because faster

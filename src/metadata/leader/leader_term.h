@@ -5,15 +5,14 @@
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/btree_set.h>
 
 #include "metadata/identifier_skip.h"
+#include "metadata/leader/expiring_proposals.h"
 #include "metadata/leader/settlement_queue.h"
 #include "metadata/leases/lease_issuer.h"
 #include "metadata/state/partition_state.h"
 #include "protocol/features.h"
 #include "rpc/wire_clock.h"
-#include "runtime/notifier.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::metadata {
@@ -61,7 +60,7 @@ class LeaderTerm {
   Task<Result<std::any>> propose_before_expiry(proto::PartitionCommand& command,
                                                runtime::MonotonicTime expiry_time) {
     if (shard.loop.get_monotonic_time() >= expiry_time) return refuse_proposal();
-    return track_proposal(propose(command), expiry_time);
+    return expiring_proposals.track_proposal(propose(command), command, expiry_time);
   }
 
   // As RowStore::wait_for_prefetches, but also completes when the term ends, because the disk may
@@ -78,12 +77,8 @@ class LeaderTerm {
     co_return is_active_ ? status : Error::kNotLeader;
   }
 
-  // Waits for the expired proposals, for a read barrier, and then for a time slice of the shard.
+  // Waits for a read barrier, and then for a time slice of the shard.
   Task<Result<void>> wait_to_read(ReadClass read_class) {
-    if (!proposal_expiry_times_.empty()) {
-      const runtime::MonotonicTime start_time = shard.loop.get_monotonic_time();
-      while (is_active_ && has_expired_proposal(start_time)) co_await proposal_finished_.wait();
-    }
     if (!is_active_) co_return Error::kNotLeader;
     const auto status = co_await replica_.wait_for_read_barrier();
     if (status) co_await shard.read_scheduler.wait_for_turn(read_class);
@@ -103,7 +98,6 @@ class LeaderTerm {
 
   void end() {
     is_active_ = false;
-    proposal_finished_.notify_all();
     wait_queue.close();
     settlements.close();
     leases.stop();
@@ -116,6 +110,7 @@ class LeaderTerm {
   WaitQueue wait_queue;
   SettlementQueue settlements;
   LeaseIssuer leases;
+  ExpiringProposals expiring_proposals{shard.loop};
   IdentifierSkipPolicy skip_policy;
   // By file of which a read has started again: until when its replaced chunks are not deleted.
   std::map<ObjectId, runtime::MonotonicTime> chunk_retention_times;
@@ -128,20 +123,6 @@ class LeaderTerm {
 
   static Task<Result<std::any>> refuse_proposal() { co_return Error::kOverloaded; }
 
-  Task<Result<std::any>> track_proposal(Task<Result<std::any>> proposal,
-                                        runtime::MonotonicTime expiry_time) {
-    proposal_expiry_times_.insert(expiry_time);
-    const absl::Cleanup finish_proposal = [&] {
-      proposal_expiry_times_.erase(proposal_expiry_times_.find(expiry_time));
-      proposal_finished_.notify_all();
-    };
-    co_return co_await proposal;
-  }
-
-  [[nodiscard]] bool has_expired_proposal(runtime::MonotonicTime time) const {
-    return !proposal_expiry_times_.empty() && *proposal_expiry_times_.begin() <= time;
-  }
-
   void add_identifier_skip(proto::PartitionCommand& command) {
     command.clear_identifier_skip();
     if (!protocol::is_feature_active(shard.cluster_map, protocol::Feature::kIdentifierSkip)) return;
@@ -153,8 +134,6 @@ class LeaderTerm {
   replication::Replica& replica_;
   Term term_;
   bool is_active_ = true;
-  absl::btree_multiset<runtime::MonotonicTime> proposal_expiry_times_;
-  runtime::Notifier proposal_finished_{shard.loop};
   runtime::TaskScope background_tasks_;
 };
 

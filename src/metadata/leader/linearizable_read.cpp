@@ -17,6 +17,8 @@ Task<Result<void>> read_linearizably(LeaderTerm& term, ReadOptions options,
   LockUse use{.attempt = options.attempt, .holds_locks = options.attempt.has_value()};
   std::optional<WaitQueue::Waiter> waiter;
   VisibleCommits commits;
+  ExpiringProposals& proposals = term.expiring_proposals;
+  const runtime::MonotonicTime start_time = shard.loop.get_monotonic_time();
   for (int barrier_count = 1;; ++barrier_count) {
     if (!use.needs_resolution) {
       commits = VisibleCommits(term.pending_commits);
@@ -25,7 +27,16 @@ Task<Result<void>> read_linearizably(LeaderTerm& term, ReadOptions options,
       }
     }
     View view(term.state, options.caller, options.attempt, commits);
+    std::set<Lock> read_locks;
+    if (proposals.has_expired_proposal(start_time)) view.record_reads(read_locks);
     const Result<void> result = read(view);
+    if (!read_locks.empty() && proposals.has_expired_change(start_time, read_locks)) {
+      while (proposals.has_expired_change(start_time, read_locks)) {
+        co_await proposals.wait_for_completion();
+      }
+      if (!term.is_active()) co_return Error::kNotLeader;
+      continue;
+    }
     if (!view.get_blocking_lock()) {
       shard.clock.observe(view.get_latest_change_time());
       co_return result;
@@ -34,7 +45,7 @@ Task<Result<void>> read_linearizably(LeaderTerm& term, ReadOptions options,
       waiter.emplace(term.wait_queue, options.priority.value_or(shard.make_priority()),
                      shard.make_deadline());
     }
-    use.needs_resolution |= view.needs_resolution() || barrier_count == kMaxBarrierCount;
+    use.needs_resolution |= view.needs_resolution() || barrier_count >= kMaxBarrierCount;
     const auto status = co_await term.wait_for_lock(*waiter, *view.get_blocking_lock(), use);
     if (!status) co_return status;
   }

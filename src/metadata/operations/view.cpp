@@ -60,6 +60,7 @@ void View::forget_conflict() {
 }
 
 Result<Object> View::read_object(const Lock& lock, Via via) {
+  if (read_locks_ != nullptr) read_locks_->insert(lock);
   auto object = has_intents() ? find_with_pending_commits(lock) : state_.objects.find(lock.object);
   if (!object) return object;
   if (object->is_orphan() && via == Via::kHandle) return Error::kStale;
@@ -72,8 +73,9 @@ Result<Object> View::read_object(ObjectId id, Via via) {
 }
 
 Result<Object> View::read_directory_for_entry(ObjectId id, const std::string& name) {
-  auto directory =
-      read_object({id, Lock::Scope::kEntry, has_intents() ? name : std::string()}, Via::kHandle);
+  auto directory = read_object(
+      {id, Lock::Scope::kEntry, has_intents() || read_locks_ != nullptr ? name : std::string()},
+      Via::kHandle);
   if (!directory) return directory;
   if (!directory->is_directory()) return Error::kNotDirectory;
   if (!has_access(caller_, *directory, kAccessExecute)) return Error::kAccessDenied;
@@ -100,6 +102,7 @@ std::optional<EntryTarget> View::find_entry(ObjectId directory, const std::strin
 Result<void> View::visit_entry_changes(
     ObjectId directory, std::uint64_t after_cookie, std::uint64_t last_cookie,
     absl::FunctionRef<void(std::uint64_t cookie, const std::string& name)> visitor) {
+  if (read_locks_ != nullptr) read_locks_->insert({directory, Lock::Scope::kEntry, {}});
   const auto is_undecided = [&](const Lock& lock, const IntentTable::Intent& intent) {
     if (lock.scope != Lock::Scope::kEntry) return false;
     const std::uint64_t cookie = state_.entries.compute_cookie(lock.name);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/planted_bug.h"
@@ -30,6 +31,9 @@ class View {
   // The time of the command that is being applied, or the epoch. No success may depend on it.
   [[nodiscard]] Timestamp get_command_time() const { return command_time_; }
   void set_command_time(Timestamp time) { command_time_ = time; }
+
+  // Adds the lock of each later read to `locks`. An entry's lock without a name is a listing.
+  void record_reads(std::set<Lock>& locks) { read_locks_ = &locks; }
 
   // Returns whether read_object would fail with Error::kConflict.
   [[nodiscard]] bool has_conflict(const Lock& lock) {
@@ -72,6 +76,7 @@ class View {
   std::optional<AttemptId> own_attempt_;
   VisibleCommits commits_;
   std::optional<Lock> blocking_lock_;
+  std::set<Lock>* read_locks_ = nullptr;
   Timestamp latest_change_time_;
   Timestamp command_time_;
   bool needs_resolution_ = false;

@@ -43,6 +43,28 @@ TEST_F(MutationExpiryTest, ReadAfterTheExpiryWaitsForALoggedMutation) {
   EXPECT_TRUE(lookup(a_, "source").has_error(Error::kNotFound));
 }
 
+TEST_F(MutationExpiryTest, ListingAfterTheExpiryWaitsForALoggedMutation) {
+  replicas_[1].set_commit_delay(700ms);
+  start_and_wait_for_expiry(make_remove(a_, "source"));
+  EXPECT_EQ(send(make_listing(a_)).value().query().read_directory().entries_size(), 0);
+}
+
+TEST_F(MutationExpiryTest, StatAfterTheExpiryWaitsForALoggedChmod) {
+  const ObjectId file = lookup(a_, "source").value();
+  replicas_[1].set_commit_delay(700ms);
+  start_and_wait_for_expiry(make_chmod(file, 0400));
+  EXPECT_EQ(get_attributes(file).value().mode, 0400);
+}
+
+TEST_F(MutationExpiryTest, ReadOfAnotherEntryDoesNotWaitForAnExpiredMutation) {
+  replicas_[1].set_commit_delay(700ms);
+  const Call& rename = start_with_lifetime(make_rename(a_, "source", a_, "target"), kLifetime);
+  run_for(2 * kLifetime);
+  EXPECT_TRUE(lookup(a_, "other").has_error(Error::kNotFound));
+  EXPECT_TRUE(get_attributes(a_));
+  EXPECT_FALSE(rename.has_value());
+}
+
 TEST_F(MutationExpiryTest, ReadBeforeTheExpiryDoesNotWait) {
   replicas_[1].set_commit_delay(700ms);
   start_with_lifetime(make_rename(a_, "source", a_, "target"), kLifetime);
@@ -81,6 +103,17 @@ TEST_F(MutationExpiryTest, RetryExtendsTheExpiryOfARunningMove) {
   is_held_ = [](const proto::Request& request) { return request.has_mutation(); };
   run_for(kLifetime);
   EXPECT_TRUE(lookup(nested_, "target"));
+}
+
+using KnownIssueMutationExpiryTest = MutationExpiryTest;
+
+TEST_F(KnownIssueMutationExpiryTest, HandleShowsAnExpiredUnlinkLate) {
+  const ObjectId file = lookup(a_, "source").value();
+  replicas_[1].set_commit_delay(700ms);
+  start_and_wait_for_expiry(make_remove(a_, "source"));
+  EXPECT_TRUE(get_attributes(file));
+  run_for(1s);
+  EXPECT_TRUE(get_attributes(file).has_error(Error::kStale));
 }
 
 }  // namespace
