@@ -9,6 +9,7 @@
 
 #include "chunk/memory_budget.h"
 #include "chunk/options.h"
+#include "chunk/owner_queries.h"
 #include "chunk/read_history.h"
 #include "chunk/write_admission.h"
 #include "protocol/cluster.pb.h"
@@ -68,6 +69,7 @@ struct ShardContext {
   MemoryBudget store_budget{options.max_store_bytes};
   MemoryBudget read_budget{options.max_read_bytes};
   ReadHistory read_history;
+  OwnerQueries owner_queries{loop, caller};
   Counters counters;
 };
 

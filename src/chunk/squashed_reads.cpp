@@ -2,37 +2,17 @@
 
 #include <sys/stat.h>
 
-#include <chrono>
 #include <optional>
-#include <utility>
-
-#include "base/error_table.h"
 
 namespace tetherfs::chunk {
 namespace {
 
-constexpr runtime::Duration kOwnerQueryTimeout = std::chrono::seconds(2);
 constexpr std::size_t kMaxReadableChunkCount = 1024;
 
 // Execute permission suffices, because a host must read a program to run it.
 bool is_readable_without_root(const proto::Attributes& file) {
   const std::uint32_t group_bits = file.gid() == 0 ? 0 : S_IRGRP | S_IXGRP;
   return file.uid() != 0 || (file.mode() & (group_bits | S_IROTH | S_IXOTH)) != 0;
-}
-
-Task<Result<proto::Attributes>> fetch_attributes(ShardContext& shard, ObjectId file) {
-  proto::Request request;
-  request.set_group(to_underlying(get_partition(file)));
-  proto::GetAttributesRequest& query = *request.mutable_query()->mutable_get_attributes();
-  query.add_objects(to_underlying(file));
-  query.set_via_descriptor(true);
-  const Result<proto::Response> response = co_await shard.caller.call(
-      std::move(request), shard.loop.get_monotonic_time() + kOwnerQueryTimeout);
-  if (!response) co_return response.error();
-  const auto& items = response->query().get_attributes().items();
-  if (items.size() != 1) co_return Error::kUnavailable;
-  if (items[0].error() != 0) co_return decode_error(items[0].error());
-  co_return items[0].attributes();
 }
 
 }  // namespace
@@ -45,8 +25,8 @@ Task<Result<void>> SquashedReadGuard::authorize_read(ChunkKey key) {
     const bool is_absent = co_await replica_.wait_for_read_barrier() && !catalog_.is_listed(key);
     co_return is_absent ? Error::kChunkExpired : Error::kOverloaded;
   }
-  const Result<proto::Attributes> file =
-      co_await fetch_attributes(shard_, ObjectId{record->owner()});
+  const Result<proto::Attributes> file = co_await shard_.owner_queries.fetch_attributes(
+      ObjectId{record->owner()}, /*may_be_isolated=*/!replica_.get_leader());
   if (!file && file.error() != Error::kStale) co_return Error::kOverloaded;
   if (!file || !is_readable_without_root(*file)) co_return Error::kChunkExpired;
   if (readable_chunks_.size() >= kMaxReadableChunkCount) readable_chunks_.clear();

@@ -1,0 +1,52 @@
+#include "chunk/owner_queries.h"
+
+#include <chrono>
+#include <tuple>
+#include <utility>
+
+#include "base/error_table.h"
+
+namespace tetherfs::chunk {
+namespace {
+
+constexpr runtime::Duration kOwnerQueryTimeout = std::chrono::seconds(2);
+// Exceeds the time in which a reader tries the other replicas and returns.
+constexpr runtime::Duration kAnswerLifetime = std::chrono::seconds(90);
+
+}  // namespace
+
+Task<Result<proto::Attributes>> OwnerQueries::fetch_attributes(ObjectId file,
+                                                               bool may_be_isolated) {
+  PartitionStatus& partition = partitions_[get_partition(file)];
+  if (!partition.has_failed &&
+      (!may_be_isolated || loop_.get_monotonic_time() < partition.answer_expiry)) {
+    co_return co_await send_query(file);
+  }
+  if (!std::exchange(partition.is_probing, true)) probes_.spawn(probe_partition(file));
+  co_return Error::kUnavailable;
+}
+
+Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file) {
+  proto::Request request;
+  request.set_group(to_underlying(get_partition(file)));
+  proto::GetAttributesRequest& query = *request.mutable_query()->mutable_get_attributes();
+  query.add_objects(to_underlying(file));
+  query.set_via_descriptor(true);
+  const Result<proto::Response> response =
+      co_await caller_.call(std::move(request), loop_.get_monotonic_time() + kOwnerQueryTimeout);
+  partitions_[get_partition(file)].has_failed = !response && response.error() != Error::kStale;
+  if (!response) co_return response.error();
+  const auto& items = response->query().get_attributes().items();
+  if (items.size() != 1) co_return Error::kUnavailable;
+  if (items[0].error() != 0) co_return decode_error(items[0].error());
+  co_return items[0].attributes();
+}
+
+Task<void> OwnerQueries::probe_partition(ObjectId file) {
+  std::ignore = co_await send_query(file);
+  PartitionStatus& partition = partitions_[get_partition(file)];
+  partition.is_probing = false;
+  partition.answer_expiry = loop_.get_monotonic_time() + kAnswerLifetime;
+}
+
+}  // namespace tetherfs::chunk
