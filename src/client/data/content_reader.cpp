@@ -120,6 +120,9 @@ Task<Result<ContentReader::RangeContent>> ContentReader::read_from_page(
     request.set_starts_snapshot(true);
     snapshot_page = co_await send_read(session_, call, std::move(request));
     if (!snapshot_page) co_return snapshot_page.error();
+    if (protocol::decode_time(snapshot_page->attributes().change_time()) != file.change_time) {
+      assembler.forget_deleted_chunks();
+    }
   }
 }
 

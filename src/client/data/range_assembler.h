@@ -25,6 +25,9 @@ class RangeAssembler {
   // Error::kChunkExpired means that the caller must repeat the call with newly read extents.
   Task<Result<void>> fetch_extents(std::span<const proto::Extent> extents, std::size_t length,
                                    runtime::MonotonicTime deadline);
+  // Call if the file has changed since the last fetch_extents. A root-squashed key is told that a
+  // chunk is deleted while only root may read its file.
+  void forget_deleted_chunks() { deleted_chunks_.clear(); }
   // Requires that the last fetch_extents has succeeded.
   [[nodiscard]] std::string take_data() { return std::move(data_); }
 

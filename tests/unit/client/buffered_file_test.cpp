@@ -291,6 +291,19 @@ TEST_F(BufferedFileTest, ReadFollowsAReplacedChunkAndReportsAMissingOne) {
   EXPECT_TRUE(simulation.run_task(file->read({}, 4, 2)).has_error(Error::kCorrupt));
 }
 
+TEST_F(BufferedFileTest, ReadRetriesAChunkThatWasRefusedBeforeAnAttributeChange) {
+  ASSERT_TRUE(write(*file, 0, kMebibyte) && flush(*file));
+  int refusal_count = 0;
+  answer = [&, default_answer = answer](const proto::Request& request) {
+    if (!request.has_read_chunk() || refusal_count == 2) return default_answer(request);
+    ++refusal_count;
+    mutations.emplace_back();  // Advances the change time.
+    return make_error(Error::kChunkExpired);
+  };
+  EXPECT_EQ(simulation.run_task(file->read({}, 0, 2)), "xx");
+  EXPECT_EQ(refusal_count, 2);
+}
+
 TEST_F(BufferedFileTest, ReadFinishesWhileOneChunkAfterAnotherIsCompacted) {
   constexpr std::size_t kChunkCount = 20;
   constexpr std::size_t kChunkBytes = 2 * kMaxInlineBytes;
