@@ -6,9 +6,12 @@ Found by an independent tester (a model).
 
 **Cause.** The drain checked the majority of each log, but a chunk also needs space on a majority.
 
-**Fix.** It is refused if it would take that majority from a chunk group. The full server itself can be drained, and so can any
-member of a group that already takes no chunks, so that disks can be enlarged.
+**Fix.** It is refused if it would take that majority from the last chunk groups that have one. The full server itself can be drained,
+and so can any server of a cluster that already takes no chunks, so that disks can be enlarged.
 
-**Test.** `RefusesOnlyIfChunkWritesWouldLoseTheirMajority`.
+The first version refused for any one group, although a client then writes to another. A second tester found that one full disk of
+seven blocked four drains.
 
-**Cost.** The peers of a full server cannot be drained until it has space.
+**Tests.** `RefusesOnlyIfChunkWritesWouldLoseTheirMajority`, `OneWritableChunkGroupAllowsTheDrain`.
+
+**Cost.** In a small cluster, the peers of a full server cannot be drained until it has space.

@@ -115,27 +115,34 @@ Outcome check_move(const Topology& topology, const proto::GroupPlacement& group,
   return std::nullopt;
 }
 
-// A chunk needs space on a majority. A group that already lacks that loses nothing by the drain.
-Outcome check_chunk_space(const Topology& topology, const ClusterObservation& observation,
-                          std::uint32_t group, std::uint32_t server) {
-  const GroupObservation& observed = observation.get_group(group);
+// A chunk needs space on a majority of any one chunk group. A cluster that already lacks that loses
+// nothing by the drain.
+Outcome check_chunk_space(const proto::ClusterMap& map, const Topology& topology,
+                          const ClusterObservation& observation, std::uint32_t server) {
   const auto is_disk_full = [&](std::uint32_t voter) {
     const auto& available_bytes = observation.get_server(voter).available_bytes;
     return available_bytes && *available_bytes <= kMaxChunkBytes;
   };
-  if (!absl::c_linear_search(observed.voters, server) || is_disk_full(server)) return std::nullopt;
-  std::set<std::uint32_t> missing =
-      find_missing_voters(topology, observed, observed.voters, server);
-  ServerList full_servers;
-  for (const std::uint32_t voter : observed.voters) {
-    if (is_disk_full(voter) && missing.insert(voter).second) full_servers.push_back(voter);
+  if (is_disk_full(server)) return std::nullopt;
+  Outcome refusal;
+  for (const proto::GroupPlacement& group : map.chunk_groups()) {
+    const GroupObservation& observed = observation.get_group(group.group());
+    std::set<std::uint32_t> missing =
+        find_missing_voters(topology, observed, observed.voters, server);
+    ServerList full_servers;
+    for (const std::uint32_t voter : observed.voters) {
+      if (is_disk_full(voter) && missing.insert(voter).second) full_servers.push_back(voter);
+    }
+    const std::size_t remaining_count = observed.voters.size() - missing.size();
+    const std::size_t majority_count = observed.voters.size() / 2 + 1;
+    if (remaining_count >= majority_count) return std::nullopt;
+    if (refusal || !missing.contains(server) || remaining_count + 1 != majority_count) continue;
+    refusal = Refusal{
+        fmt::format("no chunk group could store file data, because the disk of server {} is full",
+                    fmt::join(full_servers, " and server ")),
+        true};
   }
-  const std::size_t remaining_count = observed.voters.size() - missing.size();
-  const std::size_t majority_count = observed.voters.size() / 2 + 1;
-  if (remaining_count + 1 != majority_count) return std::nullopt;
-  return Refusal{fmt::format("{} could not store file data, because the disk of server {} is full",
-                             describe_group(group), fmt::join(full_servers, " and server ")),
-                 true};
+  return refusal;
 }
 
 Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observation,
@@ -149,10 +156,7 @@ Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observati
       return refusal;
     if (Outcome refusal = check_move(topology, *group, observed, server.id())) return refusal;
   }
-  for (const proto::GroupPlacement& group : map.chunk_groups()) {
-    if (Outcome refusal = check_chunk_space(topology, observation, group.group(), server.id()))
-      return refusal;
-  }
+  if (Outcome refusal = check_chunk_space(map, topology, observation, server.id())) return refusal;
   // A server in any other state has no leaders to lose.
   if (is_permanent(server)) server.set_state(ServerInfo::DRAINED);
   server.set_drained_start_id(observation.get_server(server.id()).start_id);

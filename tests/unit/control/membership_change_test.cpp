@@ -137,6 +137,15 @@ TEST_F(DrainCheckTest, RefusesOnlyIfChunkWritesWouldLoseTheirMajority) {
   EXPECT_EQ(drain_servers({2}), "");
 }
 
+TEST_F(DrainCheckTest, OneWritableChunkGroupAllowsTheDrain) {
+  observation.servers[3].available_bytes = 0;
+  observation.groups[map.chunk_groups(1).group()] = {.voters = {2, 3, 4},
+                                                     .caught_up_servers = {2, 3, 4}};
+  EXPECT_EQ(drain_servers({1}), "");
+  EXPECT_THAT(drain_servers({2}), HasSubstr("the disk of server 3 is full"));
+  EXPECT_THAT(drain_servers({1, 4}), HasSubstr("the disk of server 3 is full"));
+}
+
 TEST(RemovalTest, RefusesToLeaveTooFewFailureDomains) {
   EXPECT_THAT(ModelCluster(3).remove_server(1), HasSubstr("but 2 would remain"));
   ModelCluster cluster({"a", "b", "c", "c"});
