@@ -14,10 +14,6 @@
 namespace tetherfs::control {
 namespace {
 
-// About 8.7 years. After an unmarked rollback to before the first forced recovery, the serials
-// follow the clock, and take that long to reach those of the lost history.
-constexpr std::uint64_t kEpochOffset = std::uint64_t{1} << 38;
-
 using Replicas = std::map<ServerId, const proto::ReplicaStatus*>;
 
 // Returns the replicas of `placement` whose servers answered.
@@ -101,17 +97,30 @@ Term find_last_recovery_term(const ClusterHealth& health) {
   return std::min(term, protocol::kMaxRecoveryEpoch);
 }
 
-// `min_term` exceeds that of each earlier recovery by kRecoveryMargin, and a history advances its
-// counters no faster than `clock_epoch`. Their sum therefore exceeds the counters of every history,
-// whichever backup it started from.
+// `min_term` exceeds that of each earlier recovery by kRecoveryMargin, and with right clocks a
+// history advances its counters no faster than `clock_epoch`. Their sum therefore exceeds the
+// counters of every history, whichever backup it started from. A wrong clock advances only serials,
+// and the servers record by how much.
+std::uint64_t compute_group_epoch(const ClusterHealth& health, GroupId group, Term min_term,
+                                  std::uint64_t clock_epoch) {
+  std::uint64_t lead = min_term;
+  if (group != kControlGroup) {
+    for (const ServerHealth& server : health.servers) {
+      lead = protocol::skip_lost_values(
+          std::min(server.status.serial_lead(), protocol::kMaxRecoveryEpoch), lead);
+    }
+  }
+  return std::min(protocol::kEpochOffset + lead + clock_epoch, protocol::kMaxRecoveryEpoch);
+}
+
 ForcedRecovery make_recovery(const proto::GroupPlacement& placement, const Replicas& replicas,
-                             std::uint64_t map_version, Term min_term, std::uint64_t clock_epoch) {
+                             std::uint64_t map_version, Term min_term, std::uint64_t epoch) {
   const ServerId survivor = choose_survivor(replicas);
   Term term = placement.recovery_term();
   for (const auto& [server, status] : replicas) term = std::max(term, status->term());
 
   proto::ForceRecoveryRequest request;
-  request.set_epoch(std::min(kEpochOffset + min_term + clock_epoch, protocol::kMaxRecoveryEpoch));
+  request.set_epoch(epoch);
   proto::Membership& membership = *request.mutable_membership();
   membership = make_forced_membership(placement, replicas, survivor);
   membership.set_move_version(map_version);
@@ -170,8 +179,10 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
     } else if (!has_intact_majority(replicas, *replicas.at(choose_survivor(replicas)))) {
       plan.needs_upgrade |= !protocol::has_replica_on(group.placement, choose_survivor(replicas)) &&
                             !std::ranges::all_of(health.servers, supports_retained_survivor);
+      const std::uint64_t epoch =
+          compute_group_epoch(health, GroupId{group.placement.group()}, min_term, clock_epoch);
       plan.recoveries.push_back(
-          make_recovery(group.placement, replicas, health.map->version(), min_term, clock_epoch));
+          make_recovery(group.placement, replicas, health.map->version(), min_term, epoch));
     }
   }
   return plan;

@@ -10,8 +10,8 @@
 namespace tetherfs::metadata {
 namespace {
 
-// An upper bound on the average rate of one partition since its last skip.
-constexpr std::uint64_t kMaxSerialsPerMillisecond = 128;
+using protocol::kMaxSerialsPerMillisecond;
+
 // One skip consumes less than the remaining serials divided by this, however wrong the clock is.
 // Initially that is two years' worth.
 constexpr std::uint64_t kMaxSkipDivisor = 32;

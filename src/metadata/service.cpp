@@ -47,7 +47,10 @@ class PartitionReplica final : public Partition {
 
   ~PartitionReplica() override { stop_leader(); }
 
-  void load() override { state_.load(); }
+  void load() override {
+    state_.load();
+    report_serial_skip();
+  }
 
   void announce_commands(LogIndex first_index,
                          std::span<const std::string_view> commands) override {
@@ -71,6 +74,7 @@ class PartitionReplica final : public Partition {
       shard_.counters.numbers_recycled += recycled_count;
     }
     record_truncation(command, applied);
+    report_serial_skip();
     if (leader_) leader_->on_command_applied(applied);
     commands_.get_parser(index).forget_command();
     return std::move(applied.outcome);
@@ -97,6 +101,7 @@ class PartitionReplica final : public Partition {
     while (!effects.empty())
       has_header_changed |= storage::consume_effect(effects).row == kHeaderRow;
     if (has_header_changed) state_.header.load();
+    report_serial_skip();
   }
 
   void on_leadership_gained(Term term) override {
@@ -178,6 +183,12 @@ class PartitionReplica final : public Partition {
     }
   }
 
+  void report_serial_skip() {
+    const std::uint64_t serial = state_.header->skip_serial();
+    if (std::exchange(reported_serial_, serial) != serial)
+      shard_.options.on_serials_skipped(serial);
+  }
+
   void stop_leader() {
     if (leader_) std::exchange(leader_, nullptr)->stop();
     state_.extents.get_snapshots() = {};
@@ -190,6 +201,7 @@ class PartitionReplica final : public Partition {
   RecentTruncations truncations_{shard_.loop};
   std::shared_ptr<Leader> leader_;
   Term last_led_term_ = 0;
+  std::uint64_t reported_serial_ = 0;
   std::uint64_t previous_undo_count_ = 0;  // Before the last command.
 };
 

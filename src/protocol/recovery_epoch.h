@@ -18,6 +18,11 @@ namespace tetherfs::protocol {
 inline constexpr std::uint64_t kRecoveryMargin = std::uint64_t{1} << 20;
 // About 35 years. It leaves half of the serials if the clock is far ahead.
 inline constexpr std::uint64_t kMaxRecoveryEpoch = std::uint64_t{1} << 40;
+// About 8.7 years. After an unmarked rollback to before the first forced recovery, the serials
+// follow the clock, and take that long to reach those of the lost history.
+inline constexpr std::uint64_t kEpochOffset = std::uint64_t{1} << 38;
+// An upper bound on the average rate of one partition since its last skip.
+inline constexpr std::uint64_t kMaxSerialsPerMillisecond = 128;
 
 // Returns the milliseconds since `format_time`, limited so that a recovery epoch exceeds it.
 [[nodiscard]] inline std::uint64_t get_age_milliseconds(Timestamp format_time, Timestamp now) {
@@ -29,6 +34,16 @@ inline constexpr std::uint64_t kMaxRecoveryEpoch = std::uint64_t{1} << 40;
 [[nodiscard]] inline std::uint64_t get_recovery_epoch(const proto::FileSystemParameters& parameters,
                                                       Timestamp now) {
   return get_age_milliseconds(decode_time(parameters.format_time()), now) + 2 * kRecoveryMargin;
+}
+
+// Returns the *serial lead*: the milliseconds by which `serial` exceeds the sum of kEpochOffset and
+// `clock_epoch`. It rises only with a forced recovery or a wrong clock. Returns 0 for a serial so
+// high that following it would take every partition to kMaxRecoveryEpoch.
+[[nodiscard]] constexpr std::uint64_t get_serial_lead(std::uint64_t serial,
+                                                      std::uint64_t clock_epoch) {
+  const std::uint64_t epoch = serial / kMaxSerialsPerMillisecond;
+  if (epoch > kMaxRecoveryEpoch - kEpochOffset) return 0;
+  return epoch - std::min(epoch, kEpochOffset + clock_epoch);
 }
 
 // Returns the first value of a counter that is paired with a term. If a wrong clock lets a lost

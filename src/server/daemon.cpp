@@ -141,6 +141,14 @@ void update_backup(const ServerConfig& config, const proto::ClusterMap& cluster_
   }
 }
 
+void store_serial_lead(const ServerConfig& config, std::uint64_t lead) {
+  try {
+    raise_serial_lead(get_backup_path(config.path), config.file_system, lead);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot store the serial lead {} in the backup file: {}", lead, error.what());
+  }
+}
+
 bool has_chunk_files(const std::filesystem::path& data_directory) {
   const std::filesystem::path chunk_directory = data_directory / kChunkDirectoryName;
   return std::filesystem::exists(chunk_directory) &&
@@ -306,6 +314,7 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   runtime.is_store_verifiable = true;
   runtime.remove_quarantine = [&config] { remove_quarantined_storage(config.data_directory); };
   runtime.on_map_stored = std::bind_front(update_backup, std::cref(config));
+  runtime.store_serial_lead = std::bind_front(store_serial_lead, std::cref(config));
   const Server server(std::move(runtime), config.server, directory.get_cluster_map(), options);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
   directory.record_start(*disk);

@@ -73,6 +73,10 @@ proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_s
   return backup;
 }
 
+void store_server_backup(const fs::path& path, const proto::ServerBackup& backup) {
+  write_message_file(*runtime::open_posix_disk(path.parent_path()), path.filename(), backup);
+}
+
 std::optional<pid_t> get_lock_owner(const runtime::FileDescriptor& file) {
   flock lock = kExclusiveLock;
   if (fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
@@ -140,8 +144,14 @@ void write_server_backup(const fs::path& backup_path, const proto::ClusterMap& c
   *backup.mutable_cluster_map() = cluster_map;
   backup.set_has_started(has_started);
   backup.set_server(to_underlying(server));
-  write_message_file(*runtime::open_posix_disk(backup_path.parent_path()), backup_path.filename(),
-                     backup);
+  store_server_backup(backup_path, backup);
+}
+
+void raise_serial_lead(const fs::path& backup_path, FileSystemId file_system, std::uint64_t lead) {
+  proto::ServerBackup backup = read_server_backup(backup_path, file_system);
+  if (!backup.has_cluster_map() || backup.serial_lead() >= lead) return;
+  backup.set_serial_lead(lead);
+  store_server_backup(backup_path, backup);
 }
 
 DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSystemId file_system,

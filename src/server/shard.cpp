@@ -14,6 +14,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "protocol/features.h"
+#include "protocol/recovery_epoch.h"
 #include "runtime/timer.h"
 #include "server/clock_correction.h"
 #include "server/damage_restart.h"
@@ -40,11 +41,6 @@ bool depends_on_feature_version(const proto::Request& request) {
   if (!request.has_get_cluster_map()) return request.has_mutation() || request.has_query();
   return request.get_cluster_map().known_version() == 0 &&
          !request.get_cluster_map().accepts_pending_feature_version();
-}
-
-metadata::ServiceOptions add_space_check(metadata::ServiceOptions options, SpaceTracker& tracker) {
-  options.is_out_of_space = std::bind_front(&SpaceTracker::has_full_replica, &tracker);
-  return options;
 }
 
 }  // namespace
@@ -85,7 +81,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                               : nullptr),
       metadata_(metadata::create_service(loop_, get_metadata_caller(), chunk_client_,
                                          notifications_, cluster_map_,
-                                         add_space_check(options.metadata, space_tracker_))),
+                                         add_callbacks(options.metadata))),
       chunk_context_{.loop = loop_,
                      .server = identity.endpoint.server,
                      .shard_count = identity.shard_count,
@@ -335,6 +331,26 @@ Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
   co_return response;
 }
 
+metadata::ServiceOptions Shard::add_callbacks(metadata::ServiceOptions options) {
+  options.is_out_of_space = std::bind_front(&SpaceTracker::has_full_replica, &space_tracker_);
+  if (runtime_.store_serial_lead) {
+    // The constructor applies entries while the server's start still writes the backup.
+    options.on_serials_skipped = [this](std::uint64_t serial) {
+      loop_.post([this, serial] { record_serial_lead(serial); });
+    };
+  }
+  return options;
+}
+
+void Shard::record_serial_lead(std::uint64_t serial) {
+  const std::uint64_t lead = protocol::get_serial_lead(
+      serial, protocol::get_recovery_epoch(cluster_map_.parameters(), loop_.get_wall_time()));
+  // The margin of a recovery covers a smaller rise.
+  if (lead <= recorded_serial_lead_ + protocol::kRecoveryMargin / 2) return;
+  recorded_serial_lead_ = lead;
+  runtime_.log_executor.post([this, lead] { runtime_.store_serial_lead(lead); });
+}
+
 bool Shard::handle_peer_batch(rpc::Endpoint sender, std::string_view payload) {
   return replicas_.deliver_batch(sender, payload);
 }
@@ -361,6 +377,7 @@ proto::ShardStatus Shard::get_status() const {
   status.set_is_recovering(shared_.disk_state.is_old());
   *status.mutable_disk_space() = runtime_.get_disk_space();
   status.set_last_recovery_term(runtime_.backup.last_recovery_term());
+  status.set_serial_lead(runtime_.backup.serial_lead());
   status.set_map_version(cluster_map_.version());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   status.set_has_store_damage(has_latent_damage());

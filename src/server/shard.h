@@ -82,6 +82,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   [[nodiscard]] std::unique_ptr<replication::StateMachine> create_state_machine(
       replication::Replica& replica);
   [[nodiscard]] rpc::Caller& get_metadata_caller();
+  [[nodiscard]] metadata::ServiceOptions add_callbacks(metadata::ServiceOptions options);
+  void record_serial_lead(std::uint64_t serial);
   Task<void> release_state_machine(GroupId group) override;
   void release_files(GroupId group) override;
   void resume_file_removals();
@@ -102,6 +104,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   std::uint64_t request_count_ = 0;
   std::uint64_t start_id_ = loop_.generate_random();
   std::uint32_t feature_version_;
+  std::uint64_t recorded_serial_lead_ = runtime_.backup.serial_lead();
 
   rpc::ConnectionPool pool_;
   rpc::Router router_;

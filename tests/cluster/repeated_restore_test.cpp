@@ -22,6 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+constexpr std::uint64_t kSerialsPerSecond = 128'000;
+
 // The server and the commands share a clock, which advance_clock sets forward.
 class RepeatedRestoreTest : public testing::Test {
  protected:
@@ -101,11 +103,47 @@ TEST_F(RepeatedRestoreTest, NewerBackupContinuesAboveTheSerialsOfARestoredOlderO
 }
 
 TEST_F(RepeatedRestoreTest, FirstRecoveryLeadsTheSerialsOfAnUnmarkedRollbackByYears) {
-  constexpr std::uint64_t kSerialsPerSecond = 128'000;
   const std::uint64_t serial = to_underlying(create_file("initial"));
   restore_backup(create_backup());
   EXPECT_GT(to_underlying(create_file("new")),
             serial + kSerialsPerSecond * (std::chrono::years(8) / 1s));
+}
+
+// A client whose clock is a month ahead advances the serials after each backup.
+class FastClientRestoreTest : public RepeatedRestoreTest {
+ protected:
+  ObjectId create_file_after_fast_client() {
+    const fs::path skew_path = cluster_.get_scratch_directory() / "client-clock-skew";
+    set_clock_skew(skew_path, std::chrono::days(30));
+    const ObjectId previous_file = create_file("previous");
+    EXPECT_THAT(run_command({"env", "CLOCK_SKEW_FILE=" + skew_path.string(), kTetherfsBinary, "fs",
+                             "mkdir", "/directory", "--config", cluster_.get_client_config()}),
+                has_exit_status(0));
+    const ObjectId file = create_file("discarded");
+    EXPECT_GT(to_underlying(file) - to_underlying(previous_file),
+              kSerialsPerSecond * (std::chrono::days(29) / 1s));
+    return file;
+  }
+};
+
+TEST_F(FastClientRestoreTest, EachRestoreContinuesAboveTheDiscardedSerials) {
+  const fs::path backup = create_backup();
+  cluster_.start_servers({1});
+  for (int restore_count = 1; restore_count <= 3; ++restore_count) {
+    const ObjectId discarded = create_file_after_fast_client();
+    restore_backup(backup);
+    EXPECT_GT(create_file("new"), discarded) << restore_count;
+  }
+}
+
+using KnownIssueFastClientRestoreTest = FastClientRestoreTest;
+
+TEST_F(KnownIssueFastClientRestoreTest, SerialsDecreaseIfEveryServerBackupIsRestored) {
+  const fs::path backup = create_backup();
+  restore_backup(backup);
+  const ObjectId discarded = create_file_after_fast_client();
+  restore_backup(backup, {"data", "server.backup"});
+  expect_known_issue(create_file("new") < discarded, "the serial is below a discarded one");
 }
 
 TEST_F(RepeatedRestoreTest, DocumentedCommandsRestoreALinkedDataDirectory) {
