@@ -11,12 +11,31 @@
 #include "control/planner.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
+#include "protocol/map_update.h"
 #include "protocol/recovery_epoch.h"
 
 namespace tetherfs::control {
 namespace {
 
 constexpr std::size_t kMaxQueuedRequests = 64;
+// The servers that a forced recovery dropped may skip versions from kRecoveryMargin below the
+// recovered map. That map therefore advances at this lag, about 6 days, even without a change.
+constexpr std::uint64_t kMaxRecoveredVersionLag = protocol::kRecoveryMargin / 2;
+
+// Returns the map's recovery_epoch plus the seconds since that recovery, or since the format.
+std::uint64_t compute_clock_version(const proto::ClusterMap& map, Timestamp now) {
+  const std::uint64_t epoch = map.recovery_epoch();
+  if (epoch == 0) {
+    const Timestamp format_time = protocol::decode_time(map.parameters().format_time());
+    return protocol::get_age_milliseconds(format_time, now) / 1000;
+  }
+  // This inverts compute_group_epoch. An earlier release used the clock's epoch alone.
+  const std::uint64_t offset = protocol::kEpochOffset + map.control_group().recovery_term();
+  const std::uint64_t start_epoch =
+      epoch < protocol::kEpochOffset ? epoch : epoch - std::min(epoch, offset);
+  const std::uint64_t clock_epoch = protocol::get_recovery_epoch(map.parameters(), now);
+  return epoch + (clock_epoch - std::min(clock_epoch, start_epoch)) / 1000;
+}
 
 // An unreachable host of the control group may have stored versions that the group has lost to a
 // rolled-back disk. The next version then follows from the time. It counts seconds, so that servers
@@ -26,14 +45,11 @@ std::uint64_t count_versions_to_skip(const proto::ClusterMap& map,
   const auto is_reachable = [&](std::uint32_t id) {
     return observation.get_server(id).is_reachable;
   };
-  if (!protocol::is_feature_active(map, protocol::Feature::kIdentifierSkip) ||
-      std::ranges::all_of(map.control_group().servers(), is_reachable)) {
-    return 0;
-  }
-  const std::uint64_t age_seconds =
-      protocol::get_age_milliseconds(protocol::decode_time(map.parameters().format_time()), now) /
-      1000;
-  return age_seconds - std::min(age_seconds, map.version());
+  if (!protocol::is_feature_active(map, protocol::Feature::kIdentifierSkip)) return 0;
+  const std::uint64_t version = compute_clock_version(map, now);
+  const std::uint64_t lag = version - std::min(version, map.version());
+  const bool is_overdue = map.recovery_epoch() != 0 && lag > kMaxRecoveredVersionLag;
+  return is_overdue || !std::ranges::all_of(map.control_group().servers(), is_reachable) ? lag : 0;
 }
 
 }  // namespace
@@ -100,6 +116,12 @@ Task<Result<bool>> Controller::run_round() {
     }
   }
   std::optional<proto::MapUpdate> update = make_map_update(base, std::move(next));
+  if (!update && map->recovery_epoch() != 0 &&
+      base.version() - map->version() > kMaxRecoveredVersionLag) {
+    next = base;
+    next.set_version(base.version() + 1);
+    update = protocol::compute_map_update(base, std::move(next));
+  }
   if (!update) {
     co_return protocol::is_feature_version_pending(*map) ||
         std::ranges::any_of(protocol::list_groups(*map), &proto::GroupPlacement::has_move);

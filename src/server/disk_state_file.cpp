@@ -77,8 +77,12 @@ proto::ServerState DiskStateFile::describe_versions(ServerId receiver) const {
 void DiskStateFile::compare_versions(const proto::ServerState& peer_state) {
   const ServerId peer{peer_state.server().id()};
   record_peer_version(peer, peer_state.sender_version());
-  if (replication::is_rolled_back(boot_state_.version(), peer_state.receiver_version())) {
-    handle_rollback(peer, peer_state.receiver_version());
+  const proto::DiskVersion& seen = peer_state.receiver_version();
+  // A snapshot that includes the memory continues its boot.
+  const bool is_memory_restored = seen.boot_id() == boot_state_.version().boot_id() &&
+                                  seen.log_position() > log_->get_durable_position();
+  if (is_memory_restored || replication::is_rolled_back(boot_state_.version(), seen)) {
+    handle_rollback(peer, seen);
   }
 }
 

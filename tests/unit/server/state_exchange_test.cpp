@@ -10,6 +10,7 @@
 
 #include "control/forced_recovery.h"
 #include "protocol/cluster_map.h"
+#include "server/message_file.h"
 #include "simulated_cluster.h"
 
 namespace tetherfs::server {
@@ -153,6 +154,77 @@ TEST_P(StateExchangeTest, CopyOfADiscardedHistoryIsRebuilt) {
   cluster.get_simulation().run_for(60s);
   EXPECT_FALSE(is_recovering(cluster, 2));
   EXPECT_EQ(compute_digest(2), compute_digest(3));
+}
+
+void restore_all_servers(SimulatedCluster& cluster) {
+  cluster.get_simulation().run_for(5s);
+  for (const std::uint32_t server : {1, 2, 3}) cluster.restart_server(server, "restored");
+  cluster.get_simulation().run_for(5s);
+  ASSERT_EQ(force_recovery(cluster, {}), 7);
+}
+
+TEST_P(StateExchangeTest, UnmarkedRollbackOfARecoveredClusterReusesNoMapVersion) {
+  SimulatedCluster cluster(GetParam());
+  ASSERT_NO_FATAL_FAILURE(restore_all_servers(cluster));
+  proto::Request request;
+  request.mutable_change_membership()->mutable_add_server()->set_address("server-4:1");
+  const auto change_map = [&] {
+    cluster.get_simulation().run_for(5s);
+    return cluster.call_leader(kControlGroup, request).value().change_membership().map().version();
+  };
+  cluster.stop_server(3);
+  const MachineImage image = cluster.capture_image(2);
+  const std::uint64_t lost_version = change_map();
+  cluster.stop_server(1);
+  cluster.restore_image(2, image);
+  for (const std::uint32_t server : {2, 3}) cluster.restart_server(server);
+  EXPECT_GT(change_map(), lost_version);
+}
+
+TEST_P(StateExchangeTest, IdleRecoveredMapAdvancesAsFastAsThatOfDroppedServers) {
+  SimulatedCluster cluster(GetParam());
+  ASSERT_NO_FATAL_FAILURE(restore_all_servers(cluster));
+  const std::uint64_t recovered_version = cluster.get_map().version();
+  for (const std::uint32_t server : {1, 2, 3}) cluster.step_wall_clock(server, 7 * 24h);
+  cluster.get_simulation().run_for(5s);
+  const std::uint64_t version = cluster.get_map().version();
+  EXPECT_GT(version, recovered_version + 7 * 24h / 1s);
+  cluster.get_simulation().run_for(5s);
+  EXPECT_EQ(cluster.get_map().version(), version);
+}
+
+// A server whose memory was restored gets such a report.
+TEST_P(StateExchangeTest, ReportOfALaterLogPositionOfTheCurrentBootStartsARecovery) {
+  SimulatedCluster cluster(GetParam());
+  simulation::Simulation& simulation = cluster.get_simulation();
+  simulation.run_for(5s);
+  cluster.stop_server(3);
+  simulation.run_for(5s);
+  simulation::Process peer(simulation, SimulatedCluster::get_address(3));
+  rpc::ConnectionPool pool(peer.get_loop(), peer.get_network(),
+                           {.file_system_id = cluster.get_map().parameters().file_system_id(),
+                            .endpoint = rpc::Endpoint{ServerId{3}, 0}});
+  pool.set_address(ServerId{1}, SimulatedCluster::get_address(1));
+  const auto report_version = [&](const proto::DiskVersion& version) {
+    proto::Request request;
+    request.mutable_exchange_state()->mutable_server()->set_id(3);
+    *request.mutable_exchange_state()->mutable_receiver_version() = version;
+    return simulation.run_task(pool.call({ServerId{1}, 0}, request, runtime::kNoDeadline));
+  };
+  const auto read_disk_epoch = [&] {
+    simulation.run_for(2s);
+    proto::DiskState state;
+    read_message_file(cluster.get_disk(1), kDiskStateFileName, state);
+    return state.version().epoch();
+  };
+  proto::DiskVersion version = report_version({}).value().server_state().sender_version();
+  EXPECT_TRUE(report_version(version));
+  EXPECT_EQ(read_disk_epoch(), version.epoch());
+
+  version.set_log_position(version.log_position() + (1 << 20));
+  std::ignore = report_version(version);
+  EXPECT_GT(read_disk_epoch(), version.epoch());
+  peer.crash();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StateExchangeTest, testing::Values(1, 2, 3));
