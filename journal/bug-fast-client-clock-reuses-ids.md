@@ -19,8 +19,8 @@ a year would repeat ids. Ignoring the clocks of clients would repeat ids after a
 - The lead is unknown if every `server.backup` of the partition's servers is restored or lost (`KnownIssueFastClientRestoreTest`).
 - `force-recovery` of an earlier release computes its own epoch. The same tester restored a backup, went back to that release and
   restored it again, and reached a discarded id after 35 minutes. With the offset that distance is 8.7 years, as measured with the
-  tester's script. If the backup itself follows a recovery by this release, it has the offset too, and the distance can be short. No change to this
-  release alters what the earlier command computes, so the changelog says to keep this release's command.
+  tester's script. If the backup itself follows a recovery by this release, it has the offset too, and the distance can be short
+  (`KnownIssueIdentifierSkipTest`). No change to this release alters what the earlier command computes, so the changelog says to keep this release's command.
 
 **Test.** `FastClientRestoreTest`.
 

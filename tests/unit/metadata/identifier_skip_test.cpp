@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/conversions.h"
+#include "protocol/recovery_epoch.h"
 #include "unit/metadata/partition_fixture.h"
 
 namespace tetherfs::metadata {
@@ -108,6 +109,20 @@ TEST_F(KnownIssueIdentifierSkipTest, UnmarkedRollbackOfAForcedRecoveryLowersTheS
   replicas_[0].restore_image(image);
   replicas_[0].fail_over();
   EXPECT_LT(create_file(), lost_serial)
+      << "the known issue is gone: replace this test and its README entry";
+}
+
+TEST_F(KnownIssueIdentifierSkipTest, RestoreWithTheEpochOfAnEarlierReleaseLowersTheSerials) {
+  constexpr std::uint64_t kClockEpoch = 1h / 1ms;
+  create_file();
+  replicas_[0].force_recovery(replicas_[0].capture_image(), protocol::kEpochOffset);
+  create_file();
+  const FakeReplica::Image backup = replicas_[0].capture_image();
+  process_.get_clock().set_wall_offset(1h);
+  replicas_[0].force_recovery(backup, protocol::kEpochOffset + 2 * kClockEpoch);
+  const std::uint64_t discarded_serial = create_file();
+  replicas_[0].force_recovery(backup, kClockEpoch);
+  EXPECT_LT(create_file(), discarded_serial)
       << "the known issue is gone: replace this test and its README entry";
 }
 
