@@ -7,7 +7,6 @@
 **Cause.** The repair locks a link with the step of a rename, which refuses such a file.
 
 **Fix.** That step is marked as a repair, and skips the check. The file keeps its mark, so clients still cannot rename or link it.
-The rename that breaks a directory cycle is marked in the same way (`RepairMovesADirectoryWithALostWrite`).
 
 **Test.** `ForcedRecoveryTest.RepairRestoresTheEntryOfAFileWithALostWrite`.
 

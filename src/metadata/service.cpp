@@ -150,8 +150,7 @@ class PartitionReplica final : public Partition {
       if (status && request.mutation().write().has_attribute_changes())
         status = Error::kUnsupported;
     }
-    if (status &&
-        (request.mutation().has_repair_entry() || request.mutation().rename().is_repair()) &&
+    if (status && request.mutation().has_repair_entry() &&
         !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kEntryRepair)) {
       status = Error::kUnsupported;
     }

@@ -39,8 +39,10 @@ Task<Result<FileContent>> ContentReader::read_file(const Call& call, ObjectId di
     const auto page = co_await lookup_content(session_, call, directory, name);
     if (!page) co_return page.error();
     if (page->attributes().size() > kMaxReadFileBytes) co_return Error::kFileTooLarge;
-    auto range = co_await read_from_page(call, *page, 0, kMaxReadFileBytes, Via::kHandle);
-    if (range.has_error(Error::kStale)) continue;  // The file has changed and lost its name.
+    auto range = co_await read_from_page(call, *page, 0, kMaxReadFileBytes, Via::kHandle,
+                                         make_named_read_request(directory, name));
+    // The file has changed and lost its name.
+    if (range.has_error(Error::kStale) || range.has_error(Error::kNotFound)) continue;
     if (!range) co_return range.error();
     if (range->content.attributes.size > kMaxReadFileBytes) co_return Error::kFileTooLarge;
     co_return std::move(range->content);
@@ -98,7 +100,7 @@ Task<Result<proto::ReadReply>> ContentReader::read_page(const Call& call, Object
 
 Task<Result<ContentReader::RangeContent>> ContentReader::read_from_page(
     const Call& call, const proto::ReadReply& first_page, std::uint64_t offset,
-    std::uint64_t length, Via via) {
+    std::uint64_t length, Via via, proto::ReadRequest conditions) {
   RangeAssembler assembler(session_.get_loop(), cache_, offset);
   Result<proto::ReadReply> snapshot_page;
   for (const proto::ReadReply* page = &first_page;; page = &*snapshot_page) {
@@ -117,6 +119,7 @@ Task<Result<ContentReader::RangeContent>> ContentReader::read_from_page(
     }
     hit_probe<"client.read_restarted">();
     proto::ReadRequest request = make_read_request(file.id, offset, length, via);
+    request.MergeFrom(conditions);
     request.set_starts_snapshot(true);
     snapshot_page = co_await send_read(session_, call, std::move(request));
     if (!snapshot_page) co_return snapshot_page.error();

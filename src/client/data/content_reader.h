@@ -38,9 +38,10 @@ class ContentReader {
 
   // Reads a range of the version of the file that `first_page` describes, which must start at or
   // before `offset`. If that version is no longer readable, starts again with a later one, to which
-  // `via` applies.
+  // `via` and the fields of `conditions` apply.
   Task<Result<RangeContent>> read_from_page(const Call& call, const proto::ReadReply& first_page,
-                                            std::uint64_t offset, std::uint64_t length, Via via);
+                                            std::uint64_t offset, std::uint64_t length, Via via,
+                                            proto::ReadRequest conditions = {});
 
   // Starts to fetch the chunk data of `page` in [begin_offset, end_offset). Returns the offset up
   // to which that succeeded.

@@ -24,6 +24,8 @@ using Components = absl::InlinedVector<std::string_view, 16>;
 constexpr std::size_t kMaxNamesPerRequest = 32;
 // After this many replacements of a name during one lookup, a replaced object is the answer.
 constexpr int kMaxStaleTargetCount = 16;
+// Also ends the read of an entry that a forced recovery has left without its link.
+constexpr int kMaxRenamedTargetCount = 1000;
 
 // A path of which the components `remaining` are not resolved yet.
 struct PathWalk {
@@ -113,11 +115,16 @@ PrefetchPolicy::Prefetch record_miss(Session& session, const Call& call, ObjectI
   return session.get_prefetch_policy().record_lookup_miss(view, directory, name);
 }
 
-Task<Result<proto::ReadReply>> read_object(Session& session, const Call& call, EntryTarget target,
+Task<Result<proto::ReadReply>> read_object(Session& session, const Call& call, ObjectId directory,
+                                           std::string_view name, EntryTarget target,
                                            Detail detail) {
   const ObjectId object = target.id;
   if (detail == proto::LookupRequest::CONTENT) {
-    co_return co_await read_extents(session, call, object, 0, kMaxFileBytes, Via::kHandle);
+    proto::ReadRequest request = make_named_read_request(directory, name);
+    request.MergeFrom(make_read_request(object, 0, kMaxFileBytes, Via::kHandle));
+    auto reply = co_await send_read(session, call, std::move(request));
+    if (reply) session.get_cache().store_content(reply->attributes(), reply->content());
+    co_return reply;
   }
   // As within one partition, the lookup brings the content of a small, readable file.
   if (target.type == ObjectType::kFile && session.get_cache().is_enabled() &&
@@ -175,7 +182,12 @@ Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call,
     }
     // Only a damaged tree has an entry that outlives its object. Retrying would never end.
     if (target->id == stale_object) co_return Error::kStale;
-    auto content = co_await read_object(session, call, *target, detail);
+    auto content = co_await read_object(session, call, directory, name, *target, detail);
+    // The file was renamed meanwhile, and may have been written under its new name.
+    if (content.has_error(Error::kNotFound)) {
+      if (stale_count >= kMaxRenamedTargetCount) co_return Error::kUnavailable;
+      continue;
+    }
     if (content.has_error(Error::kStale) && stale_count >= kMaxStaleTargetCount) {
       content = co_await read_replaced_object(session, call, target->id, detail);
     }

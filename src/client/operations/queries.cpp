@@ -108,6 +108,13 @@ proto::ReadRequest make_read_request(ObjectId file, std::uint64_t offset, std::u
   return request;
 }
 
+proto::ReadRequest make_named_read_request(ObjectId directory, std::string_view name) {
+  proto::ReadRequest request;
+  request.set_required_directory(to_underlying(directory));
+  request.set_required_name(name.data(), name.size());
+  return request;
+}
+
 Task<Result<proto::ReadReply>> send_read(Session& session, const Call& call,
                                          proto::ReadRequest request) {
   const GroupId partition = get_partition(ObjectId{request.object()});

@@ -16,6 +16,8 @@ Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId ob
 // Bypasses the cache.
 Task<Result<proto::ReadReply>> send_read(Session& session, const Call& call,
                                          proto::ReadRequest request);
+// Sets only the name that the file must have.
+[[nodiscard]] proto::ReadRequest make_named_read_request(ObjectId directory, std::string_view name);
 Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId symlink);
 Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory,
                                   Via via = Via::kHandle);

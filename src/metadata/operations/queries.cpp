@@ -31,6 +31,11 @@ Result<void> get_attributes(const proto::GetAttributesRequest& request, View& vi
 Result<void> read_file(const proto::ReadRequest& request, View& view, proto::ReadReply& reply) {
   const auto file = view.read_file(ObjectId{request.object()}, get_via(request), kAccessRead);
   if (!file) return file.error();
+  if (request.required_directory() != 0 &&
+      !view.get_state().objects.has_link(
+          *file, {ObjectId{request.required_directory()}, request.required_name()})) {
+    return Error::kNotFound;
+  }
   protocol::encode(*file, *reply.mutable_attributes());
   const ExtentTable& extents = view.get_state().extents;
   ExtentSnapshots& snapshots = extents.get_snapshots();

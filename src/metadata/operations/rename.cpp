@@ -9,11 +9,11 @@ class LinkMove {
  public:
   LinkMove(Execution& execution, const EntryState& entry, const Link& old_link,
            const Link& new_link, std::optional<std::int64_t> write_barrier_time,
-           std::optional<std::int64_t> expected_change_time = std::nullopt, bool is_repair = false)
+           std::optional<std::int64_t> expected_change_time = std::nullopt)
       : execution_(execution) {
     const EntryTarget moved = *entry.target;
     Step step{moved.id, Step::MoveLink{old_link, new_link, entry.requires_owner,
-                                       expected_change_time, write_barrier_time, is_repair}};
+                                       expected_change_time, write_barrier_time}};
     if (moved.is_directory() && old_link.directory != new_link.directory) {
       directory_move_ = {moved.id, new_link.directory};
       result_ = execution.mark_directory(std::move(step));
@@ -70,10 +70,9 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   // Both steps run before either result is used, so that they are prepared in one round.
   const auto target_step =
       execution.run_step({target.directory, Step::SetEntry{target.name, moved}});
-  const LinkMove move(
-      execution, *source_entry, source, target, get_write_barrier_time(request),
-      request.has_source_change_time() ? std::optional(request.source_change_time()) : std::nullopt,
-      request.is_repair() && is_root(execution.get_caller()));
+  const LinkMove move(execution, *source_entry, source, target, get_write_barrier_time(request),
+                      request.has_source_change_time() ? std::optional(request.source_change_time())
+                                                       : std::nullopt);
   if (!target_step) return target_step.error();
   const EntryState& target_entry = target_step->entry;
   const auto displaced = target_entry.target;

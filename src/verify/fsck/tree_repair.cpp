@@ -56,8 +56,7 @@ class TreeRepairer {
       : loop_(loop),
         caller_(caller),
         options_(options),
-        reader_(loop, caller, map, options.request_timeout),
-        has_repair_feature_(protocol::is_feature_active(map, protocol::Feature::kEntryRepair)) {}
+        reader_(loop, caller, map, options.request_timeout) {}
 
   Task<RepairReport> repair_tree() {
     co_await find_suspects();
@@ -175,7 +174,6 @@ class TreeRepairer {
     rename.set_target_directory(to_underlying(lost_and_found_));
     rename.set_target_name(make_lost_and_found_entry(link).name);
     rename.set_mode(to_underlying(RenameMode::kNoReplace));
-    rename.set_is_repair(has_repair_feature_);
     const auto result = co_await send_mutation(link.entry.directory, std::move(mutation));
     // A client has renamed the directory since the scan, which need not have ended the cycle.
     if (result.has_error(Error::kWouldBlock) || result.has_error(Error::kNotFound)) {
@@ -229,7 +227,6 @@ class TreeRepairer {
   rpc::Caller& caller_;
   const FsckOptions& options_;
   ClusterReader reader_;
-  bool has_repair_feature_;
   std::uint64_t client_id_ = loop_.generate_random();
   std::uint64_t last_sequence_ = 0;
   std::set<std::uint64_t> pending_sequences_;

@@ -111,14 +111,5 @@ TEST_F(ForcedRecoveryTest, RepairRestoresTheEntryOfAFileWithALostWrite) {
   EXPECT_TRUE(send(make_rename(directory_, "file", kRootId, "file")).has_error(Error::kCorrupt));
 }
 
-TEST_F(ForcedRecoveryTest, RepairMovesADirectoryWithALostWrite) {
-  report_lost_write(create(make_create(directory_, "file")));
-  for (const bool is_repair : {false, true}) {
-    proto::Request request = make_rename(kRootId, "directory", kRootId, "moved");
-    request.mutable_mutation()->mutable_rename()->set_is_repair(is_repair);
-    EXPECT_EQ(send(std::move(request)).has_value(), is_repair);
-  }
-}
-
 }  // namespace
 }  // namespace tetherfs::metadata
