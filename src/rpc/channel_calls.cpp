@@ -185,7 +185,8 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
     lifetime_extension_ = is_refused ? latency : std::min(lifetime_extension_, latency);
     // Faster mutations may lower `lifetime_extension_` before the retry.
     if (is_refused) {
-      call.request.set_refusal_latency_milliseconds(latency / std::chrono::milliseconds(1));
+      call.request.set_refusal_latency_milliseconds(
+          static_cast<std::uint32_t>(latency / std::chrono::milliseconds(1)));
     }
     // The leader may still be running the mutation.
     if (response.error() == to_underlying(Error::kInterrupted)) record_unanswered_call(call);
