@@ -23,6 +23,9 @@ using LostWrites = absl::btree_map<ObjectId, Error>;
 
 // After this many changes of a moved entry during one rename, all files are flushed instead.
 constexpr int kMaxConditionalAttempts = 8;
+// After this many replacements of an operand, a rename ignores the writes that were reported later.
+// A name that is replaced more often than its writer commits always has unstored writes.
+constexpr int kMaxBarrierRestartCount = 3;
 constexpr runtime::Duration kPendingWriteTimeout = std::chrono::seconds(10);
 // Overdue writes fail at once for this long after a failure. No outage within it makes any overdue.
 constexpr runtime::Duration kFailurePeriod = std::chrono::seconds(5);
@@ -195,6 +198,7 @@ class WriteBarrier {
   // The time applies only to the objects of add_operand. Makes the rename conditional on them, or
   // clears the time if an entry is known to name another.
   void require_operands(RenamedEntry& source, RenamedEntry& target) {
+    if (restart_count_ >= kMaxBarrierRestartCount) return;
     const std::array entries{&source, &target};
     for (std::size_t index = 0; index < operands_.size(); ++index) {
       std::optional<ObjectId>& expected_object = entries.at(index)->expected_object;
@@ -204,6 +208,7 @@ class WriteBarrier {
   }
 
   void clear_operands() {
+    if (has_time()) ++restart_count_;
     operands_.clear();
     time_ = Timestamp::max();
   }
@@ -232,6 +237,7 @@ class WriteBarrier {
   FileTable& files_;
   Timestamp time_ = Timestamp::max();
   std::vector<ObjectId> operands_;
+  int restart_count_ = 0;
   runtime::Duration wait_duration_{};
 };
 
