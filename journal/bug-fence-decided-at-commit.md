@@ -36,7 +36,7 @@ task's expired lock fail the calls and discard the buffers of every other task.
 
 **Limits.** A process that receives a locked descriptor over a socket is a holder only from its next snapshot, 20 ms
 plus 1 ms per descriptor later. An unidentified holder is not fenced under another user id. Mapped stores are not fenced
-for a process that only has the lock file open, such as an orphan (`KnownIssueExpiredLockTest`).
+for a process that has opened the lock file without locking it (`KnownIssueExpiredLockTest`), or an orphan with an OFD lock.
 
 **Test.** `MountWriteFenceTest`, `MountExpiredLockTest`, `MountUnidentifiedHolderTest`, `MountUnlockMappingTest`,
 `UploadThatOutlastsTheUnlockOfAnExpiredLockIsFenced`.

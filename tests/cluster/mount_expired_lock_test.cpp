@@ -1,6 +1,7 @@
 // Changes to names and files after a lock has expired.
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <future>
@@ -155,6 +156,30 @@ TEST_F(MountExpiredLockTest, MappedStoreBeforeTheUnlockDoesNotAffectTheRerun) {
   EXPECT_EQ(mapping.sync(), EIO);
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
   EXPECT_EQ(read_content(b / "out"), "two");
+}
+
+TEST_F(MountExpiredLockTest, MappedStoreOfAHolderThatHasOutlivedTheLockingProcessIsFenced) {
+  write_text_file(a / "data", "old");
+  auto locker = std::async(std::launch::async, [&] {
+    return run_command({"bash", "-c", R"(exec 9> "$1/lock"; flock 9; ln -s $$ "$2/pid"
+                        until [ -d "$2/done" ]; do sleep 0.05; done)",
+                        "locker", a, b});
+  });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::is_symlink(b / "pid"); }));
+  const FileDescriptor process(static_cast<int>(
+      syscall(SYS_pidfd_open, std::stoi(std::filesystem::read_symlink(b / "pid")), 0)));
+  const FileDescriptor lock(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), 9, 0)));
+  const int error = get_errno(lock.get());
+  std::filesystem::create_directory(b / "done");
+  ASSERT_EQ(locker.get().exit_status, 0);
+  if (error == EPERM) GTEST_SKIP() << "pidfd_getfd is not permitted";
+  ASSERT_EQ(error, 0);
+  const FileDescriptor data = open_file(a / "data", O_RDWR);
+  const SharedMapping mapping(data, 3);
+  expire_lock_of_a("lock");
+  mapping.store("new");
+  EXPECT_EQ(mapping.sync(), EIO);
+  EXPECT_EQ(read_content(b / "data"), "old");
 }
 
 using KnownIssueExpiredLockTest = MountExpiredLockTest;

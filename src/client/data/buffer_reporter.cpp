@@ -22,7 +22,7 @@ void BufferReporter::set_base_change_time(Timestamp change_time) {
 Task<bool> BufferReporter::adopt_earlier_truncation(runtime::MonotonicTime write_time) {
   if (!is_enabled()) co_return false;
   const runtime::MonotonicTime return_time =
-      std::clamp(overdue_time_, write_time, write_time + kTimeout);
+      std::clamp(first_return_time_, write_time, write_time + kTimeout);
   proto::Query query;
   proto::GetAttributesRequest& request = *query.mutable_get_attributes();
   request.add_objects(to_underlying(file_));
@@ -53,6 +53,10 @@ void BufferReporter::record_write(bool is_lock_confirmed) {
   ++write_count_;
 }
 
+void BufferReporter::record_write_return() {
+  first_return_time_ = std::min(first_return_time_, session_.get_loop().get_monotonic_time());
+}
+
 Task<void> BufferReporter::validate_report(runtime::MonotonicTime deadline) {
   const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
   if (!is_pending_ || !reported_change_time_ || start_time < next_validation_time_) co_return;
@@ -77,7 +81,6 @@ Task<bool> BufferReporter::wait_until_reported(runtime::MonotonicTime deadline) 
   while (reported_write_count_ < write_count) {
     if (co_await reported_.wait(deadline)) continue;
     is_overdue_ = has_unreported_writes();
-    overdue_time_ = deadline;
     co_return false;
   }
   co_return true;

@@ -29,6 +29,10 @@ class BufferReporter {
 
   // A write under a lock that may have expired does not count against a later truncation.
   void record_write(bool is_lock_confirmed);
+  // Call when a write returns.
+  void record_write_return();
+  // Call for the first write to an empty buffer.
+  void reset_first_return_time() { first_return_time_ = runtime::kNoDeadline; }
   // Returns whether a recorded write is neither stored nor covered by a report.
   [[nodiscard]] bool has_unreported_writes() const { return reported_write_count_ < write_count_; }
   // Waits until that is false for the writes so far. Returns false at `deadline`.
@@ -60,7 +64,8 @@ class BufferReporter {
   std::optional<Timestamp> reported_change_time_;  // Empty while a report is being sent.
   runtime::MonotonicTime return_time_;             // The unreported writes wait until this.
   runtime::MonotonicTime next_validation_time_ = runtime::MonotonicTime::min();
-  runtime::MonotonicTime overdue_time_;  // When a write last stopped waiting for its report.
+  // Of the writes since the buffer was empty.
+  runtime::MonotonicTime first_return_time_ = runtime::kNoDeadline;
   std::uint64_t write_count_ = 0;
   std::uint64_t started_write_count_ = 0;  // `write_count_` at the last start_report.
   std::uint64_t reported_write_count_ = 0;

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
 
 #include "base/logger.h"
@@ -142,6 +143,7 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
                                            std::string_view data, std::string_view baseline) {
   WriteOrigin origin;
   if (!baseline.empty() && has_writable_cache(*state)) {
+    if (fence_.has_locks()) co_await add_inheriting_holders(*state);
     origin = get_cache_origin(*state);
   } else {
     origin = co_await fence_.resolve_origin(call.thread, call.credentials.uid, call.sequence);
@@ -156,6 +158,9 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
   const LockLeases::Pin lease_pin = lock_leases_.pin_lease(state->id);
   const std::uint64_t failure_count = state->failure_count;
   const bool needs_validation = baseline.empty() && lock_leases_.is_lease_confirmed(state->id);
+  const absl::Cleanup record_return = [&state] {
+    state->buffer.get_reporter().record_write_return();
+  };
   while (!data.empty()) {
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     // `data` must not be stored behind the gap that discarded writes have left.
@@ -223,11 +228,10 @@ Task<void> FileTable::drain_files_written_since(std::uint64_t sequence, HeldLock
       const std::int64_t process = cache.opener ? cache.opener->ancestry.front() : 0;
       return process > 0 && fence_.is_recorded_holder(process, lock);
     };
-    // Descendants and unidentified processes count only after an expiry: each unlock would store
-    // their unrelated mappings.
+    // Descendants and unidentified processes count only if the lock may have expired: each unlock
+    // would store their unrelated mappings.
     WriteOrigin origin = get_cache_origin(*state);
-    if (origin.caller && lock_leases_.get_lease(lock.first) != kExpiredLease)
-      origin.caller = no_ancestry;
+    if (origin.caller && lock_leases_.is_lease_renewed(lock.first)) origin.caller = no_ancestry;
     if (file != lock.first && std::ranges::any_of(state->external_caches, is_of_holder)) {
       drains.push_back(evict_and_drain(call, file, EvictedCaches::kWritable, sequence));
     } else if (file != lock.first && fence_.depends_on_lock(origin, lock)) {
@@ -238,6 +242,27 @@ Task<void> FileTable::drain_files_written_since(std::uint64_t sequence, HeldLock
     }
   }
   co_await runtime::when_all(session_.get_loop(), std::move(drains));
+}
+
+Task<void> FileTable::add_inheriting_holders(FileState& state) {
+  std::vector<std::pair<std::int32_t, std::uint32_t>> openers;
+  for (RegisteredCache& cache : state.external_caches) {
+    if (!cache.opener || cache.opener->ancestry.front() <= 0) continue;
+    if (!std::exchange(cache.is_opener_checked, true) || fence_.has_unconfirmed_locks())
+      openers.emplace_back(cache.opener->ancestry.front(), cache.uid);
+  }
+  for (const auto& [process, uid] : openers) {
+    const SharedCaller caller = co_await fence_.resolve_caller(process, uid);
+    const auto is_opened_by_ancestry = [&](const RegisteredCache& cache) {
+      const SharedCaller opener = fence_.resolve_opener(cache.thread, cache.uid);
+      return opener && absl::c_linear_search(caller->ancestry, opener->ancestry.front());
+    };
+    for (const HeldLock& lock : fence_.list_flock_locks(*caller)) {
+      const auto lock_file = find(lock.first);
+      if (lock_file && std::ranges::none_of(lock_file->external_caches, is_opened_by_ancestry))
+        fence_.add_holder(lock, std::make_shared<Caller>(Caller{caller->ancestry}));
+    }
+  }
 }
 
 WriteOrigin FileTable::get_cache_origin(FileState& state) {
@@ -399,6 +424,7 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
   WriteBuffer& buffer = state->buffer;
   state->base_attributes = state->confirmed_attributes;
   buffer.get_reporter().set_base_change_time(state->base_attributes.change_time);
+  buffer.get_reporter().reset_first_return_time();
   while (!buffer.is_empty() || buffer.has_unreported_loss()) {
     if (buffer.has_unreported_loss()) {
       co_await buffer.report_loss();

@@ -23,7 +23,8 @@ struct CommittedAttributes {
 };
 
 struct RegisteredCache : ExternalCache {
-  SharedCaller opener;  // Null unless it is writable.
+  SharedCaller opener;             // Null unless it is writable.
+  bool is_opener_checked = false;  // By FileTable::add_inheriting_holders.
 };
 
 // What the Files of one client share for one object. It exists while the object is open, has
@@ -151,6 +152,9 @@ class FileTable {
   Task<Result<void>> buffer_write(const Call& call, std::shared_ptr<FileState> state,
                                   std::shared_ptr<Writer> writer, std::uint64_t offset,
                                   std::string_view data, std::string_view baseline);
+  // Records each opener of a writable cache as a holder of the flock locks on the files that it has
+  // open, but that neither it nor an ancestor has opened: it has outlived the process that did.
+  Task<void> add_inheriting_holders(FileState& state);
   // The external caches of a file share their bytes, so any opener may have modified them.
   [[nodiscard]] WriteOrigin get_cache_origin(FileState& state);
   Task<void> wait_for_report(FileState& state, runtime::MonotonicTime deadline);

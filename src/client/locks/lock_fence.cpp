@@ -57,6 +57,20 @@ SharedCaller LockFence::resolve_opener(std::int32_t thread, std::uint32_t uid) c
   return resolver_ != nullptr ? resolver_->resolve_opener(thread, uid) : nullptr;
 }
 
+Task<SharedCaller> LockFence::resolve_caller(std::int32_t thread, std::uint32_t uid) {
+  if (resolver_ == nullptr) co_return std::make_shared<Caller>();
+  co_return co_await resolver_->resolve_caller(thread, uid);
+}
+
+std::vector<HeldLock> LockFence::list_flock_locks(const Caller& caller) const {
+  std::vector<HeldLock> locks;
+  for (const auto& [lock, record] : held_locks_) {
+    if (lock.second.kind == LockKind::kFlock && caller.files.contains(lock.first))
+      locks.push_back(lock);
+  }
+  return locks;
+}
+
 bool LockFence::is_recorded_holder(std::int64_t process, const HeldLock& lock) const {
   const auto entry = held_locks_.find(lock);
   return entry != held_locks_.end() &&

@@ -83,6 +83,10 @@ class LockFence {
 
   // May return null.
   [[nodiscard]] SharedCaller resolve_opener(std::int32_t thread, std::uint32_t uid) const;
+  // Returns an empty Caller without a resolver.
+  Task<SharedCaller> resolve_caller(std::int32_t thread, std::uint32_t uid);
+  // Returns the flock locks on the files of `caller`.
+  [[nodiscard]] std::vector<HeldLock> list_flock_locks(const Caller& caller) const;
   [[nodiscard]] bool is_recorded_holder(std::int64_t process, const HeldLock& lock) const;
   [[nodiscard]] bool depends_on_lock(const WriteOrigin& origin, const HeldLock& lock) const;
 

@@ -1,6 +1,7 @@
 // Renames that meet both the unstored writes of a failed job and the output of its rerun.
 #include <gtest/gtest.h>
 
+#include "client/data/buffered_file.h"
 #include "unit/server/remote_client.h"
 
 namespace tetherfs::server {
@@ -18,6 +19,10 @@ class RerunPublicationTest : public testing::Test {
     ASSERT_TRUE(simulation_.run_task(first_job_->set_lock(
         {}, output_.id, {}, {.mode = LockMode::kExclusive}, OnLockConflict::kFail)));
     ASSERT_TRUE(simulation_.run_task(first_file_->write({}, 0, "first")));
+    disconnect_first_job();
+  }
+
+  void disconnect_first_job() {
     for (std::uint32_t id = 1; id <= SimulatedCluster::kInitialServerCount; ++id) {
       simulation_.get_network().block_direction(first_job_.get_process().get_address(),
                                                 SimulatedCluster::get_address(id));
@@ -53,6 +58,18 @@ class RerunPublicationTest : public testing::Test {
     result = co_await client.rename({}, kRootId, "out", kRootId, "done", RenameMode::kReplace);
     const auto file = co_await client.lookup({}, kRootId, "done");
     if (file) published_size_ = file->size;
+  }
+
+  Task<void> replace_output_repeatedly() {
+    for (std::unique_ptr<File> previous_file;;) {
+      const auto created = co_await rerun_->create_file({}, kRootId, "new", {});
+      auto file = rerun_->open_file(created.value().attributes, std::nullopt);
+      EXPECT_TRUE(
+          co_await rerun_->rename({}, kRootId, "new", kRootId, "out", RenameMode::kReplace));
+      EXPECT_TRUE(co_await file->write({}, 0, "header"));
+      previous_file = std::move(file);
+      co_await runtime::sleep_for(cluster_.get_client_loop(), 500ms);
+    }
   }
 
   SimulatedCluster cluster_;
@@ -105,6 +122,30 @@ TEST_F(RerunPublicationTest, WaitingRenameAlsoWaitsForTheFileThatReplacesItsSour
   simulation_.run_for(3s);
   EXPECT_TRUE(result && *result);
   EXPECT_EQ(published_size_, 6);
+}
+
+TEST_F(RerunPublicationTest, RenameOfARepeatedlyReplacedSourceSucceeds) {
+  const std::unique_ptr<Client> publisher = cluster_.create_client();
+  runtime::TaskScope scope;
+  scope.spawn(replace_output_repeatedly());
+  simulation_.run_for(10s);
+  EXPECT_TRUE(rename_file(publisher, "out", "done"));
+}
+
+TEST_F(RerunPublicationTest, LaterWritesDoNotDateTheFirstWriteAfterATruncation) {
+  reconnect_first_job();
+  const Attributes attributes = create_file(*rerun_, "unlocked");
+  const auto file = first_job_->open_file(attributes, std::nullopt);
+  ASSERT_TRUE(simulation_.run_task(file->write({}, 0, "first")));
+  disconnect_first_job();
+  ASSERT_TRUE(
+      simulation_.run_task(rerun_->set_attributes({}, attributes.id, {.size = 0}, Via::kHandle)));
+  simulation_.run_for(100ms);
+  ASSERT_TRUE(simulation_.run_task(file->write({}, 5, "later")));
+  client::abandon_writes(*file, client::WriteCondition::kNotTruncated);
+  reconnect_first_job();
+  EXPECT_FALSE(simulation_.run_task(file->flush({})));
+  EXPECT_EQ(simulation_.run_task(rerun_->lookup({}, kRootId, "unlocked")).value().size, 0);
 }
 
 }  // namespace
