@@ -55,6 +55,9 @@ class ExtendedClient : public Client {
   virtual Task<void> wait_for_cancelled_mutations() = 0;
 
   [[nodiscard]] virtual LockFence& get_lock_fence() = 0;
+  // Does nothing unless every owner of a lock on `file` has requested its unlock. Then each
+  // client's test_lock without a timeout waits for those unlocks, for about 5 s at most.
+  virtual Task<void> announce_unlock(ObjectId file) = 0;
 
   // Client::get_parent, but also for a directory that was removed with
   // Feature::kRemovedDirectoryParent.

@@ -22,6 +22,7 @@ constexpr int kIntervalsPerRenewalTimeout = 3;
 constexpr int kUnlockBatchSize = 256;
 constexpr std::chrono::milliseconds kResendDelay{100};
 constexpr std::size_t kMaxUnlockingOwners = 16;
+constexpr std::chrono::seconds kAnnouncedUnlockTimeout{5};
 
 bool is_valid(const LockRange& range) {
   return range.mode <= LockMode::kExclusive && range.first_byte <= range.last_byte &&
@@ -101,6 +102,17 @@ Task<Result<std::optional<LockRange>>> LockManager::test_lock(Call call, ObjectI
     if (!status) co_return status.error();
   }
   co_return co_await find_conflict(call, file, owner, range, /*waits=*/false);
+}
+
+Task<void> LockManager::announce_unlock(ObjectId file) {
+  const LockLeases& leases = files_.get_lock_leases();
+  if (leases.get_lease(file) == 0 || leases.get_write_lease(file) != 0) co_return;
+  proto::Request request;
+  request.mutable_renew_lease()->set_client(session_.get_client_id());
+  request.mutable_renew_lease()->set_unlocking_object(to_underlying(file));
+  const runtime::MonotonicTime deadline =
+      session_.get_loop().get_monotonic_time() + kAnnouncedUnlockTimeout;
+  std::ignore = co_await session_.send_request(get_partition(file), std::move(request), deadline);
 }
 
 Task<Result<void>> LockManager::release_all_locks(Call call) {
@@ -214,10 +226,10 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
     std::ignore = co_await files_.synchronize(call, file.id);
     // A lock may guard other files, such as the journal of a database, and any process's writes.
     // After an expiry the fence refuses them, but it knows the age only of buffered writes.
-    if (file.lease == kExpiredLease) {
-      co_await files_.drain_files_written_since(UINT64_MAX, {file.id, change.owner});
-    } else if (strongest.mode == LockMode::kExclusive) {
+    if (file.lease != kExpiredLease && strongest.mode == LockMode::kExclusive) {
       co_await files_.drain_files_written_since(file.start_sequence, {file.id, change.owner});
+    } else if (!files_.get_lock_leases().is_lease_renewed(file.id)) {
+      co_await files_.drain_files_written_since(UINT64_MAX, {file.id, change.owner});
     }
   }
   if (file.held_ranges.empty()) file.start_sequence = files_.get_sequence();
@@ -296,7 +308,15 @@ Task<Result<std::optional<LockRange>>> LockManager::find_conflict(const Call& ca
   proto::Query query;
   encode_request(session_, file, owner, range, *query.mutable_test_file_lock());
   query.mutable_test_file_lock()->set_waits(waits);
-  const auto reply = co_await session_.send_query(call, get_partition(file), std::move(query));
+  auto reply = co_await session_.send_query(call, get_partition(file), query);
+  const runtime::MonotonicTime deadline =
+      session_.get_loop().get_monotonic_time() + kAnnouncedUnlockTimeout;
+  query.mutable_test_file_lock()->set_waits(true);
+  while (!waits && call.deadline == runtime::kNoDeadline && reply &&
+         reply->test_file_lock().is_unlock_announced() &&
+         session_.get_loop().get_monotonic_time() < deadline) {
+    reply = co_await session_.send_query(call, get_partition(file), query);
+  }
   if (!reply) co_return reply.error();
   if (!reply->test_file_lock().has_conflict()) co_return std::optional<LockRange>();
   LockRange conflict = decode_range(reply->test_file_lock().conflict());

@@ -20,6 +20,8 @@ constexpr int kChecksPerLease = 20;
 constexpr int kMaxMissedCheckCount = kChecksPerLease + 2;
 constexpr runtime::Duration kMaxWait = std::chrono::seconds(1);
 constexpr runtime::Duration kHandoffTimeout = std::chrono::milliseconds(20);
+constexpr runtime::Duration kAnnouncementLifetime = std::chrono::seconds(5);
+constexpr std::size_t kMaxAnnouncementCount = 65536;
 
 // Some of the locks on a file that are held or about to be taken.
 class KnownLocks {
@@ -62,6 +64,11 @@ Task<Result<proto::RenewLeaseReply>> FileLockMonitor::handle_renewal(
   // A lease whose expiry is proposed but not applied must not be confirmed.
   const bool is_expiring = expiring_clients_.contains(request.client());
   renew_lease(request.client());
+  if (request.unlocking_object() != 0 &&
+      announcement_expiry_times_.size() < kMaxAnnouncementCount) {
+    announcement_expiry_times_[{request.client(), request.unlocking_object()}] =
+        term_.shard.loop.get_monotonic_time() + kAnnouncementLifetime;
+  }
   const auto status = co_await term_.wait_for_read_barrier();
   if (!status) co_return status.error();
   if (is_expiring) {
@@ -71,6 +78,20 @@ Task<Result<proto::RenewLeaseReply>> FileLockMonitor::handle_renewal(
   proto::RenewLeaseReply reply;
   reply.set_lease(term_.state.file_locks.get_lease(request.client()));
   co_return reply;
+}
+
+bool FileLockMonitor::is_unlock_announced(const proto::TestFileLockRequest& request) const {
+  if (announcement_expiry_times_.empty()) return false;
+  const proto::TestFileLockReply held = find_conflict(request);
+  const auto entry = announcement_expiry_times_.find({held.conflict_client(), request.object()});
+  return held.has_conflict() && entry != announcement_expiry_times_.end() &&
+         term_.shard.loop.get_monotonic_time() < entry->second;
+}
+
+void FileLockMonitor::clear_announcement(const proto::SetFileLockRequest& request) {
+  // An unlock stays announced while it is being committed.
+  if (request.range().mode() == proto::FileLockRange::UNLOCKED) return;
+  announcement_expiry_times_.erase({request.owner().client(), request.object()});
 }
 
 proto::TestFileLockReply FileLockMonitor::find_conflict(
@@ -124,6 +145,9 @@ Task<void> FileLockMonitor::expire_leases_periodically() {
   const runtime::Duration lease_period = protocol::get_lock_lease_period(term_.state.parameters);
   while (true) {
     co_await runtime::sleep_for(term_.shard.loop, lease_period / kChecksPerLease);
+    const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
+    absl::erase_if(announcement_expiry_times_,
+                   [now](const auto& entry) { return entry.second <= now; });
     for (const auto& [client, lease] : term_.state.file_locks.get_leases()) {
       if ((lease == 0 || ++missed_check_counts_[client] > kMaxMissedCheckCount) &&
           expiring_clients_.insert(client).second) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -23,6 +24,10 @@ class FileLockMonitor {
 
   void renew_lease(std::uint64_t client);
   Task<Result<proto::RenewLeaseReply>> handle_renewal(const proto::RenewLeaseRequest& request);
+
+  // See RenewLeaseRequest.unlocking_object.
+  [[nodiscard]] bool is_unlock_announced(const proto::TestFileLockRequest& request) const;
+  void clear_announcement(const proto::SetFileLockRequest& request);
 
   // Returns when `request` seems to have no conflict, or after about a second.
   Task<void> wait_for_release(const proto::TestFileLockRequest& request);
@@ -48,6 +53,9 @@ class FileLockMonitor {
   // expire leases while this process is paused and therefore deaf to renewals.
   absl::flat_hash_map<std::uint64_t, int> missed_check_counts_;
   absl::flat_hash_set<std::uint64_t> expiring_clients_;
+  // By client and file.
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, runtime::MonotonicTime>
+      announcement_expiry_times_;
   std::multimap<ObjectId, WaitingRequest> waiting_requests_;
   std::map<ObjectId, runtime::Timer> handoff_timers_;
 };

@@ -34,9 +34,14 @@ Task<Result<void>> store_reply(Task<Result<Reply>> task, Reply& body) {
   co_return store_reply(co_await task, body);
 }
 
-Task<Result<void>> run_in_sequence(Task<void> first, Task<Result<void>> second) {
-  co_await first;
-  co_return co_await second;
+Task<Result<void>> run_lock_test(FileLockMonitor& monitor,
+                                 const proto::TestFileLockRequest& request, Task<Result<void>> read,
+                                 proto::Response& response) {
+  if (request.waits()) co_await monitor.wait_for_release(request);
+  const auto status = co_await read;
+  if (status && monitor.is_unlock_announced(request))
+    response.mutable_query()->mutable_test_file_lock()->set_is_unlock_announced(true);
+  co_return status;
 }
 
 Task<Result<void>> return_status(Result<void> status) { co_return status; }
@@ -194,6 +199,8 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   ++term_.shard.counters.mutations;
   if (mutation.has_set_file_lock() || mutation.write().lease() != 0) {
     file_lock_monitor_.renew_lease(mutation.id().client());
+    if (mutation.has_set_file_lock())
+      file_lock_monitor_.clear_announcement(mutation.set_file_lock());
   }
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
   const runtime::MonotonicTime deadline = term_.shard.make_deadline();
@@ -241,9 +248,8 @@ Task<Result<void>> Leader::handle_query(const proto::Query& query, proto::Respon
       {.caller = query.credentials(),
        .read_class = protocol::is_bulk_query(query) ? ReadClass::kBulk : ReadClass::kSmall},
       [&](View& view) { return run_query(query, view, *response.mutable_query()); });
-  if (!query.test_file_lock().waits()) return read;
-  return run_in_sequence(file_lock_monitor_.wait_for_release(query.test_file_lock()),
-                         std::move(read));
+  if (!query.has_test_file_lock()) return read;
+  return run_lock_test(file_lock_monitor_, query.test_file_lock(), std::move(read), response);
 }
 
 Task<Result<void>> Leader::handle_read_links(const proto::ReadLinksRequest& request,

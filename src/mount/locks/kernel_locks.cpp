@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "client/notifier.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -13,11 +14,17 @@ namespace {
 constexpr std::chrono::milliseconds kReleaseDelay{50};
 // A RELEASE that is later than this is due to munmap(2), and not to the last close(2).
 constexpr std::chrono::seconds kMaxReleaseDelay{1};
+// An unlock after RELEASE that takes longer is announced, so that other mounts wait for it.
+constexpr std::chrono::milliseconds kAnnouncementDelay{5};
 
 // Servers check no permission for a lock: the kernel has checked the descriptor's access mode.
 Context make_context() { return {.timeout = std::nullopt}; }
 
-Task<void> discard_status(Task<Result<void>> task) { std::ignore = co_await task; }
+Task<void> announce_after_delay(runtime::EventLoop& loop, client::ExtendedClient& client,
+                                ObjectId file) {
+  co_await runtime::sleep_for(loop, kAnnouncementDelay);
+  co_await client.announce_unlock(file);
+}
 
 }  // namespace
 
@@ -154,7 +161,7 @@ void KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t descript
     // A call that has overtaken the RELEASE was made without the lock.
     if (loop_.get_monotonic_time() < closed.release_deadline + kMaxReleaseDelay)
       client_.get_lock_fence().record_unlock_request({file, owner}, closed.flush_sequence);
-    unlocks_.spawn(discard_status(unlock(file, owner)));
+    unlocks_.spawn(unlock_after_release(file, owner));
   };
   start_unlock({descriptor, LockKind::kFlock});
   auto entry = latest_descriptors_.lower_bound({file, 0});
@@ -197,8 +204,16 @@ Task<Result<void>> KernelLocks::try_lock(ObjectId file, LockOwner owner, LockRan
                                 OnLockConflict::kWait)) {
     co_return {};
   }
+  // Waits for an announced unlock.
+  std::ignore = co_await client_.test_lock(make_context(), file, owner, range);
   // The timeout may have expired without an answer, for example during a failover.
   co_return co_await client_.set_lock(make_context(), file, owner, range, OnLockConflict::kFail);
+}
+
+Task<void> KernelLocks::unlock_after_release(ObjectId file, LockOwner owner) {
+  runtime::TaskScope announcement;
+  announcement.spawn(announce_after_delay(loop_, client_, file));
+  std::ignore = co_await unlock(file, owner);
 }
 
 Task<Result<void>> KernelLocks::unlock(ObjectId file, LockOwner owner) {

@@ -75,6 +75,7 @@ class KernelLocks {
   // Returns the locking descriptors of `file` whose RELEASE may be pending.
   [[nodiscard]] Descriptors list_closing_descriptors(ObjectId file) const;
   Task<Result<void>> try_lock(ObjectId file, LockOwner owner, LockRange range);
+  Task<void> unlock_after_release(ObjectId file, LockOwner owner);
   Task<Result<void>> unlock(ObjectId file, LockOwner owner);
 
   runtime::EventLoop& loop_;

@@ -18,7 +18,7 @@ class KernelLocksTest : public client::ClientTest, public testing::WithParamInte
   void SetUp() override { simulation.run_task(threads.stop()); }
 
   Task<proto::Response> handle_request(proto::Request& request) override {
-    if (request.has_query()) {
+    if (request.query().test_file_lock().waits()) {
       const auto now = simulation.get_time();
       co_await runtime::sleep_for(server_process.get_loop(), std::max(release_time, now) - now);
     } else if (request.has_mutation() && simulation.get_time() < release_time) {
