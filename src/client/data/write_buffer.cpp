@@ -22,6 +22,7 @@ constexpr std::chrono::seconds kSealDelay{1};
 // Another client's rename or link waits for the next commit. After one, more are likely.
 constexpr std::chrono::milliseconds kShortSealDelay{50};
 constexpr std::chrono::seconds kShortDelayPeriod{2};
+constexpr std::chrono::seconds kOverdueBlockAge{3};
 
 }  // namespace
 
@@ -225,6 +226,9 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
           co_await reporter_.adopt_earlier_truncation(sealed_blocks_.front().first_write_time)) {
         continue;
       }
+      // They may also be newer, so the report of their loss must follow the truncation.
+      if (has_write_back && commit_condition_ == WriteCondition::kNotTruncated)
+        reporter_.record_write(session_.get_lock_leases().is_lease_confirmed(file_));
       discard_blocks(
           [&](const SealedBlock& sealed) { return sealed.condition >= commit_condition_; });
       continue;
@@ -366,6 +370,14 @@ Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> 
 }
 
 Task<Result<Attributes>> WriteBuffer::commit_or_restart(std::span<WriteBlock* const> batch) {
+  // After a pause of the process, the commit starts before the mount can call abandon_writes.
+  const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+  for (SealedBlock& sealed : sealed_blocks_) {
+    if (sealed.writer->abandons_overdue_writes && reporter_.is_enabled() &&
+        now > sealed.first_write_time + kOverdueBlockAge) {
+      sealed.condition = std::max(sealed.condition, WriteCondition::kNotTruncated);
+    }
+  }
   std::optional<Result<Attributes>> result;
   while (!result) {
     commit_condition_ = get_condition();

@@ -148,5 +148,40 @@ TEST_F(RerunPublicationTest, LaterWritesDoNotDateTheFirstWriteAfterATruncation) 
   EXPECT_EQ(simulation_.run_task(rerun_->lookup({}, kRootId, "unlocked")).value().size, 0);
 }
 
+TEST_F(RerunPublicationTest, WriteBackThatATruncationRefusesBlocksPublication) {
+  reconnect_first_job();
+  output_ = create_file(*rerun_, "unlocked");
+  const auto file = first_job_->open_file(output_, std::nullopt);
+  disconnect_first_job();
+  change_output({.size = 0});
+  change_output({.size = 5});
+  simulation_.run_for(5s);
+  ASSERT_TRUE(simulation_.run_task(file->write_changes({}, 0, std::string(5, '\0'), "store")));
+  client::abandon_writes(*file, client::WriteCondition::kNotTruncated);
+  reconnect_first_job();
+  EXPECT_FALSE(simulation_.run_task(file->flush({})));
+  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
+}
+
+// An expected failure, for a known issue in README.md.
+using KnownIssueRerunPublicationTest = RerunPublicationTest;
+
+TEST_F(KnownIssueRerunPublicationTest, RefusedWriteAfterTheTruncationBlocksTheRerun) {
+  reconnect_first_job();
+  output_ = create_file(*rerun_, "unlocked");
+  const auto file = first_job_->open_file(output_, std::nullopt);
+  disconnect_first_job();
+  ASSERT_TRUE(simulation_.run_task(file->write({}, 0, "first")));
+  simulation_.run_for(5s);
+  change_output({.size = 0});
+  write_output();
+  simulation_.run_for(5s);
+  ASSERT_TRUE(simulation_.run_task(file->write({}, 5, "later")));
+  client::abandon_writes(*file, client::WriteCondition::kNotTruncated);
+  reconnect_first_job();
+  ASSERT_EQ(simulation_.run_task(rerun_->lookup({}, kRootId, "unlocked")).value().size, 6);
+  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
+}
+
 }  // namespace
 }  // namespace tetherfs::server
