@@ -8,7 +8,7 @@ that file empty.
 **Cause.** The barrier kept the first file's change time, and ignores reports after that time.
 
 **Fix.** A retry with that time is conditional on the objects from which it was taken. For any other object the barrier
-starts again.
+starts again, [at most three times](bug-replaced-source-starves-rename.md).
 
 **Tests.** `WaitingRenameAlsoWaitsForTheFileThatReplacesItsSource`.
 

@@ -17,7 +17,7 @@ published files, and SQLite wrote a stale journal that undid the next holder's c
 and buffered write: none is transmitted for a holder of a lock that may have expired. Each attempt has the lease's end as
 its deadline, which the servers check, and is repeated under the same request id after a renewal. Holders are the threads
 that have the file open, the locking thread and the descendants of its process. Refusing the whole mount or user would let
-one idle holder stop all jobs.
+one idle holder stop all jobs. Holders are [now identified at each write](bug-fence-decided-at-commit.md), by process.
 
 **Test.** `ExpiredLockFencesReadsAndPublicationBeforeTheNextRenewal`, `ConflictAfterAnExpiryIsReportedAsALostLock`,
 `StoredGrantThatIsOlderThanTheLeaseIsRequestedAgain`, `MountExpiredLockTest`. `MountBlockedHolderTest`

@@ -28,7 +28,7 @@ Independent testers (models) found three regressions in the first version.
 | --- | --- | --- |
 | Processes that shared a descriptor needed a commit per write while anybody held a lock | An origin keeps only what makes its caller a holder, so equal locks share a block | `LockFenceTest` |
 | An expiry discarded a job's mapped stores to a file that the holder only read | Only `O_RDWR` descriptors and writable mappings count, and unidentified openers have a user | `MappedStoreToAFileThatAHolderOnlyReadsIsStored` |
-| An unlock dropped the pages of a descendant during its direct read into them | Undone for descendants and unidentified processes, unless the lock has expired. Only writing their pages back left a parent 5 SQLite commits in 8.8 s | `KnownIssueUnidentifiedUnlockTest` |
+| An unlock dropped the pages of a descendant during its direct read into them | Undone for descendants and unidentified processes, unless the lock has expired. Only writing their pages back left a parent 5 SQLite commits in 8.8 s | `UnlockKeepsTheMappedPagesOfAnotherProcess`, `KnownIssueUnidentifiedUnlockTest` |
 
 **The library** still fences only the locked file, because a call does not name its lock owner. Making the client the holder
 of all its locks was tried. The simulator then reported violations in 11 of 100 seeds, which were not analyzed. That rule lets one

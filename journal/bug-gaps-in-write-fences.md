@@ -12,4 +12,6 @@ Found by two independent testers (models), in the fixes for [lost writes](bug-lo
 | A pause that the monotonic clock missed left a lock confirmed | Only that clock was read | Both are | `LockNeedsARenewalAfterAPauseThatOnlyTheWallClockShows` |
 | A downgrade gave `kUnavailable` and was applied later | Every timeout gave that error | It gives `kOutcomeUnknown` | `DowngradeThatTimesOutHasAnUnknownOutcome` |
 
+[Write origins](bug-fence-decided-at-commit.md) have replaced the third and fourth fixes. Their tests remain.
+
 **Cost.** Not measured: processes with different locks that write one file in turn need a commit per turn.

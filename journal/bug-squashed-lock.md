@@ -15,9 +15,10 @@ and the host could state any user and group except 0. Unlocking always works.
 
 ## What root squash and revocation still do not prevent
 
+Reads of chunks have [a check of their own](bug-squashed-chunk-read.md).
+
 | Gap | Why it stays |
 | --- | --- |
-| A modified client reads any chunk (`KnownIssueServerTest.RootSquashedKeyReadsAChunkOfAPrivateFile`) | `read_chunk` has no credentials, and a chunk replica has no modes. The partition would have to sign a capability for each read, which released clients do not send. Asking the partition for each read would make chunk reads depend on its leader |
 | A modified client uses another's client id | Ids would have to be tied to keys. A running client changes its key in a rotation and must keep its locks and retries, so that needs an identity that outlives keys |
 | A cut-off server accepts a revoked key | It cannot tell a revocation from an outage of the control group. Refusing all keys would turn each such outage into one of every partition |
 | A flood of handshakes starves new connections | A server cannot tell a key holder from others before the handshake |

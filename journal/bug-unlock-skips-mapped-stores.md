@@ -9,8 +9,9 @@ Found by an independent tester (a model).
 **Fix.** An exclusive unlock also writes back the pages of each file that was opened by a thread that took the lock or
 opened its descriptor. Doing that for all files lost unrelated processes' direct reads into their mappings. Keeping only
 the last locking thread of each file missed the stores if another owner locked another byte, or `flock(1)` took the lock.
+The rule [now covers whole processes](bug-fence-decided-at-commit.md).
 
-**Test.** `UnlockStoresTheMappedStoresToAnotherFile`, `MountUnlockMappingTest`. `KnownIssueUnlockMappingTest` shows that
-the files of other threads are skipped.
+**Test.** `UnlockStoresTheMappedStoresToAnotherFile`, `MountUnlockMappingTest`. `KnownIssueUnidentifiedUnlockTest` shows that
+the files of other PID namespaces are skipped.
 
 **Cost.** Not measured: those pages are dropped, and read again.
