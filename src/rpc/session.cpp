@@ -21,6 +21,8 @@ constexpr std::size_t kBytesPerPong = 256 * kKibibyte;
 constexpr std::size_t kBulkQueryBytes = 256 * kKibibyte;
 // If none of a connection's bulk queries succeeds for this long, they count as blocked.
 constexpr runtime::Duration kBulkProgressTimeout = std::chrono::milliseconds(200);
+// Beside blocked bulk queries, a connection may have this many for each other object.
+constexpr std::size_t kMaxExcessQueriesPerObject = 4;
 // The limit on the number of requests also bounds the memory of those up to this size.
 constexpr std::size_t kSmallRequestBytes = 2 * kKibibyte;
 // Replaces max_queued_bytes for clients while the shard's buffers are more than half full.
@@ -42,6 +44,13 @@ bool is_lock_wait(const proto::Request& request) {
 
 bool is_bulk_request(const proto::Request& request) {
   return request.has_scan() || protocol::is_bulk_query(request.query());
+}
+
+// Returns the object of a bulk request: the first one of a batch, and 0 for a scan.
+std::uint64_t get_bulk_object(const proto::Request& request) {
+  const proto::Query& query = request.query();
+  if (query.has_read_directory()) return query.read_directory().directory();
+  return query.has_get_attributes() ? query.get_attributes().objects(0) : query.read().object();
 }
 
 // With these a removed server learns of its removal and whether its groups can serve without it,
@@ -226,13 +235,22 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   const runtime::MonotonicTime start_time = session->frame_time_;
   const std::size_t bulk_bytes = is_bulk_request(request) ? charged_bytes : 0;
   if (session->active_bulk_bytes_ == 0) session->bulk_progress_time_ = start_time;
+  // The success of a query that bypassed blocked ones does not show that those make progress.
+  const bool shows_progress =
+      session->active_bulk_bytes_ < server.options_.max_active_request_bytes;
+  const std::uint64_t bulk_object = bulk_bytes > 0 ? get_bulk_object(request) : 0;
+  if (bulk_bytes > 0) ++session->bulk_query_counts_[bulk_object];
   session->active_bulk_bytes_ += bulk_bytes;
   proto::Response response = co_await server.handler_.handle_request(request);
   const runtime::MonotonicTime now = server.loop_.get_monotonic_time();
   if (request.has_mutation() && response.error() == 0) {
     server.load_monitor_.record_mutation(start_time, now);
   }
-  if (bulk_bytes > 0 && response.error() == 0) session->bulk_progress_time_ = now;
+  if (bulk_bytes > 0) {
+    if (shows_progress && response.error() == 0) session->bulk_progress_time_ = now;
+    auto& query_counts = session->bulk_query_counts_;
+    if (--query_counts[bulk_object] == 0) query_counts.erase(bulk_object);
+  }
   session->active_bulk_bytes_ -= bulk_bytes;
   session->lock_wait_count_ -= wait_count;
   server.active_request_bytes_ -= shard_bytes;
@@ -289,8 +307,7 @@ bool Session::has_capacity_for(const proto::Request& request, std::size_t charge
                                 2 * active_count >= shard_limit)) {
     return false;
   }
-  if (active_bulk_bytes_ >= server_.options_.max_active_request_bytes && is_bulk_request(request))
-    return false;
+  if (is_bulk_request(request) && !has_bulk_capacity_for(get_bulk_object(request))) return false;
   // A chunk that is refused has already crossed the link, and the shard bounds their bytes.
   if (request.has_store_chunk()) return active_count < shard_limit;
   const bool has_memory =
@@ -298,6 +315,15 @@ bool Session::has_capacity_for(const proto::Request& request, std::size_t charge
       server_.active_request_bytes_ < server_.options_.max_active_request_bytes_per_shard;
   const bool must_shed = sender_ && is_queue_full();
   return active_count < shard_limit && has_memory && !must_shed && !has_too_many_requests();
+}
+
+// Queries that are blocked on one object must not exclude those of other objects.
+bool Session::has_bulk_capacity_for(std::uint64_t object) const {
+  const std::size_t max_bytes = server_.options_.max_active_request_bytes;
+  if (active_bulk_bytes_ < max_bytes) return true;
+  const auto entry = bulk_query_counts_.find(object);
+  return active_bulk_bytes_ / 2 < max_bytes &&
+         (entry == bulk_query_counts_.end() || entry->second < kMaxExcessQueriesPerObject);
 }
 
 bool Session::exceeds_fair_share() const {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string_view>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "rpc/rpc_server.h"
@@ -49,6 +50,7 @@ class Session final : public std::enable_shared_from_this<Session>,
 
   [[nodiscard]] bool has_capacity_for(const proto::Request& request,
                                       std::size_t charged_bytes) const;
+  [[nodiscard]] bool has_bulk_capacity_for(std::uint64_t object) const;
   [[nodiscard]] bool exceeds_fair_share() const;
   [[nodiscard]] bool has_too_many_requests() const;
   [[nodiscard]] bool is_queue_full() const;
@@ -73,6 +75,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::size_t active_request_bytes_ = 0;
   std::size_t active_bulk_bytes_ = 0;          // The part of bulk queries.
   runtime::MonotonicTime bulk_progress_time_;  // When the first started, or the latest succeeded.
+  absl::flat_hash_map<std::uint64_t, std::size_t> bulk_query_counts_;  // Active ones, by object.
   std::size_t lock_wait_count_ = 0;
   std::size_t buffer_bytes_ = 0;  // As last measured.
   bool is_waiting_for_turn_ = false;
