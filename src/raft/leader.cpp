@@ -47,6 +47,8 @@ Result<LogIndex> Node::propose_scrub(proto::ScrubEntry scrub) {
   return propose_entry(std::move(entry));
 }
 
+Result<LogIndex> Node::propose_empty_entry() { return propose_entry({}); }
+
 Result<LogIndex> Node::propose_entry(proto::RaftEntry entry) {
   if (const Result<void> status = check_accepts_proposals(); !status) return status.error();
   entry.set_term(get_term());

@@ -170,6 +170,7 @@ class Node {
   // at Options::max_uncommitted_bytes and during a leadership transfer.
   Result<LogIndex> propose(std::string command);
   Result<LogIndex> propose_scrub(proto::ScrubEntry scrub);
+  Result<LogIndex> propose_empty_entry();
   // Also fails with Error::kOverloaded until the previous change and an entry of this term are
   // committed, and with Error::kInvalidArgument unless is_single_step holds and the leader remains
   // a voter.

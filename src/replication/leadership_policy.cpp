@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <tuple>
 #include <utility>
 
 #include <absl/algorithm/container.h>
@@ -63,10 +64,13 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
     if (!must_leave()) hit_probe<"replication.leader_left_stalled_disk">();
     const raft::ServerList successors = list_successors();
     if (!successors.empty() && lease_.end_leases(state_machine)) {
+      if (disk.is_stalled(DiskRole::kLog)) probe_follower_logs();
       start_transfer(successors[transfer_count_ % successors.size()]);
     }
     return;
   }
+  // No majority is known to be able to store a vote, and reads need a leader.
+  if (disk.is_stalled(DiskRole::kLog)) return reset_in_sync_time();
   if (!can_return_leadership() || has_slow_disk(*find_preferred_leader()) ||
       replica_.shard.links.is_catching_up(*find_preferred_leader(), replica_.group)) {
     reset_in_sync_time();
@@ -156,6 +160,13 @@ raft::ServerList LeadershipPolicy::list_successors() const {
                      successors.end());
   }
   return successors;
+}
+
+// A follower reports a slow disk late, and an idle one never does. A transfer waits until the whole
+// log is committed, so with this entry it also waits for proof that a majority can still write.
+// Retries add no entry, because a commit may take longer than one attempt.
+void LeadershipPolicy::probe_follower_logs() {
+  if (transfer_count_ == 0) std::ignore = replica_.node.propose_empty_entry();
 }
 
 void LeadershipPolicy::start_transfer(ServerId successor) {

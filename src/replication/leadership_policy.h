@@ -43,6 +43,7 @@ class LeadershipPolicy {
   [[nodiscard]] raft::ServerList list_successors() const;
   [[nodiscard]] bool has_ended_leases() const;
   void resume_leases(StateMachine& state_machine);
+  void probe_follower_logs();
   void start_transfer(ServerId successor);
 
   ReplicaParts replica_;
