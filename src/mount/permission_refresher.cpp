@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <memory>
 #include <utility>
@@ -105,6 +106,11 @@ void PermissionRefresher::record_unordered_reply(fuse_ino_t node, const struct s
 
 Task<void> PermissionRefresher::delay_write() {
   co_await refresh_finished_.wait(loop_.get_monotonic_time() + kMaxWriteDelay);
+}
+
+bool PermissionRefresher::is_statx_thread(pid_t thread) const {
+  return std::ranges::any_of(
+      refreshes_, [thread](const auto& refresh) { return refresh.second->statx_thread == thread; });
 }
 
 PermissionRefresher::Permissions PermissionRefresher::get_permissions(

@@ -67,6 +67,8 @@ class PermissionRefresher {
   // returns makes the kernel discard the reply to the statx.
   [[nodiscard]] bool is_refreshing(fuse_ino_t node) const { return refreshes_.contains(node); }
   Task<void> delay_write();
+  // Returns whether a refresh needs current attributes in the replies to `thread`.
+  [[nodiscard]] bool is_statx_thread(pid_t thread) const;
 
   // Returns an O_PATH descriptor of `thread`, or a negative value.
   Task<int> open_node(SyscallThread& thread, fuse_ino_t node);

@@ -29,6 +29,27 @@ bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
   return true;
 }
 
+// A SyscallThread opens the root to reach inodes of any partition, so it must not wait for that of
+// the root. The kernel discards this reply, and checks the permissions that the inode has. Returns
+// false if it has not answered.
+bool try_answer_own_root_check(const Upcall& upcall) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  const auto cached = state.permissions.find_permissions(FUSE_ROOT_ID);
+  if (!cached || state.is_stopping || !state.syscall_threads.contains(thread) ||
+      upcall.find_walker() != nullptr || state.permissions.is_statx_thread(thread) ||
+      fuse_lowlevel_notify_inval_inode(&state.session, state.nodes.get_kernel_node(FUSE_ROOT_ID),
+                                       /*off=*/-1, /*len=*/0) != 0) {
+    return false;
+  }
+  upcall.send_reply(Attributes{.id = kRootId,
+                               .type = ObjectType::kDirectory,
+                               .mode = cached->mode & ALLPERMS,
+                               .uid = cached->uid,
+                               .gid = cached->gid});
+  return true;
+}
+
 Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
@@ -53,6 +74,7 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
 
 void serve_directory_getattr(fuse_req_t request, fuse_ino_t node) {
   if (try_answer_from_cache(Upcall(request), node)) return;
+  if (node == FUSE_ROOT_ID && try_answer_own_root_check(Upcall(request))) return;
   Upcall::serve(request, get_directory_attributes, node);
 }
 
