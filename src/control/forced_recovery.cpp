@@ -100,17 +100,17 @@ Term find_last_recovery_term(const ClusterHealth& health) {
 // `min_term` exceeds that of each earlier recovery by kRecoveryMargin, and with right clocks a
 // history advances its counters no faster than `clock_epoch`. Their sum therefore exceeds the
 // counters of every history, whichever backup it started from. A wrong clock advances only serials,
-// and the servers record by how much.
+// and the servers record their lead over a value that is below `min_term`.
 std::uint64_t compute_group_epoch(const ClusterHealth& health, GroupId group, Term min_term,
                                   std::uint64_t clock_epoch) {
-  std::uint64_t lead = min_term;
+  std::uint64_t lead = clock_epoch;
   if (group != kControlGroup) {
     for (const ServerHealth& server : health.servers) {
       lead = protocol::skip_lost_values(
           std::min(server.status.serial_lead(), protocol::kMaxRecoveryEpoch), lead);
     }
   }
-  return std::min(protocol::kEpochOffset + lead + clock_epoch, protocol::kMaxRecoveryEpoch);
+  return std::min(protocol::kEpochOffset + min_term + lead, protocol::kMaxRecoveryEpoch);
 }
 
 ForcedRecovery make_recovery(const proto::GroupPlacement& placement, const Replicas& replicas,

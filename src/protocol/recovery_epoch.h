@@ -37,13 +37,13 @@ inline constexpr std::uint64_t kMaxSerialsPerMillisecond = 128;
 }
 
 // Returns the *serial lead*: the milliseconds by which `serial` exceeds the sum of kEpochOffset and
-// `clock_epoch`. It rises only with a forced recovery or a wrong clock. Returns 0 for a serial so
-// high that following it would take every partition to kMaxRecoveryEpoch.
+// `base_epoch`, which must not exceed the term of the next forced recovery. Returns 0 for a serial
+// so high that following it would take every partition to kMaxRecoveryEpoch.
 [[nodiscard]] constexpr std::uint64_t get_serial_lead(std::uint64_t serial,
-                                                      std::uint64_t clock_epoch) {
+                                                      std::uint64_t base_epoch) {
   const std::uint64_t epoch = serial / kMaxSerialsPerMillisecond;
   if (epoch > kMaxRecoveryEpoch - kEpochOffset) return 0;
-  return epoch - std::min(epoch, kEpochOffset + clock_epoch);
+  return epoch - std::min(epoch, kEpochOffset + base_epoch);
 }
 
 // Returns the first value of a counter that is paired with a term. If a wrong clock lets a lost

@@ -343,8 +343,20 @@ metadata::ServiceOptions Shard::add_callbacks(metadata::ServiceOptions options) 
 }
 
 void Shard::record_serial_lead(std::uint64_t serial) {
-  const std::uint64_t lead = protocol::get_serial_lead(
-      serial, protocol::get_recovery_epoch(cluster_map_.parameters(), loop_.get_wall_time()));
+  // The next recovery's term exceeds `recovery_term` even if this server's clock is ahead. The map
+  // may not have it yet.
+  Term recovery_term = 0;
+  for (const auto& [group, partition] : partitions_) {
+    const auto* replica = replicas_.find_replica(group);
+    if (replica == nullptr) continue;
+    const proto::ReplicaStatus status = replica->get_status();
+    recovery_term = std::max({recovery_term, status.membership().recovery_term(),
+                              status.unapplied_membership().recovery_term()});
+  }
+  const std::uint64_t clock_epoch =
+      protocol::get_recovery_epoch(cluster_map_.parameters(), loop_.get_wall_time());
+  const std::uint64_t lead =
+      protocol::get_serial_lead(serial, std::min(recovery_term, clock_epoch));
   // The margin of a recovery covers a smaller rise.
   if (lead <= recorded_serial_lead_ + protocol::kRecoveryMargin / 2) return;
   recorded_serial_lead_ = lead;

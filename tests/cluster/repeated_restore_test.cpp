@@ -27,16 +27,21 @@ constexpr std::uint64_t kSerialsPerSecond = 128'000;
 // The server and the commands share a clock, which advance_clock sets forward.
 class RepeatedRestoreTest : public testing::Test {
  protected:
-  RepeatedRestoreTest() {
+  explicit RepeatedRestoreTest(int server_count = 1)
+      : cluster_(server_count, {"--partitions", "1"}) {
     set_clock_skew(skew_path_, skew_);
     setenv("CLOCK_SKEW_FILE", skew_path_.c_str(), 1);
     putenv(preload_variable_.data());
   }
   void TearDown() override { unsetenv("LD_PRELOAD"); }
 
+  void add_clock_skew(std::chrono::seconds duration) {
+    set_clock_skew(skew_path_, skew_ += duration);
+  }
+
   void advance_clock(std::chrono::seconds duration) {
     cluster_.stop();
-    set_clock_skew(skew_path_, skew_ += duration);
+    add_clock_skew(duration);
     cluster_.start_servers({1});
   }
 
@@ -62,7 +67,7 @@ class RepeatedRestoreTest : public testing::Test {
     return get_value(create_client(cluster_)->create_file(kRootId, name)).attributes.id;
   }
 
-  RestorableCluster cluster_{1, {"--partitions", "1"}};
+  RestorableCluster cluster_;
   fs::path server_directory_ = cluster_.get_server_directory(1);
 
  private:
@@ -109,9 +114,25 @@ TEST_F(RepeatedRestoreTest, FirstRecoveryLeadsTheSerialsOfAnUnmarkedRollbackByYe
             serial + kSerialsPerSecond * (std::chrono::years(8) / 1s));
 }
 
+TEST_F(RepeatedRestoreTest, RestoreContinuesAboveTheSerialsOfACorrectedServerClock) {
+  create_file("initial");
+  const fs::path backup = create_backup();
+  restore_backup(backup);
+  for (const std::chrono::seconds skew : {2h, 720h}) {
+    advance_clock(skew);
+    const ObjectId discarded = create_file("discarded");
+    cluster_.stop();
+    add_clock_skew(-skew);
+    restore_backup(backup);
+    EXPECT_GT(create_file("new"), discarded) << skew.count();
+  }
+}
+
 // A client whose clock is a month ahead advances the serials after each backup.
 class FastClientRestoreTest : public RepeatedRestoreTest {
  protected:
+  using RepeatedRestoreTest::RepeatedRestoreTest;
+
   ObjectId create_file_after_fast_client() {
     const fs::path skew_path = cluster_.get_scratch_directory() / "client-clock-skew";
     set_clock_skew(skew_path, std::chrono::days(30));
@@ -143,6 +164,28 @@ TEST_F(KnownIssueFastClientRestoreTest, SerialsDecreaseIfEveryServerBackupIsRest
   restore_backup(backup);
   const ObjectId discarded = create_file_after_fast_client();
   restore_backup(backup, {"data", "server.backup"});
+  expect_known_issue(create_file("new") < discarded, "the serial is below a discarded one");
+}
+
+class KnownIssueLaggingSurvivorTest : public FastClientRestoreTest {
+ protected:
+  KnownIssueLaggingSurvivorTest() : FastClientRestoreTest(3) {}
+};
+
+TEST_F(KnownIssueLaggingSurvivorTest, SerialsDecreaseIfNoSurvivorSawTheFastClock) {
+  cluster_.stop();
+  cluster_.back_up_data({1, 2, 3});
+  cluster_.restore_data({1, 2, 3});
+  cluster_.start_servers({1, 2, 3});
+  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster_.wait_until_settled();
+
+  cluster_.kill_server(3);
+  const ObjectId discarded = create_file_after_fast_client();
+  cluster_.stop();
+  cluster_.start_servers({3});
+  cluster_.expect_success(
+      {"force-recovery", "--accept-data-loss", "--lost-server=1", "--lost-server=2"});
   expect_known_issue(create_file("new") < discarded, "the serial is below a discarded one");
 }
 
