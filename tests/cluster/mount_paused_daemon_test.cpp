@@ -1,6 +1,8 @@
 // A rerun on another mount rewrites a file while the daemon of the first job is paused.
 #include <csignal>
+#include <string>
 #include <thread>
+#include <vector>
 
 #include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
@@ -12,20 +14,27 @@ namespace {
 
 class MountPausedDaemonTest : public MountTest {
  protected:
-  void rewrite_output_during_pause() const {
+  void rewrite_files_during_pause(const std::vector<std::string>& names) const {
     kill(mount_a->get_pid(), SIGSTOP);
     std::this_thread::sleep_for(std::chrono::seconds(4));  // Makes buffered writes overdue.
-    write_text_file(b / "out", "rerun");
+    for (const std::string& name : names) write_text_file(b / name, "rerun");
     kill(mount_a->get_pid(), SIGCONT);
   }
 };
 
 TEST_F(MountPausedDaemonTest, BufferedWriteDoesNotOverwriteTheRerun) {
-  const FileDescriptor file = open_file(a / "out", O_WRONLY | O_CREAT);
-  ASSERT_EQ(write(file.get(), "first", 5), 5);
-  rewrite_output_during_pause();
-  fsync(file.get());  // Succeeds if the write was committed before the pause.
-  EXPECT_EQ(read_content(b / "out"), "rerun");
+  std::vector<std::string> names;
+  std::vector<FileDescriptor> files;
+  for (int index = 0; index < 8; ++index) {
+    names.push_back(std::to_string(index));
+    files.push_back(open_file(a / names.back(), O_WRONLY | O_CREAT));
+    ASSERT_EQ(write(files.back().get(), "first", 5), 5);
+  }
+  rewrite_files_during_pause(names);
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // Lets the timers start the commits.
+  // Each succeeds if its write was committed before the pause.
+  for (const FileDescriptor& file : files) fsync(file.get());
+  for (const std::string& name : names) EXPECT_EQ(read_content(b / name), "rerun");
 }
 
 using KnownIssuePausedDaemonTest = MountPausedDaemonTest;
@@ -35,7 +44,7 @@ TEST_F(KnownIssuePausedDaemonTest, WriteBackThatStartsAfterTheOutageOverwritesTh
   const FileDescriptor file = open_file(a / "out", O_RDWR);
   const SharedMapping mapping(file, 5);
   mapping.store("first");
-  rewrite_output_during_pause();
+  rewrite_files_during_pause({"out"});
   // The kernel may write the page back at any time.
   expect_known_race(mapping.sync() == 0 && read_content(b / "out") == "first",
                     "mapped stores that precede a remote truncation overwrite the new content");
