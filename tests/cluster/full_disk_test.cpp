@@ -323,11 +323,12 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, DeletionAfterRepeatedFillsReturnsTooLit
 }
 
 TEST_F(FullDiskTest, RestartsWithRepeatedFillsKeepTheBallast) {
-  constexpr int kRestartCount = 20;
+  constexpr int kRestartCount = 40;
   ASSERT_EQ(try_write_file(a / "file", "content"), 0);
   cluster->stop();
   const fs::path ballast = cluster->get_server_directory(1) / "data" / "ballast";
   const std::uintmax_t initial_bytes = fs::file_size(ballast);
+  ASSERT_GT(initial_bytes, kMebibyte);
   const TemporaryDirectory log_directory;
   const fs::path log_path = log_directory.get_path() / "server.log";
   for (int index = 0; index < kRestartCount; ++index) {
@@ -337,7 +338,8 @@ TEST_F(FullDiskTest, RestartsWithRepeatedFillsKeepTheBallast) {
     ASSERT_TRUE(wait_until([&] {
       return read_text_file(log_path).find("is listening on") != std::string::npos;
     })) << read_text_file(log_path);
-    ASSERT_GT(fs::file_size(ballast), initial_bytes * 3 / 4) << index;
+    // A kill loses the blocks that a write has just released.
+    ASSERT_GT(fs::file_size(ballast), initial_bytes - kMebibyte) << index;
   }
 
   fs::remove(disk_ / "filler");
@@ -370,6 +372,9 @@ TEST_F(LargeStoreFullDiskTest, RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpa
   cluster->start();
   ASSERT_TRUE(wait_until([&] { return get_status(*cluster)["servers"][2]["state"] == "up"; }))
       << get_status(*cluster)["problems"] << run_command({"du", "-k", data_directory}).output;
+  EXPECT_NE(read_text_file(cluster->get_server_directory(3) / "server.log")
+                .find("damaged-1: the recovery needs its space"),
+            std::string::npos);
   EXPECT_FALSE(fs::exists(data_directory / "damaged-1"));
 }
 

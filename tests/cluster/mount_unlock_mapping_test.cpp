@@ -48,19 +48,24 @@ TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingIfAChildHasLockedTheDescrip
 }
 
 // A direct read into a page loses its data if that page is dropped.
-TEST_F(MountUnlockMappingTest, UnlockKeepsTheMappedPagesOfAnotherProcess) {
-  write_text_file(a / "data", "old");
-  const FileDescriptor data = open_file(a / "data", O_RDWR);
+void expect_resident_page_after_unrelated_unlock(const std::filesystem::path& mountpoint) {
+  write_text_file(mountpoint / "data", "old");
+  const FileDescriptor data = open_file(mountpoint / "data", O_RDWR);
   const SharedMapping mapping(data, 3);
   // Excludes reclaim, but not an invalidation.
   ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);
   ASSERT_EQ(mapping.get_bytes(), "old");
-  ASSERT_EQ(run_command({"bash", "-c", R"(exec 9> "$1"; flock 9 && flock -u 9)", "job", a / "lock"})
+  ASSERT_EQ(run_command({"bash", "-c", R"(exec 9> "$1"; flock 9 && flock -u 9)", "job",
+                         mountpoint / "lock"})
                 .exit_status,
             0);
   unsigned char page_flags = 0;
   ASSERT_EQ(get_errno(mincore(mapping.get_address(), 3, &page_flags)), 0);
   EXPECT_EQ(page_flags & 1, 1);
+}
+
+TEST_F(MountUnlockMappingTest, UnlockKeepsTheMappedPagesOfAnotherProcess) {
+  expect_resident_page_after_unrelated_unlock(a);
 }
 
 TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingOfAFileThatAnotherThreadHasOpened) {
@@ -75,10 +80,16 @@ TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingOfAFileThatAnotherThreadHas
   EXPECT_EQ(read_content(b / "data"), "new");
 }
 
-class KnownIssueUnidentifiedUnlockTest : public MountTest {
+class MountUnidentifiedUnlockTest : public MountTest {
  protected:
-  KnownIssueUnidentifiedUnlockTest() { pid_namespace = PidNamespace::kOwn; }
+  MountUnidentifiedUnlockTest() { pid_namespace = PidNamespace::kOwn; }
 };
+
+TEST_F(MountUnidentifiedUnlockTest, UnlockKeepsTheMappedPagesOfAnotherProcess) {
+  expect_resident_page_after_unrelated_unlock(a);
+}
+
+using KnownIssueUnidentifiedUnlockTest = MountUnidentifiedUnlockTest;
 
 TEST_F(KnownIssueUnidentifiedUnlockTest, UnlockSkipsTheMappingOfAnotherFile) {
   write_text_file(a / "data", "old");

@@ -64,20 +64,28 @@ bool run_operations(runtime::Duration latency) {
   const Context context{.timeout = std::nullopt};
   const auto is_successful = [&](auto task) {
     const auto result = simulation.try_run_task(std::move(task), 100 * latency);
+    EXPECT_TRUE(!result || *result) << "a call without a timeout returned an error";
     return result && *result;
   };
   const auto rename_entry = [&](const char* name) {
     return client->rename(context, kRootId, name, target, name, RenameMode::kReplace);
   };
-  for (int round = 0; round < 2; ++round) {  // The second round replaces the first one's objects.
+  bool has_finished = true;
+  // The second round replaces the first one's objects.
+  for (int round = 0; round < 2 && has_finished; ++round) {
     EXPECT_TRUE(is_successful(client->create_file(context, kRootId, "file", {})));
-    if (!is_successful(rename_entry("file")) ||
-        !is_successful(client->create_directory(context, kRootId, "directory", {.partition = 2})) ||
-        !is_successful(rename_entry("directory"))) {
-      return false;
-    }
+    has_finished =
+        is_successful(rename_entry("file")) &&
+        is_successful(client->create_directory(context, kRootId, "directory", {.partition = 2})) &&
+        is_successful(rename_entry("directory"));
   }
-  return true;
+
+  for (SlowLogServer& server : servers) server.set_sync_latency(100ms);
+  simulation.run_for(30s);
+  // The cancelled call may have been applied.
+  EXPECT_TRUE(has_finished || simulation.try_run_task(rename_entry("file"), 2min));
+  EXPECT_TRUE(simulation.run_task(client->lookup({}, target, "file")));
+  return has_finished;
 }
 
 TEST(SlowSyncTest, OperationsOnSeveralPartitionsFinish) {
@@ -88,7 +96,8 @@ TEST(SlowSyncTest, OperationsOnSeveralPartitionsFinish) {
 
 // An expected failure, for a known issue in README.md.
 TEST(KnownIssueSlowSyncTest, OperationsOnSeveralPartitionsDoNotFinish) {
-  EXPECT_FALSE(run_operations(4s));
+  EXPECT_FALSE(run_operations(4s))
+      << "the known issue is gone: replace this test and its README entry";
 }
 
 }  // namespace
