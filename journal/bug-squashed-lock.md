@@ -19,6 +19,6 @@ Reads of chunks have [a check of their own](bug-squashed-chunk-read.md).
 
 | Gap | Why it stays |
 | --- | --- |
-| A modified client uses another's client id | Ids would have to be tied to keys. A running client changes its key in a rotation and must keep its locks and retries, so that needs an identity that outlives keys |
+| A modified client uses another's client id, which [no reply reveals](bug-client-id-disclosure.md) | Ids would have to be tied to keys. A running client changes its key in a rotation and must keep its locks and retries, so that needs an identity that outlives keys |
 | A cut-off server accepts a revoked key | It cannot tell a revocation from an outage of the control group. Refusing all keys would turn each such outage into one of every partition |
 | A flood of handshakes starves new connections | A server cannot tell a key holder from others before the handshake |
