@@ -1,5 +1,6 @@
 #include "client/operations/lookups.h"
 
+#include <limits>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -24,7 +25,6 @@ using Components = absl::InlinedVector<std::string_view, 16>;
 constexpr std::size_t kMaxNamesPerRequest = 32;
 // After this many replacements of a name during one lookup, a replaced object is the answer.
 constexpr int kMaxStaleTargetCount = 16;
-// Also ends the read of an entry that a forced recovery has left without its link.
 constexpr int kMaxRenamedTargetCount = 1000;
 
 // A path of which the components `remaining` are not resolved yet.
@@ -164,11 +164,16 @@ Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call,
   for (int stale_count = 0;; ++stale_count) {
     std::optional<EntryTarget> target = find_cached_entry(session, call, directory, name);
     if (target && target->is_absent()) co_return Error::kNotFound;
+    const bool accepts_replaced_object = stale_count >= kMaxStaleTargetCount;
+    std::int64_t max_modification_time = std::numeric_limits<std::int64_t>::max();
     // Within one partition, the entry and its object are read at one instant.
-    if (!target || get_partition(target->id) == get_partition(directory)) {
+    if (!target || get_partition(target->id) == get_partition(directory) ||
+        accepts_replaced_object) {
       auto reply = co_await send_lookup(session, call, directory, {&name, 1}, detail);
       if (!reply) co_return reply.error();
       target = decode_target(reply->entry());
+      if (reply->has_directory_change_time())
+        max_modification_time = reply->directory_change_time();
       if (target->type == ObjectType::kFile && session.get_cache().is_enabled()) {
         session.get_cache().get_release_policy().record_fetch({directory, target->cookie},
                                                               target->id);
@@ -183,13 +188,18 @@ Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call,
     // Only a damaged tree has an entry that outlives its object. Retrying would never end.
     if (target->id == stale_object) co_return Error::kStale;
     auto content = co_await read_object(session, call, directory, name, *target, detail);
-    // The file was renamed meanwhile, and may have been written under its new name.
+    const bool has_lost_name =
+        content.has_error(Error::kStale) || content.has_error(Error::kNotFound);
+    if (has_lost_name && accepts_replaced_object) {
+      content = co_await read_replaced_object(session, call, target->id, detail);
+      if (content && content->attributes().modification_time() > max_modification_time) {
+        content = Error::kNotFound;
+      }
+    }
+    // The file may have been written after it lost the name.
     if (content.has_error(Error::kNotFound)) {
       if (stale_count >= kMaxRenamedTargetCount) co_return Error::kUnavailable;
       continue;
-    }
-    if (content.has_error(Error::kStale) && stale_count >= kMaxStaleTargetCount) {
-      content = co_await read_replaced_object(session, call, target->id, detail);
     }
     if (!content.has_error(Error::kStale)) co_return content;
     stale_object = target->id;
