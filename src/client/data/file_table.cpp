@@ -260,7 +260,8 @@ Task<void> FileTable::add_inheriting_holders(FileState& state) {
     for (const HeldLock& lock : fence_.list_flock_locks(*caller)) {
       const auto lock_file = find(lock.first);
       if (lock_file && std::ranges::none_of(lock_file->external_caches, is_opened_by_ancestry))
-        fence_.add_holder(lock, std::make_shared<Caller>(Caller{caller->ancestry}));
+        fence_.add_holder(lock, std::make_shared<Caller>(
+                                    Caller{.ancestry = caller->ancestry, .is_inferred = true}));
     }
   }
 }

@@ -75,7 +75,7 @@ bool LockFence::is_recorded_holder(std::int64_t process, const HeldLock& lock) c
   const auto entry = held_locks_.find(lock);
   return entry != held_locks_.end() &&
          std::ranges::any_of(entry->second.holders, [process](const SharedCaller& holder) {
-           return holder->ancestry.front() == process;
+           return holder->ancestry.front() == process && !holder->is_inferred;
          });
 }
 

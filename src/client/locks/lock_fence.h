@@ -24,6 +24,8 @@ struct Caller {
   // Its own id, then those of its ancestors. A negative id stands for several processes.
   std::vector<std::int64_t> ancestry;
   absl::flat_hash_set<ObjectId> files{};  // Open or mapped.
+  // For a holder that may only have inherited the lock. An unlock must not drop its pages.
+  bool is_inferred = false;
 
   bool operator==(const Caller&) const = default;
 };

@@ -40,5 +40,15 @@ TEST_F(LockFenceTest, ProcessesWithTheSameLocksCanShareABlock) {
   EXPECT_EQ(resolve_origin(11).caller, nullptr);
 }
 
+// An unlock drops the pages of recorded holders, which can discard their direct I/O.
+TEST_F(LockFenceTest, InferredHolderIsFencedButNotRecorded) {
+  const HeldLock lock{ObjectId{2}, {}};
+  fence.record_grant(lock);
+  fence.add_holder(lock,
+                   std::make_shared<Caller>(Caller{.ancestry = {11, 1}, .is_inferred = true}));
+  EXPECT_TRUE(fence.depends_on_lock(resolve_origin(11), lock));
+  EXPECT_FALSE(fence.is_recorded_holder(11, lock));
+}
+
 }  // namespace
 }  // namespace tetherfs::client
