@@ -11,7 +11,8 @@ were when a large read started again.
 **Fix.** Those reads state the name, and the file's partition checks it against the file's links. A server of an earlier
 release ignores it.
 That alone starved a slow reader of a name that is replaced steadily. After 16 attempts it therefore accepts a file that has lost the name, if
-its modification time does not exceed the directory's change time at the lookup. A writer that sets that time back defeats this check.
+its modification time does not exceed the directory's change time at the lookup. A writer that sets that time back defeats this check, as do
+different clocks. Times in the future starve the reader (`KnownIssueReadFileRaceTest`). A change time of the content alone is not tried.
 
 **Test.** `ReadFileRaceTest`.
 

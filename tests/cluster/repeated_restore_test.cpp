@@ -167,6 +167,22 @@ TEST_F(KnownIssueFastClientRestoreTest, SerialsDecreaseIfEveryServerBackupIsRest
   expect_known_issue(create_file("new") < discarded, "the serial is below a discarded one");
 }
 
+TEST_F(KnownIssueFastClientRestoreTest, SerialsDecreaseAfterARecoveryWithAClockYearsAhead) {
+  constexpr std::chrono::years kSkew(6);
+  create_file("initial");
+  const fs::path backup = create_backup();
+  add_clock_skew(kSkew);
+  restore_backup(backup);
+  advance_clock(-kSkew);
+  bool has_decreased = false;
+  for (int restore_count = 0; restore_count < 4 && !has_decreased; ++restore_count) {
+    const ObjectId discarded = create_file_after_fast_client();
+    restore_backup(backup);
+    has_decreased = create_file("new") < discarded;
+  }
+  expect_known_issue(has_decreased, "the serial is below a discarded one");
+}
+
 class KnownIssueLaggingSurvivorTest : public FastClientRestoreTest {
  protected:
   KnownIssueLaggingSurvivorTest() : FastClientRestoreTest(3) {}

@@ -1,4 +1,5 @@
 // Client::read_file of a file that is in another partition than its name.
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -12,10 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Task<void> read_once(const RemoteClient& reader, int& read_count) {
-  const auto content = co_await reader->read_file({}, kRootId, "current");
-  EXPECT_EQ(content ? content->data : get_message(content.error()), "complete");
-  ++read_count;
+Task<void> read_once(const RemoteClient& reader, std::optional<Result<FileContent>>& content) {
+  content = co_await reader->read_file({}, kRootId, "current");
 }
 
 TEST(ReadFileRaceTest, ReturnsNoBytesThatWereWrittenUnderAnotherName) {
@@ -36,12 +35,12 @@ TEST(ReadFileRaceTest, ReturnsNoBytesThatWereWrittenUnderAnotherName) {
     write_file(name, "complete");
   }
 
-  int read_count = 0;
   // Each reader is paused at another point of its first read.
   for (runtime::Duration delay{}; delay < 5ms; delay += 50us) {
     RemoteClient reader(cluster);
+    std::optional<Result<FileContent>> content;
     runtime::TaskScope scope;
-    scope.spawn(read_once(reader, read_count));
+    scope.spawn(read_once(reader, content));
     simulation.run_for(delay);
     reader.get_process().pause();
     ASSERT_TRUE(simulation.run_task(
@@ -49,45 +48,64 @@ TEST(ReadFileRaceTest, ReturnsNoBytesThatWereWrittenUnderAnotherName) {
     write_file("staging", "partial.");
     reader.get_process().resume();
     simulation.run_for(100ms);
+    EXPECT_EQ(content.value().value().data, "complete");
     write_file("staging", "complete");
   }
-  EXPECT_EQ(read_count, 100);
 }
 
 // The reader is paused after each of its messages, so every file has lost the name when it is read.
-TEST(ReadFileRaceTest, SlowReaderGetsTheFirstReplacedFileThatIsUnmodified) {
+// The first 200 replaced files are rewritten. `modification_time` is set after each write.
+std::optional<Result<FileContent>> read_slowly(std::optional<Timestamp> modification_time) {
   SimulatedCluster cluster;
   simulation::Simulation& simulation = cluster.get_simulation();
   const auto writer = cluster.create_client();
   const auto run_call = [&](auto task) { return simulation.run_task(std::move(task)); };
   const ObjectId scratch =
       run_call(writer->create_directory({}, kRootId, "scratch", {.partition = 1})).value().id;
+  const auto write_file = [&](ObjectId file, const std::string& data) {
+    EXPECT_TRUE(run_call(writer->write({}, file, 0, data, Via::kHandle)));
+    if (!modification_time) return;
+    EXPECT_TRUE(run_call(writer->set_attributes(
+        {}, file, {.modification_time = TimeChange{modification_time}}, Via::kHandle)));
+  };
   const auto publish_version = [&](int version) {
-    const ObjectId file = run_call(writer->create_file({}, scratch, std::to_string(version), {}))
-                              .value()
-                              .attributes.id;
+    const auto created = run_call(writer->create_file({}, scratch, std::to_string(version), {}));
+    const ObjectId file = created.value().attributes.id;
+    write_file(file, "complete");
     EXPECT_TRUE(
-        run_call(writer->write({}, file, 0, "complete", Via::kHandle)) &&
         run_call(writer->create_link({}, file, kRootId, "staging")) &&
         run_call(writer->rename({}, kRootId, "staging", kRootId, "current", RenameMode::kReplace)));
     return file;
   };
   ObjectId file = publish_version(0);
   RemoteClient reader(cluster);
-  int read_count = 0;
+  std::optional<Result<FileContent>> content;
   runtime::TaskScope scope;
-  scope.spawn(read_once(reader, read_count));
-  for (int version = 1; version < 2000 && read_count == 0; ++version) {
+  scope.spawn(read_once(reader, content));
+  for (int version = 1; version < 10000 && !content; ++version) {
     reader.get_process().pause();
     const ObjectId replaced_file = std::exchange(file, publish_version(version));
     if (version < 200) {
-      ASSERT_TRUE(run_call(writer->write({}, replaced_file, 0, "partial.", Via::kHandle)));
-      ASSERT_TRUE(run_call(writer->unlink({}, scratch, std::to_string(version - 1))));
+      write_file(replaced_file, "partial.");
+      EXPECT_TRUE(run_call(writer->unlink({}, scratch, std::to_string(version - 1))));
     }
     reader.get_process().resume();
     simulation.run_for(100us);
   }
-  EXPECT_EQ(read_count, 1);
+  return content;
+}
+
+TEST(ReadFileRaceTest, SlowReaderGetsTheFirstReplacedFileThatIsUnmodified) {
+  EXPECT_EQ(read_slowly(std::nullopt).value().value().data, "complete");
+}
+
+TEST(KnownIssueReadFileRaceTest, SlowReaderGetsARewrittenFileWithAnOldTime) {
+  EXPECT_EQ(read_slowly(Timestamp(1s)).value().value().data, "partial.");
+}
+
+TEST(KnownIssueReadFileRaceTest, SlowReaderFailsIfEveryFileHasAFutureTime) {
+  EXPECT_TRUE(
+      read_slowly(Timestamp(std::chrono::years(200))).value().has_error(Error::kUnavailable));
 }
 
 }  // namespace
