@@ -12,11 +12,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/limits.h"
-#include "cluster/cluster_proxy.h"
 #include "cluster/io_uring_calls.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
-#include "cluster/mount_fixture.h"
+#include "cluster/proxied_mount_fixture.h"
 #include "cluster/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
@@ -56,33 +55,19 @@ TEST_F(MountDuplicateReadTest, AioReadsOfTheSameBytesIntoAMappingFail) {
   read_twice_in_one_batch(open_file(a / "input", O_RDONLY | O_DIRECT), mapping, -EIO);
 }
 
-class KnownIssuePendingIoTest : public MountTest {
+class KnownIssuePendingIoTest : public ProxiedMountTest {
  protected:
-  KnownIssuePendingIoTest() : MountTest({"--lock-lease-seconds", "3"}) {}
-
-  void SetUp() override {
-    MountTest::SetUp();
-    if (IsSkipped()) return;
-    proxy_.emplace(*cluster);
-    cluster->start();
-  }
-
-  // The mounts need the proxy to release their locks.
-  void TearDown() override {
-    if (proxy_) unblock_requests();
-    mount_a.reset();
-    mount_b.reset();
-  }
+  KnownIssuePendingIoTest() : ProxiedMountTest({"--lock-lease-seconds", "3"}) {}
 
   void block_requests(bool (*predicate)(const proto::Request&)) {
-    proxy_->discard_frames([this, predicate](const ClusterProxy::Frame& frame) {
+    proxy->discard_frames([this, predicate](const ClusterProxy::Frame& frame) {
       if (!predicate(frame.envelope.request())) return false;
       has_blocked_request_ = true;
       return true;
     });
   }
 
-  void unblock_requests() { proxy_->heal(); }
+  void unblock_requests() { proxy->heal(); }
 
   [[nodiscard]] bool wait_for_blocked_request() const {
     return wait_until([this] { return has_blocked_request_.load(); });
@@ -90,7 +75,6 @@ class KnownIssuePendingIoTest : public MountTest {
 
  private:
   std::atomic<bool> has_blocked_request_ = false;
-  std::optional<ClusterProxy> proxy_;
 };
 
 TEST_F(KnownIssuePendingIoTest, ProcessThatSharesTheDescriptionOfAKilledWriterLosesItsBuffer) {

@@ -9,25 +9,22 @@
 #include <set>
 #include <thread>
 
-#include "cluster/cluster_proxy.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
-#include "cluster/mount_fixture.h"
+#include "cluster/proxied_mount_fixture.h"
 #include "cluster/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
 namespace {
 
-class MountKilledCallerTest : public MountTest {
+class MountKilledCallerTest : public ProxiedMountTest {
  protected:
-  using MountTest::MountTest;
+  using ProxiedMountTest::ProxiedMountTest;
 
   void SetUp() override {
-    MountTest::SetUp();
-    if (IsSkipped()) return;
-    proxy_.emplace(*cluster);
-    cluster->start();
-    proxy_->discard_frames([this](const ClusterProxy::Frame& frame) {
+    ProxiedMountTest::SetUp();
+    if (!proxy) return;
+    proxy->discard_frames([this](const ClusterProxy::Frame& frame) {
       const auto& extents = frame.envelope.request().mutation().write().extents();
       if (is_reply_blocked) {
         return frame.envelope.response().mutation().attributes().size() == kBlockedData.size();
@@ -93,7 +90,6 @@ class MountKilledCallerTest : public MountTest {
  private:
   std::mutex mutex_;
   std::set<std::uint64_t> conditional_files_;
-  std::optional<ClusterProxy> proxy_;
 };
 
 TEST_F(MountKilledCallerTest, BufferedWritesDoNotOverwriteTheRerun) {
@@ -133,7 +129,6 @@ TEST_F(MountKilledCallerTest, ChildWithAnInheritedDescriptorKeepsTheWritesOfItsP
   is_commit_blocked = false;
   EXPECT_EQ(get_errno(fsync(file.get())), 0);
   EXPECT_EQ(read_content(b / "out.tmp"), "killed child");
-  // The mount outlasts the proxy, and could not store this file then.
   EXPECT_EQ(get_errno(fsync(open_file(a / "out.tmp.child", O_WRONLY).get())), 0);
 }
 
@@ -235,6 +230,19 @@ TEST_F(MountKilledCallerTest, SecondOutputOfAFailedProcessDoesNotOverwriteARerun
 }
 
 TEST_F(MountKilledCallerTest, BlockedCloseOfARunningProcessKeepsWritesAfterAnUnseenTruncation) {
+  write_text_file(a / "log", "old");
+  FileDescriptor file = open_file(a / "log", O_WRONLY);
+  std::filesystem::resize_file(b / "log", 0);
+  is_report_blocked = true;
+  EXPECT_EQ(try_write(file, "killed"), 0);
+  auto error = std::async(std::launch::async, [&] { return get_errno(close(file.release())); });
+  EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);
+  is_report_blocked = is_commit_blocked = false;
+  EXPECT_EQ(error.get(), 0);
+  EXPECT_EQ(read_content(b / "log"), "killed");
+}
+
+TEST_F(MountKilledCallerTest, BlockedCloseKeepsTheWritesOfAnExitedThreadAfterAnUnseenTruncation) {
   write_text_file(a / "log", "old");
   FileDescriptor file = open_file(a / "log", O_WRONLY);
   std::filesystem::resize_file(b / "log", 0);
@@ -523,6 +531,7 @@ class MountEarlierExpiryTest : public MountBlockedHolderTest {
     if (!idle_holder_.valid()) return;
     std::filesystem::create_directory(b / "done");
     EXPECT_EQ(idle_holder_.get(), 0);
+    MountBlockedHolderTest::TearDown();
   }
 
  private:
@@ -542,6 +551,19 @@ TEST_F(MountEarlierExpiryTest, WriteOfAnExitedThreadWithoutLocksIsStored) {
 }
 
 TEST_F(MountBlockedHolderTest, ExpiredLockFencesACallInProgress) { expect_fenced_write(O_APPEND); }
+
+TEST_F(MountBlockedHolderTest, ExpiryKeepsTheWritesOfAnotherProcessThatIsBlockedInItsExit) {
+  auto holder = std::async(std::launch::async, [&] { return run_idle_holder("lock"); });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+  Process job({"bash", "-c", R"(exec > "$1"; printf killed)", "job", a / "data"});
+  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
+  run_next_holder(
+      [&] { EXPECT_EQ(pwrite(open_file(b / "data", O_WRONLY).get(), " other", 6, 6), 6); });
+  EXPECT_EQ(job.wait_for_exit().exit_status, 0);
+  EXPECT_EQ(read_content(b / "data"), "killed other");
+  std::filesystem::create_directory(b / "done");
+  EXPECT_EQ(holder.get(), 0);
+}
 
 }  // namespace
 }  // namespace tetherfs::cluster_test

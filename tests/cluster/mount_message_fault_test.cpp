@@ -12,7 +12,7 @@
 #include "cluster/cluster_access.h"
 #include "cluster/lost_reply.h"
 #include "cluster/mount_calls.h"
-#include "cluster/mount_fixture.h"
+#include "cluster/proxied_mount_fixture.h"
 #include "cluster/random_bytes.h"
 
 namespace tetherfs::cluster_test {
@@ -29,13 +29,11 @@ void create_directories(const TestCluster& cluster) {
   create_top_directory(*client, "y", 2);
 }
 
-class MountLostReplyTest : public MountTest {
+class MountLostReplyTest : public ProxiedMountTest {
  protected:
   void SetUp() override {
-    MountTest::SetUp();
-    if (IsSkipped()) return;
-    proxy_.emplace(*cluster);
-    cluster->start();
+    ProxiedMountTest::SetUp();
+    if (!proxy) return;
     create_directories(*cluster);
     write_text_file(a / "x/old", "old");
     write_text_file(a / "x/new", "new");
@@ -44,11 +42,8 @@ class MountLostReplyTest : public MountTest {
 
   // Returns 0 or the errno value of `system_call`.
   int try_with_lost_reply(const std::function<long()>& system_call) {
-    return run_with_lost_reply(*cluster, *proxy_, [&] { return get_errno(system_call()); });
+    return run_with_lost_reply(*cluster, *proxy, [&] { return get_errno(system_call()); });
   }
-
- private:
-  std::optional<ClusterProxy> proxy_;
 };
 
 TEST_F(MountLostReplyTest, ExclusiveCreateSucceeds) {

@@ -4,25 +4,22 @@
 #include <atomic>
 #include <future>
 
-#include "cluster/cluster_proxy.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
-#include "cluster/mount_fixture.h"
+#include "cluster/proxied_mount_fixture.h"
 #include "cluster/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
 namespace {
 
-class MountSlowUnlockTest : public MountTest {
+class MountSlowUnlockTest : public ProxiedMountTest {
  protected:
-  using MountTest::MountTest;
+  using ProxiedMountTest::ProxiedMountTest;
 
   void SetUp() override {
-    MountTest::SetUp();
-    if (IsSkipped()) return;
-    proxy_.emplace(*cluster);
-    cluster->start();
-    proxy_->discard_frames([this](const ClusterProxy::Frame& frame) {
+    ProxiedMountTest::SetUp();
+    if (!proxy) return;
+    proxy->discard_frames([this](const ClusterProxy::Frame& frame) {
       const proto::Request& request = frame.envelope.request();
       if (request.renew_lease().unlocking_object() != 0) has_announcement = true;
       if (request.mutation().has_set_file_lock()) {
@@ -46,7 +43,6 @@ class MountSlowUnlockTest : public MountTest {
     return data;
   }
 
-  // Unlocks explicitly, because the mount outlasts the proxy.
   [[nodiscard]] int try_lock_on_b(int flags = LOCK_NB) const {
     const FileDescriptor lock = open_file(b / "lock", O_RDONLY);
     const int error = get_errno(flock(lock.get(), LOCK_EX | flags));
@@ -58,9 +54,6 @@ class MountSlowUnlockTest : public MountTest {
   std::atomic<bool> has_announcement = false;
   std::atomic<std::uint64_t> last_locking_client = 0;
   std::atomic<std::uint64_t> blocked_client = 0;  // Its renewals and lock changes are discarded.
-
- private:
-  std::optional<ClusterProxy> proxy_;
 };
 
 TEST_F(MountSlowUnlockTest, NonblockingRequestWaitsForTheLockOfAClosedDescriptor) {
