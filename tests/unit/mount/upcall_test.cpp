@@ -91,5 +91,46 @@ TEST_F(UpcallTest, ForgetBeforeAReplyKeepsTheAliasAndThePinOfThatReply) {
   EXPECT_EQ(state->nodes.get_node_count(), 0);
 }
 
+class SizePollerTest : public UpcallTest {
+ protected:
+  // Opens `file_count` files, and returns how often each is polled in the next 60 s.
+  double measure_poll_count(std::uint32_t file_count, runtime::Duration file_age) {
+    double handle_count = 0;
+    answer = [&](const proto::Request& request) {
+      proto::Response response;
+      const Timestamp change_time = client_process.get_loop().get_wall_time() - file_age;
+      for (const std::uint64_t object : request.query().get_attributes().objects()) {
+        auto& item = *response.mutable_query()->mutable_get_attributes()->add_items();
+        protocol::encode(Attributes{.id = ObjectId{object}, .change_time = change_time},
+                         *item.mutable_attributes());
+        ++handle_count;
+      }
+      return response;
+    };
+    for (std::uint32_t index = 0; index < file_count; ++index) {
+      state->page_cache.add_descriptor(to_underlying(kFile) + index, /*can_modify_pages=*/false,
+                                       /*uses_direct_io=*/true, /*keeps_pages=*/false);
+    }
+    runtime::TaskScope polls;
+    state->sizes.get_poller().start(polls);
+    simulation.run_for(std::chrono::seconds(5));  // The first poll finds the idle files.
+    handle_count = 0;
+    simulation.run_for(std::chrono::seconds(60));
+    return handle_count / file_count;
+  }
+};
+
+TEST_F(SizePollerTest, RecentlyChangedFilesArePolledEverySecond) {
+  EXPECT_NEAR(measure_poll_count(100, std::chrono::seconds(30)), 60, 1);
+}
+
+TEST_F(SizePollerTest, IdleFilesArePolledEveryTenSeconds) {
+  EXPECT_EQ(measure_poll_count(100, std::chrono::minutes(2)), 6);
+}
+
+TEST_F(SizePollerTest, PollsOfIdleFilesAreLimitedTo500PerSecond) {
+  EXPECT_EQ(measure_poll_count(10'000, std::chrono::minutes(2)), 3);
+}
+
 }  // namespace
 }  // namespace tetherfs::mount
