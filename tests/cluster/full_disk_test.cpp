@@ -7,17 +7,20 @@
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
+#include <list>
 #include <optional>
 #include <string>
 #include <thread>
 
-#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
 #include "cluster/cluster_access.h"
+#include "cluster/command_matchers.h"
 #include "cluster/known_issue.h"
+#include "cluster/membership_fixture.h"
 #include "cluster/mount_calls.h"
+#include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
 #include "runtime/posix_disk.h"
@@ -76,7 +79,19 @@ class FullDiskTest : public MountTest {
     }
   }
 
+  // Starts server 1, calls `function` when it listens, and kills it.
+  void run_first_server(const std::function<void()>& function) {
+    const fs::path log_path = log_directory_.get_path() / "server.log";
+    write_text_file(log_path, "");
+    const Process server(redirect_output(make_server_command(*cluster, 1), log_path));
+    ASSERT_TRUE(wait_until([&] {
+      return read_text_file(log_path).find("is listening on") != std::string::npos;
+    })) << read_text_file(log_path);
+    function();
+  }
+
   const char* mount_options_ = "size=256m";
+  TemporaryDirectory log_directory_;
   TemporaryDirectory mountpoint_;
   fs::path disk_ = mountpoint_.get_path();
 };
@@ -248,6 +263,16 @@ class LargeStoreFullDiskTest : public FullDiskTest {
 
   // Returns when the stores have flushed the files and the ballasts have grown.
   void create_inline_files();
+  // Server 3 gets a disk of its own, with room for its store but not for two.
+  void restart_with_damaged_log();
+
+  void TearDown() override {
+    if (cluster && is_mounted(cluster->get_server_directory(3) / "data")) {
+      cluster->stop();
+      ::umount2((cluster->get_server_directory(3) / "data").c_str(), MNT_DETACH);
+    }
+    FullDiskTest::TearDown();
+  }
 
   [[nodiscard]] bool is_space_reclaimed() const {
     return fs::space(disk_).available > kFileCount * kMaxInlineBytes * 3 / 2;
@@ -329,17 +354,11 @@ TEST_F(FullDiskTest, RestartsWithRepeatedFillsKeepTheBallast) {
   const fs::path ballast = cluster->get_server_directory(1) / "data" / "ballast";
   const std::uintmax_t initial_bytes = fs::file_size(ballast);
   ASSERT_GT(initial_bytes, kMebibyte);
-  const TemporaryDirectory log_directory;
-  const fs::path log_path = log_directory.get_path() / "server.log";
   for (int index = 0; index < kRestartCount; ++index) {
     fill_disk();
-    write_text_file(log_path, "");
-    const Process server(redirect_output(make_server_command(*cluster, 1), log_path));
-    ASSERT_TRUE(wait_until([&] {
-      return read_text_file(log_path).find("is listening on") != std::string::npos;
-    })) << read_text_file(log_path);
     // A kill loses the blocks that a write has just released.
-    ASSERT_GT(fs::file_size(ballast), initial_bytes - kMebibyte) << index;
+    ASSERT_NO_FATAL_FAILURE(run_first_server(
+        [&] { ASSERT_GT(fs::file_size(ballast), initial_bytes - kMebibyte) << index; }));
   }
 
   fs::remove(disk_ / "filler");
@@ -347,10 +366,8 @@ TEST_F(FullDiskTest, RestartsWithRepeatedFillsKeepTheBallast) {
   EXPECT_EQ(read_text_file(b / "file"), "content");
 }
 
-TEST_F(LargeStoreFullDiskTest, RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpace) {
-  ASSERT_NO_FATAL_FAILURE(create_inline_files());
+void LargeStoreFullDiskTest::restart_with_damaged_log() {
   cluster->kill_server(3);
-  // Server 3 gets a disk of its own, with room for its store but not for two.
   const fs::path data_directory = cluster->get_server_directory(3) / "data";
   const fs::path old_directory = disk_ / "old-data";
   fs::remove(data_directory / "ballast");
@@ -360,22 +377,65 @@ TEST_F(LargeStoreFullDiskTest, RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpa
   fs::rename(data_directory, old_directory);
   fs::create_directory(data_directory);
   ASSERT_EQ(::mount("tmpfs", data_directory.c_str(), "tmpfs", 0, "size=128m,mode=0700"), 0);
-  const absl::Cleanup unmount_disk = [&] {
-    cluster->stop();
-    ::umount2(data_directory.c_str(), MNT_DETACH);
-  };
   fs::copy(old_directory, data_directory, fs::copy_options::recursive);
   ASSERT_EQ(try_write_file(data_directory / "filler",
                            std::string(fs::space(data_directory).available - 28 * kMebibyte, 'x')),
             0);
 
   cluster->start();
+}
+
+TEST_F(LargeStoreFullDiskTest, RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpace) {
+  ASSERT_NO_FATAL_FAILURE(create_inline_files());
+  ASSERT_NO_FATAL_FAILURE(restart_with_damaged_log());
   ASSERT_TRUE(wait_until([&] { return get_status(*cluster)["servers"][2]["state"] == "up"; }))
-      << get_status(*cluster)["problems"] << run_command({"du", "-k", data_directory}).output;
+      << get_status(*cluster)["problems"] << run_command({"du", "-k", disk_}).output;
   EXPECT_NE(read_text_file(cluster->get_server_directory(3) / "server.log")
                 .find("damaged-1: the recovery needs its space"),
             std::string::npos);
-  EXPECT_FALSE(fs::exists(data_directory / "damaged-1"));
+  EXPECT_FALSE(fs::exists(cluster->get_server_directory(3) / "data/damaged-1"));
+}
+
+TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryAfterAForcedRecovery) {
+  cluster->stop();
+  std::list<Process> servers;
+  for (int server = 1; server <= 3; ++server) {
+    const fs::path config = cluster->get_server_directory(server) / "server.toml";
+    ASSERT_THAT(run_tetherfs({"mark-old", "--config", config}), has_exit_status(0));
+    servers.emplace_back(make_server_command(*cluster, server));
+  }
+  ASSERT_TRUE(wait_until([&] {
+    return run_admin_command(*cluster, {"force-recovery", "--accept-data-loss"}).exit_status == 0;
+  }));
+  cluster->wait_until_replicated();
+  ASSERT_NO_FATAL_FAILURE(create_inline_files());
+  ASSERT_NO_FATAL_FAILURE(restart_with_damaged_log());
+  const auto is_recovered = [&] { return get_status(*cluster)["servers"][2]["state"] == "up"; };
+  const bool is_blocked = !wait_until(is_recovered, std::chrono::seconds(20));
+  const bool is_kept = fs::remove_all(cluster->get_server_directory(3) / "data/damaged-1") > 0;
+  ASSERT_TRUE(wait_until(is_recovered)) << get_status(*cluster)["problems"];
+  expect_known_issue(is_blocked && is_kept, "server 3 recovers only after damaged-1 is removed");
+}
+
+using KnownIssueFullDiskTest = FullDiskTest;
+
+TEST_F(KnownIssueFullDiskTest, WriterDuringEachStartTakesTheBallast) {
+  cluster->stop();
+  const fs::path ballast = cluster->get_server_directory(1) / "data" / "ballast";
+  std::vector<std::uintmax_t> sizes;
+  fill_disk();
+  {
+    const auto filler = runtime::open_path(disk_ / "filler", O_WRONLY | O_APPEND);
+    const std::string block(4 * kKibibyte, 'x');
+    const std::jthread writer = start_loop([&] { std::ignore = try_write(filler, block); });
+    for (int index = 0; index < 6; ++index) {
+      ASSERT_NO_FATAL_FAILURE(run_first_server([&] { sizes.push_back(fs::file_size(ballast)); }));
+    }
+  }
+  fs::remove(disk_ / "filler");
+  cluster->start();
+  expect_known_race(std::ranges::adjacent_find(sizes, std::less_equal()) == sizes.end(),
+                    "each start leaves a smaller ballast");
 }
 
 class FewInodesTest : public FullDiskTest {

@@ -3,28 +3,15 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include <csignal>
 #include <future>
 
+#include "cluster/expired_lock_fixture.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
-#include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
 namespace {
-
-class MountExpiredLockTest : public MountTest {
- protected:
-  MountExpiredLockTest() : MountTest({"--lock-lease-seconds", "3"}) {}
-
-  void expire_lock_of_a(const std::string& name) const {
-    const FileDescriptor file = open_file(b / name, O_RDONLY);
-    kill(mount_a->get_pid(), SIGSTOP);
-    EXPECT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
-    kill(mount_a->get_pid(), SIGCONT);
-  }
-};
 
 TEST_F(MountExpiredLockTest, HolderAndItsChildrenChangeNoNamesUntilTheUnlock) {
   write_text_file(a / "first", "output");

@@ -13,6 +13,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
+#include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -329,6 +330,17 @@ TEST_F(MountInodeSizeTest, NoAppendFlagOverwrites) {
   if (error == EOPNOTSUPP) GTEST_SKIP() << "RWF_NOAPPEND requires Linux 6.9";
   ASSERT_EQ(error, 0);
   EXPECT_EQ(read_content(a / "f"), "cb");
+}
+
+using KnownIssueOldSizeTest = MountUnnamedCallerSizeTest;
+
+TEST_F(KnownIssueOldSizeTest, DelayedCallerOfUtimensatRestoresAnOldSizeInACoveredMount) {
+  const FileDescriptor root = open_file(b, O_PATH);
+  ASSERT_EQ(get_errno(mount("cover", b.c_str(), "tmpfs", 0, nullptr)), 0);
+  const absl::Cleanup remove_cover = [&] { umount2(b.c_str(), MNT_DETACH); };
+  const std::filesystem::path covered_path = "/proc/self/fd/" + std::to_string(root.get());
+  expect_known_race(is_old_size_restored(a, covered_path),
+                    "the kernel's size is below the result of an earlier fstat");
 }
 
 }  // namespace

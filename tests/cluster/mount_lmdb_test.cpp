@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include "cluster/known_issue.h"
+#include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
 
@@ -113,6 +115,28 @@ TEST_F(MountLmdbTest, LockFileWithOtherContentIsShared) {
   const FileDescriptor lock_file = open_file(a / "f-lock", O_CREAT | O_RDWR);
   ASSERT_EQ(lock_first_byte(lock_file, F_RDLCK), 0);
   EXPECT_EQ(lock_first_byte(open_file(b / "f-lock", O_RDWR), F_RDLCK), 0);
+}
+
+using KnownIssueLmdbTest = MountLmdbTest;
+
+// LMDB copies the last transaction id from the data file to the lock file under this lock.
+TEST_F(KnownIssueLmdbTest, OpenerOfAnEmptyLockFileMissesARemoteCommit) {
+  write_text_file(a / "data.mdb", "old");
+  const FileDescriptor data_file = open_cached_reader(b / "data.mdb");
+  ASSERT_EQ(read_content(data_file), "old");  // Stands for the pages of an earlier user.
+  const FileDescriptor lock_file = open_file(b / "lock.mdb", O_CREAT | O_RDWR);
+  {
+    const Environment writer(a, O_RDWR);
+    ASSERT_EQ(writer.get_error(), 0);
+    ASSERT_EQ(try_write(open_file(a / "data.mdb", O_WRONLY | O_SYNC), "new"), 0);
+  }
+  ASSERT_TRUE(wait_until([&] { return lock_first_byte(lock_file, F_WRLCK) == 0; }));
+  void* address = mmap(nullptr, 3, PROT_READ, MAP_SHARED, data_file.get(), 0);
+  ASSERT_NE(address, MAP_FAILED);
+  const std::string content(static_cast<const char*>(address), 3);
+  munmap(address, 3);
+  // A size poll may find that the lock file is no longer empty.
+  expect_known_race(content == "old", "the first user maps old pages of the data file");
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "cluster/build_paths.h"
 #include "cluster/kernel_handle.h"
+#include "cluster/known_issue.h"
 #include "cluster/mount_name_fixture.h"
 
 namespace tetherfs::cluster_test {
@@ -25,6 +27,22 @@ TEST_F(MountRootHandleTest, OpensTheRootOnEveryMountOfItsFileSystem) {
     EXPECT_THAT(list_names(make_relative_path(handle.open_on(mountpoint), ".")),
                 testing::ElementsAre("child"));
   }
+}
+
+using KnownIssueRootHandleTest = MountRootHandleTest;
+
+TEST_F(KnownIssueRootHandleTest, OpensAnotherFileSystemIfTheDaemonsLackCapSysAdmin) {
+  const TestCluster other_cluster(1);
+  std::string preload_variable = make_preload_variable("no_sys_admin");
+  putenv(preload_variable.data());
+  absl::Cleanup remove_variable = [] { unsetenv("LD_PRELOAD"); };
+  const TestMount first_mount(*cluster, "first");
+  const TestMount other_mount(other_cluster, "other");
+  std::move(remove_variable).Invoke();
+  write_text_file(other_mount.get_path() / "file", "other");
+  const FileDescriptor root = KernelHandle(first_mount.get_path()).open_on(other_mount.get_path());
+  expect_known_issue(read_content(make_relative_path(root, "file")) == "other",
+                     "the root's handle opens the root of another file system");
 }
 
 }  // namespace

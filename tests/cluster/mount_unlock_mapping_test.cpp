@@ -125,5 +125,31 @@ TEST_F(MountUnlockMappingTest, UnlockStoresAnInheritedMapping) {
   waitpid(child, nullptr, 0);
 }
 
+using KnownIssueUnlockMappingTest = MountUnlockMappingTest;
+
+TEST_F(KnownIssueUnlockMappingTest, UnlockSkipsTheMappingOfAChild) {
+  const std::string data_path = a / "data";
+  write_text_file(data_path, "old");
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  const pid_t child = fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    void* address = mmap(nullptr, 3, PROT_WRITE, MAP_SHARED, open(data_path.c_str(), O_RDWR), 0);
+    if (address == MAP_FAILED) _exit(1);
+    std::string_view("new").copy(static_cast<char*>(address), 3);
+    _exit(raise(SIGSTOP));
+  }
+  int status = 0;
+  ASSERT_TRUE(waitpid(child, &status, WUNTRACED) == child && WIFSTOPPED(status));
+  EXPECT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  const std::string content = read_content(b / "data");
+  kill(child, SIGCONT);
+  ASSERT_EQ(waitpid(child, nullptr, 0), child);
+  ASSERT_EQ(read_content(b / "data"), "new");
+  // The kernel may write the page back at any time.
+  expect_known_race(content == "old", "the next holder misses the mapped store");
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

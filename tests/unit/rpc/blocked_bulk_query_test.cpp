@@ -53,5 +53,21 @@ TEST_F(BlockedBulkQueryTest, ListingsOfDistinctDirectoriesUseAtMostTwiceTheByteL
   EXPECT_THAT(results, testing::ElementsAre(answers_with(Error::kOverloaded)));
 }
 
+// Ends by expecting the wrong result of a known issue in README.md.
+using KnownIssueBlockedBulkQueryTest = BlockedBulkQueryTest;
+
+TEST_F(KnownIssueBlockedBulkQueryTest, ListingsOfManyDirectoriesExcludeAnAvailableOne) {
+  constexpr int kListingCount = 256;
+  ScriptedHandler& handler = start_server(1);
+  handler.delay = 1h;
+  for (int index = 0; index < kListingCount; ++index) start_call(make_listing(2 + (index / 4)));
+  simulation.run_for(1s);
+  ASSERT_EQ(handler.requests.size(), kListingCount);
+  handler.delay = 1ms;
+  start_call(make_listing(1));
+  simulation.run_for(500ms);
+  EXPECT_THAT(results, testing::ElementsAre(answers_with(Error::kOverloaded)));
+}
+
 }  // namespace
 }  // namespace tetherfs::rpc
