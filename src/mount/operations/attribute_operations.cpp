@@ -115,14 +115,16 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
 }
 
 // chown(path, -1, -1) clears setuid and setgid, which only the owner may do. The SETATTR before
-// another user's write is equal, and must succeed.
+// another user's write is equal, and must succeed. A write needs an open descriptor.
 Task<Result<Attributes>> clear_privilege_bits(const Upcall& upcall, Context context, ObjectId id) {
   const SystemCall call = co_await wait_for_system_call(upcall);
   const Credentials& caller = context.credentials;
-  if (call.is_chown() && caller.uid != 0) {
+  const bool is_chown = call.is_chown() || !upcall.get_state().descriptors.is_open(id);
+  if (is_chown && caller.uid != 0) {
     const auto object = co_await upcall.get_client().get_attributes(context, id, Via::kDescriptor);
     if (!object) co_return object;
-    const bool is_in_group = caller.gid == object->gid ||
+    // kUnknownThread may have any supplementary group.
+    const bool is_in_group = caller.gid == object->gid || upcall.get_thread() == kUnknownThread ||
                              absl::c_linear_search(caller.supplementary_groups, object->gid);
     const bool keeps_setgid = is_in_group && (object->mode & S_IXGRP) == 0;
     const mode_t cleared_bits = object->mode & (keeps_setgid ? S_ISUID : S_ISUID | S_ISGID);
