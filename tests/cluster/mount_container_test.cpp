@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/kernel_handle.h"
+#include "cluster/known_issue.h"
 #include "cluster/mount_name_fixture.h"
 
 namespace tetherfs::cluster_test {
@@ -122,6 +123,24 @@ TEST_F(MountContainerTest, HandleOfASecondInodeDetachesNoMount) {
   const FileDescriptor job = KernelHandle(a / "running/job").open_on(b);
   expect_parent(job, "running");
   EXPECT_TRUE(is_mounted(b / "running/job/scratch"));
+}
+
+class KnownIssueHiddenRootTest : public MountNameTest {
+ protected:
+  KnownIssueHiddenRootTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+TEST_F(KnownIssueHiddenRootTest, PathLeavesASecondInodeThroughADirectoryThatIsOpenBelowTheFirst) {
+  create_directories({"queue/job/work", "running"});
+  write_text_file(b / "queue/job/input", "inside");
+  write_text_file(b / "running/input", "outside");
+  const FileDescriptor first_inode = open_file(a / "queue/job", O_PATH);
+  const FileDescriptor work = open_file(a / "queue/job/work", O_RDONLY);
+  move_to_second_inode("queue/job", "running/job");
+  run_in_directory(a / "running/job", [&] {
+    ASSERT_EQ(get_errno(chroot(".")), 0);
+    expect_known_race(read_content("work/../../input") == "outside", "\"..\" leaves the root");
+  });
 }
 
 }  // namespace
