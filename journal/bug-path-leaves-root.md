@@ -31,9 +31,25 @@ and the reconnection then kept the wrong ancestor. The new inodes also granted o
 - An open directory is moved and not duplicated.
 - A lookup of the new name unhashed the old dentry, which detached its mounts. That is now refused too, and the tables of all mount namespaces count.
 
+## Open: a root that `/proc` hides
+
+The first inode is the wrong guess for a job whose root is the second. That needs no race. With the daemon in its own PID namespace, one process kept `job/work` open and locked,
+`job` got a second inode, and a new process made that its root and read `work/../../input`. Two changes were built, each for the lookup that would move
+an open directory between the inodes for such a caller. All of 10 rounds gave these results:
+
+| That lookup | The read | A second `flock` of `work` | Listing `work` |
+| --- | --- | --- | --- |
+| Moves the directory (kept) | The file outside the root | `EAGAIN` | Works |
+| Returns another inode | Correct | Granted | Works |
+| Fails | `EIO` | `EIO` | `EIO` |
+
+Both harm callers that have no chroot, so both were undone. Neither covers a local rename between the two inodes.
+
+One inode cannot serve both roots. Its dentry has one parent, `follow_dotdot` stops only at the caller's own root dentry (Linux 6.12), and no upcall names that root.
+
 ## Tests
 
-`MountContainerTest`. In a random load of 25 s with three chrooted processes, 8 of 1,634 calls had left the root; afterwards 0 of 5,012.
+`MountContainerTest`, and `KnownIssueHiddenRootTest` for what is open. In a random load of 25 s with three chrooted processes, 8 of 1,634 calls had left the root; afterwards 0 of 5,012.
 
 ## Cost
 

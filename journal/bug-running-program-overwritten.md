@@ -13,4 +13,7 @@ emulated with `flock` around the program, with three local servers on a loaded m
 - After its mount was killed, the lock of a program remained for 17 s.
 - It does not give the guarantee. A program keeps running from cached pages while its mount is cut off and its lock expires.
 
+**Not built: an error for the program.** Its mount could fail the page reads of a changed file, which gives `SIGBUS`. The program would still be lost, also after
+a rewrite with equal bytes. It would still run new bytes that another reader has put into the inode's page cache, because that fault sends no upcall.
+
 **Test.** `KnownIssueMountDataTest.ProgramOfAnotherMountCanBeOpenedForWriting`.
