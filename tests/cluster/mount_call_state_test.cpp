@@ -1,9 +1,12 @@
 // What the daemon infers about one system call must not affect another.
 #include <sys/mman.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <cstring>
 #include <future>
+#include <memory>
 
 #include <gmock/gmock.h>
 
@@ -96,14 +99,26 @@ TEST_F(MountCallStateTest, DescriptorOfTheOldParentWorksAfterACallInAMovedDirect
 }
 
 #ifdef __x86_64__
+// `number` is that of i386. Returns the result of the call, or a negative errno value.
+int run_32_bit_call(int number, std::array<std::intptr_t, 6> arguments) {
+  asm volatile("xchg %[sixth], %%rbp; int $0x80; xchg %[sixth], %%rbp"
+               : "+a"(number), [sixth] "+&r"(arguments[5])
+               : "b"(arguments[0]), "c"(arguments[1]), "d"(arguments[2]), "S"(arguments[3]),
+                 "D"(arguments[4])
+               : "memory", "r8", "r9", "r10", "r11");
+  return number;
+}
+
 // `name` must have an address below 4 GiB. Returns 0 or the errno value.
 int unlink_with_32_bit_call(const char* name) {
-  int result = 301;  // The number of unlinkat on i386, and of fanotify_mark on x86-64.
-  asm volatile("int $0x80"
-               : "+a"(result)
-               : "b"(AT_FDCWD), "c"(name), "d"(0)
-               : "memory", "r8", "r9", "r10", "r11");
-  return -result;
+  constexpr int kUnlinkat = 301;  // The number of fanotify_mark on x86-64.
+  return -run_32_bit_call(kUnlinkat, {AT_FDCWD, reinterpret_cast<std::intptr_t>(name)});
+}
+
+// Returns a page whose address is below 4 GiB.
+std::shared_ptr<void> map_32_bit_page() {
+  return {mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0),
+          [](void* page) { munmap(page, 1); }};
 }
 
 bool has_32_bit_calls() {
@@ -136,6 +151,46 @@ TEST_F(MountCallStateTest, UnlinkWithA32BitCallInAMovingDirectoryCausesNoDeadloc
     }
   });
   munmap(name, 2);
+}
+
+TEST_F(MountCallStateTest, AppendFlagOfA32BitCallKeepsARemoteAppend) {
+  if (!has_32_bit_calls()) GTEST_SKIP() << "the kernel has no 32-bit system calls";
+  constexpr int kPwritev2 = 379;
+  const auto page = map_32_bit_page();
+  ASSERT_NE(page.get(), MAP_FAILED);
+  const auto address = reinterpret_cast<std::intptr_t>(page.get());
+  // An iovec of i386, followed by its buffer.
+  const std::array<std::uint32_t, 3> words{static_cast<std::uint32_t>(address + 8), 1, 'c'};
+  std::memcpy(page.get(), words.data(), sizeof words);
+  write_text_file(b / "file", "a");
+  FileDescriptor file = open_file(a / "file", O_WRONLY);
+  ASSERT_EQ(write(open_file(b / "file", O_WRONLY | O_APPEND).get(), "b", 1), 1);
+
+  ASSERT_EQ(run_32_bit_call(kPwritev2, {file.get(), address, 1, 0, 0, RWF_APPEND}), 1);
+  file = {};
+  EXPECT_EQ(read_content(b / "file"), "abc");
+}
+
+TEST_F(MountCallStateTest, HandleOfARemovedDirectoryOrFifoIsStaleInA32BitCall) {
+  if (!has_32_bit_calls()) GTEST_SKIP() << "the kernel has no 32-bit system calls";
+  constexpr int kOpenByHandleAt = 342;
+  const auto page = map_32_bit_page();
+  ASSERT_NE(page.get(), MAP_FAILED);
+  const auto address = reinterpret_cast<std::intptr_t>(page.get());
+  auto* handle = static_cast<file_handle*>(page.get());
+  const FileDescriptor root = open_file(a, O_RDONLY);
+  create_directories({"directory"});
+  ASSERT_EQ(get_errno(mkfifo((b / "fifo").c_str(), S_IRWXU)), 0);
+  for (const char* name : {"directory", "fifo"}) {
+    const FileDescriptor cached_inode = open_file(a / name, O_PATH);
+    handle->handle_bytes = MAX_HANDLE_SZ;
+    int mount_id = 0;
+    ASSERT_EQ(get_errno(name_to_handle_at(root.get(), name, handle, &mount_id, 0)), 0);
+    fs::remove(b / name);
+    const int result = run_32_bit_call(kOpenByHandleAt, {root.get(), address, O_NONBLOCK});
+    if (result >= 0) close(result);
+    EXPECT_EQ(result, -ESTALE) << name;
+  }
 }
 #endif
 

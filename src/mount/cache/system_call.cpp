@@ -77,6 +77,18 @@ constexpr auto kCallsThatCheckTheLastDirectory = std::to_array<long>({
 constexpr auto kFramesOf32BitCalls =
     std::to_array<std::string_view>({"ia32_", "int80_", "_syscall_32", "_svc_compat"});
 
+// Returns the native number of the i386 calls open_by_handle_at and pwritev2, and otherwise
+// `number`. x86-64 has no call with either number.
+long translate_32_bit_number(long number) {
+#ifdef __x86_64__
+  constexpr long kI386OpenByHandleAt = 342;
+  constexpr long kI386Pwritev2 = 379;  // arguments[3] is only the low half of its offset.
+  if (number == kI386OpenByHandleAt) return SYS_open_by_handle_at;
+  if (number == kI386Pwritev2) return SYS_pwritev2;
+#endif
+  return number;
+}
+
 // Returns the index of the path among the arguments of a call of the stat(2) family.
 std::optional<int> find_stat_path_index(long number) {
 #ifdef SYS_stat
@@ -176,14 +188,17 @@ SystemCall parse_system_call(const std::string& line) {
   // An io_uring worker has a program counter of 0, and the other registers of its creator.
   if (line.ends_with(" 0x0\n")) return {};
   char* end = nullptr;
-  const long number = std::strtol(line.c_str(), &end, /*base=*/10);
+  const long raw_number = std::strtol(line.c_str(), &end, /*base=*/10);
   if (end == line.c_str()) return {};
+  const long number = translate_32_bit_number(raw_number);
   Arguments arguments{};
   for (std::uintptr_t& argument : arguments) argument = std::strtoull(end, &end, /*base=*/16);
   const std::size_t signature = absl::HashOf(line) | 1;
   const std::uint64_t stack_pointer = std::strtoull(end, &end, /*base=*/16);
   const std::uint64_t program_counter = std::strtoull(end, &end, /*base=*/16);
-  if (std::max(stack_pointer, program_counter) <= UINT32_MAX) return {.signature = signature};
+  if (number == raw_number && std::max(stack_pointer, program_counter) <= UINT32_MAX) {
+    return {.signature = signature};
+  }
   const auto path_index = find_stat_path_index(number);
   const auto open_flags = find_open_flags(number, arguments);
   const bool is_creating_open = open_flags && (*open_flags & (O_CREAT | O_PATH)) == O_CREAT;

@@ -29,7 +29,7 @@ struct SystemCall {
 
   // A hash of the caller's registers, which do not change during a call.
   std::size_t signature = kUnknownSignature;
-  std::optional<long> number{};  // Empty for an unknown call, which includes any 32-bit call.
+  std::optional<long> number{};  // Empty for an unknown call, which includes most 32-bit calls.
   Arguments arguments{};
   // False only for a known call that returns neither times, nor sizes, nor link counts.
   bool may_return_attributes = true;

@@ -51,6 +51,17 @@ TEST(SystemCallTest, NumberOfA32BitProcessIsUnknown) {
   EXPECT_TRUE(parse_call(SYS_fanotify_mark).is_lock_free);
 }
 
+#ifdef __x86_64__
+TEST(SystemCallTest, UnambiguousNumberOfA32BitProcessIsTranslated) {
+  const SystemCall call =
+      parse_system_call("379 0x3 0x1234 0x1 0x0 0x0 0x10 0xffd00000 0xf7f00000");
+  EXPECT_EQ(call.number, SYS_pwritev2);
+  EXPECT_EQ(call.arguments.back(), 0x10);
+  EXPECT_EQ(parse_system_call("342 0x3 0x1234 0x0 0x0 0x0 0x0 0xffd00000 0xf7f00000").number,
+            SYS_open_by_handle_at);
+}
+#endif
+
 TEST(SystemCallTest, SignatureChangesWithTheRegisters) {
   EXPECT_EQ(parse_call(SYS_linkat).signature, parse_call(SYS_linkat).signature);
   EXPECT_NE(parse_call(SYS_linkat).signature, parse_call(SYS_openat).signature);
