@@ -277,6 +277,13 @@ class LargeStoreFullDiskTest : public FullDiskTest {
   [[nodiscard]] bool is_space_reclaimed() const {
     return fs::space(disk_).available > kFileCount * kMaxInlineBytes * 3 / 2;
   }
+
+  auto create_probe(BlockingClient& client) {
+    return client.create_file(kRootId, "probe" + std::to_string(++probe_count_));
+  }
+
+ private:
+  int probe_count_ = 0;
 };
 
 void LargeStoreFullDiskTest::create_inline_files() {
@@ -309,16 +316,12 @@ void LargeStoreFullDiskTest::create_inline_files() {
 TEST_F(LargeStoreFullDiskTest, DeletingHalfOfTheInlineFilesReturnsSpace) {
   ASSERT_NO_FATAL_FAILURE(create_inline_files());
   const auto client = create_client(*cluster, kAnyServer, std::chrono::seconds(30));
-  int probe_count = 0;
-  const auto create_probe = [&] {
-    return client->create_file(kRootId, "probe" + std::to_string(++probe_count));
-  };
   // A second fill could take the ballast that a compaction releases, which is the case of
   // KnownIssueLargeStoreFullDiskTest.
   fill_disk();
   for (int index = 0; index < kFileCount; index += 2)
     get_value(client->unlink(kRootId, std::to_string(index)));
-  EXPECT_TRUE(wait_until([&] { return is_space_reclaimed() && create_probe(); }))
+  EXPECT_TRUE(wait_until([&] { return is_space_reclaimed() && create_probe(*client); }))
       << run_command({"du", "-k", disk_}).output;
 }
 
@@ -327,22 +330,18 @@ using KnownIssueLargeStoreFullDiskTest = LargeStoreFullDiskTest;
 TEST_F(KnownIssueLargeStoreFullDiskTest, DeletionAfterRepeatedFillsReturnsTooLittleSpace) {
   ASSERT_NO_FATAL_FAILURE(create_inline_files());
   const auto client = create_client(*cluster, kAnyServer, std::chrono::seconds(30));
-  int probe_count = 0;
-  const auto create_probe = [&] {
-    return client->create_file(kRootId, "probe" + std::to_string(++probe_count));
-  };
   ASSERT_TRUE(wait_until([&] {
     fill_disk();
-    return create_probe().has_error(Error::kNoSpace);
+    return create_probe(*client).has_error(Error::kNoSpace);
   }));
   fill_disk();
   for (int index = 0; index < kFileCount; index += 2)
     get_value(client->unlink(kRootId, std::to_string(index)));
-  const bool is_observed =
-      !wait_until([&] { return is_space_reclaimed() && create_probe(); }, std::chrono::seconds(20));
+  const bool is_observed = !wait_until(
+      [&] { return is_space_reclaimed() && create_probe(*client); }, std::chrono::seconds(20));
 
   fs::remove(disk_ / "filler");
-  ASSERT_TRUE(wait_until([&] { return create_probe().has_value(); }));
+  ASSERT_TRUE(wait_until([&] { return create_probe(*client).has_value(); }));
   expect_known_race(is_observed,
                     "after repeated fills, deleted files' space does not become available");
 }

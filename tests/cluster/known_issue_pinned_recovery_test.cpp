@@ -28,21 +28,8 @@ class PinnedRecoveryTest : public testing::Test {
     client_ = create_client(cluster_);
   }
 
-  void wait_for_settlement() const {
-    ASSERT_TRUE(wait_until([&] {
-      return run_admin_command(cluster_, {"fsck"}).output.find("intents: 0") != std::string::npos;
-    }));
-  }
-
-  void back_up_partition() {
-    wait_for_settlement();
-    cluster_.stop();
-    cluster_.back_up_data({restored_server_});
-    cluster_.start();
-  }
-
   void restore_partition() {
-    wait_for_settlement();
+    cluster_.wait_for_settlement();
     cluster_.kill_server(restored_server_);
     cluster_.restore_data({restored_server_});
     cluster_.start_servers({restored_server_});
@@ -58,7 +45,7 @@ class PinnedRecoveryTest : public testing::Test {
 TEST_F(PinnedRecoveryTest, CreateOnADanglingEntryFailsAndDoesNotBlockItsDirectory) {
   if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
   const ObjectId directory = create_top_directory(*client_, "restored", 1);
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   get_value(client_->create_file(directory, "temporary"));
   get_value(client_->rename(directory, "temporary", kRootId, "output"));
   restore_partition();
@@ -76,7 +63,7 @@ TEST_F(PinnedRecoveryTest, HalfMovedDirectoryWithARemovedParentIsListed) {
   const ObjectId parent = create_top_directory(*client_, "parent", 0);
   get_value(client_->create_file(create_top_directory(*client_, "output", 1), "file"));
   get_value(client_->rename(kRootId, "output", parent, "output"));
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(parent, "output", kRootId, "output"));
   get_value(client_->remove_directory(kRootId, "parent"));
   restore_partition();
@@ -92,7 +79,7 @@ using KnownIssuePinnedRecoveryTest = PinnedRecoveryTest;
 TEST_F(KnownIssuePinnedRecoveryTest, HalfAppliedRenameIsNotRepairedAtFeatureVersion3) {
   const ObjectId directory = create_top_directory(*client_, "restored", 1);
   const ObjectId file = get_value(client_->create_file(kRootId, "file")).attributes.id;
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(kRootId, "file", directory, "file"));
   restore_partition();
   ASSERT_EQ(get_value(client_->get_attributes(file)).link_count, 1);

@@ -9,6 +9,7 @@
 #include "cluster/membership_fixture.h"
 #include "cluster/mount_calls.h"
 #include "cluster/proxied_mount_fixture.h"
+#include "cluster/raw_connection.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -21,6 +22,8 @@ bool is_commit(const ClusterProxy::Frame& frame) {
 
 class KnownIssuePublicationTest : public ProxiedMountTest {
  protected:
+  KnownIssuePublicationTest() { server_count = 1; }
+
   std::atomic<int> rename_count = 0;
 };
 
@@ -81,6 +84,31 @@ TEST_F(KnownIssuePublicationTest, WriteDirectlyAfterATruncationDoesNotBlockPubli
     is_observed = read_content(b / "out").empty();
   }
   expect_known_race(is_observed, "a file is published without its buffered write");
+}
+
+// The rename request of an earlier release has no write_barrier_time.
+TEST_F(KnownIssuePublicationTest, RenameOfAnEarlierReleaseIgnoresUnstoredWrites) {
+  const auto request = std::make_shared<proto::Request>();
+  proxy->discard_frames([this, request](const ClusterProxy::Frame& frame) {
+    if (!frame.envelope.request().mutation().rename().has_write_barrier_time())
+      return is_commit(frame);
+    if (rename_count == 0) *request = frame.envelope.request();
+    ++rename_count;
+    return true;
+  });
+  const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
+  EXPECT_EQ(try_write(file, "result"), 0);
+  auto error = std::async(std::launch::async, [&] { return try_rename(b / "out.tmp", b / "out"); });
+  EXPECT_TRUE(wait_until([&] { return rename_count > 0; }));
+  request->mutable_mutation()->mutable_rename()->clear_write_barrier_time();
+  RawConnection connection(*cluster, load_client_key(*cluster));
+  EXPECT_EQ(connection.send_hello(), "");
+  EXPECT_TRUE(connection.send_request(*request));
+  const auto output = create_client(*cluster)->lookup(kRootId, "out");
+  proxy->heal();
+  ASSERT_EQ(error.get(), 0);
+  // The request may expire before it is sent again.
+  expect_known_race(output && output->size == 0, "a file is published without its buffered write");
 }
 
 }  // namespace

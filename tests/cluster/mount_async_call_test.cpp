@@ -190,10 +190,7 @@ TEST_F(MountAsyncCallTest, AioReadIntoAMappingSurvivesOtherMappings) {
   write_text_file(a / "input", expected);
   write_text_file(a / "output", std::string(expected.size(), '.'));
   const SharedMapping mapping(open_file(a / "output", O_RDWR), expected.size());
-  const std::jthread opener = start_loop([&] {
-    const SharedMapping other_mapping(open_file(a / "output", O_RDWR), 1);
-    usleep(1000);
-  });
+  const std::jthread opener = start_mapping_loop(a / "output");
   ASSERT_THAT(run_async_io(IOCB_CMD_PREAD, open_file(a / "input", O_RDONLY), mapping.get_bytes()),
               ElementsAre(expected.size()));
   ASSERT_EQ(mapping.sync(), 0);

@@ -9,6 +9,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/shared_mapping.h"
+
 namespace tetherfs::cluster_test {
 
 namespace fs = std::filesystem;
@@ -57,6 +59,13 @@ std::vector<std::int64_t> run_async_io(std::uint16_t opcode, const FileDescripto
 std::jthread start_loop(std::function<void()> function) {
   return std::jthread([function = std::move(function)](const std::stop_token& stop) {
     while (!stop.stop_requested()) function();
+  });
+}
+
+std::jthread start_mapping_loop(fs::path path) {
+  return start_loop([path = std::move(path)] {
+    const SharedMapping mapping(open_file(path, O_RDWR), 1);
+    usleep(1000);
   });
 }
 

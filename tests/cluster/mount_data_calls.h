@@ -29,6 +29,8 @@ void set_old_modification_time(const std::filesystem::path& path);
 
 // Repeats `function` until the result is destroyed.
 [[nodiscard]] std::jthread start_loop(std::function<void()> function);
+// Opens and maps `path` every millisecond until the result is destroyed.
+[[nodiscard]] std::jthread start_mapping_loop(std::filesystem::path path);
 
 // Returns whether the kernel permits MAP_SHARED with direct I/O.
 [[nodiscard]] bool has_direct_mmap();

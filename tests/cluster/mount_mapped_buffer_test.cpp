@@ -109,10 +109,7 @@ TEST_F(KnownIssueMappedBufferTest, DirectReadOfALocalFileIsLostWhenTheOutputIsMa
   while (!has_old_bytes && std::chrono::steady_clock::now() < deadline) {
     mapping.store(std::string(expected.size(), '.'));
     ASSERT_EQ(mapping.sync(), 0);
-    const std::jthread opener = start_loop([&] {
-      const SharedMapping other_mapping(open_file(a / "output", O_RDWR), 1);
-      usleep(1000);
-    });
+    const std::jthread opener = start_mapping_loop(a / "output");
     ASSERT_EQ(pread(input.get(), mapping.get_address(), expected.size(), 0), expected.size());
     has_old_bytes = mapping.get_bytes().find('.') != std::string_view::npos;
   }

@@ -151,10 +151,7 @@ TEST_F(MountMappedStoreTest, ReadIntoAMappingSurvivesOpensOfTheMappedFile) {
     const fs::path input_path = (round % 2 == 0 ? a : b) / "input";
     const SharedMapping mapping(create_sparse_file(std::ssize(expected)), expected.size());
     {
-      const std::jthread opener = start_loop([&] {
-        const SharedMapping other_mapping(open_file(a / "f", O_RDWR), 1);
-        usleep(1000);
-      });
+      const std::jthread opener = start_mapping_loop(a / "f");
       ASSERT_EQ(
           read_input(open_file(input_path, O_RDONLY).get(), mapping.get_address(), expected.size()),
           expected.size());

@@ -12,17 +12,10 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "cluster/mount_calls.h"
+#include "cluster/mount_data_calls.h"
 
 // Threads, working directories and further mounts for tests of path resolution.
 namespace tetherfs::cluster_test {
-
-// Runs `function` in a loop on another thread until the result is destroyed.
-inline std::jthread start_loop(std::function<void()> function) {
-  return std::jthread([function = std::move(function)](const std::stop_token& stop) {
-    while (!stop.stop_requested()) function();
-  });
-}
 
 // Runs `function` on a thread whose working directory is `directory`.
 inline void run_in_directory(const std::filesystem::path& directory,

@@ -35,6 +35,10 @@ class RestorableCluster : public TestCluster {
   void expect_success(Arguments admin_command) const;
   // Returns when every group is fully replicated and none moves.
   void wait_until_settled() const;
+  // Returns when no partition has an intent.
+  void wait_for_settlement() const;
+  // Calls wait_for_settlement, and stops the cluster for the duration of back_up_data.
+  void back_up_running_server(int server) const;
 
  private:
   std::map<int, Process> processes_;

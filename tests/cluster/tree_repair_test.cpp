@@ -28,13 +28,6 @@ class TreeRepairTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_NE(restored_server_, find_leader(cluster_, 0)); }
 
-  void back_up_partition() {
-    wait_for_settlement();
-    cluster_.stop();
-    cluster_.back_up_data({restored_server_});
-    cluster_.start();
-  }
-
   void restart_from_backup() {
     cluster_.kill_server(restored_server_);
     cluster_.restore_data({restored_server_});
@@ -42,16 +35,10 @@ class TreeRepairTest : public testing::Test {
   }
 
   void restore_partition() {
-    wait_for_settlement();
+    cluster_.wait_for_settlement();
     restart_from_backup();
     cluster_.expect_success({"force-recovery", "--accept-data-loss"});
     cluster_.expect_success({"fsck"});
-  }
-
-  void wait_for_settlement() const {
-    ASSERT_TRUE(wait_until([&] {
-      return run_admin_command(cluster_, {"fsck"}).output.find("intents: 0") != std::string::npos;
-    }));
   }
 
   ObjectId create_file(ObjectId directory, const std::string& name) {
@@ -120,7 +107,7 @@ TEST_F(TreeRepairTest, EachObjectGetsTheNamesOfItsOwnPartition) {
   const ObjectId undone = create_file(restored_, "undone");
   const ObjectId completed = create_file(intact_, "completed");
   const ObjectId linked = create_file(intact_, "linked");
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(restored_, "undone", intact_, "undone"));
   get_value(client_->rename(intact_, "completed", restored_, "completed"));
   get_value(client_->create_link(linked, restored_, "linked"));
@@ -138,7 +125,7 @@ TEST_F(TreeRepairTest, ObjectWhoseNameOrDirectoryIsGoneMovesToLostAndFound) {
   const ObjectId old_version = create_file(restored_, "output");
   const ObjectId new_version = create_file(intact_, "temporary");
   const ObjectId child = create_file(intact_, "child");
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(intact_, "temporary", restored_, "output"));
   get_value(client_->rename(intact_, "child", create_top_directory(*client_, "lost", 1), "child"));
   restore_partition();
@@ -157,7 +144,7 @@ TEST_F(TreeRepairTest, ReplacingEntryNeitherPublishesAPartialFileNorRemovesALink
   create_file(intact_, "current");
   const ObjectId partial = create_file(restored_, "temporary");
   const ObjectId linked = create_file(restored_, "linked");
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   get_value(client_->write(partial, 0, "the complete content"));
   get_value(client_->rename(restored_, "temporary", intact_, "output"));
   get_value(client_->create_link(linked, intact_, "link"));
@@ -170,7 +157,7 @@ TEST_F(TreeRepairTest, ReplacingEntryNeitherPublishesAPartialFileNorRemovesALink
 TEST_F(TreeRepairTest, CycleMovesToLostAndFound) {
   const ObjectId file = create_file(restored_, "file");
   get_value(client_->rename(kRootId, "restored", intact_, "restored"));
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(intact_, "restored", kRootId, "restored"));
   get_value(client_->rename(kRootId, "intact", restored_, "intact"));
   restore_partition();
@@ -184,10 +171,10 @@ TEST_F(TreeRepairTest, CycleThatClientsChangeIsRepaired) {
     parent = get_value(client_->create_directory(parent, "d")).id;
   }
   get_value(client_->rename(kRootId, "restored", intact_, "restored"));
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(intact_, "restored", kRootId, "restored"));
   get_value(client_->rename(kRootId, "intact", parent, "intact"));
-  wait_for_settlement();
+  cluster_.wait_for_settlement();
   std::jthread writer([this](const std::stop_token& stop_token) {
     const auto client = create_client(cluster_);
     while (!stop_token.stop_requested()) {
@@ -215,7 +202,7 @@ TEST_F(TreeRepairTest, EveryObjectThatSurvivesRandomOperationsHasAPath) {
     directories_.push_back(create_top_directory(*client_, std::to_string(index), index));
   }
   run_random_operations(300);
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   add_survivors(GroupId{1});
   run_random_operations(600);
   add_survivors(GroupId{0});
@@ -251,7 +238,7 @@ class KnownIssueTreeRepairTest : public TreeRepairTest {};
 TEST_F(KnownIssueTreeRepairTest, UndoneRenameLeavesTheReplacedNameAbsent) {
   create_file(intact_, "output");
   const ObjectId new_version = create_file(restored_, "temporary");
-  back_up_partition();
+  cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(restored_, "temporary", intact_, "output"));
   restore_partition();
   expect_path(new_version, "/restored/temporary|/intact/output");
