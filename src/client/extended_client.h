@@ -10,6 +10,7 @@
 
 namespace tetherfs::client {
 
+class FileTable;
 class MetadataCache;
 
 // An entry that a mutation removes, replaces or moves.
@@ -40,6 +41,7 @@ class ExtendedClient : public Client {
  public:
   // For a CacheView.
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
+  [[nodiscard]] virtual FileTable& get_file_table() = 0;
   // While this is true, the times in the attributes of `object` are estimates.
   [[nodiscard]] virtual bool has_buffered_writes(ObjectId object) const = 0;
   // For accepted bytes that the caller has dropped. Flushing and publishing `file`, which must have

@@ -275,6 +275,7 @@ class ClusterClient final : public ExtendedClient {
   Task<void> wait_for_cancelled_mutations() override {
     return session_.wait_for_cancelled_mutations();
   }
+  [[nodiscard]] FileTable& get_file_table() override { return files_; }
   [[nodiscard]] LockFence& get_lock_fence() override { return session_.get_lock_fence(); }
   Task<void> close_cache() override { return session_.close_cache(); }
   [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }

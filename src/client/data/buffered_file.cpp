@@ -41,18 +41,31 @@ class BufferedFile final : public File {
   }
 
   Task<Result<void>> write(Context context, std::uint64_t offset, std::string data) override {
-    return buffer(std::move(context), offset, std::move(data), /*baseline=*/{});
+    return buffer(std::move(context), offset, std::move(data), /*baseline=*/{},
+                  /*max_truncation_time=*/std::nullopt);
   }
 
   Task<Result<void>> write_changes(Context context, std::uint64_t offset, std::string baseline,
                                    std::string data) override {
+    return write_page_changes(std::move(context), offset, std::move(baseline), std::move(data),
+                              /*read_change_time=*/std::nullopt);
+  }
+
+  Task<Result<void>> write_page_changes(Context context, std::uint64_t offset, std::string baseline,
+                                        std::string data,
+                                        std::optional<Timestamp> read_change_time) {
     if (baseline.size() != data.size()) co_return Error::kInvalidArgument;
     // Unchanged bytes at the end must not extend the file.
     const std::size_t length =
         data.rend() - std::mismatch(data.rbegin(), data.rend(), baseline.rbegin()).first;
     data.resize(length);
     baseline.resize(length);
-    co_return co_await buffer(std::move(context), offset, std::move(data), std::move(baseline));
+    const auto change_time = state_->outage_tracker.get_change_time_before_outage();
+    std::optional<Timestamp> max_truncation_time;
+    if (change_time && read_change_time && state_->buffer.get_reporter().is_enabled())
+      max_truncation_time = std::max(*change_time, *read_change_time);
+    co_return co_await buffer(std::move(context), offset, std::move(data), std::move(baseline),
+                              max_truncation_time);
   }
 
   Task<Result<void>> append(Context context, std::string data) override {
@@ -132,11 +145,12 @@ class BufferedFile final : public File {
   }
 
   Task<Result<void>> buffer(Context context, std::uint64_t offset, std::string data,
-                            std::string baseline) {
+                            std::string baseline, std::optional<Timestamp> max_truncation_time) {
     if (!is_valid_range(offset, data.size())) co_return Error::kFileTooLarge;
     if (const auto status = report_failure(); !status) co_return status;
     const Call call = start_call(context);
-    auto status = co_await files_.write(call, state_, writer_, offset, data, baseline);
+    auto status =
+        co_await files_.write(call, state_, writer_, offset, data, baseline, max_truncation_time);
     // The commit may clear these bits, and a stat after the write must show that.
     if (status && (state_->committed.attributes.mode & (S_ISUID | S_ISGID)) != 0) {
       status = co_await files_.drain(call, id_);
@@ -174,6 +188,13 @@ std::unique_ptr<File> open_buffered_file(Session& session, FileTable& files, Con
                                          const Attributes& file,
                                          std::optional<ExternalCache> cache) {
   return std::make_unique<BufferedFile>(session, files, content, file, std::move(cache));
+}
+
+Task<Result<void>> write_page_changes(File& file, Context context, std::uint64_t offset,
+                                      std::string baseline, std::string data,
+                                      std::optional<Timestamp> read_change_time) {
+  return dynamic_cast<BufferedFile&>(file).write_page_changes(
+      std::move(context), offset, std::move(baseline), std::move(data), read_change_time);
 }
 
 void abandon_writes(File& file, WriteCondition condition) {

@@ -47,17 +47,9 @@ Task<void> evict(ExternalCache cache, bool keeps_bytes, Notifier& evicted) {
 
 // Returns whether `file` was truncated to zero after `write_time`, then written, and then changed
 // as by a rename. A truncation alone may be the start of a rerun that is still writing.
-Task<Result<bool>> check_rewritten(Session& session, Attributes file, Timestamp write_time) {
-  if (!session.is_feature_active(protocol::Feature::kBufferReports) || file.size == 0 ||
-      file.change_time == file.modification_time) {
-    co_return false;
-  }
-  // A write without extents changes nothing.
-  const Call call;
-  const WriteTarget target{.file = file.id, .max_truncation_time = write_time};
-  const auto status = co_await commit_blocks(session, call, target, {});
-  if (!status && status.error() != Error::kWouldBlock) co_return status.error();
-  co_return !status;
+Task<Result<bool>> check_rewritten(FileTable& files, Attributes file, Timestamp write_time) {
+  if (file.size == 0 || file.change_time == file.modification_time) co_return false;
+  co_return co_await files.check_truncated(file.id, write_time);
 }
 
 }  // namespace
@@ -89,17 +81,29 @@ void FileTable::merge_attributes(Attributes& attributes, std::uint64_t start_seq
   state->buffer.apply_to(attributes);
 }
 
+Task<Result<bool>> FileTable::check_truncated(ObjectId file, Timestamp change_time) {
+  if (!session_.is_feature_active(protocol::Feature::kBufferReports)) co_return false;
+  // A write without extents changes nothing.
+  const Call call;
+  const WriteTarget target{.file = file, .max_truncation_time = change_time};
+  const auto status = co_await commit_blocks(session_, call, target, {});
+  if (!status && status.error() != Error::kWouldBlock) co_return status.error();
+  co_return !status;
+}
+
 std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
   if (auto state = find(file.id)) return state;
   const auto remove_state = [this](FileState* state) {
     states_.erase(state->id);
     std::default_delete<FileState>()(state);
   };
-  std::shared_ptr<FileState> state(new FileState{.id = file.id,
-                                                 .committed = {file, ++sequence_},
-                                                 .buffer = {session_, content_, budget_, file.id},
-                                                 .retention = {open_reporter_, file.id}},
-                                   remove_state);
+  std::shared_ptr<FileState> state(
+      new FileState{.id = file.id,
+                    .committed = {file, ++sequence_},
+                    .buffer = {session_, content_, budget_, file.id},
+                    .retention = {open_reporter_, file.id},
+                    .outage_tracker = OutageTracker(session_.get_loop())},
+      remove_state);
   states_.emplace(file.id, state);
   return state;
 }
@@ -126,10 +130,12 @@ void FileTable::remove_external_cache(FileState& state, CacheRegistration regist
 
 Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState> state,
                                     std::shared_ptr<Writer> writer, std::uint64_t offset,
-                                    std::string_view data, std::string_view baseline) {
+                                    std::string_view data, std::string_view baseline,
+                                    std::optional<Timestamp> max_truncation_time) {
   const bool is_write_back =
       has_writable_cache(*state) && (!baseline.empty() || state->eviction_count > 0);
-  const auto status = co_await buffer_write(call, state, std::move(writer), offset, data, baseline);
+  const auto status = co_await buffer_write(call, state, std::move(writer), offset, data, baseline,
+                                            max_truncation_time);
   if (!status && is_write_back && !data.empty()) {
     // From a flush, Error::kUnavailable would mean that the bytes are still buffered.
     record_failure(state->id,
@@ -140,7 +146,8 @@ Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState>
 
 Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<FileState> state,
                                            std::shared_ptr<Writer> writer, std::uint64_t offset,
-                                           std::string_view data, std::string_view baseline) {
+                                           std::string_view data, std::string_view baseline,
+                                           std::optional<Timestamp> max_truncation_time) {
   WriteOrigin origin;
   if (!baseline.empty() && has_writable_cache(*state)) {
     if (fence_.has_locks()) co_await add_inheriting_holders(*state);
@@ -167,8 +174,8 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
     if (state->failure && state->failure_count != failure_count &&
         state->failure->affects_writer(*writer))
       co_return state->failure->error;
-    const std::size_t byte_count =
-        state->buffer.write(writer, call.credentials, lease, origin, offset, data, baseline);
+    const std::size_t byte_count = state->buffer.write(writer, call.credentials, lease, origin,
+                                                       offset, data, baseline, max_truncation_time);
     state->write_sequence = ++sequence_;
     buffered_inputs_.erase(state->id);
     if (lease_pin) state->lease_pin = LockLeases::copy_pin(lease_pin);
@@ -373,6 +380,7 @@ void FileTable::update_attributes(FileState& state, const Attributes& attributes
   if (has_overtaken(state.committed, attributes, start_sequence)) return;
   if (attributes.change_time != state.committed.attributes.change_time) ++state.cache_epoch;
   state.committed = {attributes, ++sequence_};
+  state.outage_tracker.record_change_time(attributes.change_time);
   if (!fence_.has_unconfirmed_locks() ||
       (lock_leases_.is_lease_confirmed(state.id) && fence_.is_confirmed(get_cache_origin(state)))) {
     state.confirmed_attributes = attributes;
@@ -462,7 +470,7 @@ Task<void> FileTable::watch_failure(std::shared_ptr<FileState> state) {
     if (file.has_error(Error::kStale)) break;
     if (!file || !state->failure || file->change_time == checked_change_time) continue;
     const std::uint64_t failure_count = state->failure_count;
-    const auto is_rewritten = co_await check_rewritten(session_, *file, state->failure->write_time);
+    const auto is_rewritten = co_await check_rewritten(*this, *file, state->failure->write_time);
     if (!is_rewritten || !state->failure || state->failure_count != failure_count) continue;
     checked_change_time = file->change_time;
     if (*is_rewritten) {

@@ -10,6 +10,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "client/data/outage_tracker.h"
 #include "client/data/write_buffer.h"
 #include "client/locks/lock_leases.h"
 #include "client/open_reporter.h"
@@ -48,6 +49,7 @@ struct FileState {
   CommittedAttributes committed;  // The newest that the client has seen.
   WriteBuffer buffer;
   OpenReporter::Guard retention;
+  OutageTracker outage_tracker;
   // `committed`, without what arrived while the locks of the file, or those on which its
   // external caches depend, may have expired.
   Attributes confirmed_attributes = committed.attributes;
@@ -93,6 +95,9 @@ class FileTable {
   // Adds the effect of this client's writes that are buffered or that overtook the query, and drops
   // cached extents if the object has changed.
   void merge_attributes(Attributes& attributes, std::uint64_t start_sequence);
+  // Returns whether `file` has been truncated to zero since it had `change_time`. Returns false
+  // before Feature::kBufferReports.
+  Task<Result<bool>> check_truncated(ObjectId file, Timestamp change_time);
 
   // Content
 
@@ -116,7 +121,8 @@ class FileTable {
   // an external cache, which does not keep it, a failure counts as a lost write.
   Task<Result<void>> write(const Call& call, std::shared_ptr<FileState> state,
                            std::shared_ptr<Writer> writer, std::uint64_t offset,
-                           std::string_view data, std::string_view baseline);
+                           std::string_view data, std::string_view baseline,
+                           std::optional<Timestamp> max_truncation_time);
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
   Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
@@ -151,7 +157,8 @@ class FileTable {
                                      std::uint64_t skipped_sequence = 0);
   Task<Result<void>> buffer_write(const Call& call, std::shared_ptr<FileState> state,
                                   std::shared_ptr<Writer> writer, std::uint64_t offset,
-                                  std::string_view data, std::string_view baseline);
+                                  std::string_view data, std::string_view baseline,
+                                  std::optional<Timestamp> max_truncation_time);
   // Records each opener of a writable cache as a holder of the flock locks on the files that it has
   // open, but that neither it nor an ancestor has opened: it has outlived the process that did.
   Task<void> add_inheriting_holders(FileState& state);

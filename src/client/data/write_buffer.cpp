@@ -90,13 +90,15 @@ Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
 std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
                                const Credentials& credentials, std::uint64_t lease,
                                const WriteOrigin& origin, std::uint64_t offset,
-                               std::string_view data, std::string_view baseline) {
+                               std::string_view data, std::string_view baseline,
+                               std::optional<Timestamp> max_truncation_time) {
   // The baselines of a block are concatenated in the order of their offsets.
   const bool fits_baseline =
       baseline.empty() ? open_baseline_.empty()
                        : !open_baseline_.empty() && offset >= open_block_.get_end_offset();
   if (writer != writer_ || credentials.uid != credentials_.uid || lease != lease_ ||
-      !origin.has_same_locks(origin_) || !fits_baseline) {
+      !origin.has_same_locks(origin_) || !fits_baseline ||
+      max_truncation_time != open_max_truncation_time_) {
     seal();
   }
   if (open_block_.is_empty()) {
@@ -104,6 +106,7 @@ std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
     writer_ = writer;
     lease_ = lease;
     origin_ = origin;
+    open_max_truncation_time_ = max_truncation_time;
     first_write_time_ = session_.get_loop().get_monotonic_time();
     start_seal_timer();
   }
@@ -227,10 +230,14 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
         continue;
       }
       // They may also be newer, so the report of their loss must follow the truncation.
-      if (has_write_back && commit_condition_ == WriteCondition::kNotTruncated)
+      const SealedBlock& first = sealed_blocks_.front();
+      if (first.max_truncation_time ||
+          (has_write_back && commit_condition_ == WriteCondition::kNotTruncated))
         reporter_.record_write(session_.get_lock_leases().is_lease_confirmed(file_));
-      discard_blocks(
-          [&](const SealedBlock& sealed) { return sealed.condition >= commit_condition_; });
+      discard_blocks([&](const SealedBlock& sealed) {
+        return first.max_truncation_time ? &sealed == &first
+                                         : sealed.condition >= commit_condition_;
+      });
       continue;
     }
     if (sealed_blocks_.front().lease == 0 && sealed_blocks_.front().origin.caller &&
@@ -268,6 +275,7 @@ void WriteBuffer::seal() {
   seal_timer_.cancel();
   sealed_blocks_.push_back({.block = open_block_.take_block(),
                             .baseline = std::exchange(open_baseline_, {}),
+                            .max_truncation_time = open_max_truncation_time_,
                             .credentials = credentials_,
                             .lease = lease_,
                             .origin = std::exchange(origin_, {}),
@@ -312,9 +320,11 @@ std::vector<WriteBlock*> WriteBuffer::select_batch() {
 WriteTarget WriteBuffer::get_write_target() {
   WriteTarget target{.file = file_,
                      .lease = sealed_blocks_.front().lease,
+                     .max_truncation_time = sealed_blocks_.front().max_truncation_time,
                      .buffer_report = commit_report_,
                      .follows_metadata_change = &follows_metadata_change_};
-  if (commit_condition_ != WriteCondition::kNone && reporter_.is_enabled()) {
+  if (!target.max_truncation_time && commit_condition_ != WriteCondition::kNone &&
+      reporter_.is_enabled()) {
     target.max_truncation_time = reporter_.get_base_change_time();
   }
   return target;

@@ -63,10 +63,11 @@ class WriteBuffer {
   // Returns false if `deadline` passes while the file or the client has too much buffered.
   Task<bool> wait_for_space(runtime::MonotonicTime deadline);
   // Buffers a prefix of `data` and returns its length. `lease` is that of WriteRequest. `baseline`
-  // is empty, or as in File::write_changes.
+  // is empty, or as in File::write_changes. `max_truncation_time` requires a `baseline`.
   std::size_t write(const std::shared_ptr<Writer>& writer, const Credentials& credentials,
                     std::uint64_t lease, const WriteOrigin& origin, std::uint64_t offset,
-                    std::string_view data, std::string_view baseline);
+                    std::string_view data, std::string_view baseline,
+                    std::optional<Timestamp> max_truncation_time);
 
   [[nodiscard]] BufferReporter& get_reporter() { return reporter_; }
   // See BufferReporter::record_write.
@@ -107,6 +108,8 @@ class WriteBuffer {
   struct SealedBlock {
     WriteBlock block;
     std::string baseline;  // If not empty, only the changes against it are stored.
+    // As in WriteRequest. If set, it replaces the time that a WriteCondition would use.
+    std::optional<Timestamp> max_truncation_time;
     Credentials credentials;
     std::uint64_t lease = 0;
     WriteOrigin origin;  // Of the first write. The others have the same locks.
@@ -146,6 +149,7 @@ class WriteBuffer {
 
   DirtyRanges open_block_;
   std::string open_baseline_;
+  std::optional<Timestamp> open_max_truncation_time_;
   Credentials credentials_;  // Of the writes in `open_block_`, as are the next three.
   std::shared_ptr<Writer> writer_;
   std::uint64_t lease_ = 0;

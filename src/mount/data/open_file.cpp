@@ -6,11 +6,14 @@
 #include <tuple>
 #include <utility>
 
+#include "client/data/buffered_file.h"
+
 namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::seconds kInheritedCloseTimeout{2};
 constexpr std::chrono::seconds kWatchInterval{1};  // The client buffers a write this long.
+constexpr std::chrono::milliseconds kChangeTimeQueryTimeout{500};
 // Before Feature::kExpectedSize, an overwrite of another part of the file is a conflict too.
 constexpr int kMaxConditionalWriteAttempts = 64;
 constexpr std::uint64_t kMaxSinglePageCount = 16;
@@ -138,6 +141,11 @@ Task<Result<std::string>> OpenFile::fill_pages(pid_t thread, std::uint64_t offse
                                                std::uint32_t length) {
   const auto page_upcall = page_cache_.track_page_upcall(node_);
   page_cache_.start_read(node_);
+  if (can_modify_pages_ && !page_cache_.may_be_modified(node_)) {
+    // The file is not polled yet. In an outage, an unseen truncation would refuse later stores.
+    std::ignore = co_await client_.get_attributes({.timeout = kChangeTimeQueryTimeout}, id_,
+                                                  Via::kDescriptor);
+  }
   const auto read_range = [=, this] { return file_->read(get_context(), offset, length); };
   auto data = co_await sizes_.read_pages(node_, id_, offset, length, thread, read_range);
   if (data) page_cache_.finish_read(node_, offset, length, *data);
@@ -160,8 +168,9 @@ Task<Result<void>> OpenFile::write_back_pages(std::uint64_t offset, std::string 
     inode_control_.start_write_back(node_);
   }
   std::string baseline = page_cache_.exchange_baseline(node_, offset, data);
-  const auto buffered =
-      co_await file_->write_changes(get_context(), offset, std::move(baseline), std::move(data));
+  const auto read_change_time = page_cache_.get_read_change_time(node_, offset, data.size());
+  const auto buffered = co_await client::write_page_changes(
+      *file_, get_context(), offset, std::move(baseline), std::move(data), read_change_time);
   // The stores may be those of a descriptor that ignores an earlier loss.
   if (!buffered) client_.record_lost_write(id_, buffered.error());
   start_watch();

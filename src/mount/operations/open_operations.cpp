@@ -24,6 +24,7 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
                                       context.credentials);
     file->set_cache_flags(reply);
     state.sizes.get_poller().start(state.upcalls);
+    state.page_cache.get_poller().start_polling(state.upcalls);
   }
   reply.fh = state.descriptors.add(object.id, std::move(file));
   return reply;
