@@ -79,6 +79,29 @@ TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMapped
                     "an io_uring read into a shared mapping leaves old bytes");
 }
 
+TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostAtAStatAfterARemoteAppend) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  const std::string expected(16 * kMebibyte, 'x');
+  write_text_file(a / "input", expected);
+  write_text_file(a / "output", std::string(expected.size(), '.'));
+  const FileDescriptor input = open_file(a / "input", O_RDONLY);
+  const FileDescriptor output = open_file(a / "output", O_RDWR);
+  const SharedMapping mapping(output, expected.size());
+  ASSERT_EQ(mapping.get_bytes().find('x'), std::string_view::npos);
+  ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY | O_APPEND), "b"), 0);
+  ASSERT_TRUE(wait_until([&] {  // A poll raises the size, and defers the eviction.
+    int size = 0;
+    return ioctl(output.get(), FIONREAD, &size) == 0 && std::cmp_greater(size, expected.size());
+  }));
+  const std::jthread observer([&] {
+    usleep(2000);
+    EXPECT_EQ(fs::file_size(a / "output"), expected.size() + 1);
+  });
+  ASSERT_EQ(run_io_uring(IORING_OP_READ, input, mapping.get_bytes()), expected.size());
+  expect_known_race(mapping.get_bytes().find('.') != std::string_view::npos,
+                    "an io_uring read into a shared mapping leaves old bytes");
+}
+
 // Also requires that every call ends, and that no stored byte is damaged.
 TEST_F(KnownIssueMountDataTest, PageReadFailsWhileTwoMountsResizeTheFile) {
   constexpr off_t kMinSize = 100;

@@ -43,14 +43,17 @@ Task<bool> BufferReporter::adopt_earlier_truncation(runtime::MonotonicTime write
 }
 
 void BufferReporter::record_write(bool is_lock_confirmed) {
-  if (is_lock_confirmed)
-    estimated_write_time_ = std::max(estimated_write_time_, session_.estimate_commit_time());
+  if (is_lock_confirmed) raise_write_time(session_.estimate_commit_time());
   if (is_pending_ || !is_enabled()) return;
   if (!has_unreported_writes()) {
     return_time_ = session_.get_loop().get_monotonic_time();
     if (is_lock_confirmed) return_time_ += kTimeout;
   }
   ++write_count_;
+}
+
+void BufferReporter::raise_write_time(Timestamp write_time) {
+  estimated_write_time_ = std::max(estimated_write_time_, write_time);
 }
 
 void BufferReporter::record_write_return() {
@@ -104,7 +107,8 @@ void BufferReporter::finish_report(Timestamp change_time) {
   reported_.notify_all();
 }
 
-Task<void> BufferReporter::send_report(Credentials credentials, State state) {
+Task<void> BufferReporter::send_report(Credentials credentials, State state,
+                                       std::function<bool()> can_raise_base_time) {
   const Call call{.credentials = std::move(credentials)};
   const WriteTarget target{.file = file_, .buffer_report = start_report(state)};
   Timestamp change_time = Timestamp::max();
@@ -117,9 +121,9 @@ Task<void> BufferReporter::send_report(Credentials credentials, State state) {
       break;
     }
     // The writes have not returned, so they follow whatever has changed the file.
-    base_change_time_ = file->change_time;
+    if (can_raise_base_time()) base_change_time_ = file->change_time;
     if (file->change_time <= protocol::decode_time(report_.base_change_time())) break;
-    estimated_write_time_ = std::max(estimated_write_time_, file->change_time);
+    raise_write_time(file->change_time);
     report_.set_base_change_time(protocol::encode_time(estimated_write_time_));
   }
   finish_report(change_time);

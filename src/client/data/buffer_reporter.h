@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "client/notifier.h"
@@ -29,6 +30,8 @@ class BufferReporter {
 
   // A write under a lock that may have expired does not count against a later truncation.
   void record_write(bool is_lock_confirmed);
+  // Makes later reports count against the truncations up to `write_time`.
+  void raise_write_time(Timestamp write_time);
   // Call when a write returns.
   void record_write_return();
   // Call for the first write to an empty buffer.
@@ -49,8 +52,11 @@ class BufferReporter {
   [[nodiscard]] const proto::BufferReport* start_report(State state);
   // `change_time` is that of the file in the reply.
   void finish_report(Timestamp change_time);
-  // Sends a report by itself, and waits without limit for servers.
-  Task<void> send_report(Credentials credentials, State state);
+  // Sends a report by itself, and waits without limit for servers. The reply to PENDING raises the
+  // base change time only if `can_raise_base_time` then returns true.
+  Task<void> send_report(
+      Credentials credentials, State state,
+      std::function<bool()> can_raise_base_time = [] { return false; });
 
  private:
   Session& session_;

@@ -436,7 +436,7 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
   buffer.get_reporter().reset_first_return_time();
   while (!buffer.is_empty() || buffer.has_unreported_loss()) {
     if (buffer.has_unreported_loss()) {
-      co_await buffer.report_loss();
+      co_await buffer.report_loss(state->failure ? state->failure->write_time : Timestamp());
       continue;
     }
     co_await buffer.wait_for_batch();

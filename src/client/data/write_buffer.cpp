@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "client/data/change_merger.h"
 #include "client/operations/queries.h"
+#include "replication/lease_timing.h"
 
 namespace tetherfs::client {
 namespace {
@@ -120,6 +121,7 @@ std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
   partition_bytes_ += added_bytes;
   end_offset_ = std::max(end_offset_, offset + data.size());
   last_write_time_ = session_.estimate_commit_time();
+  last_write_monotonic_time_ = session_.get_loop().get_monotonic_time();
   writer->has_written = true;
   if (open_block_.get_free_bytes() == 0) seal();
   return data.size();
@@ -183,6 +185,28 @@ WriteCondition WriteBuffer::get_condition() const {
   return condition;
 }
 
+void WriteBuffer::abandon_overdue_blocks() {
+  // After a pause of the process, the commit starts before the mount can call abandon_writes.
+  const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+  for (SealedBlock& sealed : sealed_blocks_) {
+    if (sealed.writer->abandons_overdue_writes && reporter_.is_enabled() &&
+        now > sealed.first_write_time + kOverdueBlockAge) {
+      sealed.condition = std::max(sealed.condition, WriteCondition::kNotTruncated);
+    }
+  }
+}
+
+// The stores precede the arrival of their write-back, so a later truncation voids their loss. That
+// time is estimated again, because the servers' clocks may have stepped since.
+void WriteBuffer::record_refused_write_back() {
+  if (!session_.get_lock_leases().is_lease_confirmed(file_)) return;
+  has_refused_write_back_ = true;
+  const runtime::Duration age =
+      session_.get_loop().get_monotonic_time() - last_write_monotonic_time_;
+  reporter_.raise_write_time(session_.estimate_commit_time() -
+                             replication::subtract_drift_margin(age));
+}
+
 // Includes the later blocks of their writers, which must not be stored behind a gap, unless those
 // are known to be of another process.
 void WriteBuffer::discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_refused) {
@@ -204,7 +228,12 @@ void WriteBuffer::discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_
 Task<void> WriteBuffer::wait_for_batch() {
   while (sealed_blocks_.empty() || !sealed_blocks_.front().upload_status) {
     if (reporter_.has_unreported_writes()) {
-      co_await reporter_.send_report(credentials_, proto::BufferReport::PENDING);
+      // The base change time also applies to the blocks before the unreported writes.
+      const auto has_no_condition = [this] {
+        abandon_overdue_blocks();
+        return get_condition() == WriteCondition::kNone;
+      };
+      co_await reporter_.send_report(credentials_, proto::BufferReport::PENDING, has_no_condition);
     } else {
       co_await progress_.wait();
     }
@@ -229,11 +258,10 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
           co_await reporter_.adopt_earlier_truncation(sealed_blocks_.front().first_write_time)) {
         continue;
       }
-      // They may also be newer, so the report of their loss must follow the truncation.
       const SealedBlock& first = sealed_blocks_.front();
       if (first.max_truncation_time ||
           (has_write_back && commit_condition_ == WriteCondition::kNotTruncated))
-        reporter_.record_write(session_.get_lock_leases().is_lease_confirmed(file_));
+        record_refused_write_back();
       discard_blocks([&](const SealedBlock& sealed) {
         return first.max_truncation_time ? &sealed == &first
                                          : sealed.condition >= commit_condition_;
@@ -259,7 +287,9 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
   co_return Error::kWouldBlock;
 }
 
-Task<void> WriteBuffer::report_loss() {
+Task<void> WriteBuffer::report_loss(Timestamp write_time) {
+  // The write-backs that follow a refused one are dropped without a commit.
+  if (has_refused_write_back_) reporter_.raise_write_time(write_time);
   co_await reporter_.send_report(credentials_, proto::BufferReport::LOST);
   has_unreported_loss_ = false;
   progress_.notify_all();
@@ -380,14 +410,7 @@ Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> 
 }
 
 Task<Result<Attributes>> WriteBuffer::commit_or_restart(std::span<WriteBlock* const> batch) {
-  // After a pause of the process, the commit starts before the mount can call abandon_writes.
-  const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
-  for (SealedBlock& sealed : sealed_blocks_) {
-    if (sealed.writer->abandons_overdue_writes && reporter_.is_enabled() &&
-        now > sealed.first_write_time + kOverdueBlockAge) {
-      sealed.condition = std::max(sealed.condition, WriteCondition::kNotTruncated);
-    }
-  }
+  abandon_overdue_blocks();
   std::optional<Result<Attributes>> result;
   while (!result) {
     commit_condition_ = get_condition();

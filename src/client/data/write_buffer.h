@@ -95,7 +95,8 @@ class WriteBuffer {
   Task<void> wait_for_batch();
   // Commits the oldest blocks. Error::kWouldBlock means that only one writer's was discarded.
   Task<Result<Attributes>> commit_next_batch();
-  Task<void> report_loss();
+  // `write_time` is that of the last lost write.
+  Task<void> report_loss(Timestamp write_time);
 
  private:
   struct AttachedChanges {
@@ -130,6 +131,8 @@ class WriteBuffer {
   [[nodiscard]] std::vector<WriteBlock*> select_batch();
   // Returns the strictest condition of any block. The commit of an earlier block checks it too.
   [[nodiscard]] WriteCondition get_condition() const;
+  void abandon_overdue_blocks();
+  void record_refused_write_back();
   void discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_refused);
   [[nodiscard]] WriteTarget get_write_target();
   Task<Result<Attributes>> commit_with_report(std::span<WriteBlock* const> batch);
@@ -164,6 +167,8 @@ class WriteBuffer {
   std::size_t byte_count_ = 0;
   std::uint64_t end_offset_ = 0;
   Timestamp last_write_time_;
+  runtime::MonotonicTime last_write_monotonic_time_;
+  bool has_refused_write_back_ = false;      // Since the last commit.
   std::optional<Attributes> expected_file_;  // Set while the condition is kUnchangedContent.
   WriteCondition commit_condition_ = WriteCondition::kNone;
   RetainedRequestId commit_id_;

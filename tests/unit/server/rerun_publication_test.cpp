@@ -163,8 +163,104 @@ TEST_F(RerunPublicationTest, WriteBackThatATruncationRefusesBlocksPublication) {
   EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
 }
 
-// An expected failure, for a known issue in README.md.
+// The first job is connected, and has "unlocked" open without a lock or a write.
+class UnlockedRerunTest : public RerunPublicationTest {
+ protected:
+  void SetUp() override {
+    simulation_.run_for(5s);
+    output_ = create_file(*rerun_, "unlocked");
+    first_file_ = first_job_->open_file(output_, std::nullopt);
+  }
+
+  void refuse_write_back_before_rerun() {
+    ASSERT_TRUE(simulation_.run_task(first_job_->lookup({}, kRootId, "unlocked")));
+    disconnect_first_job();
+    ASSERT_TRUE(simulation_.run_task(first_file_->write_changes({}, 0, "empty", "store")));
+    client::abandon_writes(*first_file_, client::WriteCondition::kNotTruncated);
+    simulation_.run_for(5s);
+    change_output({.size = 0});
+    write_output();
+    simulation_.get_network().heal_partitions();
+    ASSERT_TRUE(simulation_.run_task(first_file_->flush({})).has_error(Error::kOutcomeUnknown));
+  }
+};
+
+TEST_F(UnlockedRerunTest, WriteBackThatPrecedesTheTruncationDoesNotBlockTheRerun) {
+  refuse_write_back_before_rerun();
+  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done"));
+}
+
+TEST_F(UnlockedRerunTest, StoresThatAreDroppedAfterARefusedWriteBackBlockPublication) {
+  refuse_write_back_before_rerun();
+  dynamic_cast<client::ExtendedClient&>(*first_job_.operator->())
+      .record_lost_write(output_.id, Error::kOutcomeUnknown);
+  ASSERT_FALSE(simulation_.run_task(first_file_->flush({})));
+  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
+}
+
+TEST_F(UnlockedRerunTest, ClockStepDoesNotDateAWriteBackBeforeTheTruncation) {
+  ASSERT_TRUE(simulation_.run_task(first_job_->lookup({}, kRootId, "unlocked")));
+  disconnect_first_job();
+  for (const std::uint32_t server : cluster_.list_running_servers())
+    cluster_.step_wall_clock(server, 30s);
+  change_output({.size = 0});
+  simulation_.run_for(1s);
+  ASSERT_TRUE(simulation_.run_task(first_file_->write_changes({}, 0, "empty", "store")));
+  client::abandon_writes(*first_file_, client::WriteCondition::kNotTruncated);
+  reconnect_first_job();
+  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
+}
+
+TEST_F(UnlockedRerunTest, ReportOfAWriteAfterTheOutageDoesNotAdmitOlderBlocks) {
+  ASSERT_TRUE(simulation_.run_task(first_file_->write({}, 0, std::string(900'000, 'x'))));
+  disconnect_first_job();
+  client::abandon_writes(*first_file_, client::WriteCondition::kNotTruncated);
+  simulation_.run_for(5s);
+  change_output({.size = 0});
+  write_output();
+  simulation_.get_network().heal_partitions();
+  // The upload of the first block is still in progress.
+  std::ignore = simulation_.run_task(first_file_->write({}, 900'000, "later"));
+  EXPECT_FALSE(simulation_.run_task(first_file_->flush({})));
+  EXPECT_EQ(simulation_.run_task(rerun_->lookup({}, kRootId, "unlocked")).value().size, 6);
+}
+
+TEST_F(UnlockedRerunTest, ValidationDuringAWriteBackLeavesNoPendingWriter) {
+  const auto expect_success = [](Task<Result<void>> call) -> Task<void> {
+    EXPECT_TRUE(co_await call);
+  };
+  // After a failover, the query that validates the second write may be retried after its commit.
+  for (std::uint32_t round = 0; round < 60; ++round) {
+    const std::uint32_t server = 1 + (round % SimulatedCluster::kInitialServerCount);
+    ASSERT_TRUE(simulation_.run_task(first_file_->write({}, 0, "first")));
+    change_output({.mode = 0600});
+    cluster_.stop_server(server);
+    runtime::TaskScope scope;
+    scope.spawn(expect_success(first_file_->write({}, 5, "later")));
+    for (int count = 0; count < 50; ++count)
+      scope.spawn(expect_success(first_file_->write_changes({}, 0, "first", "STORE")));
+    scope.spawn(expect_success(first_file_->flush({})));
+    simulation_.run_for(2s);
+    cluster_.restart_server(server);
+    simulation_.run_for(2s);
+    ASSERT_EQ(scope.get_task_count(), 0);
+    ASSERT_TRUE(rename_file(rerun_, "unlocked", "done")) << round;
+    ASSERT_TRUE(rename_file(rerun_, "done", "unlocked"));
+  }
+}
+
+// Expected failures, for known issues in README.md.
 using KnownIssueRerunPublicationTest = RerunPublicationTest;
+
+TEST_F(KnownIssueRerunPublicationTest, ChmodByAnUnfinishedRerunEndsTheRefusalOfTheFirstJob) {
+  simulation_.run_for(20s);
+  change_output({.size = 0});
+  write_output();
+  change_output({.mode = 0600});
+  reconnect_first_job();
+  std::ignore = simulation_.run_task(first_job_->release_all_locks({}));
+  EXPECT_TRUE(rename_file(first_job_, "out", "done"));
+}
 
 TEST_F(KnownIssueRerunPublicationTest, RefusedWriteAfterTheTruncationBlocksTheRerun) {
   reconnect_first_job();

@@ -1,0 +1,35 @@
+// A mapping is modified after a remote truncation, and its write-back meets an outage.
+#include <future>
+
+#include "cluster/mount_calls.h"
+#include "cluster/proxied_mount_fixture.h"
+#include "cluster/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using MountUnseenTruncationTest = ProxiedMountTest;
+
+TEST_F(MountUnseenTruncationTest, TruncationBeforeTheFirstPageFaultDoesNotRefuseAWriteBack) {
+  const auto is_poll = [](const ClusterProxy::Frame& frame) {
+    const auto& query = frame.envelope.request().query();
+    return query.has_get_attributes() && !query.get_attributes().via_descriptor();
+  };
+  write_text_file(a / "out", "empty");
+  const FileDescriptor other_file = open_file(b / "out", O_WRONLY);
+  const SharedMapping mapping(open_file(a / "out", O_RDWR), 5);
+  ASSERT_EQ(get_errno(ftruncate(other_file.get(), 0)), 0);
+  ASSERT_EQ(get_errno(ftruncate(other_file.get(), 5)), 0);
+  mapping.store("store");
+  proxy->discard_frames([is_poll](const ClusterProxy::Frame& frame) {
+    return is_poll(frame) || frame.envelope.request().mutation().has_write();
+  });
+  auto error = std::async(std::launch::async, [&] { return mapping.sync(); });
+  EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);
+  proxy->heal();
+  EXPECT_EQ(error.get(), 0);
+  EXPECT_EQ(read_content(b / "out"), "store");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
