@@ -376,9 +376,11 @@ Task<Result<Attributes>> WriteBuffer::commit_with_report(std::span<WriteBlock* c
     if (!open_block_.is_empty()) start_seal_timer();
   }
   reporter_.set_base_change_time(attributes->change_time);
+  has_refused_write_back_ = false;
   if (!is_write_back) {
     reporter_.finish_report(attributes->change_time);
-  } else if (reporter_.is_pending() && is_last_batch()) {
+  } else if ((reporter_.is_pending() || reporter_.has_unreported_writes()) && is_last_batch()) {
+    // After validate_report, the partition may still have the record of an unreported write.
     co_await reporter_.send_report(credentials_, proto::BufferReport::EMPTY);
   }
   co_return attributes;

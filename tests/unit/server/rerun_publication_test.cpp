@@ -170,10 +170,10 @@ class UnlockedRerunTest : public RerunPublicationTest {
     simulation_.run_for(5s);
     output_ = create_file(*rerun_, "unlocked");
     first_file_ = first_job_->open_file(output_, std::nullopt);
+    ASSERT_TRUE(simulation_.run_task(first_job_->lookup({}, kRootId, "unlocked")));
   }
 
   void refuse_write_back_before_rerun() {
-    ASSERT_TRUE(simulation_.run_task(first_job_->lookup({}, kRootId, "unlocked")));
     disconnect_first_job();
     ASSERT_TRUE(simulation_.run_task(first_file_->write_changes({}, 0, "empty", "store")));
     client::abandon_writes(*first_file_, client::WriteCondition::kNotTruncated);
@@ -199,7 +199,6 @@ TEST_F(UnlockedRerunTest, StoresThatAreDroppedAfterARefusedWriteBackBlockPublica
 }
 
 TEST_F(UnlockedRerunTest, ClockStepDoesNotDateAWriteBackBeforeTheTruncation) {
-  ASSERT_TRUE(simulation_.run_task(first_job_->lookup({}, kRootId, "unlocked")));
   disconnect_first_job();
   for (const std::uint32_t server : cluster_.list_running_servers())
     cluster_.step_wall_clock(server, 30s);
@@ -229,19 +228,20 @@ TEST_F(UnlockedRerunTest, ValidationDuringAWriteBackLeavesNoPendingWriter) {
   const auto expect_success = [](Task<Result<void>> call) -> Task<void> {
     EXPECT_TRUE(co_await call);
   };
-  // After a failover, the query that validates the second write may be retried after its commit.
+  // After connection resets, the query that validates the second write may be retried after its
+  // commit.
   for (std::uint32_t round = 0; round < 60; ++round) {
-    const std::uint32_t server = 1 + (round % SimulatedCluster::kInitialServerCount);
     ASSERT_TRUE(simulation_.run_task(first_file_->write({}, 0, "first")));
     change_output({.mode = 0600});
-    cluster_.stop_server(server);
     runtime::TaskScope scope;
     scope.spawn(expect_success(first_file_->write({}, 5, "later")));
     for (int count = 0; count < 50; ++count)
       scope.spawn(expect_success(first_file_->write_changes({}, 0, "first", "STORE")));
     scope.spawn(expect_success(first_file_->flush({})));
-    simulation_.run_for(2s);
-    cluster_.restart_server(server);
+    for (std::uint32_t count = 0; count < round * 10; ++count) {
+      simulation_.get_network().reset_connections(first_job_.get_process().get_address());
+      simulation_.run_for(100us);
+    }
     simulation_.run_for(2s);
     ASSERT_EQ(scope.get_task_count(), 0);
     ASSERT_TRUE(rename_file(rerun_, "unlocked", "done")) << round;
