@@ -11,6 +11,10 @@ truncated, written and published it.
 and has had a rename or another change of its metadata since. A truncation alone is not enough: the failed job could then
 publish the rerun's unfinished output. Descriptors that were open keep the error.
 
+**Open.** A `chmod` directly after a write of the unfinished rerun ends the refusal too
+(`ChmodByAnUnfinishedRerunEndsTheRefusalOfTheFirstJob`). A file's attributes do not distinguish it from a rename. The file then lacks no
+accepted write, and any other client can rename it as well.
+
 **Tests.** `LostWriteBlocksItsClientUntilTheRerunHasPublishedTheFile`, `LostWriteKeepsBlockingTheOutputOfAnUnfinishedRerun`.
 
 **Cost.** One empty write for each poll that finds such a file changed.

@@ -8,7 +8,7 @@ then overwrote them.
 **Cause.** Overdue writes became conditional only if their process might have exited.
 
 **Fix.** Every overdue write is conditional on the absence of a later truncation. Mapped stores whose write-back starts
-after the outage have no known age, and still overwrite the rerun (`KnownIssuePausedDaemonTest`).
+after the outage have no known age, and needed [another fix](bug-late-write-back-overwrites-rerun.md).
 
 **Test.** `BufferedWriteDoesNotOverwriteTheRerun`.
 

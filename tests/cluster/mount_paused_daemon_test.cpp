@@ -103,6 +103,7 @@ TEST_F(MountPausedDaemonTest, StoreAfterATruncationWithoutAnOutageIsStored) {
   run_during_pause([] {});
   std::this_thread::sleep_for(std::chrono::seconds(5));  // Would be an outage without the polls.
   write_text_file(b / "out", "other");
+  ASSERT_EQ(std::filesystem::file_size(a / "out"), 5);  // A poll may have seen the size 0.
   mapping->store("LATER");
   EXPECT_EQ(mapping->sync(), 0);
   EXPECT_EQ(read_content(b / "out"), "LATER");

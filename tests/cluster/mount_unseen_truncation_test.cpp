@@ -18,6 +18,7 @@ TEST_F(MountUnseenTruncationTest, TruncationBeforeTheFirstPageFaultDoesNotRefuse
   write_text_file(a / "out", "empty");
   const FileDescriptor other_file = open_file(b / "out", O_WRONLY);
   const SharedMapping mapping(open_file(a / "out", O_RDWR), 5);
+  proxy->discard_frames(is_poll);
   ASSERT_EQ(get_errno(ftruncate(other_file.get(), 0)), 0);
   ASSERT_EQ(get_errno(ftruncate(other_file.get(), 5)), 0);
   mapping.store("store");
