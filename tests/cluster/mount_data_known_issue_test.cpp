@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/random.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -21,6 +22,13 @@ namespace {
 
 namespace fs = std::filesystem;
 using testing::ElementsAre;
+
+// Sends no upcall. The position of `file` must be 0.
+std::size_t get_kernel_size(const FileDescriptor& file) {
+  int byte_count = 0;
+  EXPECT_EQ(get_errno(ioctl(file.get(), FIONREAD, &byte_count)), 0);
+  return byte_count;
+}
 
 class KnownIssueMountDataTest : public MountTest {
  protected:
@@ -89,10 +97,8 @@ TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostAtAStatAfterARemote
   const SharedMapping mapping(output, expected.size());
   ASSERT_EQ(mapping.get_bytes().find('x'), std::string_view::npos);
   ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY | O_APPEND), "b"), 0);
-  ASSERT_TRUE(wait_until([&] {  // A poll raises the size, and defers the eviction.
-    int size = 0;
-    return ioctl(output.get(), FIONREAD, &size) == 0 && std::cmp_greater(size, expected.size());
-  }));
+  // A poll raises the size, and defers the eviction.
+  ASSERT_TRUE(wait_until([&] { return get_kernel_size(output) > expected.size(); }));
   const std::jthread observer([&] {
     usleep(2000);
     EXPECT_EQ(fs::file_size(a / "output"), expected.size() + 1);
@@ -100,6 +106,18 @@ TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostAtAStatAfterARemote
   ASSERT_EQ(run_io_uring(IORING_OP_READ, input, mapping.get_bytes()), expected.size());
   expect_known_race(mapping.get_bytes().find('.') != std::string_view::npos,
                     "an io_uring read into a shared mapping leaves old bytes");
+}
+
+TEST_F(KnownIssueMountDataTest, PageFaultFailsAfterARemoteTruncationAndExtension) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(a / "f", O_RDWR);
+  const SharedMapping mapping(file, 1);
+  fs::resize_file(b / "f", 0);
+  ASSERT_TRUE(wait_until([&] { return get_kernel_size(file) == 0; }));
+  fs::resize_file(b / "f", 1);
+  // A system call gets EFAULT where a store gets SIGBUS.
+  expect_known_race(get_errno(syscall(SYS_getrandom, mapping.get_address(), 1, 0)) == EFAULT,
+                    "a mapping ends at the size that the last poll has seen");
 }
 
 // Also requires that every call ends, and that no stored byte is damaged.
