@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 #include "metadata/identifier_skip.h"
 #include "metadata/transaction_applier.h"
@@ -53,7 +55,11 @@ class Applier {
  private:
   void create_root() {
     // Only a faulty leader allocates an id before the initialization.
-    if (state_.objects.allocate() != kRootId) return;
+    if (state_.objects.allocate() != kRootId) {
+      spdlog::error("log entry {} cannot create the root: its id is already allocated",
+                    point_.index);
+      return;
+    }
     Object root;
     root.id = kRootId;
     root.type = ObjectType::kDirectory;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "base/limits.h"
 #include "base/planted_bug.h"
 
@@ -141,6 +143,10 @@ void ObjectTable::remove_link(Object& object, const Link& link) {
     }
     return false;
   });
+  if (object.first_link.name.empty()) {
+    spdlog::error("object {} has link count {} but no stored link with a name; run fsck",
+                  to_underlying(object.id), object.link_count);
+  }
   store_.erase(row, make_link_column(object.first_link));
 }
 

@@ -3,6 +3,8 @@
 #include <string>
 #include <vector>
 
+#include <spdlog/spdlog.h>
+
 namespace tetherfs::metadata {
 namespace {
 
@@ -27,7 +29,10 @@ Result<void> TrimQueue::resize(Object& file, std::uint64_t size, LogIndex index)
 
 void TrimQueue::delete_object(ObjectId id, LogIndex index) {
   auto object = objects_.find(id);
-  if (!object) return;  // Only the cells of a faulty peer queue an absent object.
+  if (!object) {
+    spdlog::error("the queued orphan {} has no record; run fsck", to_underlying(id));
+    return;
+  }
   object->is_deleted = true;
   object->size = 0;
   if (!erase_deleted_object(*object, index)) store_.put(kTrimRow, get_column(id), {});

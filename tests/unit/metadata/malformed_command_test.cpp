@@ -1,9 +1,15 @@
 // Commands that only a faulty server sends.
+#include <memory>
+#include <sstream>
 #include <string>
+#include <tuple>
 #include <vector>
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
+#include "metadata/apply.h"
 #include "metadata/operations/steps.h"
 #include "metadata/state/tables.h"
 #include "protocol/partition.pb.h"
@@ -13,7 +19,19 @@
 namespace tetherfs::metadata {
 namespace {
 
-class MalformedCommandTest : public PartitionTest {};
+using testing::HasSubstr;
+
+class MalformedCommandTest : public PartitionTest {
+ protected:
+  MalformedCommandTest() {
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+        "", std::make_shared<spdlog::sinks::ostream_sink_mt>(log_output_)));
+  }
+  ~MalformedCommandTest() override { spdlog::set_default_logger(previous_logger_); }
+
+  std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
+  std::ostringstream log_output_;
+};
 
 TEST_F(MalformedCommandTest, CommittedCommandHasNoEffect) {
   const ObjectId file = create(make_create(kRootId, "file"));
@@ -65,6 +83,22 @@ TEST_F(MalformedCommandTest, DecisionWithAnEmptyLinkNameDoesNotAbort) {
 
   EXPECT_TRUE(send(make_remove(kRootId, "file")));
   EXPECT_EQ(get_attributes(file).value().link_count, 1);
+  EXPECT_THAT(log_output_.str(), HasSubstr("has link count 1 but no stored link"));
+}
+
+TEST_F(MalformedCommandTest, AbsentOrphanAndAllocatedRootIdAreLogged) {
+  EntryHistory history({});
+  PartitionState state(kRootPartition, replicas_.front().get_store(), cluster_map_.parameters(),
+                       history);
+  state.load();
+  state.trims.delete_object(ObjectId{12345}, 1);
+  EXPECT_THAT(log_output_.str(), HasSubstr("[error] the queued orphan 12345 has no record"));
+
+  state.header.update([](proto::PartitionHeader& header) { header.clear_format_version(); });
+  proto::PartitionCommand command;
+  command.mutable_initialize()->set_format_version(kPartitionFormatVersion);
+  std::ignore = apply_command(state, 7, command);
+  EXPECT_THAT(log_output_.str(), HasSubstr("[error] log entry 7 cannot create the root"));
 }
 
 TEST_F(MalformedCommandTest, EffectsWithAMalformedCellAreInvalid) {
