@@ -123,6 +123,11 @@ std::vector<ForcedRecovery> plan_recoveries(const ClusterHealth& health,
         "upgrade every running server, and delete feature_version from its config",
         to_underlying(protocol::Feature::kRetainedSurvivor)));
   }
+  if (plan.are_serials_exhausted) {
+    throw SetupError(
+        "a server.backup records that a partition has used 7/8 of its object ids, so a recovery "
+        "would exhaust or reuse them");
+  }
   return std::move(plan.recoveries);
 }
 

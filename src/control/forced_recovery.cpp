@@ -97,20 +97,31 @@ Term find_last_recovery_term(const ClusterHealth& health) {
   return std::min(term, protocol::kMaxRecoveryEpoch);
 }
 
-// `min_term` exceeds that of each earlier recovery by kRecoveryMargin, and with right clocks a
-// history advances its counters no faster than `clock_epoch`. Their sum therefore exceeds the
-// counters of every history, whichever backup it started from. A wrong clock advances only serials,
-// and the servers record their lead over a value that is below `min_term`.
+// Returns an epoch above every counter that a server has recorded. It depends on no clock.
+std::uint64_t compute_min_epoch(const ClusterHealth& health) {
+  std::uint64_t epoch = 0;
+  for (const auto* servers : {&health.servers, &health.removed_servers}) {
+    for (const ServerHealth& server : *servers) {
+      epoch = std::max(epoch, server.status.highest_epoch());
+    }
+  }
+  return std::min(epoch, protocol::kMaxRecoveryEpoch) + protocol::kRecoveryMargin;
+}
+
+// Estimates the counters that no server has recorded. `min_term` exceeds that of each earlier
+// recovery by kRecoveryMargin, and with right clocks a history advances its counters no faster than
+// `clock_epoch`. Their sum therefore exceeds the counters of every history, whichever backup it
+// started from. Serials keep the lead that a wrong clock has given them.
 std::uint64_t compute_group_epoch(const ClusterHealth& health, GroupId group, Term min_term,
                                   std::uint64_t clock_epoch) {
-  std::uint64_t lead = clock_epoch;
+  std::uint64_t lead = min_term;
   if (group != kControlGroup) {
     for (const ServerHealth& server : health.servers) {
       lead = protocol::skip_lost_values(
-          std::min(server.status.serial_lead(), protocol::kMaxRecoveryEpoch), lead);
+          std::min(server.status.serial_lead(), protocol::kMaxClockEpoch), lead);
     }
   }
-  return std::min(protocol::kEpochOffset + min_term + lead, protocol::kMaxRecoveryEpoch);
+  return std::min(protocol::kEpochOffset + lead + clock_epoch, protocol::kMaxClockEpoch);
 }
 
 ForcedRecovery make_recovery(const proto::GroupPlacement& placement, const Replicas& replicas,
@@ -146,6 +157,7 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
                                         const std::set<std::uint32_t>& lost_servers,
                                         std::uint64_t clock_epoch) {
   const Term min_term = protocol::skip_lost_values(find_last_recovery_term(health), clock_epoch);
+  const std::uint64_t min_epoch = compute_min_epoch(health);
   ForcedRecoveryPlan plan{.unqueried_removed_servers = list_unqueried_removed_servers(health)};
   for (const GroupHealth& group : health.groups) {
     if (group.is_available()) continue;
@@ -179,8 +191,10 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
     } else if (!has_intact_majority(replicas, *replicas.at(choose_survivor(replicas)))) {
       plan.needs_upgrade |= !protocol::has_replica_on(group.placement, choose_survivor(replicas)) &&
                             !std::ranges::all_of(health.servers, supports_retained_survivor);
-      const std::uint64_t epoch =
-          compute_group_epoch(health, GroupId{group.placement.group()}, min_term, clock_epoch);
+      plan.are_serials_exhausted = min_epoch > protocol::kMaxRecoveryEpoch;
+      const std::uint64_t epoch = std::max(
+          min_epoch,
+          compute_group_epoch(health, GroupId{group.placement.group()}, min_term, clock_epoch));
       plan.recoveries.push_back(
           make_recovery(group.placement, replicas, health.map->version(), min_term, epoch));
     }

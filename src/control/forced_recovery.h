@@ -32,6 +32,8 @@ struct ForcedRecoveryPlan {
   int undecided_group_count = 0;
   // Some server lacks protocol::Feature::kRetainedSurvivor, which one of `recoveries` requires.
   bool needs_upgrade = false;
+  // The epochs of `recoveries` exceed protocol::kMaxRecoveryEpoch, so no survivor accepts them.
+  bool are_serials_exhausted = false;
 };
 
 // Plans a recovery for each group that cannot resume by itself, given that `lost_servers` never

@@ -17,7 +17,10 @@ namespace tetherfs::protocol {
 // In milliseconds. It protects the counters if the clock is behind.
 inline constexpr std::uint64_t kRecoveryMargin = std::uint64_t{1} << 20;
 // About 35 years. It leaves half of the serials if the clock is far ahead.
-inline constexpr std::uint64_t kMaxRecoveryEpoch = std::uint64_t{1} << 40;
+inline constexpr std::uint64_t kMaxClockEpoch = std::uint64_t{1} << 40;
+// Only a counter that a server has recorded takes an epoch beyond kMaxClockEpoch. This limit leaves
+// the serials of 8.7 years.
+inline constexpr std::uint64_t kMaxRecoveryEpoch = std::uint64_t{7} << 38;
 // About 8.7 years. After an unmarked rollback to before the first forced recovery, the serials
 // follow the clock, and take that long to reach those of the lost history.
 inline constexpr std::uint64_t kEpochOffset = std::uint64_t{1} << 38;
@@ -27,7 +30,7 @@ inline constexpr std::uint64_t kMaxSerialsPerMillisecond = 128;
 // Returns the milliseconds since `format_time`, limited so that a recovery epoch exceeds it.
 [[nodiscard]] inline std::uint64_t get_age_milliseconds(Timestamp format_time, Timestamp now) {
   return std::clamp<std::int64_t>((now - format_time) / std::chrono::milliseconds(1), 0,
-                                  kMaxRecoveryEpoch - 2 * kRecoveryMargin);
+                                  kMaxClockEpoch - 2 * kRecoveryMargin);
 }
 
 // Returns the milliseconds since the format, plus a constant that exceeds kRecoveryMargin.
@@ -37,12 +40,10 @@ inline constexpr std::uint64_t kMaxSerialsPerMillisecond = 128;
 }
 
 // Returns the *serial lead*: the milliseconds by which `serial` exceeds the sum of kEpochOffset and
-// `base_epoch`, which must not exceed the term of the next forced recovery. Returns 0 for a serial
-// so high that following it would take every partition to kMaxRecoveryEpoch.
+// `base_epoch`.
 [[nodiscard]] constexpr std::uint64_t get_serial_lead(std::uint64_t serial,
                                                       std::uint64_t base_epoch) {
   const std::uint64_t epoch = serial / kMaxSerialsPerMillisecond;
-  if (epoch > kMaxRecoveryEpoch - kEpochOffset) return 0;
   return epoch - std::min(epoch, kEpochOffset + base_epoch);
 }
 

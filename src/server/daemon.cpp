@@ -141,9 +141,9 @@ void update_backup(const ServerConfig& config, const proto::ClusterMap& cluster_
   }
 }
 
-void store_serial_lead(const ServerConfig& config, std::uint64_t lead) {
+void store_serial_lead(const ServerConfig& config, std::uint64_t lead, std::uint64_t epoch) {
   try {
-    raise_serial_lead(get_backup_path(config.path), config.file_system, lead);
+    raise_serial_lead(get_backup_path(config.path), config.file_system, lead, epoch);
   } catch (const std::system_error& error) {
     spdlog::warn("cannot store the serial lead {} in the backup file: {}", lead, error.what());
   }

@@ -56,7 +56,7 @@ proto::TrustPolicy merge_trust_policies(const proto::ServerBackup& backup, proto
 }
 
 // Returns a backup without a map if the file is missing, damaged or of another file system. Its
-// trust_policy, last_server_id and last_recovery_term include those of its map.
+// trust_policy, last_server_id, last_recovery_term and highest_epoch include those of its map.
 proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_system) {
   proto::ServerBackup backup;
   const bool is_usable =
@@ -70,6 +70,7 @@ proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_s
       std::max(backup.last_server_id(), backup.cluster_map().last_server_id()));
   backup.set_last_recovery_term(std::max(backup.last_recovery_term(),
                                          protocol::get_last_recovery_term(backup.cluster_map())));
+  backup.set_highest_epoch(std::max(backup.highest_epoch(), backup.cluster_map().version()));
   return backup;
 }
 
@@ -147,10 +148,13 @@ void write_server_backup(const fs::path& backup_path, const proto::ClusterMap& c
   store_server_backup(backup_path, backup);
 }
 
-void raise_serial_lead(const fs::path& backup_path, FileSystemId file_system, std::uint64_t lead) {
+void raise_serial_lead(const fs::path& backup_path, FileSystemId file_system, std::uint64_t lead,
+                       std::uint64_t epoch) {
   proto::ServerBackup backup = read_server_backup(backup_path, file_system);
-  if (!backup.has_cluster_map() || backup.serial_lead() >= lead) return;
-  backup.set_serial_lead(lead);
+  if (!backup.has_cluster_map()) return;
+  if (backup.serial_lead() >= lead && backup.highest_epoch() >= epoch) return;
+  backup.set_serial_lead(std::max(backup.serial_lead(), lead));
+  backup.set_highest_epoch(std::max(backup.highest_epoch(), epoch));
   store_server_backup(backup_path, backup);
 }
 

@@ -40,9 +40,10 @@ void mark_data_directory_old(const std::filesystem::path& path);
 void write_server_backup(const std::filesystem::path& backup_path,
                          const proto::ClusterMap& cluster_map, bool has_started,
                          ServerId server = {});
-// Raises ServerBackup::serial_lead to `lead`. Does nothing if `backup_path` is missing or damaged.
+// Raises ServerBackup::serial_lead to `lead`, and highest_epoch to `epoch`. Does nothing if
+// `backup_path` is missing or damaged.
 void raise_serial_lead(const std::filesystem::path& backup_path, FileSystemId file_system,
-                       std::uint64_t lead);
+                       std::uint64_t lead, std::uint64_t epoch);
 
 // A data directory, locked against other processes until destruction.
 class DataDirectory {

@@ -74,8 +74,8 @@ struct ServerRuntime {
   std::function<void()> remove_quarantine;
   // Called on `log_executor` with each map that the server has stored.
   std::function<void(const proto::ClusterMap&)> on_map_stored = [](const proto::ClusterMap&) {};
-  // Raises ServerBackup::serial_lead durably. Called on `log_executor`. May be null.
-  std::function<void(std::uint64_t)> store_serial_lead;
+  // Durably raises a ServerBackup's serial_lead and highest_epoch, on `log_executor`. May be null.
+  std::function<void(std::uint64_t, std::uint64_t)> store_serial_lead;
 };
 
 // A whole server. It serves as soon as its event loops run. Construct and destroy it while none of

@@ -343,8 +343,8 @@ metadata::ServiceOptions Shard::add_callbacks(metadata::ServiceOptions options) 
 }
 
 void Shard::record_serial_lead(std::uint64_t serial) {
-  // The next recovery's term exceeds `recovery_term` even if this server's clock is ahead. The map
-  // may not have it yet.
+  // A lead over this server's clock alone would be too low if that clock is ahead. The map may not
+  // have `recovery_term` yet.
   Term recovery_term = 0;
   for (const auto& [group, partition] : partitions_) {
     const auto* replica = replicas_.find_replica(group);
@@ -357,10 +357,13 @@ void Shard::record_serial_lead(std::uint64_t serial) {
       protocol::get_recovery_epoch(cluster_map_.parameters(), loop_.get_wall_time());
   const std::uint64_t lead =
       protocol::get_serial_lead(serial, std::min(recovery_term, clock_epoch));
+  const std::uint64_t epoch = serial / protocol::kMaxSerialsPerMillisecond;
   // The margin of a recovery covers a smaller rise.
-  if (lead <= recorded_serial_lead_ + protocol::kRecoveryMargin / 2) return;
-  recorded_serial_lead_ = lead;
-  runtime_.log_executor.post([this, lead] { runtime_.store_serial_lead(lead); });
+  constexpr std::uint64_t kMinRise = protocol::kRecoveryMargin / 2;
+  if (lead <= recorded_serial_lead_ + kMinRise && epoch <= recorded_epoch_ + kMinRise) return;
+  recorded_serial_lead_ = std::max(recorded_serial_lead_, lead);
+  recorded_epoch_ = std::max(recorded_epoch_, epoch);
+  runtime_.log_executor.post([this, lead, epoch] { runtime_.store_serial_lead(lead, epoch); });
 }
 
 bool Shard::handle_peer_batch(rpc::Endpoint sender, std::string_view payload) {
@@ -390,6 +393,7 @@ proto::ShardStatus Shard::get_status() const {
   *status.mutable_disk_space() = runtime_.get_disk_space();
   status.set_last_recovery_term(runtime_.backup.last_recovery_term());
   status.set_serial_lead(runtime_.backup.serial_lead());
+  status.set_highest_epoch(runtime_.backup.highest_epoch());
   status.set_map_version(cluster_map_.version());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   status.set_has_store_damage(has_latent_damage());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -10,6 +11,7 @@
 #include "chunk/retired_groups.h"
 #include "control/controller.h"
 #include "metadata/service.h"
+#include "protocol/recovery_epoch.h"
 #include "protocol/rpc.pb.h"
 #include "replication/pool_transport.h"
 #include "replication/replica_host.h"
@@ -105,6 +107,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   std::uint64_t start_id_ = loop_.generate_random();
   std::uint32_t feature_version_;
   std::uint64_t recorded_serial_lead_ = runtime_.backup.serial_lead();
+  // Every recovery exceeds kEpochOffset, so a lower serial needs no record.
+  std::uint64_t recorded_epoch_ = std::max(runtime_.backup.highest_epoch(), protocol::kEpochOffset);
 
   rpc::ConnectionPool pool_;
   rpc::Router router_;

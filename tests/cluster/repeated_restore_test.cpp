@@ -15,6 +15,8 @@
 #include "cluster/membership_fixture.h"
 #include "cluster/restore_fixture.h"
 #include "protocol/features.h"
+#include "protocol/recovery_epoch.h"
+#include "server/data_directory.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -65,6 +67,18 @@ class RepeatedRestoreTest : public testing::Test {
 
   ObjectId create_file(const std::string& name) {
     return get_value(create_client(cluster_)->create_file(kRootId, name)).attributes.id;
+  }
+
+  // Restores `backup` while a client that knows the current map and a new file keeps running.
+  void expect_restore_above_discarded_history(const fs::path& backup) {
+    const ObjectId discarded = create_file("discarded");
+    const auto client = create_client(cluster_, kAnyServer, 2s);
+    ASSERT_TRUE(wait_until([&] { return client->get_attributes(discarded).has_value(); }));
+    const std::uint64_t discarded_version = read_stored_map(cluster_, 1).version();
+    restore_backup(backup);
+    EXPECT_GT(create_file("new"), discarded);
+    ASSERT_GT(read_stored_map(cluster_, 1).version(), discarded_version);
+    EXPECT_TRUE(wait_until([&] { return client->lookup(kRootId, "new").has_value(); }));
   }
 
   RestorableCluster cluster_;
@@ -128,6 +142,51 @@ TEST_F(RepeatedRestoreTest, RestoreContinuesAboveTheSerialsOfACorrectedServerClo
   }
 }
 
+TEST_F(RepeatedRestoreTest, RunningClientFollowsARestoreAfterALeaderClockWeeksAhead) {
+  constexpr std::chrono::days kSkew(30);
+  const fs::path backup = create_backup();
+  restore_backup(backup);
+  const std::uint64_t version = read_stored_map(cluster_, 1).version();
+  advance_clock(kSkew);
+  ASSERT_TRUE(wait_until([&] {
+    return read_stored_map(cluster_, 1).version() > version + protocol::kRecoveryMargin;
+  }));
+  advance_clock(-kSkew);
+  expect_restore_above_discarded_history(backup);
+}
+
+TEST_F(RepeatedRestoreTest, RunningClientFollowsARestoreAfterARecoveryWithAClockAhead) {
+  const fs::path backup = create_backup();
+  for (const std::chrono::seconds skew : {2h, 40 * 365 * 24h}) {
+    cluster_.stop();
+    add_clock_skew(skew);
+    restore_backup(backup);
+    advance_clock(-skew);
+    ASSERT_NO_FATAL_FAILURE(expect_restore_above_discarded_history(backup)) << skew.count();
+  }
+}
+
+TEST_F(RepeatedRestoreTest, CountersIncreaseDecadesAfterTheFormatTime) {
+  advance_clock(std::chrono::years(57));
+  create_file("initial");
+  const fs::path backup = create_backup();
+  cluster_.start_servers({1});
+  for (int restore_count = 1; restore_count <= 3; ++restore_count) {
+    ASSERT_NO_FATAL_FAILURE(expect_restore_above_discarded_history(backup)) << restore_count;
+  }
+}
+
+TEST_F(RepeatedRestoreTest, RecoveryIsRefusedIfTheRecordedSerialsAreNearlyExhausted) {
+  cluster_.stop();
+  const FileSystemId file_system{read_stored_map(cluster_, 1).parameters().file_system_id()};
+  server::raise_serial_lead(server_directory_ / "server.backup", file_system, /*lead=*/0,
+                            protocol::kMaxRecoveryEpoch);
+  server::mark_data_directory_old(cluster_.get_data_path(1));
+  cluster_.start_servers({1});
+  EXPECT_THAT(run_admin_command(cluster_, {"force-recovery", "--accept-data-loss"}),
+              has_failure(1, "would exhaust or reuse them"));
+}
+
 // A client whose clock is a month ahead advances the serials after each backup.
 class FastClientRestoreTest : public RepeatedRestoreTest {
  protected:
@@ -154,6 +213,25 @@ TEST_F(FastClientRestoreTest, EachRestoreContinuesAboveTheDiscardedSerials) {
     const ObjectId discarded = create_file_after_fast_client();
     restore_backup(backup);
     EXPECT_GT(create_file("new"), discarded) << restore_count;
+    // A partition that is added later starts at this serial.
+    EXPECT_GT(read_stored_map(cluster_, 1).recovery_epoch() * protocol::kMaxSerialsPerMillisecond,
+              to_underlying(discarded));
+  }
+}
+
+TEST_F(FastClientRestoreTest, SerialsIncreaseAfterARecoveryWithAClockYearsAhead) {
+  constexpr std::chrono::years kSkew(6);
+  create_file("initial");
+  const fs::path backup = create_backup();
+  add_clock_skew(kSkew);
+  restore_backup(backup);
+  advance_clock(-kSkew);
+  for (int restore_count = 1; restore_count <= 4; ++restore_count) {
+    const std::uint64_t discarded = to_underlying(create_file_after_fast_client());
+    restore_backup(backup);
+    const std::uint64_t serial = to_underlying(create_file("new"));
+    EXPECT_GT(serial, discarded) << restore_count;
+    EXPECT_LT(serial, discarded + kSerialsPerSecond * (24h / 1s)) << restore_count;
   }
 }
 
@@ -165,22 +243,6 @@ TEST_F(KnownIssueFastClientRestoreTest, SerialsDecreaseIfEveryServerBackupIsRest
   const ObjectId discarded = create_file_after_fast_client();
   restore_backup(backup, {"data", "server.backup"});
   expect_known_issue(create_file("new") < discarded, "the serial is below a discarded one");
-}
-
-TEST_F(KnownIssueFastClientRestoreTest, SerialsDecreaseAfterARecoveryWithAClockYearsAhead) {
-  constexpr std::chrono::years kSkew(6);
-  create_file("initial");
-  const fs::path backup = create_backup();
-  add_clock_skew(kSkew);
-  restore_backup(backup);
-  advance_clock(-kSkew);
-  bool has_decreased = false;
-  for (int restore_count = 0; restore_count < 4 && !has_decreased; ++restore_count) {
-    const ObjectId discarded = create_file_after_fast_client();
-    restore_backup(backup);
-    has_decreased = create_file("new") < discarded;
-  }
-  expect_known_issue(has_decreased, "the serial is below a discarded one");
 }
 
 class KnownIssueLaggingSurvivorTest : public FastClientRestoreTest {
