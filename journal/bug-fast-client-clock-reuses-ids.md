@@ -36,5 +36,4 @@ a year would repeat ids. Ignoring the clocks of clients would repeat ids after a
 **Cost.** After a forced recovery, each shard writes `server.backup` about every 9 minutes while its serials skip; not measured. A
 recovery gives every recovered partition the highest lead.
 
-**Regression, open.** After a recovery whose clock was 6 years ahead, each restore adds those years again, until the lead is too high to
-record (`SerialsDecreaseAfterARecoveryWithAClockYearsAhead`). The rule is kept, because the bug that it fixes needs only 18 minutes.
+**Regression.** See [bug-recovery-epoch-decreases.md](bug-recovery-epoch-decreases.md).

@@ -26,6 +26,8 @@ No single cell shows a contradiction between cells, and a logged decision cannot
 | A row that is declared empty and has cells | Logged. The check saw only cached rows, so the replay after an abort passed it |
 | An id that is allocated before the root's | No root is created |
 
+A missing link, a missing orphan and an allocated root id passed silently at first, and now log an error.
+
 They were found by reading each invariant check, not by fuzzing. A peer can still replicate well-formed but false contents.
 
 **Tests.** `InconsistentMapTest`, `MalformedCommandTest`, `MalformedChunkCommandTest`, `MalformedSnapshotTest`, `GroupStoreTest`.

@@ -12,6 +12,7 @@
 #include "control/topology.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
+#include "raft/membership.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::control {
@@ -80,12 +81,30 @@ void add_recovery(const proto::ReplicaStatus& replica, GroupHealth& group) {
   group.has_lost_majority |= replica.is_comparing_logs() && replica.awaited_servers().empty();
 }
 
+// By group and server.
+using ReplicaTable =
+    absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, const proto::ReplicaStatus*>;
+
+bool lacks_answering_voters(const proto::GroupPlacement& placement, const ReplicaTable& replicas) {
+  const proto::ReplicaStatus* newest = &proto::ReplicaStatus::default_instance();
+  for (const std::uint32_t server : placement.servers()) {
+    const auto replica = replicas.find({placement.group(), server});
+    if (replica != replicas.end() &&
+        std::pair(replica->second->last_term(), replica->second->last_index()) >
+            std::pair(newest->last_term(), newest->last_index())) {
+      newest = replica->second;
+    }
+  }
+  const proto::Membership& membership = get_newest_membership(*newest);
+  return !membership.voters().empty() && !raft::has_majority(membership, [&](ServerId voter) {
+    return replicas.contains({placement.group(), to_underlying(voter)});
+  });
+}
+
 std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
                                          std::span<const ServerHealth> servers) {
   absl::flat_hash_map<std::uint32_t, const proto::ReplicaStatus*> leaders;
-  // By group and server.
-  absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, const proto::ReplicaStatus*>
-      replicas;
+  ReplicaTable replicas;
   std::set<std::uint32_t> recovering_servers;
   for (const ServerHealth& server : servers) {
     if (server.status.is_recovering()) recovering_servers.insert(server.info.id());
@@ -113,6 +132,7 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
       if (replica != replicas.end()) placed_replicas.emplace(server, replica->second);
     }
     group.answering_replica_count = static_cast<int>(placed_replicas.size());
+    group.lacks_answering_voters = lacks_answering_voters(*placement, replicas);
     group.digests = compare_digests(*placement, placed_replicas);
     if (!leaders.contains(placement->group())) continue;
     group.leader = *leaders[placement->group()];

@@ -42,6 +42,9 @@ struct GroupHealth {
   // Those of them that also hold every chunk, and whose servers are not recovering.
   std::vector<std::uint32_t> in_sync_servers;
   int answering_replica_count = 0;  // Among those of `placement.servers`.
+  // No majority of the voters in the newest log answers. A move adds a voter to
+  // `placement.servers`.
+  bool lacks_answering_voters = false;
   // The servers whose logs a recovering replica has yet to see.
   std::set<std::uint32_t> awaited_servers;
   // A recovering replica has seen all logs, and too few of them are intact to cover every commit.
@@ -54,7 +57,7 @@ struct GroupHealth {
   // True if an election can make the group available without any server returning.
   [[nodiscard]] bool has_answering_majority() const {
     return 2 * answering_replica_count > placement.servers_size() && awaited_servers.empty() &&
-           !has_lost_majority;
+           !has_lost_majority && !lacks_answering_voters;
   }
   [[nodiscard]] bool is_fully_replicated() const {
     return std::ssize(in_sync_servers) >= required_replica_count &&
@@ -80,6 +83,11 @@ struct ClusterHealth {
   // Returns null if the map has no such server.
   [[nodiscard]] const ServerHealth* find_server(ServerId id) const;
 };
+
+[[nodiscard]] inline const proto::Membership& get_newest_membership(
+    const proto::ReplicaStatus& replica) {
+  return replica.has_unapplied_membership() ? replica.unapplied_membership() : replica.membership();
+}
 
 enum class Counters : std::uint8_t { kInclude, kOmit };
 

@@ -61,11 +61,9 @@ ServerId choose_survivor(const Replicas& replicas) {
 }
 
 bool has_intact_majority(const Replicas& replicas, const proto::ReplicaStatus& newest) {
-  return raft::has_majority(
-      newest.has_unapplied_membership() ? newest.unapplied_membership() : newest.membership(),
-      [&](ServerId voter) {
-        return replicas.contains(voter) && !replicas.at(voter)->is_recovering();
-      });
+  return raft::has_majority(get_newest_membership(newest), [&](ServerId voter) {
+    return replicas.contains(voter) && !replicas.at(voter)->is_recovering();
+  });
 }
 
 // The other replicas become learners, so that they keep their logs and chunk files.

@@ -9,7 +9,14 @@
 
 namespace tetherfs::replication {
 
-enum class DiskRole : std::uint8_t { kLog, kStore, kStoreReader, kChunkWriter, kChunkReader };
+enum class DiskRole : std::uint8_t {
+  kLog,
+  kStore,
+  kStoreReader,
+  kSnapshotReader,
+  kChunkWriter,
+  kChunkReader
+};
 
 // Measures, in ticks of one shard, how long the current operation of each disk thread has run.
 // It causes no I/O, so it learns nothing about an idle disk.
@@ -41,6 +48,8 @@ class DiskMonitor {
     std::uint64_t finished_count = 0;
     std::uint32_t blocked_ticks = 0;
   };
+
+  [[nodiscard]] bool is_blocked_for(const Watch& watch, std::uint32_t tick_count) const;
 
   const ReplicationOptions& options_;
   const storage::ShardStore& store_;

@@ -64,7 +64,9 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
     if (!must_leave()) hit_probe<"replication.leader_left_stalled_disk">();
     const raft::ServerList successors = list_successors();
     if (!successors.empty() && lease_.end_leases(state_machine)) {
-      if (disk.is_stalled(DiskRole::kLog)) probe_follower_logs();
+      if (disk.is_stalled(DiskRole::kLog) || disk.is_stalled(DiskRole::kSnapshotReader)) {
+        probe_follower_logs();
+      }
       start_transfer(successors[transfer_count_ % successors.size()]);
     }
     return;
@@ -117,9 +119,14 @@ bool LeadershipPolicy::has_slow_disk(ServerId member) const {
   return replica_.shard.links.is_disk_slow(member, replica_.group);
 }
 
-// Without such a majority, another leader would wait for a slow disk too.
+// Without such a majority, another leader would wait for a slow disk too. This server counts if
+// its stalled snapshot thread may be what keeps a voter behind.
 bool LeadershipPolicy::has_healthy_majority() const {
+  const DiskMonitor& disk = replica_.shard.disk_monitor;
   return raft::has_majority(replica_.node.get_log().get_membership(), [&](ServerId voter) {
+    if (voter == replica_.shard.server) {
+      return disk.is_stalled(DiskRole::kSnapshotReader) && !disk.is_stalled(DiskRole::kLog);
+    }
     return can_take_over(voter) && !has_slow_disk(voter);
   });
 }

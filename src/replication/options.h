@@ -33,6 +33,8 @@ struct ReplicationOptions {
   std::uint32_t slow_disk_ticks = 10;
   std::uint32_t stalled_disk_ticks = 30;
   std::uint32_t disk_recovery_ticks = 120;
+  // Added to both thresholds for the snapshot thread, on which a scrub opens the whole store.
+  std::uint32_t snapshot_read_grace_ticks = 2400;
 
   // Each group compares the digests of its stores once in this period.
   runtime::Duration scrub_period = std::chrono::weeks(1);

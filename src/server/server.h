@@ -111,7 +111,8 @@ class Server {
   ServerRuntime runtime_;
   DiskStateFile disk_state_{runtime_};
   DiskExecutors executors_{runtime_.log_executor, runtime_.store_write_executor,
-                           runtime_.store_read_executors, runtime_.chunk_executors};
+                           runtime_.store_read_executors, runtime_.store_snapshot_executor,
+                           runtime_.chunk_executors};
   std::unique_ptr<runtime::Disk> chunk_disk_;
   storage::WriteAheadLog log_;
   storage::StoreWriter store_writer_;

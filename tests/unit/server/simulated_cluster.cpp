@@ -95,6 +95,11 @@ void SimulatedCluster::restart_server(std::uint32_t server, std::string old_disk
       .store_sync_executor = store_executor,
       .chunk_executors = {.writers = {&process.create_executor(), &process.create_executor()},
                           .readers = {&process.create_executor()}}};
+  if (machine.is_snapshot_executor_stalled) {
+    simulation::SimulatedExecutor& executor = process.create_executor();
+    executor.set_paused(true);
+    runtime.store_snapshot_executor = &executor;
+  }
   runtime.old_disk_evidence = std::move(old_disk_evidence);
   runtime.restart_server = [this, server, &process] {
     process.crash();

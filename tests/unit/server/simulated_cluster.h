@@ -26,6 +26,7 @@ struct Machine {
   std::optional<simulation::Process> process;
   std::optional<Server> server;
   runtime::Duration wall_offset{};
+  bool is_snapshot_executor_stalled = false;
 };
 
 // A block-level snapshot of a Machine.
@@ -67,6 +68,10 @@ class SimulatedCluster {
   // Takes effect when the server next starts.
   void set_wall_offset(std::uint32_t server, runtime::Duration offset) {
     machines_.at(server).wall_offset = offset;
+  }
+  // Takes effect when the server next starts.
+  void stall_snapshot_executor(std::uint32_t server) {
+    machines_.at(server).is_snapshot_executor_stalled = true;
   }
   void step_wall_clock(std::uint32_t server, runtime::Duration offset) {
     machines_.at(server).process->get_clock().set_wall_offset(offset);
