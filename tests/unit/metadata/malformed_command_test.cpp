@@ -27,7 +27,7 @@ class MalformedCommandTest : public PartitionTest {
     spdlog::set_default_logger(std::make_shared<spdlog::logger>(
         "", std::make_shared<spdlog::sinks::ostream_sink_mt>(log_output_)));
   }
-  ~MalformedCommandTest() override { spdlog::set_default_logger(previous_logger_); }
+  void TearDown() override { spdlog::set_default_logger(previous_logger_); }
 
   std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
   std::ostringstream log_output_;
