@@ -18,5 +18,8 @@ a SIGKILL for an exiting process, so it looks like one that has finished its par
 **Test.** `SecondOutputOfAFailedProcessDoesNotOverwriteARerunInPlace`, `BlockedCloseOfARunningProcessKeepsWritesAfterAnUnseenTruncation`,
 `BlockedCloseDoesNotOverwriteATruncatingRerun`, `OverdueWritesToAnOpenFileDoNotOverwriteATruncatingRerun`.
 
+Commit 35a073d gave the test of a running process a gap of 3 s between the truncation and the write. It has its original timing again,
+and the variant with the gap is `BlockedCloseKeepsTheWritesOfAnExitedThreadAfterAnUnseenTruncation`.
+
 **Cost.** Not measured: a timer per written descriptor, which ends a partial block once a second. A process that fails in an outage loses
 its unclosed writes to a file that another client changes. A running writer without `O_APPEND` gets `EIO` if its file is truncated in an outage.

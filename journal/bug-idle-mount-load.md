@@ -9,4 +9,4 @@ Found by an independent tester (a model): an idle mount with 50,000 open files c
 
 A mount is idle after 30 s without an upcall. It then also resolves its working directories only once in 20 s.
 
-`InodePollingTest` covers the idle interval. The limit on sizes has no test, because it needs over 5,000 files that are a minute old.
+`InodePollingTest` covers the idle interval. `SizePollerTest` covers the limit on sizes, with 10,000 files in virtual time.

@@ -9,6 +9,7 @@
 **Fix.** In an exchange, a reported position beyond the server's log marks the disk as old. The server misses the rollback if its log
 passes that position before its first exchange.
 
-**Test.** `ReportOfALaterLogPositionOfTheCurrentBootStartsARecovery`.
+**Test.** `ReportOfALaterLogPositionOfTheCurrentBootStartsARecovery`. On real servers, `RestoredMemoryTest` pauses one and sends
+a peer a later log position in its name, as the lost history would have done.
 
 **Cost.** None.

@@ -13,3 +13,8 @@ Each was seen once or only read. Those that became fixes have a file of their ow
 | A cut-off server accepts a revoked key | Reproduced (`KnownIssueServerTest.IsolatedServerAcceptsARevokedKey`). Without a message it cannot know of the revocation, so it would have to refuse every key, and with them `status` and `force-recovery`. It learns from any server that it reaches. While it reaches none, it serves only its map, its status and chunks |
 | A server's request to abort an attempt that its home partition has committed stops that partition's replicas | True by reading. No release sends one, and a replica that continued would apply half of an operation |
 | A mutation that returned `kOutcomeUnknown` applies after a later read | True: a leader answers reads under its lease while an entry awaits its followers. That is linearizable, but the manual advised reading before calling again. It now advises calls without a timeout |
+| A process that is blocked in its exit loses its buffers when another process's lock expires | No. The entry predates [write origins](bug-fence-decided-at-commit.md), which identify a writer when its write is accepted (`ExpiryKeepsTheWritesOfAnotherProcessThatIsBlockedInItsExit`) |
+| An earlier release publishes a file with unstored writes | Reproduced with a mount of 41a3df7, as the writer and as the publisher. The suite runs no earlier release, so `KnownIssuePublicationTest` sends only its form of the rename |
+| An earlier release's root-squashed mount gets `EIO` during a `chmod` | Not reproduced in 3,016 reads on a mount of 41a3df7. It stays a known issue, because [the first case](bug-chmod-fails-squashed-read.md) failed only about one read in a thousand |
+| A paused opener of LMDB loses a commit if `lock.mdb` was empty | With LMDB's system calls, it maps old pages of the data file under its exclusive lock (`KnownIssueLmdbTest`). LMDB itself was not run |
+| A starved caller in another PID namespace restores an old size | Reproduced on a covered mount (`KnownIssueOldSizeTest`). The case after 2 s was not run: it needs a runnable thread that gets no processor for that long, which would starve other tests too |
