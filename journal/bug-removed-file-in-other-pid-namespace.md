@@ -15,7 +15,9 @@ within 5 s may be opened for 5 s, even if it is removed. Any other removed file 
 Counting the outstanding refusals would be tighter, but two `open` calls that are refused for one file look like the two attempts of one handle.
 Their repetitions would then get `ESTALE`.
 
-A handle therefore still opens a file that was looked up and removed just after a refusal for the same name (`KnownIssueOrphanOpenTest`). It also opens a removed
+A repetition has the uid of the refused call, so only that user's lookups count (`HandleIsStaleAfterAnotherUsersRefusalForTheSameName`).
+
+A handle still opens a file that a user looked up just after its own refusal for the same name, and that was then removed (`KnownIssueOrphanOpenTest`). It also opens a removed
 directory, as `..` must.
 
 ## Test

@@ -3,6 +3,7 @@
 #include "cluster/kernel_handle.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_name_fixture.h"
+#include "cluster/run_as.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -22,6 +23,16 @@ class MountOrphanOpenTest : public MountNameTest {
 
 TEST_F(MountOrphanOpenTest, HandleOfARemovedFileIsStale) {
   for (const char* name : {"first", "second"}) EXPECT_EQ(try_open_removed_file(name), ESTALE);
+}
+
+TEST_F(MountOrphanOpenTest, HandleIsStaleAfterAnotherUsersRefusalForTheSameName) {
+  write_text_file(b / "file", "");
+  const FileDescriptor removed_file = open_file(a / "file", O_PATH);
+  std::filesystem::remove(b / "file");
+  run_as({.uid = 1001, .gid = 2001}, [&] {
+    ASSERT_EQ(try_open(fmt::format("/proc/self/fd/{}", removed_file.get()), O_RDONLY), ESTALE);
+  });
+  EXPECT_EQ(try_open_removed_file("file"), ESTALE);
 }
 
 TEST_F(MountOrphanOpenTest, ConcurrentOpensSucceedWhileTheNameIsReplaced) {

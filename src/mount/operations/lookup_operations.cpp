@@ -67,7 +67,8 @@ fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, Object
   // because only its next lookup can be the target.
   if (upcall.get_thread() == kUnknownThread || !existing_node) nodes.pin_node(node, entry);
   if (upcall.get_thread() == kUnknownThread) {
-    upcall.get_state().orphan_opens.record_lookup(node, entry.name);
+    upcall.get_state().orphan_opens.record_lookup(node, entry.name,
+                                                  fuse_req_ctx(upcall.get_request())->uid);
   }
   return node == find_rename_source(upcall, entry) ? nodes.add_alias(object) : node;
 }

@@ -35,8 +35,9 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
 // also opens as "..".
 Task<bool> is_orphan_refused(const Upcall& upcall, Attributes orphan) {
   if (upcall.get_thread() == kUnknownThread) {
-    co_return orphan.type != ObjectType::kDirectory&& upcall.get_state().orphan_opens.record_open(
-                                 upcall.get_header().node);
+    if (orphan.type == ObjectType::kDirectory) co_return false;
+    co_return upcall.get_state().orphan_opens.record_open(upcall.get_header().node,
+                                                          fuse_req_ctx(upcall.get_request())->uid);
   }
   const SystemCall call = co_await wait_for_system_call(upcall);
   if (call.number == SYS_open_by_handle_at) co_return true;

@@ -12,23 +12,23 @@ constexpr std::chrono::seconds kRepetitionTimeout{5};
 
 }  // namespace
 
-void OrphanOpenFilter::record_lookup(fuse_ino_t node, std::string_view name) {
+void OrphanOpenFilter::record_lookup(fuse_ino_t node, std::string_view name, uid_t uid) {
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   Lookup& lookup = lookups_[node];
   lookup.name_hash = absl::HashOf(name);
-  const auto deadline = repetition_deadlines_.find(lookup.name_hash);
+  const auto deadline = repetition_deadlines_.find({lookup.name_hash, uid});
   if (deadline != repetition_deadlines_.end() && now < deadline->second) {
     lookup.open_deadline = now + kRepetitionTimeout;
   }
 }
 
-bool OrphanOpenFilter::record_open(fuse_ino_t node) {
+bool OrphanOpenFilter::record_open(fuse_ino_t node, uid_t uid) {
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   const auto lookup = lookups_.find(node);
   if (lookup == lookups_.end()) return true;
   if (now < lookup->second.open_deadline) return false;
   absl::erase_if(repetition_deadlines_, [now](const auto& name) { return name.second <= now; });
-  repetition_deadlines_[lookup->second.name_hash] = now + kRepetitionTimeout;
+  repetition_deadlines_[{lookup->second.name_hash, uid}] = now + kRepetitionTimeout;
   return true;
 }
 
