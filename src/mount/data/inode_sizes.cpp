@@ -31,6 +31,8 @@ constexpr std::chrono::microseconds kRetryInterval{200};
 // truncation or fallocate discards all of them while it waits for the page of the READ, which then
 // has to fail.
 constexpr int kMaxReadAttempts = 200;
+// Limits the delay of an append while READs of its file keep arriving.
+constexpr int kMaxReaderPollCount = 50;
 // Per inode and list. The least recent thread is forgotten.
 constexpr std::size_t kMaxThreadCount = 256;
 const Context kDaemonContext{.timeout = std::nullopt};
@@ -136,6 +138,7 @@ struct InodeSizes::Inode {
   std::list<ReplacedSize> replaced_sizes;  // By synchronize, since the last write.
   // read(2) takes its pages before it reads the size, so these may have an evicted page.
   std::vector<pid_t> readers;
+  std::uint64_t page_read_count = 0;
   std::list<std::pair<std::uint64_t, std::uint64_t>> held_reads;  // Begin and end offsets.
   FifoMutex mutex;
   // An eviction or a lock barrier has ended, a reply is confirmed, a READ is held or a truncation
@@ -326,18 +329,25 @@ Task<Result<Attributes>> InodeSizes::run_truncation(fuse_ino_t node, std::uint64
   co_return file;
 }
 
-Task<void> InodeSizes::prepare_direct_write(fuse_ino_t node, std::uint64_t end_offset,
-                                            pid_t thread) {
+Task<void> InodeSizes::prepare_direct_write(fuse_ino_t node, std::uint64_t end_offset, pid_t thread,
+                                            bool is_beyond_end) {
   const InodePointer inode = get_inode(node);
   // An earlier WRITE may be part of the same write(2).
   if (inode->locked_call != LockedCall::kWrite) inode->finish_locked_call();
   std::erase(inode->installers, thread);
   FifoMutex::Guard guard;
-  if (inode->mutex.is_locked() || inode->padding_end_offset > inode->size) {
+  if (is_beyond_end || inode->mutex.is_locked() || inode->padding_end_offset > inode->size) {
     guard = co_await inode->mutex.lock();
   }
-  while (end_offset > inode->size && has_installers(*inode)) {
+  for (int poll_count = 0;; ++poll_count) {
+    // The writer locks the pages of its range before it raises the size. Behind a held READ, it
+    // would do so after lower_size, and expose the padding of that READ.
+    bool has_reads = false;
+    if (is_beyond_end && poll_count < kMaxReaderPollCount)
+      has_reads = co_await has_cached_reads(inode);
+    if (!has_reads && (end_offset <= inode->size || !has_installers(*inode))) break;
     guard.reset();
+    if (has_reads) co_await runtime::sleep_for(loop_, kRetryInterval);
     co_await wait_for_installers(inode);
     guard = co_await inode->mutex.lock();
   }
@@ -345,6 +355,8 @@ Task<void> InodeSizes::prepare_direct_write(fuse_ino_t node, std::uint64_t end_o
   if (end_offset > inode->size && inode->padding_end_offset > inode->size) {
     co_await raise_size(inode, end_offset, guard);
   }
+  // A GETATTR that waits for the mutex must lower the size before its caller sends a READ.
+  if (is_beyond_end) inode->applied_query_number = 0;
   prepare_cached_write(node, end_offset, thread);
 }
 
@@ -380,6 +392,7 @@ Task<Result<std::string>> InodeSizes::read_pages(fuse_ino_t node, ObjectId file,
                                                  pid_t thread, ReadFunction read) {
   const InodePointer inode = get_inode(node);
   record_reader(node, thread);
+  ++inode->page_read_count;
   auto data = co_await read();
   if (!data || inode->try_fill_pages(offset, length, *data,
                                      inode->is_exact() && !inode->mutex.is_locked())) {
@@ -494,6 +507,16 @@ Task<bool> InodeSizes::wait_for_unobserved_installer(InodePointer inode,
   }
   if (!inode->has_lock_barrier) co_return true;
   co_return co_await inode->changed.wait(deadline);
+}
+
+// After false, each reader has returned or waits for the mutex in a GETATTR.
+Task<bool> InodeSizes::has_cached_reads(InodePointer inode) {
+  if (page_cache_.has_page_upcalls(inode->node)) co_return true;
+  const std::uint64_t initial_count = inode->page_read_count;
+  co_await control_.wait_for_threads(inode->readers);
+  // The event loop meanwhile receives the READ for which a reader sleeps.
+  co_await control_.wait_for_threads(inode->readers);
+  co_return inode->page_read_count != initial_count;
 }
 
 // A writer may sleep before it raises the size, in the next WRITE of the same write(2).

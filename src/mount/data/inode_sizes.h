@@ -85,7 +85,9 @@ class InodeSizes {
   // Runs `truncation`, which sets the file's size to `size`.
   Task<Result<Attributes>> run_truncation(fuse_ino_t node, std::uint64_t size, pid_t thread,
                                           Task<Result<Attributes>> truncation);
-  Task<void> prepare_direct_write(fuse_ino_t node, std::uint64_t end_offset, pid_t thread);
+  // `is_beyond_end` is true if `end_offset` is known to exceed the size of the file.
+  Task<void> prepare_direct_write(fuse_ino_t node, std::uint64_t end_offset, pid_t thread,
+                                  bool is_beyond_end);
   void prepare_cached_write(fuse_ino_t node, std::uint64_t end_offset, pid_t thread);
   // `mode` is that of fallocate(2).
   Task<void> prepare_allocation(fuse_ino_t node, int mode, std::uint64_t offset,
@@ -128,6 +130,7 @@ class InodeSizes {
   Task<bool> wait_for_unobserved_installer(InodePointer inode, runtime::MonotonicTime deadline);
 
   // These require the mutex. After Step::kRetry or false, the caller must release it.
+  Task<bool> has_cached_reads(InodePointer inode);
   Task<void> wait_for_lock_holder(InodePointer inode);
   Task<Step> lower_size(InodePointer inode, std::uint64_t size, pid_t thread);
   Task<bool> raise_size(InodePointer inode, std::uint64_t size, FifoMutex::Guard guard,

@@ -213,12 +213,14 @@ Task<Result<void>> OpenFile::write_directly(Context context, pid_t thread, std::
   }
   // Other descriptors must not keep reading the old bytes from the page cache.
   co_await page_cache_.evict(id_, offset, length);
+  bool is_beyond_end = false;
   if (status && (request.flags & O_APPEND) != 0 && page_cache_.may_have_pages(node_)) {
     // After another client's truncation, the data may lie below `offset`.
     const auto file = co_await client_.get_attributes(get_context(), id_, Via::kDescriptor);
+    is_beyond_end = file && file->size < offset + length;
     if (!file || file->size != offset + length) co_await page_cache_.evict(id_);
   }
-  if (status) co_await sizes_.prepare_direct_write(node_, offset + length, thread);
+  if (status) co_await sizes_.prepare_direct_write(node_, offset + length, thread, is_beyond_end);
   co_return status;
 }
 
