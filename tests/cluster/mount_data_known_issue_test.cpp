@@ -77,10 +77,7 @@ TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMapped
   write_text_file(a / "input", expected);
   write_text_file(a / "output", std::string(expected.size(), '.'));
   const SharedMapping mapping(open_file(a / "output", O_RDWR), expected.size());
-  const std::jthread opener = start_loop([&] {
-    const SharedMapping other_mapping(open_file(a / "output", O_RDWR), 1);
-    usleep(1000);
-  });
+  const std::jthread opener = start_mapping_loop(a / "output");
   ASSERT_EQ(run_io_uring(IORING_OP_READ, open_file(a / "input", O_RDONLY), mapping.get_bytes()),
             expected.size());
   expect_known_race(mapping.get_bytes().find('.') != std::string_view::npos,
