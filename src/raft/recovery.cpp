@@ -178,16 +178,21 @@ void Node::advance_comparison() {
   }
 
   const ServerList awaited = list_awaited_members();
-  const bool covers_every_commit = absl::c_all_of(newest.memberships(), [&](const auto& members) {
-    return awaited.empty() ? has_intact_member_in_every_quorum(members)
-                           : has_intact_majority(members);
-  });
-  if (!covers_every_commit) return;
-  if (!awaited.empty() && !comparison_->has_started_term) {
+  const bool covers_every_quorum =
+      awaited.empty() && absl::c_all_of(newest.memberships(), [&](const auto& members) {
+        return has_intact_member_in_every_quorum(members);
+      });
+  // This suffices even if all members have answered, or the recovering learners of two voters would
+  // wait for each other.
+  const bool is_majority_intact = absl::c_all_of(
+      newest.memberships(), [&](const auto& members) { return has_intact_majority(members); });
+  if (!covers_every_quorum && !is_majority_intact) return;
+  if (!covers_every_quorum && !comparison_->has_started_term) {
     // A new term costs an election, so the remaining members get time to connect.
     const bool can_expect_response =
-        comparison_->tick_count < 2 * options_.election_timeout_ticks ||
-        absl::c_all_of(awaited, [&](ServerId member) { return is_reachable(member); });
+        !awaited.empty() &&
+        (comparison_->tick_count < 2 * options_.election_timeout_ticks ||
+         absl::c_all_of(awaited, [&](ServerId member) { return is_reachable(member); }));
     if (!can_expect_response) start_comparison_in_new_term();
     return;
   }

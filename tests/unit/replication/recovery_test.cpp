@@ -174,6 +174,50 @@ TEST_F(RecoveryTest, ClusterWhoseDisksAreAllCopiesNeedsAForcedRecovery) {
   }
 }
 
+// After a forced recovery, server 2 is promoted before the other learners have compared their logs.
+// The parameter is the replica count.
+class LateLearnersTest : public RecoveryTest, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  void SetUp() override {
+    start_cluster({.server_count = GetParam()});
+    ASSERT_TRUE(cluster->commit_commands(5));
+    crash_all_servers();
+    for (const ServerId server : cluster->get_servers()) cluster->mark_disk_old(server);
+    for (const ServerId server : {kServer1, kServer2}) cluster->start_server(server);
+    run_for(1s);
+    ASSERT_TRUE(force_recovery(kServer1,
+                               {cluster->get_servers().begin() + 1, cluster->get_servers().end()}));
+    ASSERT_TRUE(cluster->wait_until([&] {
+      return cluster->get_replica(kServer2).get_status().membership().voters_size() == 2;
+    }));
+    ASSERT_TRUE(cluster->commit_commands(5));
+  }
+
+  void start_stopped_servers() {
+    for (const ServerId server : cluster->get_servers()) {
+      if (!cluster->is_running(server)) cluster->start_server(server);
+    }
+  }
+};
+
+TEST_P(LateLearnersTest, RecoverFromBothVotersInANewTerm) {
+  const Term term = cluster->get_replica(kServer1).get_status().term();
+  start_stopped_servers();
+  expect_recovery();
+  EXPECT_TRUE(cluster->wait_until([&] { return cluster->is_move_complete(kGroup); }));
+  EXPECT_GT(cluster->get_replica(kServer1).get_status().term(), term);
+}
+
+// Server 2 and a learner could have committed that learner's promotion, and further entries.
+TEST_P(LateLearnersTest, KeepWaitingIfAVoterIsWiped) {
+  wipe_disk(kServer2);
+  start_stopped_servers();
+  expect_lost_majority(kServer2);
+  expect_lost_majority(kServer3);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, LateLearnersTest, testing::Values(4, 5));
+
 TEST_F(RecoveryTest, GroupWhoseCopiesAreAllEmptyNeverRestarts) {
   start_cluster();
   for (const ServerId server : cluster->get_servers()) wipe_disk(server);
