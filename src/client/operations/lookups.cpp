@@ -1,6 +1,5 @@
 #include "client/operations/lookups.h"
 
-#include <limits>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -139,8 +138,10 @@ Task<Result<proto::ReadReply>> read_object(Session& session, const Call& call, O
   co_return reply;
 }
 
-// For an object that had the name during this call and has lost it since.
+// For an object that had the name during this call and has lost it since. CONTENT gives
+// Error::kNotFound unless the file's partition knows that the content is still that of the name.
 Task<Result<proto::ReadReply>> read_replaced_object(Session& session, const Call& call,
+                                                    ObjectId directory, std::string_view name,
                                                     ObjectId object, Detail detail) {
   const bool needs_content = detail == proto::LookupRequest::CONTENT;
   const auto attributes = co_await get_attributes(session, call, object, Via::kDescriptor,
@@ -149,7 +150,9 @@ Task<Result<proto::ReadReply>> read_replaced_object(Session& session, const Call
   Result<proto::ReadReply> reply;
   protocol::encode(*attributes, *reply->mutable_attributes());
   if (needs_content) {
-    reply = co_await read_extents(session, call, object, 0, kMaxFileBytes, Via::kDescriptor);
+    proto::ReadRequest request = make_named_read_request(directory, name);
+    request.MergeFrom(make_read_request(object, 0, kMaxFileBytes, Via::kDescriptor));
+    reply = co_await send_read(session, call, std::move(request));
   }
   if (reply)
     reply->mutable_attributes()->set_link_count(attributes->type == ObjectType::kDirectory ? 2 : 1);
@@ -164,16 +167,11 @@ Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call,
   for (int stale_count = 0;; ++stale_count) {
     std::optional<EntryTarget> target = find_cached_entry(session, call, directory, name);
     if (target && target->is_absent()) co_return Error::kNotFound;
-    const bool accepts_replaced_object = stale_count >= kMaxStaleTargetCount;
-    std::int64_t max_modification_time = std::numeric_limits<std::int64_t>::max();
     // Within one partition, the entry and its object are read at one instant.
-    if (!target || get_partition(target->id) == get_partition(directory) ||
-        accepts_replaced_object) {
+    if (!target || get_partition(target->id) == get_partition(directory)) {
       auto reply = co_await send_lookup(session, call, directory, {&name, 1}, detail);
       if (!reply) co_return reply.error();
       target = decode_target(reply->entry());
-      if (reply->has_directory_change_time())
-        max_modification_time = reply->directory_change_time();
       if (target->type == ObjectType::kFile && session.get_cache().is_enabled()) {
         session.get_cache().get_release_policy().record_fetch({directory, target->cookie},
                                                               target->id);
@@ -190,11 +188,8 @@ Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call,
     auto content = co_await read_object(session, call, directory, name, *target, detail);
     const bool has_lost_name =
         content.has_error(Error::kStale) || content.has_error(Error::kNotFound);
-    if (has_lost_name && accepts_replaced_object) {
-      content = co_await read_replaced_object(session, call, target->id, detail);
-      if (content && content->attributes().modification_time() > max_modification_time) {
-        content = Error::kNotFound;
-      }
+    if (has_lost_name && stale_count >= kMaxStaleTargetCount) {
+      content = co_await read_replaced_object(session, call, directory, name, target->id, detail);
     }
     // The file may have been written after it lost the name.
     if (content.has_error(Error::kNotFound)) {

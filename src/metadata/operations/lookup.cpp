@@ -59,9 +59,6 @@ Result<void> lookup_path(const proto::LookupRequest& request, View& view,
   const auto directory =
       view.read_directory_for_entry(ObjectId{request.directory()}, request.name());
   if (!directory) return directory.error();
-  if (request.detail() == proto::LookupRequest::CONTENT) {
-    reply.set_directory_change_time(protocol::encode_time(directory->change_time));
-  }
   proto::Entry& entry = *reply.mutable_entry();
   read_entry(view, directory->id, request.name(), entry);
   for (const std::string& name : request.further_names()) {

@@ -28,12 +28,22 @@ Result<void> get_attributes(const proto::GetAttributesRequest& request, View& vi
   return {};
 }
 
+bool matches_required_name(const proto::ReadRequest& request, const PartitionState& state,
+                           const Object& file) {
+  const Link link{ObjectId{request.required_directory()}, request.required_name()};
+  if (state.objects.has_link(file, link)) return true;
+  if (!request.via_descriptor()) return false;
+  // `file` may include a pending commit, whose intent excludes writes until it is applied.
+  const auto applied_file = state.objects.find(file.id);
+  return applied_file && (state.objects.has_link(*applied_file, link) ||
+                          state.link_changes.is_unmodified_since_removal(*applied_file, link));
+}
+
 Result<void> read_file(const proto::ReadRequest& request, View& view, proto::ReadReply& reply) {
   const auto file = view.read_file(ObjectId{request.object()}, get_via(request), kAccessRead);
   if (!file) return file.error();
   if (request.required_directory() != 0 &&
-      !view.get_state().objects.has_link(
-          *file, {ObjectId{request.required_directory()}, request.required_name()})) {
+      !matches_required_name(request, view.get_state(), *file)) {
     return Error::kNotFound;
   }
   protocol::encode(*file, *reply.mutable_attributes());

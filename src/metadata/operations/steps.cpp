@@ -120,15 +120,20 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
   if (const auto* creation = step.get_if<Step::CreateDirectory>()) {
     return state.objects.put(make_directory(object->id, *creation, point.time));
   }
+  const Link* removed_link = nullptr;
   if (const auto* addition = step.get_if<Step::AddLink>()) {
     state.objects.add_link(*object, addition->link);
   } else if (const auto* move = step.get_if<Step::MoveLink>()) {
+    removed_link = &move->old_link;
     state.objects.move_link(*object, move->old_link, move->new_link);
   } else {
-    state.objects.remove_link(*object, std::get<Step::RemoveLink>(step.kind).link);
+    removed_link = &std::get<Step::RemoveLink>(step.kind).link;
+    state.objects.remove_link(*object, *removed_link);
     if (object->is_orphan()) state.orphans.push({point.index, object->id});
   }
+  const Timestamp previous_change_time = object->change_time;
   mark_changed(*object, point.time);
+  state.link_changes.record_change(*object, previous_change_time, removed_link);
   state.objects.put(*object);
 }
 

@@ -8,6 +8,7 @@
 #include "metadata/state/object_table.h"
 #include "metadata/state/orphan_queue.h"
 #include "metadata/state/receipt_table.h"
+#include "metadata/state/recent_link_changes.h"
 #include "metadata/state/session_table.h"
 #include "metadata/state/xattr_table.h"
 #include "protocol/cluster.pb.h"
@@ -73,6 +74,7 @@ struct PartitionState {
   IntentTable intents;
   ReceiptTable receipts;
   CommitTable commits;
+  RecentLinkChanges link_changes;  // Not replicated.
 };
 
 // The log entry that is being applied.

@@ -82,7 +82,7 @@ std::optional<Result<FileContent>> read_slowly(std::optional<Timestamp> modifica
   std::optional<Result<FileContent>> content;
   runtime::TaskScope scope;
   scope.spawn(read_once(reader, content));
-  for (int version = 1; version < 10000 && !content; ++version) {
+  for (int version = 1; version < 2000 && !content; ++version) {
     reader.get_process().pause();
     const ObjectId replaced_file = std::exchange(file, publish_version(version));
     if (version < 200) {
@@ -99,13 +99,47 @@ TEST(ReadFileRaceTest, SlowReaderGetsTheFirstReplacedFileThatIsUnmodified) {
   EXPECT_EQ(read_slowly(std::nullopt).value().value().data, "complete");
 }
 
-TEST(KnownIssueReadFileRaceTest, SlowReaderGetsARewrittenFileWithAnOldTime) {
-  EXPECT_EQ(read_slowly(Timestamp(1s)).value().value().data, "partial.");
+TEST(ReadFileRaceTest, SlowReaderGetsNoRewrittenFileWithAnOldTime) {
+  EXPECT_EQ(read_slowly(Timestamp(1s)).value().value().data, "complete");
 }
 
-TEST(KnownIssueReadFileRaceTest, SlowReaderFailsIfEveryFileHasAFutureTime) {
-  EXPECT_TRUE(
-      read_slowly(Timestamp(std::chrono::years(200))).value().has_error(Error::kUnavailable));
+TEST(ReadFileRaceTest, SlowReaderSucceedsIfEveryFileHasAFutureTime) {
+  EXPECT_EQ(read_slowly(Timestamp(std::chrono::years(200))).value().value().data, "complete");
+}
+
+// Each replaced file loses its last name: at the rename, or at an unlink after an exchange.
+TEST(ReadFileRaceTest, SlowReaderSucceedsWhileTemporaryFilesAreRenamedOverTheName) {
+  for (const RenameMode mode : {RenameMode::kReplace, RenameMode::kExchange}) {
+    SimulatedCluster cluster;
+    simulation::Simulation& simulation = cluster.get_simulation();
+    const auto writer = cluster.create_client();
+    const auto run_call = [&](auto task) { return simulation.run_task(std::move(task)); };
+    const ObjectId scratch =
+        run_call(writer->create_directory({}, kRootId, "scratch", {.partition = 1})).value().id;
+    const auto publish_file = [&](RenameMode rename_mode) {
+      const ObjectId file =
+          run_call(writer->create_file({}, scratch, "temporary", {})).value().attributes.id;
+      EXPECT_TRUE(
+          run_call(writer->write({}, file, 0, "complete", Via::kHandle)) &&
+          run_call(writer->rename({}, scratch, "temporary", kRootId, "current", rename_mode)));
+      if (rename_mode == RenameMode::kReplace) return;
+      EXPECT_TRUE(run_call(writer->unlink({}, scratch, "temporary")));
+    };
+    publish_file(RenameMode::kReplace);
+    RemoteClient reader(cluster);
+    std::optional<Result<FileContent>> content;
+    runtime::TaskScope scope;
+    scope.spawn(read_once(reader, content));
+    int rename_count = 0;
+    for (; rename_count < 2000 && !content; ++rename_count) {
+      reader.get_process().pause();
+      publish_file(mode);
+      reader.get_process().resume();
+      simulation.run_for(100us);
+    }
+    EXPECT_GT(rename_count, 32) << "the reader has not lost 16 races of two requests each";
+    EXPECT_EQ(content.value().value().data, "complete");
+  }
 }
 
 }  // namespace
