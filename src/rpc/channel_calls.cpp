@@ -24,6 +24,11 @@ constexpr runtime::Duration kSaturationDuration = std::chrono::seconds(1);
 constexpr runtime::Duration kMaxThinkTime = std::chrono::microseconds(300);
 // For Request.expiry_milliseconds. TCP may deliver a request long after its caller was killed.
 constexpr runtime::Duration kMutationLifetime = std::chrono::seconds(2);
+constexpr runtime::Duration kMaxUploadGracePeriod = std::chrono::seconds(5);
+
+bool is_upload(const proto::Request& request) {
+  return request.write_chunk().data().size() >= kLargeRequestBytes;
+}
 
 // Other clients wait for these, or a lease depends on them.
 bool is_urgent(const proto::Request& request) {
@@ -52,6 +57,7 @@ Channel::~Channel() {
 }
 
 Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTime deadline) {
+  if (has_only_abandoned_uploads()) close_connection();
   if (!connect()) co_return refusal_.empty() ? Error::kUnavailable : Error::kIncompatible;
   const MonotonicTime now = loop_.get_monotonic_time();
   const bool is_suspected = server_.is_suspected(now);
@@ -137,6 +143,7 @@ void Channel::transmit(PendingCall& call, MonotonicTime now) {
   call.request.set_expiry_milliseconds(local_expiry);
   if (!is_sent) return finish_call(call, Error::kInvalidArgument);
   call.transmit_time = now;
+  has_sent_upload_ |= is_upload(call.request);
   if (std::cmp_greater_equal(call.request.GetCachedSize(), kLargeRequestBytes)) {
     yield_timer_.start_at(now, [this] { send_waiting_calls(loop_.get_monotonic_time()); });
   }
@@ -199,6 +206,23 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
   finish_call(call, std::move(response));
 }
 
+// Returns the time for which the server has been receiving the oldest upload, up to a limit. On a
+// link that is so slow, one TCP retransmission can exceed the silence timeout.
+runtime::Duration Channel::get_upload_grace_period() const {
+  if (!has_sent_upload_) return {};
+  for (const auto& [call_id, call] : sent_calls_) {
+    if (is_upload(call->request) && progress_time_ > call->send_time) {
+      return std::min(progress_time_ - call->send_time, kMaxUploadGracePeriod);
+    }
+  }
+  return {};
+}
+
+// Their bytes would compete with the retries for the link. Only closing the connection drops them.
+bool Channel::has_only_abandoned_uploads() const {
+  return has_sent_upload_ && !has_calls() && get_queued_bytes() >= kCongestedQueueBytes;
+}
+
 // Retransmits in the order of call ids, because the server executes only ids that rise.
 void Channel::service_calls() {
   const MonotonicTime now = loop_.get_monotonic_time();
@@ -206,7 +230,11 @@ void Channel::service_calls() {
   for (auto entry = sent_calls_.begin(); entry != sent_calls_.end();) {
     const auto [call_id, call] = *entry;
     watch_deadline(*call, now);
-    if (now - *call->transmit_time >= pool_.options_.retransmit_interval &&
+    // The socket's buffer may still hold the end of an upload.
+    const MonotonicTime activity_time = is_upload(call->request)
+                                            ? std::max(*call->transmit_time, progress_time_)
+                                            : *call->transmit_time;
+    if (now - activity_time >= pool_.options_.retransmit_interval &&
         get_queued_bytes() < kCongestedQueueBytes) {
       transmit(*call, now);
     }

@@ -1,0 +1,147 @@
+// Uploads of a client whose connections share a link of 1 Mbit/s. A full chunk takes 34 s.
+#include <algorithm>
+#include <deque>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include <gtest/gtest.h>
+
+#include "runtime/timer.h"
+#include "unit/server/simulated_cluster.h"
+
+namespace tetherfs::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr runtime::Duration kTickInterval = 10ms;
+constexpr std::size_t kBytesPerTick = 1250;
+
+struct UplinkState {
+  std::size_t busy_connection_count = 0;
+  std::size_t sent_bytes = 0;
+  int large_frame_count = 0;
+  // For this part of every 10 s, no queued byte is sent, as during a TCP retransmission timeout.
+  runtime::Duration stall_duration{};
+};
+
+// A small frame on an idle connection is not delayed.
+class RateLimitedConnection final : public runtime::Connection {
+ public:
+  RateLimitedConnection(runtime::EventLoop& loop, UplinkState& uplink,
+                        std::unique_ptr<runtime::Connection> connection)
+      : loop_(loop), uplink_(uplink), connection_(std::move(connection)) {}
+  ~RateLimitedConnection() override {
+    if (!frames_.empty()) --uplink_.busy_connection_count;
+  }
+
+  void start(runtime::ConnectionHandler& handler) override {
+    handler_ = &handler;
+    connection_->start(handler);
+  }
+  void send_in_place(std::size_t size, runtime::FrameWriter write_frame) override {
+    if (frames_.empty()) {
+      if (size <= kBytesPerTick) return connection_->send_in_place(size, write_frame);
+      ++uplink_.busy_connection_count;
+      schedule_tick();
+    }
+    write_frame(frames_.emplace_back(size, '\0'));
+    queued_bytes_ += size;
+    if (size > kBytesPerTick) ++uplink_.large_frame_count;
+  }
+  [[nodiscard]] std::size_t get_queued_bytes() const override { return queued_bytes_; }
+  void set_receive_paused(bool is_paused) override { connection_->set_receive_paused(is_paused); }
+  [[nodiscard]] runtime::Principal get_peer() const override { return connection_->get_peer(); }
+  [[nodiscard]] std::string get_refusal() const override { return connection_->get_refusal(); }
+
+ private:
+  void schedule_tick() {
+    timer_.start_after(kTickInterval, [this] { send_queued_bytes(); });
+  }
+
+  void send_queued_bytes() {
+    if (loop_.get_monotonic_time().time_since_epoch() % 10s < uplink_.stall_duration) {
+      return schedule_tick();
+    }
+    const std::size_t byte_count = std::min(kBytesPerTick / uplink_.busy_connection_count,
+                                            frames_.front().size() - frame_offset_);
+    uplink_.sent_bytes += byte_count;
+    queued_bytes_ -= byte_count;
+    frame_offset_ += byte_count;
+    if (frame_offset_ == frames_.front().size()) {
+      connection_->send(frames_.front());
+      frames_.pop_front();
+      frame_offset_ = 0;
+    }
+    if (frames_.empty()) {
+      --uplink_.busy_connection_count;
+      return;
+    }
+    schedule_tick();
+    // The simulated network has no partial frames, so this replaces Session::on_partial_frame.
+    proto::Envelope pong;
+    pong.mutable_pong();
+    handler_->on_frame(pong.SerializeAsString());  // May destroy this object.
+  }
+
+  runtime::EventLoop& loop_;
+  UplinkState& uplink_;
+  std::unique_ptr<runtime::Connection> connection_;
+  runtime::ConnectionHandler* handler_ = nullptr;
+  std::deque<std::string> frames_;
+  std::size_t frame_offset_ = 0;
+  std::size_t queued_bytes_ = 0;
+  runtime::Timer timer_{loop_};
+};
+
+class SlowUplinkTest : public testing::Test, private runtime::Network {
+ protected:
+  // Returns the bytes sent for each byte of the file.
+  double upload_file(std::size_t file_bytes) {
+    client::ClientConfig config;
+    for (const std::uint32_t id : cluster_.list_running_servers()) {
+      config.servers.push_back({ServerId{id}, SimulatedCluster::get_address(id)});
+    }
+    const auto client = client::create_client(process_.get_loop(), *this, config);
+    simulation::Simulation& simulation = cluster_.get_simulation();
+    const auto created = simulation.run_task(client->create_file({}, kRootId, "file", {}));
+    const auto file = client->open_file(created.value().attributes, std::nullopt);
+    const std::string data(file_bytes, 'x');
+    EXPECT_TRUE(simulation.run_task(file->write({}, 0, data)));
+    EXPECT_TRUE(simulation.run_task(file->flush({.timeout = 8min})));
+    EXPECT_TRUE(simulation.run_task(client->read_file({}, kRootId, "file")).value().data == data);
+    return static_cast<double>(uplink_.sent_bytes) / static_cast<double>(file_bytes);
+  }
+
+  UplinkState uplink_;
+
+ private:
+  std::unique_ptr<runtime::Connection> connect(const std::string& address,
+                                               ShardIndex shard) override {
+    return std::make_unique<RateLimitedConnection>(process_.get_loop(), uplink_,
+                                                   process_.get_network().connect(address, shard));
+  }
+  void set_accept_handler(runtime::AcceptHandler /*handler*/) override {}
+  void add_trust_policy(const runtime::TrustPolicy& /*policy*/) override {}
+
+  SimulatedCluster cluster_;
+  simulation::Process process_{cluster_.get_simulation(), "client:1"};
+};
+
+TEST_F(SlowUplinkTest, ChunkThatOutlastsTheRetransmitIntervalIsSentOnce) {
+  EXPECT_LT(upload_file(kMaxChunkBytes / 2), 1.01);
+  EXPECT_EQ(uplink_.large_frame_count, 1);
+}
+
+TEST_F(SlowUplinkTest, ChunksThatOutlastTheFirstTimeoutAreStored) {
+  EXPECT_LT(upload_file(10 * kMaxChunkBytes), 1.5);
+}
+
+TEST_F(SlowUplinkTest, StallsLongerThanTheSilenceTimeoutDoNotRestartEveryUpload) {
+  uplink_.stall_duration = 2s;
+  EXPECT_LT(upload_file(2 * kMaxChunkBytes), 1.5);
+}
+
+}  // namespace
+}  // namespace tetherfs::server
