@@ -20,18 +20,20 @@ Task<Result<proto::Attributes>> OwnerQueries::fetch_attributes(ObjectId file,
   PartitionStatus& partition = partitions_[get_partition(file)];
   if (!partition.has_failed &&
       (!may_be_isolated || loop_.get_monotonic_time() < partition.answer_expiry)) {
-    co_return co_await send_query(file);
+    co_return co_await send_query(file, /*is_probe=*/false);
   }
   if (!std::exchange(partition.is_probing, true)) probes_.spawn(probe_partition(file));
   co_return Error::kUnavailable;
 }
 
-Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file) {
+Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file, bool is_probe) {
   proto::Request request;
   request.set_group(to_underlying(get_partition(file)));
   proto::GetAttributesRequest& query = *request.mutable_query()->mutable_get_attributes();
   query.add_objects(to_underlying(file));
   query.set_via_descriptor(true);
+  // An undecided intent on one file must not make its partition count as unreachable.
+  query.set_skips_blocked_objects(is_probe);
   const Result<proto::Response> response =
       co_await caller_.call(std::move(request), loop_.get_monotonic_time() + kOwnerQueryTimeout);
   partitions_[get_partition(file)].has_failed = !response && response.error() != Error::kStale;
@@ -43,7 +45,7 @@ Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file) {
 }
 
 Task<void> OwnerQueries::probe_partition(ObjectId file) {
-  std::ignore = co_await send_query(file);
+  std::ignore = co_await send_query(file, /*is_probe=*/true);
   PartitionStatus& partition = partitions_[get_partition(file)];
   partition.is_probing = false;
   partition.answer_expiry = loop_.get_monotonic_time() + kAnswerLifetime;

@@ -29,7 +29,7 @@ class OwnerQueries {
     bool is_probing = false;
   };
 
-  Task<Result<proto::Attributes>> send_query(ObjectId file);
+  Task<Result<proto::Attributes>> send_query(ObjectId file, bool is_probe);
   Task<void> probe_partition(ObjectId file);
 
   runtime::EventLoop& loop_;
