@@ -24,6 +24,9 @@ constexpr runtime::Duration kSaturationDuration = std::chrono::seconds(1);
 constexpr runtime::Duration kMaxThinkTime = std::chrono::microseconds(300);
 // For Request.expiry_milliseconds. TCP may deliver a request long after its caller was killed.
 constexpr runtime::Duration kMutationLifetime = std::chrono::seconds(2);
+// More of a refusal's latency extends a lifetime only if this process was running meanwhile. A
+// killed caller waits for the lifetime, which must therefore not include a long pause.
+constexpr runtime::Duration kMaxUnmonitoredLatency = std::chrono::seconds(10);
 constexpr runtime::Duration kMaxUploadGracePeriod = std::chrono::seconds(5);
 
 bool is_upload(const proto::Request& request) {
@@ -49,6 +52,7 @@ struct Channel::PendingCall {
   runtime::Timer deadline_timer;
   MonotonicTime send_time;  // Of the first transmission.
   std::optional<MonotonicTime> transmit_time;
+  runtime::Duration monitored_latency{};  // Sum of the check intervals since `send_time`.
   MonotonicTime expiry_time = MonotonicTime::min();
 };
 
@@ -187,7 +191,8 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
   PendingCall& call = *entry->second;
   loop_.record_response(now, now - call.start_time, call.request.follows_response());
   if (call.request.has_mutation()) {
-    const runtime::Duration latency = now - call.send_time;
+    const runtime::Duration latency =
+        std::min(now - call.send_time, call.monitored_latency + kMaxUnmonitoredLatency);
     const bool is_refused = response.error() == to_underlying(Error::kOverloaded);
     lifetime_extension_ = is_refused ? latency : std::min(lifetime_extension_, latency);
     // Faster mutations may lower `lifetime_extension_` before the retry.
@@ -230,6 +235,7 @@ void Channel::service_calls() {
   for (auto entry = sent_calls_.begin(); entry != sent_calls_.end();) {
     const auto [call_id, call] = *entry;
     watch_deadline(*call, now);
+    call->monitored_latency += monitor_.get_interval();
     // The socket's buffer may still hold the end of an upload.
     const MonotonicTime activity_time = is_upload(call->request)
                                             ? std::max(*call->transmit_time, progress_time_)

@@ -28,6 +28,28 @@ TEST_F(MutationLifetimeTest, RetryOutlastsASlowRefusalDespiteAFasterMutation) {
   EXPECT_GT(pool->get_mutation_expiry_time(), make_deadline(11s));
 }
 
+TEST_F(MutationLifetimeTest, PauseOfTheClientBeforeARefusalDoesNotCountAsItsLatency) {
+  proto::Request request;
+  request.mutable_mutation();
+  handler_.set_error(Error::kOverloaded);
+  handler_.delay = 20ms;
+  start_call(request);
+  simulation.run_for(10ms);
+  client.pause();
+  simulation.run_for(1h);
+  client.resume();
+  wait_for_calls();
+  ASSERT_THAT(results.at(0), answers_with(Error::kOverloaded));
+  handler_.set_error(Error::kInterrupted);
+  // The server may refuse the first call, whose expiry is based on its clock before the pause.
+  for (int call_count = 0; call_count < 2; ++call_count) {
+    start_call(request);
+    wait_for_calls();
+  }
+  EXPECT_GT(pool->get_mutation_expiry_time(), make_deadline(1s));
+  EXPECT_LT(pool->get_mutation_expiry_time(), make_deadline(13s));
+}
+
 TEST_F(MutationLifetimeTest, ServerKeepsTheExpiryOnItsOwnClockForARetry) {
   reset_pool({.file_system_id = kFileSystemId, .endpoint = Endpoint{ServerId{2}, 0}});
   const std::uint64_t expiry = encode_clock(make_deadline(2s));
