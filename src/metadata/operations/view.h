@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <set>
 #include <string>
@@ -28,6 +29,10 @@ class View {
   [[nodiscard]] bool needs_resolution() const { return needs_resolution_; }
   // Returns the highest change time of the objects read.
   [[nodiscard]] Timestamp get_latest_change_time() const { return latest_change_time_; }
+  // For an object that was read directly from the state.
+  void record_change_time(Timestamp time) {
+    latest_change_time_ = std::max(latest_change_time_, time);
+  }
   // The time of the command that is being applied, or the epoch. No success may depend on it.
   [[nodiscard]] Timestamp get_command_time() const { return command_time_; }
   void set_command_time(Timestamp time) { command_time_ = time; }

@@ -93,5 +93,20 @@ TEST_F(ListingTest, VersionSurvivesChangesOfAnotherPartitionThatFillTheMemory) {
   }
 }
 
+TEST_F(ListingTest, ResponseTimeIsLaterThanTheListedChangeTimes) {
+  const ObjectId file = create(make_create(kRootId, "input"));
+  run_for(std::chrono::seconds(5));
+  ASSERT_TRUE(send(make_chmod(file, 0600)));
+  // As after a restart, the clock has observed no time, and it is 30 s behind.
+  service_->set_clock_correction(-std::chrono::minutes(2));
+  service_->set_clock_correction(-std::chrono::seconds(30));
+  proto::Request request = make_listing(kRootId);
+  request.mutable_query()->mutable_read_directory()->set_with_attributes(true);
+  const proto::Response response = send(request).value();
+  const proto::Attributes& listed = response.query().read_directory().entries().at(0).attributes();
+  ASSERT_EQ(listed.id(), to_underlying(file));
+  EXPECT_GT(response.time(), listed.change_time());
+}
+
 }  // namespace
 }  // namespace tetherfs::metadata
