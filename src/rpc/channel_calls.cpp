@@ -216,7 +216,7 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
 runtime::Duration Channel::get_upload_grace_period() const {
   if (!has_sent_upload_) return {};
   for (const auto& [call_id, call] : sent_calls_) {
-    if (is_upload(call->request) && progress_time_ > call->send_time) {
+    if (is_upload(call->request) && progress_time_ > call->send_time + get_silence_timeout()) {
       return std::min(progress_time_ - call->send_time, kMaxUploadGracePeriod);
     }
   }
