@@ -24,3 +24,16 @@ one idle holder stop all jobs. Holders are [now identified at each write](bug-fe
 has calls in progress. `KnownIssueUnstoredWritesTest` shows that the library fences only the locked file.
 
 **Cost.** No process of the mount can read the file until the holder unlocks.
+
+## The library
+
+This part is open. A library call does not name its lock owner, so the only holder that the library can fence is the whole client.
+That rule was tried twice and undone. The second time, 13 of 100 simulator seeds had violations, two of them of both kinds:
+
+| Seeds | Violation | Cause |
+| --- | --- | --- |
+| 11 | A write, create, rename or unlink gave `kLockLost`, which the model permits only for a locked file | The rule itself: one task's expired lock fails every other task of the client |
+| 4 | A call of an application gave `kOutcomeUnknown` after an outage of 1 to 4 s | A lock expired while the call had no reply, and the fence forbids the retry that would fetch it |
+
+Neither is an error of the checker. The released manual says that other files and names are not fenced, and a program may share one
+client among jobs. A fix needs a field in `Context` that names the owner, and protects only the programs that set it.

@@ -31,8 +31,7 @@ Independent testers (models) found three regressions in the first version.
 | An unlock dropped the pages of a descendant during its direct read into them | Undone for descendants and unidentified processes, unless the lock has expired. Only writing their pages back left a parent 5 SQLite commits in 8.8 s | `UnlockKeepsTheMappedPagesOfAnotherProcess`, `KnownIssueUnidentifiedUnlockTest` |
 
 **The library** still fences only the locked file, because a call does not name its lock owner. Making the client the holder
-of all its locks was tried. The simulator then reported violations in 11 of 100 seeds, which were not analyzed. That rule lets one
-task's expired lock fail the calls and discard the buffers of every other task.
+of all its locks was tried. It [breaks documented programs](bug-expired-lock-not-fenced.md#the-library).
 
 **Limits.** A process that receives a locked descriptor over a socket is a holder only from its next snapshot, 20 ms
 plus 1 ms per descriptor later. An unidentified holder is not fenced under another user id. Mapped stores are not fenced

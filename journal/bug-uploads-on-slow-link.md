@@ -15,4 +15,27 @@ leaving a stalled server.
 **Test.** `UploadsOverASlowLinkSendEachByteOnce`.
 
 **Cost.** The same load commits 248 of 274 MiB. On a fast link, not measured: the window takes a few round trips to
-grow. A chunk must still cross the link within 30 s.
+grow.
+
+## At 1 and 2 Mbit/s
+
+Uploads still did not finish. The first two causes turned 4 chunks into 10 competing transfers within 6 s.
+
+| Cause | Fix |
+| --- | --- |
+| Among several flows, a TLS record or a TCP retransmission takes longer than the silence timeout | Once an upload has been arriving for longer than that timeout, the timeouts of its connection grow by that time, up to 5 s |
+| The bytes of an abandoned attempt stayed queued | A connection that has only such bytes is closed |
+| A chunk that took over 10 s was retransmitted | The interval starts at the server's last report of progress |
+| A chunk took longer than an attempt | An attempt may take twice as long as the previous one: 30 s to 4 minutes |
+
+**Test.** `SlowUplinkTest`. One mount wrote a file and synced it through a `tbf` queue:
+
+| Link and queue | File | Before | After |
+| --- | --- | --- | --- |
+| 1 Mbit/s, 100 ms | 8 MiB | Nothing stored in 220 s | 101 s |
+| 2 Mbit/s, 100 ms | 20 MiB | Nothing stored in 220 s | 102 s |
+| 2 Mbit/s, 1 s | 20 MiB | 4 MiB stored in 220 s | 120 s |
+
+**Cost.** The first 30 s on such a link are still lost, because the initial window is too large. After an outage or a slow transfer, an
+upload waits up to 4 minutes instead of 30 s for a leader that answers pings and stores nothing; not measured. The chunks of one
+unbuffered write must all arrive within an orphan grace period, or the first are collected and the write starts again.
