@@ -32,10 +32,11 @@ Uploads still did not finish. The first two causes turned 4 chunks into 10 compe
 
 | Link and queue | File | Before | After |
 | --- | --- | --- | --- |
-| 1 Mbit/s, 100 ms | 8 MiB | Nothing stored in 220 s | 101 s |
+| 1 Mbit/s, 100 ms | 8 MiB | Nothing stored in 220 s | 102 s |
 | 2 Mbit/s, 100 ms | 20 MiB | Nothing stored in 220 s | 102 s |
-| 2 Mbit/s, 1 s | 20 MiB | 4 MiB stored in 220 s | 120 s |
+| 2 Mbit/s, 1 s | 20 MiB | 4 MiB stored in 220 s | 122 s |
 
 **Cost.** The first 30 s on such a link are still lost, because the initial window is too large. After an outage or a slow transfer, an
 upload waits up to 4 minutes instead of 30 s for a leader that answers pings and stores nothing; not measured. The chunks of one
-unbuffered write must all arrive within an orphan grace period, or the first are collected and the write starts again.
+unbuffered write must all arrive within an orphan grace period, or the first are collected and the write starts again
+(`KnownIssueSlowUplinkTest`).

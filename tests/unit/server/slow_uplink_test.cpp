@@ -97,13 +97,17 @@ class RateLimitedConnection final : public runtime::Connection {
 
 class SlowUplinkTest : public testing::Test, private runtime::Network {
  protected:
-  // Returns the bytes sent for each byte of the file.
-  double upload_file(std::size_t file_bytes) {
+  std::unique_ptr<Client> create_client() {
     client::ClientConfig config;
     for (const std::uint32_t id : cluster_.list_running_servers()) {
       config.servers.push_back({ServerId{id}, SimulatedCluster::get_address(id)});
     }
-    const auto client = client::create_client(process_.get_loop(), *this, config);
+    return client::create_client(process_.get_loop(), *this, config);
+  }
+
+  // Returns the bytes sent for each byte of the file.
+  double upload_file(std::size_t file_bytes) {
+    const auto client = create_client();
     simulation::Simulation& simulation = cluster_.get_simulation();
     const auto created = simulation.run_task(client->create_file({}, kRootId, "file", {}));
     const auto file = client->open_file(created.value().attributes, std::nullopt);
@@ -115,6 +119,7 @@ class SlowUplinkTest : public testing::Test, private runtime::Network {
   }
 
   UplinkState uplink_;
+  SimulatedCluster cluster_;
 
  private:
   std::unique_ptr<runtime::Connection> connect(const std::string& address,
@@ -125,7 +130,6 @@ class SlowUplinkTest : public testing::Test, private runtime::Network {
   void set_accept_handler(runtime::AcceptHandler /*handler*/) override {}
   void add_trust_policy(const runtime::TrustPolicy& /*policy*/) override {}
 
-  SimulatedCluster cluster_;
   simulation::Process process_{cluster_.get_simulation(), "client:1"};
 };
 
@@ -141,6 +145,20 @@ TEST_F(SlowUplinkTest, ChunksThatOutlastTheFirstTimeoutAreStored) {
 TEST_F(SlowUplinkTest, StallsLongerThanTheSilenceTimeoutDoNotRestartEveryUpload) {
   uplink_.stall_duration = 2s;
   EXPECT_LT(upload_file(2 * kMaxChunkBytes), 1.5);
+}
+
+using KnownIssueSlowUplinkTest = SlowUplinkTest;
+
+// The chunks take 168 s, and the orphan grace period is 60 s.
+TEST_F(KnownIssueSlowUplinkTest, UnbufferedWriteThatOutlastsTheGracePeriodNeverCommits) {
+  const auto client = create_client();
+  simulation::Simulation& simulation = cluster_.get_simulation();
+  const ObjectId file =
+      simulation.run_task(client->create_file({}, kRootId, "file", {})).value().attributes.id;
+  const std::string data(5 * kMaxChunkBytes, 'x');
+  EXPECT_TRUE(simulation.run_task(client->write({.timeout = 8min}, file, 0, data, Via::kHandle))
+                  .has_error(Error::kUnavailable));
+  EXPECT_GT(uplink_.sent_bytes, 2 * data.size());
 }
 
 }  // namespace
