@@ -141,6 +141,8 @@ Task<Reply> allocate_range(Upcall upcall, fuse_ino_t node, std::uint64_t descrip
   const Context context = get_write_context(upcall, descriptor);
   Result<void> status;
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) status = co_await file.extend(context, offset + length);
+  // A size of 0 only updates the times, and clears setuid and setgid.
+  if (mode == FALLOC_FL_KEEP_SIZE) status = co_await file.extend(context, /*size=*/0);
   if (status && (mode & kZeroingModes) != 0) {
     status = co_await file.punch_hole(context, offset, length);
   }
