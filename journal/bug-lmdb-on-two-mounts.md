@@ -25,9 +25,15 @@ The exclusive attempt now takes the mount's lock and refreshes the data file, an
 The mount's locks also conflicted with a program's own `flock` of either file, so they are now `fcntl` locks of the last byte.
 Those conflicted with `lockf`, so the locks of a mount's callers end one byte earlier.
 
-**Open.** Other programs with a mutex in a mapping are not detected (`TwoMountsAcquireOneMutexInAMapping`). Mounts of
+A review found that the exclusive attempt was not checked if the lock file was empty when the opener last saw it. Another mount could
+initialize it, commit and close in between, and the opener then mapped old pages. That check now follows the grant, which refreshes the size.
+
+**Open.** A lock file that is still empty has no magic number. So an opener misses a commit if the lock file is deleted between that commit
+and its lock (`KnownIssueLmdbTest`). By the source, an exclusive attempt that fails is not checked either if the file had seemed empty,
+so a standby can trust the lock file of a host that has just created it and crashed.
+Other programs with a mutex in a mapping are not detected (`TwoMountsAcquireOneMutexInAMapping`). Mounts of
 earlier releases do not take the lock.
 
-**Test.** `MountLmdbTest`.
+**Test.** `MountLmdbTest`, `MountLmdbOpenerTest`.
 
 **Cost.** Not measured: one read per shared or non-blocking exclusive lock of only byte 0. A mount's first `mdb_env_open` drops the data file's pages.

@@ -117,26 +117,51 @@ TEST_F(MountLmdbTest, LockFileWithOtherContentIsShared) {
   EXPECT_EQ(lock_first_byte(open_file(b / "f-lock", O_RDWR), F_RDLCK), 0);
 }
 
-using KnownIssueLmdbTest = MountLmdbTest;
+// The mount b opens a database whose data file it has cached, while the mount a commits.
+class MountLmdbOpenerTest : public MountTest {
+ protected:
+  [[nodiscard]] FileDescriptor open_cached_data_file() const {
+    write_text_file(a / "data.mdb", "old");
+    FileDescriptor data_file = open_cached_reader(b / "data.mdb");
+    EXPECT_EQ(read_content(data_file), "old");  // Stands for the pages of an earlier user.
+    return data_file;
+  }
 
-// LMDB copies the last transaction id from the data file to the lock file under this lock.
-TEST_F(KnownIssueLmdbTest, OpenerOfAnEmptyLockFileMissesARemoteCommit) {
-  write_text_file(a / "data.mdb", "old");
-  const FileDescriptor data_file = open_cached_reader(b / "data.mdb");
-  ASSERT_EQ(read_content(data_file), "old");  // Stands for the pages of an earlier user.
-  const FileDescriptor lock_file = open_file(b / "lock.mdb", O_CREAT | O_RDWR);
-  {
+  void commit_remotely() const {
     const Environment writer(a, O_RDWR);
     ASSERT_EQ(writer.get_error(), 0);
     ASSERT_EQ(try_write(open_file(a / "data.mdb", O_WRONLY | O_SYNC), "new"), 0);
   }
-  ASSERT_TRUE(wait_until([&] { return lock_first_byte(lock_file, F_WRLCK) == 0; }));
-  void* address = mmap(nullptr, 3, PROT_READ, MAP_SHARED, data_file.get(), 0);
-  ASSERT_NE(address, MAP_FAILED);
-  const std::string content(static_cast<const char*>(address), 3);
-  munmap(address, 3);
-  // A size poll may find that the lock file is no longer empty.
-  expect_known_race(content == "old", "the first user maps old pages of the data file");
+
+  // LMDB copies the last transaction id from the data file to the lock file under this lock.
+  static std::string read_as_first_user(const FileDescriptor& lock_file,
+                                        const FileDescriptor& data_file) {
+    EXPECT_TRUE(wait_until([&] { return lock_first_byte(lock_file, F_WRLCK) == 0; }));
+    void* address = mmap(nullptr, 3, PROT_READ, MAP_SHARED, data_file.get(), 0);
+    EXPECT_NE(address, MAP_FAILED);
+    if (address == MAP_FAILED) return "";
+    std::string content(static_cast<const char*>(address), 3);
+    munmap(address, 3);
+    return content;
+  }
+};
+
+TEST_F(MountLmdbOpenerTest, OpenerOfAnEmptyLockFileSeesARemoteCommit) {
+  const FileDescriptor data_file = open_cached_data_file();
+  const FileDescriptor lock_file = open_file(b / "lock.mdb", O_CREAT | O_RDWR);
+  commit_remotely();
+  EXPECT_EQ(read_as_first_user(lock_file, data_file), "new");
+}
+
+using KnownIssueLmdbTest = MountLmdbOpenerTest;
+
+TEST_F(KnownIssueLmdbTest, OpenerMissesARemoteCommitIfTheLockFileIsThenDeleted) {
+  const FileDescriptor data_file = open_cached_data_file();
+  commit_remotely();
+  ASSERT_TRUE(std::filesystem::remove(a / "lock.mdb"));
+  const FileDescriptor lock_file = open_file(b / "lock.mdb", O_CREAT | O_RDWR);
+  expect_known_race(read_as_first_user(lock_file, data_file) == "old",
+                    "the first user maps old pages of the data file");
 }
 
 }  // namespace
