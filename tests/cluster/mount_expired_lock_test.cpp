@@ -111,6 +111,38 @@ TEST_F(MountExpiredLockTest, MappedStoreToAnotherFileIsFenced) {
   EXPECT_EQ(read_content(b / "data"), "old");
 }
 
+TEST_F(MountExpiredLockTest, FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned) {
+  write_text_file(a / "data", "old");
+  {
+    const FileDescriptor data = open_file(a / "data", O_RDWR);
+    ASSERT_EQ(get_errno(flock(data.get(), LOCK_EX)), 0);
+    const SharedMapping mapping(data, 3);
+    mapping.store("old");
+    expire_lock_of_a("data");
+    mapping.store("new");
+    ASSERT_EQ(get_errno(flock(data.get(), LOCK_UN)), 0);
+    ASSERT_EQ(get_errno(close(dup(data.get()))), EIO);
+  }
+  EXPECT_EQ(get_errno(fsync(open_file(a / "data", O_RDWR).get())), EIO);
+  EXPECT_EQ(get_errno(fsync(open_file(a / "data", O_RDWR).get())), 0);
+}
+
+TEST_F(MountExpiredLockTest, OpenDropsThePagesOfALostStore) {
+  // Reads of a large, old file use the page cache.
+  write_text_file(b / "data", std::string(65536, 'o'));
+  std::filesystem::last_write_time(
+      b / "data", std::filesystem::last_write_time(b / "data") - std::chrono::hours(1));
+  const FileDescriptor idle_file = open_file(a / "data", O_RDONLY);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  const SharedMapping mapping(open_file(a / "data", O_RDWR), 3);
+  expire_lock_of_a("lock");
+  mapping.store("new");
+  ASSERT_EQ(mapping.sync(), EIO);
+  ASSERT_EQ(get_errno(close(dup(idle_file.get()))), 0);  // Confirms the version of its open.
+  EXPECT_EQ(read_content(a / "data").substr(0, 3), "ooo");
+}
+
 TEST_F(MountExpiredLockTest, MappedStoreToAFileThatAHolderOnlyReadsIsStored) {
   write_text_file(a / "data", "old");
   auto holder = std::async(std::launch::async, [&] {

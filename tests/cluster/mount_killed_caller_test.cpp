@@ -311,7 +311,7 @@ TEST_F(MountKilledCallerTest, WritesOfAnotherProcessAreStoredWithoutThoseOfAKill
   ASSERT_EQ(pwrite(file.get(), "alive", 5, 10), 5);
   ASSERT_EQ(write(open_file(b / "out.tmp", O_WRONLY).get(), "rerun", 5), 5);
   is_commit_blocked = false;
-  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), EIO);  // It covers the killed writer's data too.
   EXPECT_EQ(read_content(b / "out.tmp"), "rerun" + std::string(5, '\0') + "alive");
 }
 
@@ -508,7 +508,7 @@ TEST_F(MountBlockedHolderTest, ExpiryDiscardsExactlyTheWritesOfTheHolder) {
   EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "written"); }));
   EXPECT_EQ(write(data.get(), " two", 4), 4);
   run_next_holder([] {});
-  EXPECT_EQ(get_errno(fsync(data.get())), 0);
+  EXPECT_EQ(get_errno(fsync(data.get())), EIO);  // It covers the holder's data too.
   EXPECT_EQ(read_content(b / "data"), "killed one two");
   std::filesystem::create_directory(b / "done");
   holder.wait();

@@ -32,5 +32,27 @@ TEST_F(MountUnseenTruncationTest, TruncationBeforeTheFirstPageFaultDoesNotRefuse
   EXPECT_EQ(read_content(b / "out"), "store");
 }
 
+TEST_F(MountUnseenTruncationTest, MsyncReportsARefusedWriteBackOfAnotherDescriptor) {
+  write_text_file(a / "out", "empty");
+  const FileDescriptor file = open_file(a / "out", O_RDWR);
+  const SharedMapping mapping(file, 5);
+  mapping.store("saved");
+  ASSERT_EQ(mapping.sync(), 0);
+  // The kernel sends each write-back with the descriptor of the latest mapping.
+  const SharedMapping latest_mapping(open_file(a / "out", O_RDWR), 5);
+  proxy->discard_frames([](const ClusterProxy::Frame& frame) {
+    return frame.envelope.request().mutation().has_write();
+  });
+  mapping.store("store");
+  auto error = std::async(std::launch::async, [&] { return mapping.sync(); });
+  EXPECT_EQ(error.wait_for(std::chrono::seconds(6)), std::future_status::timeout);
+  std::filesystem::resize_file(b / "out", 0);
+  proxy->heal();
+  EXPECT_EQ(error.get(), EIO);
+  EXPECT_EQ(get_errno(fsync(file.get())), EIO);
+  EXPECT_EQ(get_errno(close(dup(file.get()))), EIO);
+  EXPECT_EQ(read_content(b / "out"), "");
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

@@ -138,8 +138,7 @@ class BufferedFile final : public File {
 
   Result<void> report_failure() {
     auto& failure = state_->failure;
-    if (!failure || failure->sequence == ignored_failure_ || !failure->affects_writer(*writer_))
-      return {};
+    if (!failure || failure->sequence == ignored_failure_) return {};
     failure->is_reported = true;
     return failure->error;
   }

@@ -171,9 +171,7 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
   while (!data.empty()) {
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     // `data` must not be stored behind the gap that discarded writes have left.
-    if (state->failure && state->failure_count != failure_count &&
-        state->failure->affects_writer(*writer))
-      co_return state->failure->error;
+    if (state->failure && state->failure_count != failure_count) co_return state->failure->error;
     const std::size_t byte_count = state->buffer.write(writer, call.credentials, lease, origin,
                                                        offset, data, baseline, max_truncation_time);
     state->write_sequence = ++sequence_;
@@ -395,23 +393,17 @@ void FileTable::record_commit(FileState& state, const Attributes& attributes,
   new_commits_[state.id] = {attributes, ++sequence_};
 }
 
-void FileTable::record_failure(ObjectId file, Error error, bool has_only_abandoned_writes,
-                               std::optional<Timestamp> write_time) {
+void FileTable::record_failure(ObjectId file, Error error, std::optional<Timestamp> write_time) {
   const auto state = find(file);
   if (!state) return;
   get_logger().warn("buffered writes to object {} were lost: {}", to_underlying(file),
                     get_message(error));
   ++failure_count_;
   ++state->cache_epoch;
-  if (state->failure && !state->failure->has_only_abandoned_writes)
-    has_only_abandoned_writes = false;
   const Timestamp loss_time = std::max({write_time.value_or(session_.estimate_commit_time()),
                                         state->buffer.get_reporter().get_base_change_time(),
                                         state->failure ? state->failure->write_time : Timestamp()});
-  state->failure = {.error = error,
-                    .sequence = ++state->failure_count,
-                    .has_only_abandoned_writes = has_only_abandoned_writes,
-                    .write_time = loss_time};
+  state->failure = {.error = error, .sequence = ++state->failure_count, .write_time = loss_time};
   state->buffer.record_loss();
   if (!state->is_writing_back) scope_.spawn(write_back(state));
   if (!state->is_watching_failure) scope_.spawn(watch_failure(state));
@@ -447,11 +439,9 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
       record_commit(*state, *attributes, start_sequence);
       state->base_attributes = *attributes;
     } else if (attributes.error() == Error::kWouldBlock) {
-      record_failure(state->id, Error::kOutcomeUnknown, /*has_only_abandoned_writes=*/true,
-                     state->write_time);
+      record_failure(state->id, Error::kOutcomeUnknown, state->write_time);
     } else {
-      record_failure(state->id, attributes.error(), /*has_only_abandoned_writes=*/false,
-                     state->write_time);
+      record_failure(state->id, attributes.error(), state->write_time);
     }
   }
   buffered_inputs_.erase(state->id);

@@ -35,14 +35,10 @@ struct FileState {
     Error error{};
     std::uint64_t sequence = 0;  // `failure_count` after this failure.
     bool is_reported = false;    // A File has returned it.
-    bool has_only_abandoned_writes = false;
+    bool is_reported_by_fsync = false;
     Timestamp write_time;  // Of the last lost write.
     // Another client has rewritten the file. Only the Files that were open still get the error.
     bool is_superseded = false;
-
-    [[nodiscard]] bool affects_writer(const Writer& writer) const {
-      return !has_only_abandoned_writes || writer.has_discarded_writes || !writer.has_written;
-    }
   };
 
   const ObjectId id;
@@ -113,7 +109,7 @@ class FileTable {
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
   // Records that accepted writes to `file` were lost. Does nothing if `file` has no state.
   // `write_time` is that of the last of them, by default the current time.
-  void record_failure(ObjectId file, Error error, bool has_only_abandoned_writes = false,
+  void record_failure(ObjectId file, Error error,
                       std::optional<Timestamp> write_time = std::nullopt);
 
   // Buffers `data` as WriteBuffer::write does. Fails at the deadline, with Error::kLockLost for

@@ -122,7 +122,6 @@ std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
   end_offset_ = std::max(end_offset_, offset + data.size());
   last_write_time_ = session_.estimate_commit_time();
   last_write_monotonic_time_ = session_.get_loop().get_monotonic_time();
-  writer->has_written = true;
   if (open_block_.get_free_bytes() == 0) seal();
   return data.size();
 }
@@ -219,8 +218,7 @@ void WriteBuffer::discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_
       return refused->writer == sealed.writer &&
              (process == 0 || sealed.origin.process == 0 || process == sealed.origin.process);
     };
-    if (std::ranges::any_of(refused_blocks, has_same_writer))
-      sealed.is_discarded = sealed.writer->has_discarded_writes = true;
+    if (std::ranges::any_of(refused_blocks, has_same_writer)) sealed.is_discarded = true;
   }
   if (get_condition() != WriteCondition::kUnchangedContent) expected_file_.reset();
 }

@@ -29,8 +29,6 @@ struct BufferBudget {
 
 // Identifies the File of a buffered write.
 struct Writer {
-  bool has_written = false;
-  bool has_discarded_writes = false;     // Because of their WriteCondition or WriteOrigin.
   bool abandons_overdue_writes = false;  // Set for a descriptor of the mount.
 };
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "client/data/buffered_file.h"
+#include "client/data/file_table.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -47,6 +48,11 @@ Task<void> store_pages(OpenFile::Services services, ObjectId id) {
   }
 }
 
+bool has_lost_writes(client::ExtendedClient& client, ObjectId id) {
+  const auto state = client.get_file_table().find(id);
+  return state && state->failure;
+}
+
 }  // namespace
 
 OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& file, int flags,
@@ -68,8 +74,9 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
                                            page_cache_.can_cache_reads(file, flags, thread))),
       commit_mutex_(services.loop) {
   // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
+  // A lost write may remain in the pages, and does not advance the change time.
   keeps_pages_ = !NodeTable::is_alias(node) && page_cache_.get_versions().has_version(file) &&
-                 (uses_direct_io_ || !is_writable_);
+                 (uses_direct_io_ || !is_writable_) && !has_lost_writes(client_, id_);
   page_cache_.add_descriptor(node, can_modify_pages_, uses_direct_io_, keeps_pages_);
   file_ = client_.open_file(
       file,
@@ -130,6 +137,16 @@ Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
   if (writers_.has_only_other_processes(thread)) co_return {};
   client_.abandon_writes(*file_, client::WriteCondition::kNotTruncated);
   co_return co_await file_->flush(std::move(context));
+}
+
+Task<Result<void>> OpenFile::sync_file(Context context) {
+  const auto status = co_await file_->flush(std::move(context));
+  // `file_` ignores a failure that a write(2) or close(2) returned before the open. But an exiting
+  // process drops that error, and a writer may leave the fsync(2) to another process.
+  auto& failure = client_.get_file_table().find(id_)->failure;
+  if (failure && !failure->is_superseded && !std::exchange(failure->is_reported_by_fsync, true))
+    co_return failure->error;
+  co_return status;
 }
 
 void OpenFile::abandon_writes(pid_t thread) {

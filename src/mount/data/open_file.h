@@ -58,6 +58,7 @@ class OpenFile {
                            fuse_file_info request, bool may_be_append);
   // Runs for the close(2) of every duplicate of the descriptor.
   Task<Result<void>> close(Context context, pid_t thread);
+  Task<Result<void>> sync_file(Context context);
   // Call if the FLUSH of a killed `thread` is cancelled. Does nothing unless its process has
   // written.
   void abandon_writes(pid_t thread);

@@ -127,8 +127,8 @@ Task<Reply> close_file(Upcall upcall, ObjectId id, fuse_file_info file) {
 
 Task<Reply> sync_file(Upcall upcall, std::uint64_t descriptor) {
   if (!upcall.get_state().descriptors.has_open_file(descriptor)) co_return EmptyReply{};
-  File& file = get_open_file(upcall, descriptor).get_file();
-  co_return make_empty_reply(co_await file.flush(upcall.get_context_without_groups()));
+  OpenFile& file = get_open_file(upcall, descriptor);
+  co_return make_empty_reply(co_await file.sync_file(upcall.get_context_without_groups()));
 }
 
 // Reserves no space: every write goes to a new chunk, so a reservation could not cover it.

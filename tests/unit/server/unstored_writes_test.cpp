@@ -251,7 +251,7 @@ TEST_F(UnstoredWritesTest, ConflictDiscardsOnlyTheWritesOfTheAbandonedFile) {
   ASSERT_TRUE(run_task(second_file->write({}, 9, " two")));
   ASSERT_TRUE(run_task(other_->write({}, attributes_.id, 0, "rerun", Via::kHandle)));
   EXPECT_FALSE(reconnect_and_flush());
-  EXPECT_TRUE(run_task(second_file->flush({})));
+  EXPECT_TRUE(run_task(second_file->flush({})).has_error(Error::kOutcomeUnknown));
   EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun one two");
 }
 

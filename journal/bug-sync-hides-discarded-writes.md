@@ -1,0 +1,20 @@
+# A sync returned 0 for discarded data
+
+Found by two independent testers (models).
+
+**Symptom.** Two processes of one mount mapped a file. A fence refused the stores of the first, but its `msync`, `fsync` and `close` returned 0.
+
+**Cause.** A refusal was hidden from each descriptor that had written and had lost none of its own blocks, so that a
+[killed writer](bug-killed-child-discards-writes.md) would not fail running ones. But a sync covers the whole file. The kernel sends each
+write-back with the descriptor of the latest mapping, and a database may leave the `fsync` of its writes to another process.
+
+**Fix.** The exemption is removed: a loss fails every open descriptor. The blocks that other descriptors have already buffered are still stored.
+
+A descriptor also ignored a loss that a `write` or `close` had returned before its open, although an exiting process drops that error.
+The first `fsync` or `msync` after a loss now fails on any descriptor.
+
+**Test.** `MsyncReportsARefusedWriteBackOfAnotherDescriptor`, `FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned`. Three tests
+expected the exemption, and now expect the error with the same content: `ConflictDiscardsOnlyTheWritesOfTheAbandonedFile`,
+`WritesOfAnotherProcessAreStoredWithoutThoseOfAKilledWriter` and `ExpiryDiscardsExactlyTheWritesOfTheHolder`.
+
+**Cost.** After a refusal, the mount's other writers of that file get `EIO` until they open it again. No additional requests.
