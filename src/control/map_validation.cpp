@@ -5,6 +5,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/map_consistency.h"
 #include "raft/membership.h"
+#include "raft/validation.h"
 
 namespace tetherfs::control {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 bool has_valid_initial_membership(const proto::GroupPlacement* group) {
   proto::Membership membership;
   *membership.mutable_voters() = group->initial_servers();
-  return raft::is_valid(membership);
+  return raft::is_valid(membership) && group->initial_recovery_term() < raft::kMaxCounter / 2;
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "control/cluster_monitor.h"
 #include "control/load_table.h"
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
 #include "protocol/group_placement.h"
 #include "storage/rocksdb_store.h"
 
@@ -62,7 +63,7 @@ class KindPlanner {
 
   // Each new group is led by a server that leads few. That server gets consecutive groups, which
   // are balanced over its shards.
-  void add_groups(Placements& groups, GroupId first_group, int group_count) {
+  void add_groups(Placements& groups, GroupId first_group, int group_count, Term recovery_term) {
     if (groups.size() >= group_count) return;
     LoadTable leader_counts(topology_);
     for (const Placement& group : groups) leader_counts.add_load(group.servers(0), 1);
@@ -83,8 +84,8 @@ class KindPlanner {
         members.push_back(find_target(members, /*byte_count=*/0));
         sizes_.add_load(members.back(), base_bytes_);
       }
-      groups.Add(
-          protocol::make_placement(GroupId{to_underlying(first_group) + groups.size()}, members));
+      groups.Add(protocol::make_placement(GroupId{to_underlying(first_group) + groups.size()},
+                                          members, recovery_term));
     }
   }
 
@@ -358,10 +359,15 @@ int plan_replicas(proto::ClusterMap& map, const Topology& topology,
   };
   if (std::ranges::none_of(map.servers(), is_recovering)) {
     const auto server_count = std::ranges::count_if(map.servers(), is_permanent);
+    const Term recovery_term =
+        protocol::is_feature_active(map, protocol::Feature::kInitialRecoveryTerm)
+            ? protocol::get_last_recovery_term(map)
+            : 0;
     metadata.add_groups(*map.mutable_partitions(), kRootPartition,
-                        get_partition_count(map, server_count));
+                        get_partition_count(map, server_count), recovery_term);
     chunks.add_groups(*map.mutable_chunk_groups(), kFirstChunkGroup,
-                      std::max(map.partitions_size(), static_cast<int>(server_count)));
+                      std::max(map.partitions_size(), static_cast<int>(server_count)),
+                      recovery_term);
   }
 
   metadata.balance_groups(metadata_groups);

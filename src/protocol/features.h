@@ -27,6 +27,7 @@ enum class Feature : std::uint32_t {
   kVersionedBatches = 4,      // PeerBatch.feature_version.
   kEntryRepair = 4,           // RepairEntryRequest.
   kRecoveryVersion = 4,       // ClusterMap.recovery_version.
+  kInitialRecoveryTerm = 4,   // GroupPlacement.initial_recovery_term.
   kExpectedSize = 4,          // WriteRequest.expected_size.
   kLoggedFeatureVersion = 4,  // PartitionCommand.feature_version, which enables the next two.
   kStoredUndoRecords = 4,     // EntryUndoRecord.

@@ -29,9 +29,12 @@ void set_servers(proto::GroupPlacement& placement, const std::vector<std::uint32
 
 }  // namespace
 
-proto::GroupPlacement make_placement(GroupId group, std::span<const std::uint32_t> servers) {
+proto::GroupPlacement make_placement(GroupId group, std::span<const std::uint32_t> servers,
+                                     Term recovery_term) {
   proto::GroupPlacement placement;
   placement.set_group(to_underlying(group));
+  placement.set_recovery_term(recovery_term);
+  placement.set_initial_recovery_term(recovery_term);
   for (const std::uint32_t server : servers) {
     placement.add_servers(server);
     placement.add_initial_servers(server);

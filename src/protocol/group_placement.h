@@ -17,7 +17,8 @@ namespace tetherfs::protocol {
 // Returns the placement of a new group. It starts to serve once a majority of `servers` has the
 // map.
 [[nodiscard]] proto::GroupPlacement make_placement(GroupId group,
-                                                   std::span<const std::uint32_t> servers);
+                                                   std::span<const std::uint32_t> servers,
+                                                   Term recovery_term = 0);
 
 // Makes `move` the pending move, in place of any other. Its version is that of the new map, its
 // remove_server is 0 or in `servers`, and its add_server is 0 or not in `servers`.

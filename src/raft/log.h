@@ -48,6 +48,11 @@ class Log {
   // Describes the prefix that ends at `index`, which is in [base_index, last_index].
   [[nodiscard]] proto::SnapshotMetadata describe_prefix(LogIndex index) const;
 
+  // Has no effect if the membership of the base is from an entry.
+  void set_initial_membership(const proto::Membership& membership) {
+    proto::Membership& oldest = memberships_.begin()->second;
+    if (oldest.version() == 0) oldest = membership;
+  }
   void append(proto::RaftEntry entry);
   // Removes the entries from `index` on, all of which are cached.
   void truncate_from(LogIndex index);

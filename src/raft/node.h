@@ -137,6 +137,8 @@ class Node {
     replica_id_ = id;
     is_hard_state_unwritten_ = true;
   }
+  // For a node whose log is from a discarded group with the same id.
+  void set_initial_membership(const proto::Membership& membership);
   // A membership of `epoch` is known to be committed. The comparison continues until a log has one,
   // because the members of an older membership may all have been removed.
   void set_committed_epoch(MembershipEpoch epoch) { committed_epoch_ = epoch; }

@@ -46,6 +46,11 @@ void Node::start_recovery(std::uint64_t nonce) {
   comparison_ = LogComparison{.nonce = nonce};
 }
 
+void Node::set_initial_membership(const proto::Membership& membership) {
+  if (!std::holds_alternative<Follower>(role_)) become_follower(std::nullopt);
+  log_.set_initial_membership(membership);
+}
+
 Term Node::get_recovery_term() const {
   return std::max(log_.get_membership().recovery_term(), reported_recovery_term_);
 }

@@ -26,6 +26,7 @@ constexpr std::size_t kMaxCommandBytes = kMaxFrameBytes / 2;
 proto::Membership make_initial_membership(const proto::GroupPlacement& placement) {
   proto::Membership membership;
   *membership.mutable_voters() = placement.initial_servers();
+  membership.set_recovery_term(placement.initial_recovery_term());
   if (!raft::is_valid(membership)) {
     throw SetupError(fmt::format("group {} needs 1 to {} distinct nonzero server ids",
                                  placement.group(), raft::kMaxMemberCount));
@@ -92,6 +93,11 @@ void GroupReplica::close() {
 void GroupReplica::set_placement(ReplicaPlacement placement) {
   const std::optional<ServerId> preferred_leader = leadership_policy_.find_preferred_leader();
   const ReplicaPlacement previous = std::exchange(placement_, std::move(placement));
+  // The previous map was from a discarded history, in which another group had this id.
+  if (previous.group.initial_recovery_term() != placement_.group.initial_recovery_term()) {
+    initial_membership_ = make_initial_membership(placement_.group);
+    node_.set_initial_membership(initial_membership_);
+  }
   if (leadership_policy_.find_preferred_leader() != preferred_leader) {
     leadership_policy_.reset_in_sync_time();
   }

@@ -101,6 +101,9 @@ raft::Node recover_node(ShardContext& shard, GroupId group, ReplicaId replica_id
   if (recovered.hard_state.vote != 0) {
     hard_state.vote = static_cast<ServerId>(recovered.hard_state.vote);
   }
+  if (hard_state.term < initial_membership.recovery_term()) {
+    hard_state = {.term = initial_membership.recovery_term()};
+  }
   return {shard.server,  shard.options.raft,           hard_state, std::move(log),
           applied.index, shard.loop.generate_random(), replica_id};
 }

@@ -336,6 +336,63 @@ TEST(DiscardedMapTest, EmptyServerDoesNotDeleteTheGroupsOfARestoredNewerBackup) 
   EXPECT_EQ(describe_result(create_client(cluster)->get_attributes(directory)), "success");
 }
 
+// The parameter is true if the discarded history has a forced recovery of its own.
+class RecreatedGroupTest : public testing::TestWithParam<bool> {
+ protected:
+  void restore_cluster(const std::vector<int>& servers) {
+    cluster_.restore_data(servers);
+    cluster_.start_servers(servers);
+    cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+    cluster_.wait_until_settled();
+  }
+
+  void wait_for_added_partition() {
+    ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster_, 1).partitions_size() == 4; }));
+    cluster_.wait_until_settled();
+  }
+
+  RestorableCluster cluster_{3, {"--partitions", "3"}};
+};
+
+TEST_P(RecreatedGroupTest, DiskOfTheDiscardedGroupFollowsTheIntactReplicas) {
+  cluster_.stop();
+  cluster_.back_up_data({1, 2, 3});
+  cluster_.start({"--servers", "4"});
+  ASSERT_NO_FATAL_FAILURE(wait_for_added_partition());
+  cluster_.stop();
+  if (GetParam()) {
+    for (const int id : {1, 2, 3, 4}) server::mark_data_directory_old(cluster_.get_data_path(id));
+    cluster_.start_servers({1, 2, 3, 4});
+    cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+    cluster_.wait_until_settled();
+    cluster_.stop();
+  }
+  const auto restored_server =
+      static_cast<int>(std::ranges::min(read_stored_map(cluster_, 1).partitions(3).servers()));
+  const fs::path discarded_path = cluster_.get_copy_path(10);
+  fs::rename(cluster_.get_data_path(restored_server), discarded_path);
+  restore_cluster({1, 2, 3});
+  cluster_.expect_success({"add-server", "--address", get_address(cluster_, 4), "--cores=1",
+                           cluster_.get_server_directory(5)});
+  cluster_.start_servers({5});
+  ASSERT_NO_FATAL_FAILURE(wait_for_added_partition());
+  const ObjectId directory = create_top_directory(*create_client(cluster_), "added", 3);
+
+  cluster_.kill_server(restored_server);
+  fs::remove_all(cluster_.get_copy_path(restored_server));
+  fs::rename(discarded_path, cluster_.get_copy_path(restored_server));
+  cluster_.restore_data({restored_server});
+  cluster_.start_servers({restored_server});
+  ASSERT_NO_FATAL_FAILURE(cluster_.wait_until_settled());
+  cluster_.expect_success({"drain", "5"});
+  cluster_.expect_success({"scrub", "--timeout-seconds=30"});
+  EXPECT_EQ(describe_result(create_client(cluster_)->get_attributes(directory)), "success");
+}
+
+INSTANTIATE_TEST_SUITE_P(Histories, RecreatedGroupTest, testing::Bool(), [](const auto& parameter) {
+  return parameter.param ? "Recovered" : "Original";
+});
+
 // Two recoveries in direct succession leave the counters ahead of the clock.
 class ThirdRestoreTest : public RepeatedRestoreTest {
  protected:
