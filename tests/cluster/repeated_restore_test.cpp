@@ -336,6 +336,32 @@ TEST(DiscardedMapTest, EmptyServerDoesNotDeleteTheGroupsOfARestoredNewerBackup) 
   EXPECT_EQ(describe_result(create_client(cluster)->get_attributes(directory)), "success");
 }
 
+TEST(KnownIssueDiscardedMapTest, OneOfTwoControlReplicasNeverAdoptsAMapWithFewerGroups) {
+  RestorableCluster cluster(2, {"--partitions", "2", "--replicas", "2"});
+  cluster.stop();
+  cluster.back_up_data({1, 2});
+  cluster.start({"--servers", "3"});
+  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster, 1).partitions_size() == 3; }));
+  cluster.wait_until_settled();
+  cluster.stop();
+  const fs::path discarded_path = cluster.get_copy_path(10);
+  fs::rename(cluster.get_data_path(1), discarded_path);
+  cluster.restore_data({1, 2});
+  cluster.start_servers({1, 2});
+  cluster.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster.wait_until_settled();
+
+  cluster.kill_server(1);
+  fs::remove_all(cluster.get_copy_path(1));
+  fs::rename(discarded_path, cluster.get_copy_path(1));
+  cluster.restore_data({1});
+  cluster.start_servers({1});
+  const CommandResult status =
+      run_admin_command(cluster, {"status", "--wait", "--timeout-seconds=8"});
+  expect_known_issue(status.exit_status == 1 && read_stored_map(cluster, 1).partitions_size() == 3,
+                     "the restored server keeps the discarded map");
+}
+
 // The parameter is true if the discarded history has a forced recovery of its own.
 class RecreatedGroupTest : public testing::TestWithParam<bool> {
  protected:
