@@ -351,14 +351,14 @@ TEST(KnownIssueDiscardedMapTest, OneOfTwoControlReplicasNeverAdoptsAMapWithFewer
   cluster.expect_success({"force-recovery", "--accept-data-loss"});
   cluster.wait_until_settled();
 
-  cluster.kill_server(1);
+  cluster.stop();
   fs::remove_all(cluster.get_copy_path(1));
   fs::rename(discarded_path, cluster.get_copy_path(1));
   cluster.restore_data({1});
-  cluster.start_servers({1});
+  cluster.start_servers({1, 2});
   const CommandResult status =
       run_admin_command(cluster, {"status", "--wait", "--timeout-seconds=8"});
-  expect_known_issue(status.exit_status == 1 && read_stored_map(cluster, 1).partitions_size() == 3,
+  expect_known_issue(status.exit_status == 4 && read_stored_map(cluster, 1).partitions_size() == 3,
                      "the restored server keeps the discarded map");
 }
 
