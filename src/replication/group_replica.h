@@ -98,6 +98,10 @@ class GroupReplica final : public Replica {
   [[nodiscard]] std::optional<raft::WriteId> write_output();
   // Also completes proposals and barriers. Returns false if committed entries remain.
   [[nodiscard]] bool apply_committed_entries(std::uint64_t max_count);
+  // As in MoveExecutor. Call after apply_committed_entries.
+  void complete_replacement() {
+    if (is_leading() && !shard_.is_suspended) move_executor_.complete_replacement(*state_machine_);
+  }
 
  private:
   struct Proposal {

@@ -56,10 +56,14 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
   if (transfer_count_ > 0 && replica_.shard.loop.get_monotonic_time() < next_transfer_time_) return;
 
   const DiskMonitor& disk = replica_.shard.disk_monitor;
-  // The groups of a drained server leave in steps, which spreads their clients' handshakes.
+  // The groups of a drained server leave in steps, which spreads their clients' handshakes. A
+  // group whose move waits for the handover has an extra voter, and leaves at once.
   inactive_tick_count_ =
       replica_.placement.is_active(replica_.shard.server) ? 0 : inactive_tick_count_ + 1;
-  if (inactive_tick_count_ > 0 && inactive_tick_count_ <= get_step() * kTicksPerDrainStep) return;
+  if (inactive_tick_count_ > 0 && inactive_tick_count_ <= get_step() * kTicksPerDrainStep &&
+      !is_being_removed()) {
+    return;
+  }
   if (must_leave() || (disk.is_stalled() && has_healthy_majority())) {
     if (!must_leave()) hit_probe<"replication.leader_left_stalled_disk">();
     const raft::ServerList successors = list_successors();

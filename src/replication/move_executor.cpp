@@ -25,6 +25,32 @@ bool MoveExecutor::needs_tick() const {
 }
 
 void MoveExecutor::tick(StateMachine& state_machine) {
+  report_round_count_ = 0;
+  attempt_step(state_machine);
+}
+
+void MoveExecutor::complete_replacement(StateMachine& state_machine) {
+  const raft::Node& node = replica_.node;
+  const proto::GroupPlacement& placement = replica_.placement.group;
+  const auto is_change_uncommitted = [&] {
+    return node.get_log().get_membership_index() > node.get_commit_index();
+  };
+  if (placement.move().add_server() == 0 || placement.move().remove_server() == 0 ||
+      node.get_log().get_membership().voters_size() == placement.servers_size() ||
+      is_change_uncommitted()) {
+    return;
+  }
+  const bool has_chunks = state_machine.get_chunk_status().has_value();
+  if (has_chunks) {
+    const bool awaits_reports = node.get_confirmed_read_round() < node.get_sent_read_round();
+    if (awaits_reports || report_round_count_ == kMaxReportRoundsBetweenTicks) return;
+    ++report_round_count_;
+  }
+  attempt_step(state_machine);
+  if (has_chunks || is_change_uncommitted()) replica_.shard.schedule_output(replica_.group);
+}
+
+void MoveExecutor::attempt_step(StateMachine& state_machine) {
   const proto::Membership& current = replica_.node.get_log().get_membership();
   if (!has_unfinished_move(replica_.placement.group, current)) return resume_writes(state_machine);
   const bool has_chunks = state_machine.get_chunk_status().has_value();

@@ -20,9 +20,15 @@ class MoveExecutor {
   [[nodiscard]] bool needs_tick() const;
   // The replica leads, and has applied an entry of its term.
   void tick(StateMachine& state_machine);
+  // Proposes the second voter change of a replacement before the next tick, because the loss of one
+  // failure domain between the two can cost the majority. Has the precondition of tick.
+  void complete_replacement(StateMachine& state_machine);
   void resume_writes(StateMachine& state_machine);
 
  private:
+  static constexpr int kMaxReportRoundsBetweenTicks = 4;
+
+  void attempt_step(StateMachine& state_machine);
   [[nodiscard]] raft::ChunkStatus get_chunk_status(const StateMachine& state_machine,
                                                    ServerId member) const;
   [[nodiscard]] bool is_ready(const StateMachine& state_machine, ServerId member) const;
@@ -31,6 +37,7 @@ class MoveExecutor {
   void pause_writes(StateMachine& state_machine);
 
   ReplicaParts replica_;
+  int report_round_count_ = 0;  // Of complete_replacement, since the last tick.
   std::optional<runtime::MonotonicTime> pause_end_time_;
   runtime::MonotonicTime next_pause_time_ = runtime::MonotonicTime::min();
 };

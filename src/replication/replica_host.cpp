@@ -244,6 +244,7 @@ void ReplicaHost::apply_entries(const std::vector<Slot*>& slots) {
         !std::exchange(slot->is_unapplied, true)) {
       unapplied_slots_.push_back(slot);
     }
+    slot->replica->complete_replacement();
     if (!slot->is_ticking && slot->replica->needs_tick()) {
       slot->is_ticking = true;
       ticking_slots_.push_back(slot);

@@ -74,6 +74,28 @@ TEST_F(MoveTest, ReplacesAFollowerAndEndsItsLinks) {
   EXPECT_FALSE(cluster->get_host(kServer1).is_peer_alive(kServer3));
 }
 
+// Without a move, this group would leave its inactive leader in the last step, after 700 ms.
+TEST_F(MoveTest, InactiveLeaderHandsOverAsSoonAsItsReplacementVotes) {
+  constexpr GroupId kLastGroup{7};
+  start_with_spares({.group_count = 8});
+  ASSERT_EQ(cluster->find_leader(kLastGroup), kServer2);
+  cluster->set_server_state(kServer2, proto::ServerInfo::REMOVING);
+  start_move(kServer4, kServer2, kLastGroup);
+  ASSERT_TRUE(cluster->wait_until([&] {
+    return cluster->get_replica(kServer2, kLastGroup).get_applied_membership().voters_size() == 4;
+  }));
+  EXPECT_TRUE(cluster->wait_until([&] { return cluster->is_move_complete(kLastGroup); }, 100ms));
+}
+
+TEST_F(MoveTest, TargetIsPromotedWithinHalfATickOfTheRemovalOfADeadSource) {
+  start_with_spares();
+  cluster->crash_server(kServer3);
+  start_move(kServer4, kServer3);
+  ASSERT_TRUE(cluster->wait_until([&] { return get_membership().voters_size() == 2; }));
+  EXPECT_TRUE(cluster->wait_until([&] { return cluster->is_move_complete(kGroup); },
+                                  ReplicationOptions{}.tick_interval / 2));
+}
+
 TEST_F(MoveTest, ReplacesEveryInitialMember) {
   start_with_spares();
   for (const auto& [added, removed] :

@@ -1,11 +1,15 @@
 // The source and the target of a move stop together, as the servers of one failure domain do.
 #include <algorithm>
+#include <array>
 #include <chrono>
+#include <cstdint>
+#include <map>
 #include <memory>
 
 #include <gtest/gtest.h>
 
 #include "control/cluster_health.h"
+#include "raft/membership.h"
 #include "simulated_cluster.h"
 
 namespace tetherfs::server {
@@ -13,14 +17,49 @@ namespace {
 
 using namespace std::chrono_literals;
 
+const proto::Membership& get_newest_membership(const proto::ReplicaStatus& replica) {
+  return replica.has_unapplied_membership() ? replica.unapplied_membership() : replica.membership();
+}
+
+TEST(MoveWindowTest, SourceIsRemovedWithinHalfATickOfThePromotion) {
+  SimulatedCluster cluster;
+  std::map<std::uint32_t, runtime::MonotonicTime> promotion_times;
+  std::map<std::uint32_t, runtime::MonotonicTime> removal_times;
+  cluster.add_server();
+  const auto record_voter_changes = [&] {
+    for (const std::uint32_t server : cluster.list_running_servers()) {
+      for (const proto::ReplicaStatus& replica : cluster.get_replicas(server)) {
+        const proto::Membership& membership = get_newest_membership(replica);
+        if (!raft::is_voter(membership, ServerId{4})) continue;
+        (membership.voters_size() == 4 ? promotion_times : removal_times)
+            .try_emplace(replica.group(), cluster.get_client_loop().get_monotonic_time());
+      }
+    }
+    return false;
+  };
+  ASSERT_FALSE(cluster.get_simulation().run_until(record_voter_changes, 10s));
+  ASSERT_TRUE(promotion_times.contains(0));
+  ASSERT_TRUE(std::ranges::any_of(
+      promotion_times, [](const auto& entry) { return is_chunk_group(GroupId{entry.first}); }));
+  for (const auto& [group, promotion_time] : promotion_times) {
+    EXPECT_LT(removal_times.at(group) - promotion_time,
+              ServerOptions{}.replication.tick_interval / 2)
+        << "group " << group;
+  }
+}
+
 // Stops the source and server 4 while both are voters of the root partition.
 class InterruptedMoveTest : public testing::Test {
  protected:
   void SetUp() override {
     cluster_.add_server();
+    const auto is_promotion_logged = [](const proto::ReplicaStatus& replica) {
+      return replica.group() == 0 && get_newest_membership(replica).voters_size() == 4;
+    };
     const auto is_target_promoted = [&] {
-      return std::ranges::any_of(cluster_.get_replicas(4), [](const proto::ReplicaStatus& replica) {
-        return replica.group() == 0 && replica.membership().voters_size() == 4;
+      return std::ranges::any_of(std::array{1U, 2U, 3U}, [&](std::uint32_t server) {
+        return std::ranges::any_of(cluster_.get_replicas(server), is_promotion_logged) &&
+               server != cluster_.get_map().partitions(0).move().remove_server();
       });
     };
     ASSERT_TRUE(simulation_.run_until(is_target_promoted, 60s));
