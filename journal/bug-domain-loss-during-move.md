@@ -19,7 +19,7 @@ The tester's script kills the domain while empty groups move back to back. It ra
 
 | Trials with an unavailable group | Before | After |
 | --- | --- | --- |
-| `remove-server` | 12 of 24 | 4 of 24 |
+| `remove-server` | 12 of 24 | 6 of 24 |
 | `add-server` | 11 of 24 | 3 of 24 |
 
 **What remains.** The outage, if the domain fails during one commit, or during the handover of a source that leads. No order of single changes avoids it.
