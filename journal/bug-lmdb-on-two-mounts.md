@@ -26,11 +26,13 @@ The mount's locks also conflicted with a program's own `flock` of either file, s
 Those conflicted with `lockf`, so the locks of a mount's callers end one byte earlier.
 
 A review found that the exclusive attempt was not checked if the lock file was empty when the opener last saw it. Another mount could
-initialize it, commit and close in between, and the opener then mapped old pages. That check now follows the grant, which refreshes the size.
+initialize it, commit and close in between, and the opener then mapped old pages. Checking after the grant, which refreshes the size
+(edb3700), gave two orders of locking: with a crashed creator, a tester (a model) lost commits in 53 of 90 databases. Every exclusive attempt
+now reads the magic number first, whatever the cached size.
 
 **Open.** A lock file that is still empty has no magic number. So an opener misses a commit if the lock file is deleted between that commit
-and its lock (`KnownIssueLmdbTest`). By the source, an exclusive attempt that fails is not checked either if the file had seemed empty,
-so a standby can trust the lock file of a host that has just created it and crashed.
+and its lock (`KnownIssueLmdbTest`). By the source, the same holds if another mount creates the database
+between the daemon's read of the empty lock file and its lock request.
 Other programs with a mutex in a mapping are not detected (`TwoMountsAcquireOneMutexInAMapping`). Mounts of
 earlier releases do not take the lock.
 

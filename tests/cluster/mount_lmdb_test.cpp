@@ -79,6 +79,15 @@ TEST_F(MountLmdbTest, UserThatConflictedWithAnotherMountNeverSharesItsLockFile) 
   EXPECT_EQ(lock_first_byte(lock_file, F_RDLCK), 0);
 }
 
+TEST_F(MountLmdbTest, OpenerOfAnEmptyLockFileThatConflictedNeverSharesIt) {
+  const FileDescriptor lock_file = open_file(b / "lock.mdb", O_CREAT | O_RDWR);
+  std::optional<Environment> writer(std::in_place, a, O_RDWR);
+  ASSERT_EQ(writer->get_error(), 0);
+  ASSERT_EQ(lock_first_byte(lock_file, F_WRLCK), EAGAIN);
+  writer.reset();
+  EXPECT_EQ(lock_first_byte(lock_file, F_RDLCK), EAGAIN);
+}
+
 // A read-only user opens the data file before the lock file.
 TEST_F(MountLmdbTest, ExclusiveLockRefreshesTheDataFile) {
   ASSERT_EQ(Environment(a, O_RDWR).get_error(), 0);

@@ -56,17 +56,15 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
   if (may_be_lmdb && is_shared && state.wal_indexes.is_refused(file.fh)) {
     co_return Error::kWouldBlock;
   }
-  const bool is_exclusive_attempt =
-      may_be_lmdb && !is_shared && on_conflict == OnLockConflict::kFail;
-  const bool was_empty = is_exclusive_attempt && state.sizes.get_size(node) == 0;
-  if (is_exclusive_attempt && !was_empty) {
+  if (may_be_lmdb && !is_shared && on_conflict == OnLockConflict::kFail) {
+    // Also if the kernel's size is 0, because another mount may have initialized the file.
     const auto admitted =
         co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh);
     if (!admitted) co_return admitted;
   }
   const auto status =
       co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
-  if (!status || !may_be_lmdb || (!is_shared && !was_empty)) co_return status;
+  if (!status || !may_be_lmdb || !is_shared) co_return status;
   // The grant has refreshed the size, and stored the magic number of a new lock file.
   if (state.sizes.get_size(node) == 0) co_return status;
   const auto admitted =
