@@ -100,10 +100,25 @@ void Participant::watch_intents() {
   if (!term_.state.intents.is_empty() && !is_watching_intents_) {
     term_.spawn(inquire_periodically(term_.state.intents, timeout, is_watching_intents_));
   }
+  if (!term_.state.intents.is_empty() && !is_detecting_stalls_) {
+    term_.spawn(detect_stalled_intents());
+  }
   if (!term_.state.receipts.is_empty() && !is_watching_receipts_) {
     term_.spawn(inquire_periodically(
         term_.state.receipts, kIntentTimeoutsPerReceiptTimeout * timeout, is_watching_receipts_));
   }
+}
+
+// An attempt whose partitions are available rarely outlasts the request timeout.
+Task<void> Participant::detect_stalled_intents() {
+  is_detecting_stalls_ = true;
+  while (!term_.state.intents.is_empty()) {
+    const LogIndex old_index = term_.get_applied_index();
+    co_await runtime::sleep_for(term_.shard.loop,
+                                term_.shard.partition_monitor.get_request_timeout());
+    term_.wait_queue.mark_stalled_intents(old_index);
+  }
+  is_detecting_stalls_ = false;
 }
 
 template <typename Table>

@@ -29,11 +29,13 @@ class Participant {
   template <typename Table>
   Task<void> inquire_periodically(const Table& table, runtime::Duration timeout, bool& is_running);
   Task<void> inquire(AttemptId attempt);
+  Task<void> detect_stalled_intents();
 
   LeaderTerm& term_;
   std::set<AttemptId> inquiries_in_progress_;
   bool is_watching_intents_ = false;
   bool is_watching_receipts_ = false;
+  bool is_detecting_stalls_ = false;
 };
 
 }  // namespace tetherfs::metadata

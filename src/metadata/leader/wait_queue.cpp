@@ -87,8 +87,9 @@ bool WaitQueue::Waiter::is_claimed_by_older() const {
   if (!use_.takes_lock || queue_.queues_.is_empty()) return false;
   // A repeated prepare already holds its only lock, which the older request may be waiting for.
   if (!use_.holds_locks && use_.attempt && queue_.intents_.contains(*use_.attempt)) return false;
-  return queue_.queues_.has_conflict(
-      lock_, [this](const LockQueue& queue) { return queue.get_oldest_priority() < priority_; });
+  return queue_.queues_.has_conflict(lock_, [this](const LockQueue& queue) {
+    return queue.get_oldest_priority() < priority_ && &queue != queue_.find_suspended_queue(lock_);
+  });
 }
 
 bool WaitQueue::Waiter::may_wait_for_claims() const {
@@ -119,6 +120,23 @@ void WaitQueue::Waiter::wake_if_decided() {
 void WaitQueue::wake_claimants(const LockQueue& queue, Priority priority) {
   const auto [begin, end] = queue.claimants.equal_range(priority);
   for (auto claimant = begin; claimant != end; ++claimant) claimant->second->wake_if_decided();
+}
+
+const WaitQueue::LockQueue* WaitQueue::find_suspended_queue(const Lock& lock) const {
+  if (!max_stalled_index_ || lock.scope == Lock::Scope::kObject) return nullptr;
+  const auto queue = queues_.find({lock.object, Lock::Scope::kObject, {}});
+  const auto is_stalled = [this](const IntentTable::Intent& intent) {
+    return intent.index <= *max_stalled_index_;
+  };
+  return queue != queues_.end() && intents_.has_holder(queue->first, is_stalled) ? &queue->second
+                                                                                 : nullptr;
+}
+
+void WaitQueue::mark_stalled_intents(LogIndex max_index) {
+  max_stalled_index_.reset();
+  if (is_closed_ || intents_.list_attempts(max_index).empty()) return;
+  max_stalled_index_ = max_index;
+  for (const auto& [lock, queue] : queues_) wake_claimants(queue, queue.get_oldest_priority());
 }
 
 void WaitQueue::release_claim(Claim claim) {

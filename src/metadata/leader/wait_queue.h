@@ -33,6 +33,9 @@ struct LockUse {
 // One exception: the prepare of an entry waits briefly behind an older claim on its whole directory
 // even if it holds locks. Such claims belong to listings, which soon finish.
 //
+// A claim on a whole object does not delay the prepares of its parts while the object has a stalled
+// intent: the claimant cannot proceed anyway, possibly for the whole outage of another partition.
+//
 // A release examines only the oldest of the prepares that are queued for a lock, so the cost of a
 // handoff is logarithmic in their number.
 class WaitQueue {
@@ -104,10 +107,14 @@ class WaitQueue {
   void notify_released(const Lock& lock);
   // The same for the locks of `attempt`, which has become a pending commit.
   void notify_committed(AttemptId attempt);
+  // Marks the intents with an index of at most `max_index` as stalled.
+  void mark_stalled_intents(LogIndex max_index);
   // Fails all present and future waits. The IntentTable is not used afterwards.
   void close();
 
  private:
+  // Returns the queue of the whole object of `lock` if a stalled intent suspends its claims.
+  [[nodiscard]] const LockQueue* find_suspended_queue(const Lock& lock) const;
   void release_claim(Claim claim);
   static void wake_claimants(const LockQueue& queue, Priority priority);
 
@@ -116,6 +123,7 @@ class WaitQueue {
   const PendingCommits& pending_commits_;
   LockIndex<LockQueue> queues_;
   std::size_t resolution_waiter_count_ = 0;
+  std::optional<LogIndex> max_stalled_index_;
   bool is_closed_ = false;
 };
 

@@ -170,5 +170,81 @@ TEST_F(UnavailablePartitionTest, BatchOpensTheHandlesThatItsIntentsDoNotLock) {
   for (const auto& result : run(client_->open_handles({}, handles))) EXPECT_TRUE(result);
 }
 
+// The home partition of a rename into `results_` fails, and leaves an intent there.
+class StalledIntentTest : public UnavailablePartitionTest {
+ protected:
+  void SetUp() override {
+    create_file(incoming_, "moved");
+    run(move_entry(incoming_, "moved", remote_));
+    run_for(3s);
+    cluster_.stop_server(1);
+    renames_.spawn(move_entry(remote_, "moved", results_));
+    run_for(500ms);
+    cluster_.stop_server(3);
+    cluster_.restart_server(1);
+  }
+
+  Task<void> get_directory_attributes() {
+    EXPECT_TRUE(co_await waiting_client_->get_attributes({.timeout = 1h}, results_, Via::kHandle));
+  }
+  Task<void> set_directory_mode() {
+    EXPECT_TRUE(co_await waiting_client_->set_attributes({.timeout = 1h}, results_, {.mode = 0700},
+                                                         Via::kHandle));
+  }
+
+  void expect_renames_during_calls(const std::function<Task<void>()>& start_call) {
+    runtime::TaskScope calls;
+    for (int count = 0; count < 3; ++count) {
+      calls.spawn(start_call());
+      run_for(700ms);
+    }
+    run_for(5s);
+    for (int index = 0; index < kRenameCount; ++index) {
+      const std::string name = std::to_string(index);
+      create_file(incoming_, name);
+      ASSERT_TRUE(run(client_->rename({.timeout = 500ms}, incoming_, name, results_, name,
+                                      RenameMode::kReplace)));
+      run_for(170ms);
+    }
+    ASSERT_EQ(calls.get_task_count(), 3);
+    cluster_.restart_server(3);
+    run_for(10s);
+    EXPECT_EQ(calls.get_task_count(), 0);
+    EXPECT_EQ(renames_.get_task_count(), 0);
+  }
+
+  std::unique_ptr<Client> waiting_client_ = cluster_.create_client();
+  ObjectId results_ = create_directory(kRootId, "results", 1);
+};
+
+TEST_F(StalledIntentTest, WaitingStatDoesNotBlockRenamesOfOtherNames) {
+  expect_renames_during_calls([this] { return get_directory_attributes(); });
+}
+
+TEST_F(StalledIntentTest, WaitingChmodDoesNotBlockRenamesOfOtherNames) {
+  expect_renames_during_calls([this] { return set_directory_mode(); });
+}
+
+// Ends by expecting the wrong result of a known issue in README.md.
+using KnownIssueUnavailablePartitionTest = UnavailablePartitionTest;
+
+TEST_F(KnownIssueUnavailablePartitionTest, ManyWaitingRenamesDelayAnotherCallOfTheirClient) {
+  const std::size_t rename_count = rpc::RpcServerOptions().max_active_requests + 1000;
+  for (std::size_t index = 0; index < rename_count; ++index) {
+    create_file(incoming_, std::to_string(index));
+  }
+  const std::unique_ptr<Client> other_client = cluster_.create_client();
+  run_for(3s);
+  cluster_.stop_server(3);
+  for (std::size_t index = 0; index < rename_count; ++index) {
+    renames_.spawn(move_entry(incoming_, std::to_string(index), remote_));
+  }
+  run_for(500ms);
+  ASSERT_TRUE(
+      run(other_client->lookup({.timeout = 500ms}, kRootId, "absent")).has_error(Error::kNotFound));
+  EXPECT_TRUE(
+      run(client_->lookup({.timeout = 500ms}, kRootId, "absent")).has_error(Error::kUnavailable));
+}
+
 }  // namespace
 }  // namespace tetherfs::server
