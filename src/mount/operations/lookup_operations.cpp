@@ -164,7 +164,8 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
       object = co_await reconcile_operand_types(upcall, *object);
       if (object && object->id != current_id) observation = {};
     }
-    upcall.get_call().get_lookup().object = object ? std::optional(*object) : std::nullopt;
+    // A failure keeps the earlier result, which the kernel may hold as the source of a rename.
+    if (object) upcall.get_call().get_lookup().object = *object;
     const bool needs_alias =
         state.operands.record_lookup(upcall.get_thread(), entry, object, is_repeated);
     if (!object) co_return object.error();

@@ -20,7 +20,7 @@ class CallState {
   struct Lookup {
     NodeEntry entry;
     fuse_ino_t directory = 0;  // The node in the reply, if that is a directory.
-    std::optional<Attributes> object{};
+    std::optional<Attributes> object{};  // The last successful result.
   };
 
   struct Check {
