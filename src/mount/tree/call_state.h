@@ -19,7 +19,7 @@ class CallState {
  public:
   struct Lookup {
     NodeEntry entry;
-    fuse_ino_t directory = 0;  // The node in the reply, if that is a directory.
+    fuse_ino_t directory = 0;            // The node in the reply, if that is a directory.
     std::optional<Attributes> object{};  // The last successful result.
   };
 
