@@ -9,8 +9,20 @@ After the outage, the kernel wrote the old stores over it.
 
 **Fix.** The daemon polls each file that may have modified pages once a second. If no attributes arrive for 3 s, it keeps the last change
 time. Each write-back then requires that no truncation to zero follows both that time and the read of its pages. The second time
-admits the stores that follow a lock, an `open` or the mount's own truncation. The next successful poll ends the condition, and first
-evicts the pages if the file was truncated.
+admits the stores that follow a lock, an `open` or the mount's own truncation. The next successful poll ends the condition. If the file
+was truncated, the pages that were read earlier keep it.
+
+An independent tester (a model) found regressions in the first version, whose poll evicted those pages instead.
+
+| Symptom | Fix | Test |
+| --- | --- | --- |
+| The eviction discarded a direct read into the mapping, and a corrupt file was published | No eviction | `OwnTruncationCausesNoLaterEviction` |
+| With 3,000 truncated files, the daemon had 3,253 threads | No eviction: 5 threads | The same |
+| A page that was read after the outage, but before the poll, had the old change time, so its stores were refused | It gets the change time in the reply to the read | `StoreToAPageThatIsReadAfterTheTruncationIsStored` |
+| A refusal blocked the publication of a rerun that was still empty at the end of the outage | None: it remains without the eviction. See the cost | |
+
+`StoresToPagesThatAreReadAfterTheOutageAreStored` had waited for that eviction, and now opens the file. Without that, the store is refused
+(`StoreToAPageFromBeforeATruncationInAnOutageIsRefused`, an expected failure).
 
 | Rejected | Reason |
 | --- | --- |

@@ -94,7 +94,8 @@ TEST_F(MountPausedDaemonTest, StoresToPagesThatAreReadAfterTheOutageAreStored) {
   expect_stored(locked_mapping, "locked");
   write_text_file(a / "truncated", "third");
   expect_stored(truncated_mapping, "truncated");
-  ASSERT_TRUE(wait_until([&] { return idle_mapping->get_bytes() == "rerun"; }));
+  ASSERT_EQ(try_open(a / "idle", O_RDONLY), 0);
+  ASSERT_EQ(idle_mapping->get_bytes(), "rerun");
   expect_stored(idle_mapping, "idle");
 }
 
@@ -110,6 +111,17 @@ TEST_F(MountPausedDaemonTest, StoreAfterATruncationWithoutAnOutageIsStored) {
 }
 
 using KnownIssueIdleMapperTest = MountPausedDaemonTest;
+
+TEST_F(KnownIssueIdleMapperTest, StoreToAPageFromBeforeATruncationInAnOutageIsRefused) {
+  const auto mapping = map_new_file("out");
+  rewrite_files_during_pause({"out"});
+  std::this_thread::sleep_for(std::chrono::seconds(2));  // Lets a poll end the outage.
+  mapping->store("later");
+  const int error = mapping->sync();
+  ASSERT_EQ(read_content(b / "out"), error == 0 ? "later" : "rerun");
+  // The kernel may reclaim the page at any time.
+  expect_known_race(error == EIO, "a store that follows the truncation and the outage is refused");
+}
 
 TEST_F(KnownIssueIdleMapperTest, StoresBeforeATruncationWithoutAnOutageOverwriteTheRerun) {
   const auto mapping = map_new_file("out");

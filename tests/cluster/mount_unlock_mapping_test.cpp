@@ -3,7 +3,9 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
+#include <list>
 
 #include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
@@ -45,6 +47,44 @@ TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingIfAChildHasLockedTheDescrip
   mapping.store("new");
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
   EXPECT_EQ(read_content(b / "data"), "new");
+}
+
+TEST_F(MountUnlockMappingTest, EachUnlockStoresTheMappingAgain) {
+  write_text_file(a / "data", "old");
+  const FileDescriptor lock = open_file(a / "lock", O_RDWR | O_CREAT);
+  const SharedMapping mapping(open_file(a / "data", O_RDWR), 3);
+  for (const char* expected : {"one", "two", "six"}) {
+    ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+    mapping.store(expected);
+    ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+    EXPECT_EQ(read_content(b / "data"), expected);
+  }
+}
+
+// Each eviction is a write(2) to /dev/fuse.
+std::uint64_t read_write_call_count(pid_t process) {
+  std::ifstream counters("/proc/" + std::to_string(process) + "/io");
+  std::uint64_t count = 0;
+  for (std::string name; counters >> name >> count;) {
+    if (name == "syscw:") return count;
+  }
+  return 0;
+}
+
+TEST_F(MountUnlockMappingTest, EvictionCountIsLinearInTheLockCount) {
+  constexpr std::uint64_t kFileCount = 400;
+  std::list<FileDescriptor> files;
+  std::list<SharedMapping> mappings;
+  for (std::uint64_t index = 0; index < kFileCount; ++index) {
+    files.push_back(open_file(a / std::to_string(index), O_RDWR | O_CREAT));
+    ASSERT_EQ(get_errno(ftruncate(files.back().get(), 1)), 0);
+    ASSERT_EQ(get_errno(flock(files.back().get(), LOCK_EX)), 0);
+    ASSERT_EQ(mappings.emplace_back(files.back(), 1).get_bytes().front(), '\0');
+  }
+  const std::uint64_t initial_count = read_write_call_count(mount_a->get_pid());
+  if (initial_count == 0) GTEST_SKIP() << "/proc/PID/io of the daemon is not readable";
+  for (const FileDescriptor& file : files) ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
+  EXPECT_LT(read_write_call_count(mount_a->get_pid()) - initial_count, 100 * kFileCount);
 }
 
 // A direct read into a page loses its data if that page is dropped.

@@ -1,5 +1,6 @@
 // A mapping is modified after a remote truncation, and its write-back meets an outage.
 #include <future>
+#include <thread>
 
 #include "cluster/mount_calls.h"
 #include "cluster/proxied_mount_fixture.h"
@@ -10,11 +11,12 @@ namespace {
 
 using MountUnseenTruncationTest = ProxiedMountTest;
 
+bool is_poll(const ClusterProxy::Frame& frame) {
+  const auto& query = frame.envelope.request().query();
+  return query.has_get_attributes() && !query.get_attributes().via_descriptor();
+}
+
 TEST_F(MountUnseenTruncationTest, TruncationBeforeTheFirstPageFaultDoesNotRefuseAWriteBack) {
-  const auto is_poll = [](const ClusterProxy::Frame& frame) {
-    const auto& query = frame.envelope.request().query();
-    return query.has_get_attributes() && !query.get_attributes().via_descriptor();
-  };
   write_text_file(a / "out", "empty");
   const FileDescriptor other_file = open_file(b / "out", O_WRONLY);
   const SharedMapping mapping(open_file(a / "out", O_RDWR), 5);
@@ -22,7 +24,7 @@ TEST_F(MountUnseenTruncationTest, TruncationBeforeTheFirstPageFaultDoesNotRefuse
   ASSERT_EQ(get_errno(ftruncate(other_file.get(), 0)), 0);
   ASSERT_EQ(get_errno(ftruncate(other_file.get(), 5)), 0);
   mapping.store("store");
-  proxy->discard_frames([is_poll](const ClusterProxy::Frame& frame) {
+  proxy->discard_frames([](const ClusterProxy::Frame& frame) {
     return is_poll(frame) || frame.envelope.request().mutation().has_write();
   });
   auto error = std::async(std::launch::async, [&] { return mapping.sync(); });
@@ -52,6 +54,44 @@ TEST_F(MountUnseenTruncationTest, MsyncReportsARefusedWriteBackOfAnotherDescript
   EXPECT_EQ(get_errno(fsync(file.get())), EIO);
   EXPECT_EQ(get_errno(close(dup(file.get()))), EIO);
   EXPECT_EQ(read_content(b / "out"), "");
+}
+
+TEST_F(MountUnseenTruncationTest, StoreToAPageThatIsReadAfterTheTruncationIsStored) {
+  constexpr off_t kFileBytes = 16 << 20;  // Exceeds the read-ahead.
+  const FileDescriptor other_file = open_file(b / "out", O_WRONLY | O_CREAT);
+  ASSERT_EQ(get_errno(ftruncate(other_file.get(), kFileBytes)), 0);
+  const SharedMapping mapping(open_file(a / "out", O_RDWR), kFileBytes);
+  ASSERT_EQ(mapping.get_bytes().front(), '\0');
+  proxy->discard_frames(is_poll);
+  ASSERT_EQ(get_errno(ftruncate(other_file.get(), 0)), 0);
+  ASSERT_EQ(get_errno(ftruncate(other_file.get(), kFileBytes)), 0);
+  std::this_thread::sleep_for(std::chrono::seconds(4));
+  mapping.store("x", kFileBytes - 1);
+  EXPECT_EQ(mapping.sync(), 0);
+  proxy->heal();
+  EXPECT_EQ(read_content(b / "out").back(), 'x');
+}
+
+// An eviction would discard a direct read into the page.
+TEST_F(MountUnseenTruncationTest, OwnTruncationCausesNoLaterEviction) {
+  write_text_file(a / "out", "empty");
+  const FileDescriptor other_file = open_file(b / "out", O_WRONLY);
+  const FileDescriptor file = open_file(a / "out", O_RDWR);
+  const SharedMapping mapping(file, 5);
+  ASSERT_EQ(mapping.get_bytes(), "empty");
+  proxy->discard_frames(is_poll);
+  ASSERT_EQ(get_errno(futimens(other_file.get(), nullptr)), 0);  // Recalls the cached attributes.
+  std::this_thread::sleep_for(std::chrono::seconds(4));
+  ASSERT_EQ(get_errno(ftruncate(file.get(), 0)), 0);
+  ASSERT_EQ(get_errno(ftruncate(file.get(), 5)), 0);
+  // Excludes reclaim, but not an invalidation.
+  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 5)), 0);
+  ASSERT_EQ(mapping.get_bytes().front(), '\0');
+  proxy->heal();
+  std::this_thread::sleep_for(std::chrono::seconds(3));  // Lets a poll succeed.
+  unsigned char page_flags = 0;
+  ASSERT_EQ(get_errno(mincore(mapping.get_address(), 5, &page_flags)), 0);
+  EXPECT_EQ(page_flags & 1, 1);
 }
 
 }  // namespace

@@ -60,10 +60,9 @@ class BufferedFile final : public File {
         data.rend() - std::mismatch(data.rbegin(), data.rend(), baseline.rbegin()).first;
     data.resize(length);
     baseline.resize(length);
-    const auto change_time = state_->outage_tracker.get_change_time_before_outage();
     std::optional<Timestamp> max_truncation_time;
-    if (change_time && read_change_time && state_->buffer.get_reporter().is_enabled())
-      max_truncation_time = std::max(*change_time, *read_change_time);
+    if (read_change_time && state_->buffer.get_reporter().is_enabled())
+      max_truncation_time = state_->outage_tracker.get_max_truncation_time(*read_change_time);
     co_return co_await buffer(std::move(context), offset, std::move(data), std::move(baseline),
                               max_truncation_time);
   }
@@ -178,7 +177,7 @@ class BufferedFile final : public File {
   const std::shared_ptr<Writer> writer_ = std::make_shared<Writer>();
   std::optional<FileTable::CacheRegistration> cache_registration_;
   std::uint64_t ignored_failure_ = 0;  // A WriteFailure::sequence.
-  FileReader reader_{content_, id_};
+  FileReader reader_{content_, id_, state_->read_change_time};
 };
 
 }  // namespace

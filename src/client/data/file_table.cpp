@@ -102,7 +102,8 @@ std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
                     .committed = {file, ++sequence_},
                     .buffer = {session_, content_, budget_, file.id},
                     .retention = {open_reporter_, file.id},
-                    .outage_tracker = OutageTracker(session_.get_loop())},
+                    .outage_tracker = OutageTracker(session_.get_loop()),
+                    .eviction_finished = Notifier(session_.get_loop())},
       remove_state);
   states_.emplace(file.id, state);
   return state;
@@ -126,6 +127,10 @@ void FileTable::remove_external_cache(FileState& state, CacheRegistration regist
   state.external_caches.erase(registration);
   state.cache_openers.reset();
   update_unflushed(state);
+}
+
+void FileTable::record_cache_fill(FileState& state) {
+  if (std::exchange(state.cache_fill_number, ++cache_fill_count_) == 0) update_unflushed(state);
 }
 
 Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState> state,
@@ -225,14 +230,23 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
 Task<void> FileTable::drain_files_written_since(std::uint64_t sequence, HeldLock lock) {
   const Call call;
   const auto no_ancestry = std::make_shared<Caller>();
+  const auto is_of_holder = [&](const RegisteredCache& cache) {
+    const std::int64_t process = cache.opener ? cache.opener->ancestry.front() : 0;
+    return process > 0 && fence_.is_recorded_holder(process, lock);
+  };
+  // Concurrent unlocks of one holder would otherwise each start an eviction of each of its files.
+  for (auto entry = possibly_dirty_files_.begin(); entry != possibly_dirty_files_.end();) {
+    const auto state = find(*entry++);
+    if (state && state->eviction_count > 0 && state->id != lock.first &&
+        std::ranges::any_of(state->external_caches, is_of_holder)) {
+      co_await state->eviction_finished.wait();
+      entry = possibly_dirty_files_.upper_bound(state->id);
+    }
+  }
   std::vector<Task<Result<void>>> drains;
-  for (const ObjectId file : unflushed_) {
+  for (const ObjectId file : possibly_dirty_files_) {
     const auto state = find(file);
     if (!state) continue;
-    const auto is_of_holder = [&](const RegisteredCache& cache) {
-      const std::int64_t process = cache.opener ? cache.opener->ancestry.front() : 0;
-      return process > 0 && fence_.is_recorded_holder(process, lock);
-    };
     // Descendants and unidentified processes count only if the lock may have expired: each unlock
     // would store their unrelated mappings.
     WriteOrigin origin = get_cache_origin(*state);
@@ -356,7 +370,12 @@ Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file, E
   const auto state = find(file);
   if (!state) co_return {};
   ++state->eviction_count;
-  absl::Cleanup finish_eviction = [&state] { --state->eviction_count; };
+  absl::Cleanup finish_eviction = [&state] {
+    --state->eviction_count;
+    state->eviction_finished.notify_all();
+  };
+  const std::uint64_t cache_fill_number = state->cache_fill_number;
+  const bool evicts_bytes = caches != EvictedCaches::kNone && has_writable_cache(*state);
   Notifier evicted(session_.get_loop());
   runtime::TaskScope evictions;
   const bool keeps_bytes = caches == EvictedCaches::kNone;
@@ -367,6 +386,10 @@ Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file, E
   }
   while (evictions.get_task_count() > 0) {
     if (!co_await evicted.wait(call.deadline)) co_return Error::kUnavailable;
+  }
+  if (evicts_bytes && state->cache_fill_number == cache_fill_number) {
+    state->cache_fill_number = 0;
+    update_unflushed(*state);
   }
   std::move(finish_eviction).Invoke();
   if (skipped_sequence != 0 && state->write_sequence <= skipped_sequence) co_return {};
@@ -416,6 +439,11 @@ void FileTable::update_unflushed(const FileState& state) {
     unflushed_.insert(state.id);
   } else {
     unflushed_.erase(state.id);
+  }
+  if (state.is_writing_back || (state.cache_fill_number != 0 && has_writable_cache(state))) {
+    possibly_dirty_files_.insert(state.id);
+  } else {
+    possibly_dirty_files_.erase(state.id);
   }
 }
 

@@ -46,6 +46,8 @@ struct FileState {
   WriteBuffer buffer;
   OpenReporter::Guard retention;
   OutageTracker outage_tracker;
+  Notifier eviction_finished;
+  Timestamp read_change_time{};  // In the latest reply to a read, which `committed` may lack.
   // `committed`, without what arrived while the locks of the file, or those on which its
   // external caches depend, may have expired.
   Attributes confirmed_attributes = committed.attributes;
@@ -62,6 +64,8 @@ struct FileState {
   std::list<RegisteredCache> external_caches;
   SharedCaller cache_openers;      // Has all their ancestries. Null until it is needed.
   std::size_t eviction_count = 0;  // Of the evictions in progress.
+  // Identifies the latest FileTable::record_cache_fill. It is 0 once those bytes are evicted.
+  std::uint64_t cache_fill_number = 0;
 };
 
 // The files that one client has open or is writing, and their write-back.
@@ -102,6 +106,8 @@ class FileTable {
   [[nodiscard]] std::shared_ptr<FileState> find(ObjectId file) const;
   [[nodiscard]] CacheRegistration add_external_cache(FileState& state, ExternalCache cache);
   void remove_external_cache(FileState& state, CacheRegistration registration);
+  // Call before bytes enter an external cache. drain_files_written_since skips empty caches.
+  void record_cache_fill(FileState& state);
   // Returns the files with buffered or lost writes, or with a writable external cache.
   [[nodiscard]] const absl::btree_set<ObjectId>& get_unflushed_files() const { return unflushed_; }
 
@@ -176,6 +182,8 @@ class FileTable {
   BufferBudget budget_{Notifier(session_.get_loop())};
   absl::flat_hash_map<ObjectId, std::weak_ptr<FileState>> states_;
   absl::btree_set<ObjectId> unflushed_;
+  // Those with buffered writes, or with a writable external cache that is not empty.
+  absl::btree_set<ObjectId> possibly_dirty_files_;
   absl::btree_set<ObjectId> buffered_inputs_;  // Read after their last write, which is buffered.
   // The last file of each partition whose BufferReport has timed out.
   absl::flat_hash_map<GroupId, ObjectId> overdue_reports_;
@@ -185,6 +193,7 @@ class FileTable {
   runtime::MonotonicTime barrier_failure_time_ = runtime::MonotonicTime::min();
   std::uint64_t sequence_ = 0;
   std::uint64_t failure_count_ = 0;
+  std::uint64_t cache_fill_count_ = 0;
   runtime::TaskScope scope_;
 };
 

@@ -32,11 +32,29 @@ class OutageTracker {
     return change_time_;
   }
 
+  // Call if a truncation to zero in an outage follows `start_time` and is not after `end_time`.
+  // Both are change times.
+  void record_truncation(Timestamp start_time, Timestamp end_time) {
+    truncation_start_time_ = start_time;
+    truncation_end_time_ = end_time;
+  }
+
+  // Returns WriteRequest.max_truncation_time for a page that was read at `read_change_time`.
+  [[nodiscard]] std::optional<Timestamp> get_max_truncation_time(Timestamp read_change_time) const {
+    const std::optional<Timestamp> change_time = read_change_time < truncation_end_time_
+                                                     ? truncation_start_time_
+                                                     : get_change_time_before_outage();
+    if (!change_time) return std::nullopt;
+    return std::max(*change_time, read_change_time);
+  }
+
  private:
   static constexpr std::chrono::seconds kMaxUpdateInterval{3};
 
   runtime::EventLoop& loop_;
   Timestamp change_time_;
+  Timestamp truncation_start_time_;
+  Timestamp truncation_end_time_ = Timestamp::min();
   runtime::MonotonicTime update_time_ = runtime::MonotonicTime::min();
 };
 

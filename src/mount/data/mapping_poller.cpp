@@ -59,7 +59,8 @@ Task<void> MappingPoller::finish_outage(ObjectId id, Result<Attributes> file,
   if (file->change_time != *change_time) {
     const auto is_truncated = co_await files.check_truncated(id, *change_time);
     if (!is_truncated) co_return;
-    if (*is_truncated) co_await page_cache_.evict(id);
+    // An eviction of the older pages could discard a direct read into newer ones.
+    if (*is_truncated) tracker.record_truncation(*change_time, file->change_time);
   }
   tracker.restart_tracking(file->change_time, query_time);
 }

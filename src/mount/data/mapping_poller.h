@@ -11,7 +11,7 @@ class PageCache;
 
 // Polls the files that may have modified pages, for their client::OutageTracker. After an outage,
 // a write-back is refused if the file was truncated to zero meanwhile, because its stores may be
-// older. The poller ends that condition once no page from before the truncation is left.
+// older. The poller ends that condition for all but the pages from before such a truncation.
 class MappingPoller {
  public:
   MappingPoller(runtime::EventLoop& loop, client::ExtendedClient& client, PageCache& page_cache)

@@ -81,9 +81,11 @@ void PageCache::start_read(fuse_ino_t node) { open_nodes_.at(node)->may_have_pag
 void PageCache::finish_read(fuse_ino_t node, std::uint64_t offset, std::size_t length,
                             std::string_view data) {
   OpenNode& open_node = *open_nodes_.at(node);
-  if (open_node.writer_count == 0) return;
   const auto state = client_.get_file_table().find(get_file(node));  // Its descriptor has a File.
-  const Timestamp change_time = state->committed.attributes.change_time;
+  client_.get_file_table().record_cache_fill(*state);
+  if (open_node.writer_count == 0) return;
+  const Timestamp change_time =
+      std::max(state->committed.attributes.change_time, state->read_change_time);
   const auto is_polled = [this](fuse_ino_t file_node) { return may_be_modified(file_node); };
   if (!is_polled(node) && std::ranges::none_of(list_open_nodes(state->id), is_polled))
     state->outage_tracker.restart_tracking(change_time, loop_.get_monotonic_time());
