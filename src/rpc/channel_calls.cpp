@@ -28,6 +28,8 @@ constexpr runtime::Duration kMutationLifetime = std::chrono::seconds(2);
 // killed caller waits for the lifetime, which must therefore not include a long pause.
 constexpr runtime::Duration kMaxUnmonitoredLatency = std::chrono::seconds(10);
 constexpr runtime::Duration kMaxUploadGracePeriod = std::chrono::seconds(5);
+// For ConnectionPool::is_uplink_suspected_.
+constexpr runtime::Duration kMaxFastUploadDuration = std::chrono::seconds(4);
 
 bool is_upload(const proto::Request& request) {
   return request.write_chunk().data().size() >= kLargeRequestBytes;
@@ -176,6 +178,7 @@ void Channel::record_unanswered_call(const PendingCall& call) {
 
 void Channel::fail_call(PendingCall& call) {
   record_unanswered_call(call);
+  if (call.transmit_time && is_upload(call.request)) pool_.is_uplink_suspected_ = true;
   finish_call(call, call.transmit_time ? Error::kInterrupted : Error::kUnavailable);
 }
 
@@ -203,6 +206,10 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
     // The leader may still be running the mutation.
     if (response.error() == to_underlying(Error::kInterrupted)) record_unanswered_call(call);
   }
+  if (is_upload(call.request) && response.error() == 0 &&
+      now - call.send_time <= kMaxFastUploadDuration) {
+    pool_.is_uplink_suspected_ = false;
+  }
   if (response.prefers_relay()) {
     const GroupId group{call.request.group()};
     server_.saturated_shard = get_shard(group, server_.shard_count.value_or(1));
@@ -214,7 +221,7 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
 // Returns the time for which the server has been receiving the oldest upload, up to a limit. On a
 // link that is so slow, one TCP retransmission can exceed the silence timeout.
 runtime::Duration Channel::get_upload_grace_period() const {
-  if (!has_sent_upload_) return {};
+  if (!has_sent_upload_ || !pool_.is_uplink_suspected_) return {};
   for (const auto& [call_id, call] : sent_calls_) {
     if (is_upload(call->request) && progress_time_ > call->send_time + get_silence_timeout()) {
       return std::min(progress_time_ - call->send_time, kMaxUploadGracePeriod);

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <deque>
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -119,13 +120,16 @@ class SlowUplinkTest : public testing::Test, private runtime::Network {
   }
 
   UplinkState uplink_;
+  std::set<std::string> unlimited_addresses_;  // Connections to these bypass `uplink_`.
   SimulatedCluster cluster_;
 
  private:
   std::unique_ptr<runtime::Connection> connect(const std::string& address,
                                                ShardIndex shard) override {
+    auto connection = process_.get_network().connect(address, shard);
+    if (unlimited_addresses_.contains(address)) return connection;
     return std::make_unique<RateLimitedConnection>(process_.get_loop(), uplink_,
-                                                   process_.get_network().connect(address, shard));
+                                                   std::move(connection));
   }
   void set_accept_handler(runtime::AcceptHandler /*handler*/) override {}
   void add_trust_policy(const runtime::TrustPolicy& /*policy*/) override {}
@@ -145,6 +149,20 @@ TEST_F(SlowUplinkTest, ChunksThatOutlastTheFirstTimeoutAreStored) {
 TEST_F(SlowUplinkTest, StallsLongerThanTheSilenceTimeoutDoNotRestartEveryUpload) {
   uplink_.stall_duration = 2s;
   EXPECT_LT(upload_file(2 * kMaxChunkBytes), 1.5);
+}
+
+TEST_F(SlowUplinkTest, UploadSwitchesServersAtTheFirstStallOfOnePath) {
+  unlimited_addresses_ = {SimulatedCluster::get_address(2), SimulatedCluster::get_address(3)};
+  uplink_.stall_duration = 2s;
+  const auto client = create_client();
+  simulation::Simulation& simulation = cluster_.get_simulation();
+  const ObjectId file =
+      simulation.run_task(client->create_file({}, kRootId, "file", {})).value().attributes.id;
+  const std::string data(kMaxChunkBytes, 'x');
+  for (int write_index = 0; write_index < 9; ++write_index) {
+    ASSERT_TRUE(simulation.run_task(client->write({.timeout = 15s}, file, 0, data, Via::kHandle)));
+  }
+  EXPECT_GE(uplink_.large_frame_count, 2);
 }
 
 using KnownIssueSlowUplinkTest = SlowUplinkTest;
