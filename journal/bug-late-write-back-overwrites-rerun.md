@@ -30,7 +30,8 @@ An independent tester (a model) found regressions in the first version, whose po
 | A write-back every second, to bound the age of the stores | Each busy mapping would be committed that often, and its stores would wait in an outage |
 
 **Open.** Without an outage, stores that precede a remote truncation are still written after it (`KnownIssueIdleMapperTest`).
-The kernel reports no store, so they equal stores that follow it.
+The kernel reports no store, so they equal stores that follow it. A condition on every write-back was tried and undone: it refused those stores,
+but also the ones of `StoreAfterATruncationWithoutAnOutageIsStored`.
 
 **Test.** `WriteBackThatStartsAfterTheOutageDoesNotOverwriteTheRerun`. The rest of `MountPausedDaemonTest` covers running mappers.
 

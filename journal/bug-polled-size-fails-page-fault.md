@@ -9,4 +9,7 @@ The next poll or `stat` raises it.
 
 **Rejected.** If polls did not lower sizes, an unidentified `RWF_APPEND` would use the old size for longer. Any `stat` would still lower it.
 
+**Failed attempt.** Polls did not lower the size of a file with page baselines. The test still showed the bug: a mapping has no baseline before its
+first fault, and `mmap` sends no upcall.
+
 **Test.** `PageFaultFailsAfterARemoteTruncationAndExtension`, an expected failure.
