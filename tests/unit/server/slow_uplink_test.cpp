@@ -25,6 +25,8 @@ struct UplinkState {
   int large_frame_count = 0;
   // For this part of every 10 s, no queued byte is sent, as during a TCP retransmission timeout.
   runtime::Duration stall_duration{};
+  // A frame stalls permanently once this many of its bytes are sent.
+  std::size_t stall_offset = kMaxFrameBytes;
 };
 
 // A small frame on an idle connection is not delayed.
@@ -62,7 +64,8 @@ class RateLimitedConnection final : public runtime::Connection {
   }
 
   void send_queued_bytes() {
-    if (loop_.get_monotonic_time().time_since_epoch() % 10s < uplink_.stall_duration) {
+    if (loop_.get_monotonic_time().time_since_epoch() % 10s < uplink_.stall_duration ||
+        frame_offset_ >= uplink_.stall_offset) {
       return schedule_tick();
     }
     const std::size_t byte_count = std::min(kBytesPerTick / uplink_.busy_connection_count,
@@ -119,6 +122,19 @@ class SlowUplinkTest : public testing::Test, private runtime::Network {
     return static_cast<double>(uplink_.sent_bytes) / static_cast<double>(file_bytes);
   }
 
+  // Returns the number of attempts within 25 s, if each stalls after `progress_duration`.
+  int count_stalled_attempts(runtime::Duration progress_duration) {
+    uplink_.stall_offset = progress_duration / kTickInterval * kBytesPerTick;
+    const auto client = create_client();
+    simulation::Simulation& simulation = cluster_.get_simulation();
+    const ObjectId file =
+        simulation.run_task(client->create_file({}, kRootId, "file", {})).value().attributes.id;
+    const std::string data(kMaxChunkBytes, 'x');
+    EXPECT_TRUE(simulation.run_task(client->write({.timeout = 25s}, file, 0, data, Via::kHandle))
+                    .has_error(Error::kUnavailable));
+    return uplink_.large_frame_count;
+  }
+
   UplinkState uplink_;
   std::set<std::string> unlimited_addresses_;  // Connections to these bypass `uplink_`.
   SimulatedCluster cluster_;
@@ -163,6 +179,16 @@ TEST_F(SlowUplinkTest, UploadSwitchesServersAtTheFirstStallOfOnePath) {
     ASSERT_TRUE(simulation.run_task(client->write({.timeout = 15s}, file, 0, data, Via::kHandle)));
   }
   EXPECT_GE(uplink_.large_frame_count, 2);
+}
+
+// An attempt takes about 1.4 s, and would take 2 s with a grace period.
+TEST_F(SlowUplinkTest, UploadShorterThanTheSilenceTimeoutHasNoGracePeriod) {
+  EXPECT_GE(count_stalled_attempts(550ms), 16);
+}
+
+// The first attempt has no grace period and takes about 9 s. The second takes about 14 s.
+TEST_F(SlowUplinkTest, GracePeriodIsLimitedToFiveSeconds) {
+  EXPECT_EQ(count_stalled_attempts(8s), 3);
 }
 
 using KnownIssueSlowUplinkTest = SlowUplinkTest;
