@@ -8,8 +8,9 @@ output could then be older than that file.
 **Cause.** A leader advances its clock past the objects that a query reads, but a listing reads attributes directly. It matters only
 if the leader has not applied the file's last change since its start.
 
-**Fix.** The listing records each change time.
+**Fix.** The listing records each change time. A time beyond the maximum skew is left out, because the clock would ignore it and
+it would mask the others.
 
-**Test.** `ResponseTimeIsLaterThanTheListedChangeTimes`.
+**Test.** `ResponseTimeIsLaterThanTheListedChangeTimes`, `ChangeTimeBeyondTheMaximumSkewDoesNotMaskOtherChangeTimes`.
 
-**Cost.** One comparison per entry; not measured.
+**Cost.** One comparison per entry and one clock read per query; not measured.

@@ -1,6 +1,7 @@
 #include <map>
 #include <random>
 
+#include "protocol/conversions.h"
 #include "unit/metadata/partition_fixture.h"
 
 namespace tetherfs::metadata {
@@ -106,6 +107,19 @@ TEST_F(ListingTest, ResponseTimeIsLaterThanTheListedChangeTimes) {
   const proto::Attributes& listed = response.query().read_directory().entries().at(0).attributes();
   ASSERT_EQ(listed.id(), to_underlying(file));
   EXPECT_GT(response.time(), listed.change_time());
+}
+
+TEST_F(ListingTest, ChangeTimeBeyondTheMaximumSkewDoesNotMaskOtherChangeTimes) {
+  const ObjectId file = create(make_create(kRootId, "input"));
+  const ObjectId future_file = create(make_create(kRootId, "future"));
+  const Timestamp change_time = get_attributes(file).value().change_time;
+  service_->set_clock_correction(std::chrono::minutes(2));
+  ASSERT_TRUE(send(make_chmod(future_file, 0600)));
+  service_->set_clock_correction(-std::chrono::minutes(2));
+  service_->set_clock_correction(-std::chrono::seconds(30));
+  proto::Request request = make_listing(kRootId);
+  request.mutable_query()->mutable_read_directory()->set_with_attributes(true);
+  EXPECT_GT(send(request).value().time(), protocol::encode_time(change_time));
 }
 
 }  // namespace
