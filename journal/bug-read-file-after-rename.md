@@ -11,7 +11,7 @@ were when a large read started again.
 **Fix.** Those reads state the name, and the file's partition checks it against the file's links. A server of an earlier
 release ignores it.
 That alone starved a slow reader of a name that is replaced steadily. After 16 attempts it therefore accepts a file that has lost the name, if
-only its links have changed since. Each replica keeps its partition's last 4,096 link changes in memory, with the file's change
+its content has not changed since. Each replica keeps its partition's last 4,096 link and attribute changes in memory, with the file's change
 time before and after each. Every change increases that time, so an unbroken chain from the loss of the name to the present time proves
 that nothing was written. Without such a chain, as after a failover, the reader looks the name up again.
 
@@ -19,7 +19,11 @@ An earlier rule compared the file's modification time with the directory's chang
 rewritten content, and future times starved the reader. Reading one version before and after a lookup would starve it too: each lookup
 finds a new file.
 
-**Test.** `ReadFileRaceTest`, `RecentLinkChangesTest`.
+At first the chain held only link changes, so a `chmod` of each replaced file starved the reader: 2 of a tester's 9 reads failed. A
+record of an attribute change now keeps the previous attributes, and the read checks and returns those that the name had.
+All 690 reads of that case then succeeded, within 2.7 s.
+
+**Test.** `ReadFileRaceTest`, `ReadOfARemovedNameUsesTheModeAtItsRemoval`, `RecentLinkChangesTest`.
 
 **Cost.** Not measured. Such a read uses no cached content unless its entry is cached too, and gives `kUnavailable`
-after 1,000 lost races in which the replaced file was changed, even by a `chmod`. The link changes take up to 128 KiB per replica.
+after 1,000 lost races in which the replaced file was written. The records take up to about 550 KiB per replica.

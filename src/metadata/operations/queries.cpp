@@ -28,25 +28,33 @@ Result<void> get_attributes(const proto::GetAttributesRequest& request, View& vi
   return {};
 }
 
-bool matches_required_name(const proto::ReadRequest& request, const PartitionState& state,
-                           const Object& file) {
+// Returns no value if `file` does not match the name that `request` requires.
+std::optional<Attributes> find_named_attributes(const proto::ReadRequest& request,
+                                                const PartitionState& state, const Object& file) {
+  if (request.required_directory() == 0) return file;
   const Link link{ObjectId{request.required_directory()}, request.required_name()};
-  if (state.objects.has_link(file, link)) return true;
-  if (!request.via_descriptor()) return false;
+  if (state.objects.has_link(file, link)) return file;
+  if (!request.via_descriptor()) return std::nullopt;
   // `file` may include a pending commit, whose intent excludes writes until it is applied.
   const auto applied_file = state.objects.find(file.id);
-  return applied_file && (state.objects.has_link(*applied_file, link) ||
-                          state.link_changes.is_unmodified_since_removal(*applied_file, link));
+  if (!applied_file) return std::nullopt;
+  if (state.objects.has_link(*applied_file, link)) return file;
+  auto attributes = state.link_changes.find_attributes_at_removal(*applied_file, link);
+  // The reader compares it with that of each further page.
+  if (attributes) attributes->change_time = file.change_time;
+  return attributes;
 }
 
 Result<void> read_file(const proto::ReadRequest& request, View& view, proto::ReadReply& reply) {
   const auto file = view.read_file(ObjectId{request.object()}, get_via(request), kAccessRead);
   if (!file) return file.error();
-  if (request.required_directory() != 0 &&
-      !matches_required_name(request, view.get_state(), *file)) {
-    return Error::kNotFound;
+  const auto attributes = find_named_attributes(request, view.get_state(), *file);
+  if (!attributes) return Error::kNotFound;
+  if (request.required_directory() != 0 && request.via_descriptor() &&
+      !has_access(view.get_caller(), *attributes, kAccessRead)) {
+    return Error::kAccessDenied;
   }
-  protocol::encode(*file, *reply.mutable_attributes());
+  protocol::encode(*attributes, *reply.mutable_attributes());
   const ExtentTable& extents = view.get_state().extents;
   ExtentSnapshots& snapshots = extents.get_snapshots();
   const std::uint64_t offset = std::min(request.offset(), kMaxFileBytes);

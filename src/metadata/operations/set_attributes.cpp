@@ -76,7 +76,9 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
       clear_buffer_reports(*object);
     }
   } else {
+    const Attributes previous_attributes = static_cast<const Attributes&>(*object);
     mark_changed(*object, mutation.point.time);
+    mutation.state.link_changes.record_attribute_change(previous_attributes, object->change_time);
   }
   change_owner_and_mode(request, mutation.execution.get_caller(), *object);
   if (request.has_access_time()) object->access_time = get_new_time(request.access_time(), *object);

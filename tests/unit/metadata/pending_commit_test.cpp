@@ -60,6 +60,17 @@ class PendingCommitTest : public ThreeDirectoryTest {
     EXPECT_EQ(early_replies, send_all(queries));
   }
 
+  // Reads `file_`, if it has or has had the name "source" in `a_`.
+  proto::Request make_replaced_file_read() {
+    proto::Request request = make_query(file_);
+    proto::ReadRequest& read = *request.mutable_query()->mutable_read();
+    read.set_object(to_underlying(file_));
+    read.set_via_descriptor(true);
+    read.set_required_directory(to_underlying(a_));
+    read.set_required_name("source");
+    return request;
+  }
+
   std::uint64_t expected_wait_count_ = 0;
 };
 
@@ -74,6 +85,25 @@ TEST_F(PendingCommitTest, ReadsShowWhatTheResolutionWillApply) {
   expect_same_answers_after_resolution(directory);
   ASSERT_TRUE(send(make_remove(a_, "source", /*is_directory=*/true)));
   expect_same_answers_after_resolution(directory);
+}
+
+TEST_F(PendingCommitTest, ReadAcceptsANameThatAPendingCommitRemoves) {
+  ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
+  EXPECT_TRUE(send(make_replaced_file_read()));
+  EXPECT_GT(replicas_[1].get_store().count_cells(kIntentRow), 0);
+}
+
+TEST_F(PendingCommitTest, ReadOfARemovedNameUsesTheModeAtItsRemoval) {
+  ASSERT_TRUE(send(make_chmod(file_, 0600)));
+  ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
+  ASSERT_TRUE(send(make_chmod(file_, 0644)));
+  ASSERT_TRUE(send(make_chmod(file_, 0444)));
+  proto::Request request = make_replaced_file_read();
+  const Reply reply = send(request);
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(reply->query().read().attributes().mode(), 0600);
+  request.mutable_query()->mutable_credentials()->set_uid(4321);
+  EXPECT_TRUE(send(request).has_error(Error::kAccessDenied));
 }
 
 TEST_F(PendingCommitTest, ChangeTimeOfADirectoryRisesWithEachNewEntry) {

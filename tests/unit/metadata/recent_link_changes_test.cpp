@@ -30,15 +30,15 @@ class RecentLinkChangesTest : public testing::Test {
 TEST_F(RecentLinkChangesTest, MatchesOnlyLinksThatWereRemovedAfterTheLastModification) {
   change_links(file, &current);
   change_links(file, nullptr);
-  EXPECT_TRUE(changes.is_unmodified_since_removal(file, current));
-  EXPECT_FALSE(changes.is_unmodified_since_removal(file, staging));
-  EXPECT_FALSE(changes.is_unmodified_since_removal(file, {ObjectId{9}, current.name}));
+  EXPECT_TRUE(changes.find_attributes_at_removal(file, current));
+  EXPECT_FALSE(changes.find_attributes_at_removal(file, staging));
+  EXPECT_FALSE(changes.find_attributes_at_removal(file, {ObjectId{9}, current.name}));
 
   mark_modified(file, Timestamp());
-  EXPECT_FALSE(changes.is_unmodified_since_removal(file, current));
+  EXPECT_FALSE(changes.find_attributes_at_removal(file, current));
   change_links(file, &staging);
-  EXPECT_FALSE(changes.is_unmodified_since_removal(file, current));
-  EXPECT_TRUE(changes.is_unmodified_since_removal(file, staging));
+  EXPECT_FALSE(changes.find_attributes_at_removal(file, current));
+  EXPECT_TRUE(changes.find_attributes_at_removal(file, staging));
 }
 
 TEST_F(RecentLinkChangesTest, EvictsTheOldestChange) {
@@ -47,9 +47,9 @@ TEST_F(RecentLinkChangesTest, EvictsTheOldestChange) {
   for (std::size_t count = 1; count < RecentLinkChanges::kMaxChangeCount; ++count) {
     change_links(other_file, &current);
   }
-  EXPECT_TRUE(changes.is_unmodified_since_removal(file, current));
+  EXPECT_TRUE(changes.find_attributes_at_removal(file, current));
   change_links(other_file, &current);
-  EXPECT_FALSE(changes.is_unmodified_since_removal(file, current));
+  EXPECT_FALSE(changes.find_attributes_at_removal(file, current));
 }
 
 }  // namespace

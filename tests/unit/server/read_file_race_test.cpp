@@ -142,5 +142,37 @@ TEST(ReadFileRaceTest, SlowReaderSucceedsWhileTemporaryFilesAreRenamedOverTheNam
   }
 }
 
+TEST(ReadFileRaceTest, SlowReaderGetsThePublishedAttributesOfAReplacedFile) {
+  SimulatedCluster cluster;
+  simulation::Simulation& simulation = cluster.get_simulation();
+  const auto writer = cluster.create_client();
+  const auto run_call = [&](auto task) { return simulation.run_task(std::move(task)); };
+  const ObjectId scratch =
+      run_call(writer->create_directory({}, kRootId, "scratch", {.partition = 1})).value().id;
+  const auto publish_version = [&](int version, RenameMode mode) {
+    const std::string name = std::to_string(version);
+    const auto created = run_call(writer->create_file({}, scratch, name, {.mode = 0640}));
+    EXPECT_TRUE(run_call(writer->rename({}, scratch, name, kRootId, "current", mode)));
+    return created.value().attributes.id;
+  };
+  ObjectId file = publish_version(0, RenameMode::kReplace);
+  RemoteClient reader(cluster);
+  std::optional<Result<FileContent>> content;
+  runtime::TaskScope scope;
+  scope.spawn(read_once(reader, content));
+  for (int version = 1; version < 200 && !content; ++version) {
+    reader.get_process().pause();
+    const ObjectId replaced_file =
+        std::exchange(file, publish_version(version, RenameMode::kExchange));
+    EXPECT_TRUE(
+        run_call(writer->set_xattr({}, replaced_file, "user.archived", "1", {}, Via::kHandle)));
+    EXPECT_TRUE(run_call(writer->set_attributes({}, replaced_file, {.mode = 0444}, Via::kHandle)));
+    reader.get_process().resume();
+    simulation.run_for(100us);
+  }
+  ASSERT_TRUE(content && *content);
+  EXPECT_EQ(content.value().value().attributes.mode, 0640);
+}
+
 }  // namespace
 }  // namespace tetherfs::server
