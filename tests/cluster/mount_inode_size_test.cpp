@@ -251,6 +251,36 @@ TEST_F(MountInodeSizeTest, CachedReadsGetNoZerosDuringAppendsAndTruncations) {
   }
 }
 
+TEST_F(MountInodeSizeTest, AppendsAfterRemoteTruncationsDoNotEachWaitForAStarvedFormerReader) {
+  constexpr int kAppendCount = 20;
+  write_text_file(a / "f", std::string(1 << 20, 'x'));
+  const FileDescriptor file = open_cached_reader(a / "f");
+  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+  const int processor = sched_getcpu();
+  std::atomic<bool> has_read = false;
+  std::atomic<std::uint64_t> iteration_count = 0;
+  const std::jthread reader = start_loop([&] {
+    if (iteration_count++ > 0) return;
+    char byte = 0;
+    EXPECT_EQ(pread(file.get(), &byte, 1, 0), 1);
+    bind_to_processor(processor);
+    EXPECT_EQ(get_errno(setpriority(PRIO_PROCESS, gettid(), 19)), 0);
+    has_read = true;
+    has_read.notify_one();
+  });
+  has_read.wait(false);
+  const auto use_processor = [&] { bind_to_processor(processor); };
+  const std::array competitors{start_loop(use_processor), start_loop(use_processor)};
+  bool has_reader_run = true;
+  for (int count = 0; count < kAppendCount && has_reader_run; ++count) {
+    std::filesystem::resize_file(b / "f", 1 << 19);
+    const std::uint64_t initial_count = iteration_count;
+    ASSERT_EQ(try_write(appender, "y"), 0);
+    has_reader_run = iteration_count != initial_count;
+  }
+  EXPECT_FALSE(has_reader_run);
+}
+
 TEST_F(MountInodeSizeTest, PageFaultsSucceedWhileTwoMountsTruncateTheFile) {
   if (geteuid() != 0) GTEST_SKIP() << "reading the system call of a caller requires root";
   write_text_file(a / "f", "x");

@@ -22,7 +22,6 @@
 #include <fmt/core.h>
 
 #include "mount/cache/system_call.h"
-#include "mount/threads/thread_progress.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -54,9 +53,11 @@ bool has_text(const fs::path& path, std::initializer_list<const char*> candidate
       candidates, [&](const char* text) { return line.find(text) != std::string::npos; });
 }
 
-void poll_progress(const std::vector<pid_t>& threads) {
-  for (const ThreadProgress& thread : std::vector<ThreadProgress>(threads.begin(), threads.end())) {
-    while (!thread.has_progressed()) std::this_thread::sleep_for(kPollInterval);
+void poll_progress(std::vector<std::shared_ptr<ThreadProgress>> threads) {
+  // Reads the initial CPU time of each thread before the first wait.
+  std::erase_if(threads, [](const auto& thread) { return thread->has_progressed(); });
+  for (const auto& thread : threads) {
+    while (!thread->has_progressed()) std::this_thread::sleep_for(kPollInterval);
   }
 }
 
@@ -187,7 +188,15 @@ void InodeControl::start_lock_barrier(fuse_ino_t node, runtime::Callback on_fini
   scope_.spawn(run_lock_barrier(node, std::move(on_finished)));
 }
 
-Task<void> InodeControl::wait_for_threads(std::vector<pid_t> threads) {
+Task<void> InodeControl::wait_for_threads(const std::vector<pid_t>& threads) {
+  std::vector<std::shared_ptr<ThreadProgress>> progress;
+  progress.reserve(threads.size());
+  for (const pid_t thread : threads) progress.push_back(std::make_shared<ThreadProgress>(thread));
+  return wait_for_thread_progress(std::move(progress));
+}
+
+Task<void> InodeControl::wait_for_thread_progress(
+    std::vector<std::shared_ptr<ThreadProgress>> threads) {
   if (threads.empty()) co_return;
   // A thread sleeps until a deferred callback has written its reply.
   const runtime::Promise<bool> replied(loop_);

@@ -13,6 +13,7 @@
 #include "mount/data/fifo_mutex.h"
 #include "mount/data/worker_pool.h"
 #include "mount/permission_refresher.h"
+#include "mount/threads/thread_progress.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::mount {
@@ -57,7 +58,10 @@ class InodeControl {
 
   // Waits until each of `threads` has left the kernel code that follows its latest reply: until it
   // sleeps, or has used far more CPU time than that takes.
-  Task<void> wait_for_threads(std::vector<pid_t> threads);
+  Task<void> wait_for_threads(const std::vector<pid_t>& threads);
+  // Like wait_for_threads, but counts the CPU time since an earlier call with the same object. Such
+  // calls must not overlap.
+  Task<void> wait_for_thread_progress(std::vector<std::shared_ptr<ThreadProgress>> threads);
   // Call afterwards. Returns whether one of them may instead have slept on a page, of any file.
   Task<bool> has_page_wait(std::vector<pid_t> threads);
   Task<bool> is_in_page_fault(pid_t thread);

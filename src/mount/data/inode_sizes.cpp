@@ -138,6 +138,8 @@ struct InodeSizes::Inode {
   std::list<ReplacedSize> replaced_sizes;  // By synchronize, since the last write.
   // read(2) takes its pages before it reads the size, so these may have an evicted page.
   std::vector<pid_t> readers;
+  // Of `readers`, each since its latest upcall, so that a starved one delays only one append.
+  absl::flat_hash_map<pid_t, std::shared_ptr<ThreadProgress>> reader_progress;
   std::uint64_t page_read_count = 0;
   std::list<std::pair<std::uint64_t, std::uint64_t>> held_reads;  // Begin and end offsets.
   FifoMutex mutex;
@@ -428,7 +430,10 @@ Task<Result<std::string>> InodeSizes::read_pages(fuse_ino_t node, ObjectId file,
 }
 
 void InodeSizes::record_reader(fuse_ino_t node, pid_t thread) {
-  if (can_observe(thread)) add_thread(get_inode(node)->readers, thread);
+  if (!can_observe(thread)) return;
+  const InodePointer inode = get_inode(node);
+  add_thread(inode->readers, thread);
+  inode->reader_progress.erase(thread);
 }
 
 void InodeSizes::record_inode_lock(fuse_ino_t node) {
@@ -512,11 +517,24 @@ Task<bool> InodeSizes::wait_for_unobserved_installer(InodePointer inode,
 // After false, each reader has returned or waits for the mutex in a GETATTR.
 Task<bool> InodeSizes::has_cached_reads(InodePointer inode) {
   if (page_cache_.has_page_upcalls(inode->node)) co_return true;
+  if (!page_cache_.has_cached_descriptor(inode->node)) co_return false;
   const std::uint64_t initial_count = inode->page_read_count;
-  co_await control_.wait_for_threads(inode->readers);
+  co_await wait_for_readers(*inode);
   // The event loop meanwhile receives the READ for which a reader sleeps.
-  co_await control_.wait_for_threads(inode->readers);
+  co_await wait_for_readers(*inode);
   co_return inode->page_read_count != initial_count;
+}
+
+Task<void> InodeSizes::wait_for_readers(Inode& inode) {
+  auto previous_progress = std::exchange(inode.reader_progress, {});
+  std::vector<std::shared_ptr<ThreadProgress>> threads;
+  for (const pid_t thread : inode.readers) {
+    auto& progress = previous_progress[thread];
+    if (!progress) progress = std::make_shared<ThreadProgress>(thread);
+    inode.reader_progress.emplace(thread, progress);
+    threads.push_back(progress);
+  }
+  return control_.wait_for_thread_progress(std::move(threads));
 }
 
 // A writer may sleep before it raises the size, in the next WRITE of the same write(2).

@@ -131,6 +131,7 @@ class InodeSizes {
 
   // These require the mutex. After Step::kRetry or false, the caller must release it.
   Task<bool> has_cached_reads(InodePointer inode);
+  Task<void> wait_for_readers(Inode& inode);
   Task<void> wait_for_lock_holder(InodePointer inode);
   Task<Step> lower_size(InodePointer inode, std::uint64_t size, pid_t thread);
   Task<bool> raise_size(InodePointer inode, std::uint64_t size, FifoMutex::Guard guard,

@@ -41,12 +41,9 @@ bool has_own_proc_file_system() {
   return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
 }
 
-ThreadProgress::ThreadProgress(pid_t thread)
-    : thread_(thread), initial_cpu_time_(read_cpu_time_if_runnable(thread)) {}
-
-bool ThreadProgress::has_progressed() const {
-  if (!initial_cpu_time_) return true;
+bool ThreadProgress::has_progressed() {
   const auto cpu_time = read_cpu_time_if_runnable(thread_);
+  if (!initial_cpu_time_) initial_cpu_time_ = cpu_time;
   return !cpu_time || *cpu_time - *initial_cpu_time_ >= kMinCpuNanoseconds;
 }
 
@@ -54,7 +51,7 @@ Task<void> wait_for_progress(SyscallThreadPool& threads, pid_t thread) {
   const SyscallThreadPool::Handle reader = co_await threads.acquire();
   if (!reader) co_return;
   co_await reader->run([thread] {
-    for (const ThreadProgress progress(thread); !progress.has_progressed();) {
+    for (ThreadProgress progress(thread); !progress.has_progressed();) {
       std::this_thread::sleep_for(kPollInterval);
     }
     return 0;
