@@ -11,4 +11,5 @@ because root may have no access under a key that squashes it. No fix was tried.
 
 **Test.** `MountFallocateTest`, and `KnownIssueFallocateTest` for what is open.
 
-**Cost.** Each such call stores the file's buffered writes and makes one commit, like the other modes. Not measured.
+**Cost.** Each such call stores the file's buffered writes and makes one commit, like the other modes. An independent tester (a model) measured
+8.8 to 11.2 s instead of 0.15 to 0.25 s for 2,000 writes of 4 KiB with a call before each, and no difference with one call per file.
