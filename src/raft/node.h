@@ -284,6 +284,7 @@ class Node {
   [[nodiscard]] bool is_intact(const proto::Membership& membership, ServerId member) const;
   [[nodiscard]] bool has_intact_majority(const proto::Membership& membership) const;
   [[nodiscard]] bool has_intact_member_in_every_quorum(const proto::Membership& membership) const;
+  [[nodiscard]] bool may_be_discarded_log(const proto::RecoveryResponse& log) const;
   void tick_comparison();
   void handle_recovery_message(ServerId sender, proto::RaftMessage message);
   void advance_comparison();

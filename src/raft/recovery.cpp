@@ -149,6 +149,18 @@ bool Node::has_intact_member_in_every_quorum(const proto::Membership& membership
   return absl::c_count_if(list_witnesses(membership), is_lost) < get_min_quorum_size(membership);
 }
 
+// A log without a membership entry does not show on which side of a forced recovery it was written,
+// and a discarded group with the same id may have reached any term. The intact members adopt that
+// term from the comparison, and their next leader appends an entry in a later one.
+bool Node::may_be_discarded_log(const proto::RecoveryResponse& log) const {
+  const proto::Membership& membership = log.memberships(0);
+  if (membership.version() != 0 || get_recovery_term() == 0) return false;
+  return absl::c_none_of(comparison_->responses, [&](const auto& response) {
+    return is_intact(membership, response.first) &&
+           response.second.recovery_response().last_term() >= log.last_term();
+  });
+}
+
 // Members that have answered are asked again, because the membership may change during a long wait.
 void Node::tick_comparison() {
   const bool is_refresh_due = ++comparison_->tick_count % options_.election_timeout_ticks == 0;
@@ -181,6 +193,7 @@ void Node::advance_comparison() {
   if (MembershipEpoch(membership.recovery_term(), membership.move_version()) < committed_epoch_) {
     return;
   }
+  if (may_be_discarded_log(newest)) return;
 
   const ServerList awaited = list_awaited_members();
   const bool covers_every_quorum =

@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <tuple>
 #include <vector>
 
 #include <gtest/gtest.h>
@@ -27,6 +29,46 @@ TEST(NodeForcedRecoveryTest, LearnerAcceptsItAfterItsLeaderHasSteppedDown) {
   proto::Membership forced_membership = make_membership({&learner, 1}, {voters.data(), 1});
   forced_membership.set_recovery_term(1000);
   EXPECT_TRUE(group.get_node(learner).force_recovery(forced_membership, {}));
+}
+
+// The group was added in term 1000. Server 1 has the log of a discarded group with the same id,
+// which reached term 5000 without a membership entry.
+TEST(NodeForcedRecoveryTest, LogOfADiscardedGroupDoesNotWinByItsTerm) {
+  const std::vector<ServerId> voters = {ServerId{1}, ServerId{2}, ServerId{3}};
+  constexpr Term kInitialTerm = 1000;
+  constexpr Term kDiscardedTerm = 5000;
+  constexpr std::uint64_t kNonce = 7;
+  // The restored server has either the discarded map or the current one.
+  for (const Term stored_recovery_term : {Term{0}, kInitialTerm}) {
+    SCOPED_TRACE(stored_recovery_term);
+    proto::SnapshotMetadata base;
+    base.set_index(10);
+    base.set_term(kDiscardedTerm);
+    *base.mutable_membership() = make_membership(voters);
+    base.mutable_membership()->set_recovery_term(stored_recovery_term);
+    Node node(voters[0], {}, {.term = kDiscardedTerm}, Log(base), base.index(), /*random_seed=*/1);
+    node.start_recovery(kNonce);
+    const auto report_intact_logs = [&](Term last_term) {
+      proto::RaftMessage message;
+      message.set_term(std::max(last_term, kDiscardedTerm));
+      message.set_recovery_term(kInitialTerm);
+      proto::RecoveryResponse& response = *message.mutable_recovery_response();
+      response.set_nonce(kNonce);
+      response.set_last_index(20);
+      response.set_last_term(last_term);
+      response.set_is_voter(true);
+      *response.add_memberships() = make_membership(voters);
+      response.mutable_memberships(0)->set_recovery_term(kInitialTerm);
+      for (const ServerId sender : {voters[1], voters[2]}) node.receive(sender, message);
+      std::ignore = node.take_output();
+    };
+
+    report_intact_logs(kInitialTerm);
+    EXPECT_TRUE(node.is_recovering());
+    report_intact_logs(kDiscardedTerm + 1);
+    EXPECT_FALSE(node.is_comparing_logs());
+    EXPECT_TRUE(node.is_recovering());
+  }
 }
 
 }  // namespace

@@ -1,0 +1,18 @@
+# The log of a discarded group won an election by its term
+
+**Found by** an independent tester (a model). A regression of [the fix for re-created groups](bug-recreated-group.md).
+
+**Symptom.** A server's clock was two hours ahead in a history that a restore discarded. The cluster grew again, and one disk was restored from that history.
+One to four of the added groups became unavailable, or an acknowledged file gave `EIO`.
+
+**Cause.** A log without a membership entry takes its recovery term from the map, so the discarded log counted as one of the new group.
+The clock had taken its term above the recovery's. It was therefore the newest log of the comparison, and its replica could campaign.
+
+**Fix.** After a forced recovery, a comparison does not end while the newest log has no membership entry and ends in a later term than every intact log.
+The intact members adopt that term and elect a leader, whose log then replaces the discarded one.
+
+**What remains.** With two replicas the intact one cannot elect a leader, so the group waits. Empty the restored disk: `force-recovery` would choose its log by the term (read from the code).
+
+**Test.** `NodeForcedRecoveryTest.LogOfADiscardedGroupDoesNotWinByItsTerm`.
+
+**Cost.** Such a comparison lasts one election longer. Not measured.
