@@ -22,6 +22,8 @@ void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
   total.set_map_version(std::min(shard.map_version(), total.map_version()));
   total.set_is_recovering(shard.is_recovering() || total.is_recovering());
   if (shard.is_disk_stalled()) total.set_is_disk_stalled(true);
+  total.set_serial_lead(std::max(shard.serial_lead(), total.serial_lead()));
+  total.set_highest_epoch(std::max(shard.highest_epoch(), total.highest_epoch()));
   total.mutable_replicas()->MergeFrom(shard.replicas());
   for (const auto& [name, value] : shard.counters()) (*total.mutable_counters())[name] += value;
 }

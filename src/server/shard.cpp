@@ -392,8 +392,8 @@ proto::ShardStatus Shard::get_status() const {
   status.set_is_recovering(shared_.disk_state.is_old());
   *status.mutable_disk_space() = runtime_.get_disk_space();
   status.set_last_recovery_term(runtime_.backup.last_recovery_term());
-  status.set_serial_lead(runtime_.backup.serial_lead());
-  status.set_highest_epoch(runtime_.backup.highest_epoch());
+  status.set_serial_lead(recorded_serial_lead_);
+  status.set_highest_epoch(recorded_epoch_);
   status.set_map_version(cluster_map_.version());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   status.set_has_store_damage(has_latent_damage());

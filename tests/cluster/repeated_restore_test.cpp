@@ -245,6 +245,29 @@ TEST_F(KnownIssueFastClientRestoreTest, SerialsDecreaseIfEveryServerBackupIsRest
   expect_known_issue(create_file("new") < discarded, "the serial is below a discarded one");
 }
 
+class RunningSurvivorTest : public FastClientRestoreTest {
+ protected:
+  RunningSurvivorTest() : FastClientRestoreTest(3) {}
+};
+
+TEST_F(RunningSurvivorTest, RecoveryExceedsTheSerialsRecordedSinceItsStart) {
+  cluster_.stop();
+  cluster_.back_up_data({1, 2, 3});
+  cluster_.restore_data({1, 2, 3});
+  cluster_.start_servers({1, 2, 3});
+  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster_.wait_until_settled();
+
+  const ObjectId last_file = create_file_after_fast_client();
+  cluster_.wait_until_settled();
+  for (const int server : {1, 2}) cluster_.kill_server(server);
+  cluster_.expect_success(
+      {"force-recovery", "--accept-data-loss", "--lost-server=1", "--lost-server=2"});
+  // A partition that is added later starts at this serial.
+  EXPECT_GT(read_stored_map(cluster_, 3).recovery_epoch() * protocol::kMaxSerialsPerMillisecond,
+            to_underlying(last_file));
+}
+
 class KnownIssueLaggingSurvivorTest : public FastClientRestoreTest {
  protected:
   KnownIssueLaggingSurvivorTest() : FastClientRestoreTest(3) {}
