@@ -30,6 +30,7 @@ constexpr runtime::Duration kRequestTimeout = std::chrono::seconds(10);
 constexpr runtime::Duration kLeaderLossTimeout = std::chrono::seconds(3);
 constexpr runtime::Duration kRetryDelay = std::chrono::milliseconds(50);
 
+constexpr const char* kAdminKeyRequired = "this command needs an admin key";
 constexpr const char* kWarning =
     R"(Acknowledged changes that these logs lack are lost permanently:
   - Created files and written data may vanish, and deleted or renamed files may return.
@@ -185,7 +186,7 @@ Task<std::string> send_requests(AdminConnection& connection, const ClusterHealth
         request);
     if (response && response->error() == 0) continue;
     const Error error = response ? decode_error(response->error()) : response.error();
-    if (error == Error::kNotPermitted) co_return "this command needs an admin key";
+    if (error == Error::kNotPermitted) co_return kAdminKeyRequired;
     co_return fmt::format("server {} did not recover {}: {}; run the command again",
                           server.info.id(), control::describe_group(request.group()),
                           get_message(error));
@@ -271,6 +272,10 @@ ClusterHealth recover_groups(const client::ClientConfig& config, const Arguments
 
 int force_recovery(const Arguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
+  // The repair would report its refused scans as Error::kUnavailable.
+  if (arguments.is_confirmed && client::load_key(config)->get_principal().squashes_root) {
+    throw SetupError(kAdminKeyRequired);
+  }
   ClusterHealth health = wait_until_plannable(config, arguments.timeout_seconds);
   const std::vector<ForcedRecovery> recoveries = plan_recoveries(health, arguments);
   print_plan(recoveries, arguments.is_json);

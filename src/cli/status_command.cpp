@@ -94,6 +94,11 @@ Json encode_move(const GroupHealth& group) {
 std::string describe_move(const GroupHealth& group) {
   const proto::GroupMove& move = group.placement.move();
   std::string text = control::describe_group(group.placement.group()) + ":";
+  // Such a move promotes the learners of a forced recovery, or cancels another move.
+  if (move.add_server() == 0 && move.remove_server() == 0) {
+    return fmt::format("{} setting the voters to server {}", text,
+                       fmt::join(group.placement.servers(), " and server "));
+  }
   if (move.remove_server() != 0) text += fmt::format(" from server {}", move.remove_server());
   if (move.add_server() == 0) return text + " removing a replica";
   const proto::MemberProgress progress = get_move_progress(group);

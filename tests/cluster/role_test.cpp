@@ -114,6 +114,8 @@ TEST_P(RootSquashTest, RootHasTheRightsOfNobody) {
   EXPECT_EQ(created.gid, rpc::kNobodyId);
   get_value(client.write(created.id, 0, "text", Via::kDescriptor));
   EXPECT_THAT(run_tetherfs({"fsck", "--config", config}), has_failure(1, "does not squash root"));
+  EXPECT_THAT(run_tetherfs({"force-recovery", "--accept-data-loss", "--config", config}),
+              has_failure(1, "needs an admin key"));
 }
 
 INSTANTIATE_TEST_SUITE_P(EachServer, RootSquashTest, testing::Values(1, 2, 3));

@@ -4,6 +4,10 @@
 #include "client/config.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
+#include "cluster/membership_fixture.h"
+#include "cluster/restore_fixture.h"
+#include "runtime/posix_disk.h"
+#include "server/message_file.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -38,6 +42,22 @@ TEST(StatusCommandTest, SucceedsOnlyWhileEveryGroupIsFullyReplicated) {
 
   cluster.start();
   cluster.wait_until_replicated();
+}
+
+// The move stays pending, because only one of three servers runs.
+TEST(StatusCommandTest, DescribesAMoveThatAddsAndRemovesNoServer) {
+  RestorableCluster cluster(3, {"--partitions", "1"});
+  cluster.stop();
+  proto::ClusterMap map = read_stored_map(cluster, 1);
+  map.set_version(map.version() + 1);
+  map.mutable_partitions(0)->mutable_move()->set_version(map.version());
+  server::write_message_file(*runtime::open_posix_disk(cluster.get_data_path(1)),
+                             server::kClusterMapFileName, map);
+  cluster.start_servers({1});
+  EXPECT_TRUE(wait_until([&] {
+    return testing::Value(run_status(cluster).output,
+                          HasSubstr("partition 0: setting the voters to server "));
+  })) << run_status(cluster).output;
 }
 
 TEST(StatusCommandTest, IdleClusterIsFullyReplicatedAfterEachRestart) {
