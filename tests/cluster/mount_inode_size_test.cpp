@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/uio.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -279,6 +280,31 @@ TEST_F(MountInodeSizeTest, AppendsAfterRemoteTruncationsDoNotEachWaitForAStarved
     has_reader_run = iteration_count != initial_count;
   }
   EXPECT_FALSE(has_reader_run);
+}
+
+TEST_F(MountUnnamedCallerSizeTest, AppendsAndSendfileFinishDuringRemoteTruncations) {
+  constexpr off_t kMinSize = 400'000;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(8);
+  run_concurrently(4, [&](int index) {
+    const std::string name = std::to_string(index);
+    write_text_file(a / name, std::string(kMinSize, 'x'));
+    const FileDescriptor file = open_cached_reader(a / name);
+    const FileDescriptor output = open_file("/dev/null", O_WRONLY);
+    const FileDescriptor appender = open_file(a / name, O_WRONLY | O_APPEND);
+    const FileDescriptor remote_file = open_file(b / name, O_WRONLY);
+    const auto send_tail = [&] {
+      off_t offset = kMinSize - 1;
+      EXPECT_GT(sendfile(output.get(), file.get(), &offset, 60'000), 0);
+    };
+    const std::array callers{start_loop(send_tail), start_loop(send_tail),
+                             start_loop([&] { get_file_size(file); })};
+    while (std::chrono::steady_clock::now() < deadline) {
+      for (int count = 0; count < 2; ++count)
+        ASSERT_EQ(try_write(appender, std::string(3000, 'y')), 0);
+      ASSERT_EQ(get_file_size(remote_file), kMinSize + 6000);
+      ASSERT_EQ(get_errno(ftruncate(remote_file.get(), kMinSize)), 0);
+    }
+  });
 }
 
 TEST_F(MountInodeSizeTest, PageFaultsSucceedWhileTwoMountsTruncateTheFile) {

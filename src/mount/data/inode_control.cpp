@@ -30,6 +30,7 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::microseconds kPollInterval{100};
 constexpr std::chrono::seconds kInspectionTimeout{5};
+constexpr std::chrono::milliseconds kRefreshTimeout{100};
 // These read a page of a file only through a page fault on their buffer.
 constexpr auto kCallsWithoutCachedReads = std::to_array<long>(
     {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_vmsplice, SYS_sendto,
@@ -240,7 +241,7 @@ Task<bool> InodeControl::inspect_threads(std::function<bool()> predicate) {
 }
 
 // Once it has set the size, `thread` may wait for the page of a held READ, so another thread reads
-// the size.
+// the size. A writer may raise it again before that read, so the wait has a timeout.
 Task<int> InodeControl::refresh_size(SyscallThread& thread, int file, fuse_ino_t node,
                                      std::uint64_t size) {
   const auto link = std::make_shared<fs::path>();
@@ -254,7 +255,9 @@ Task<int> InodeControl::refresh_size(SyscallThread& thread, int file, fuse_ino_t
   scope_.spawn(run_refresh(thread, file, size));
   const auto check_size = [link, size] { return check_inode_size(AT_FDCWD, link->c_str(), size); };
   while (!refresh->has_reached_node && !refresh->result) co_await refresh_changed_.wait();
+  const runtime::MonotonicTime deadline = loop_.get_monotonic_time() + kRefreshTimeout;
   while (!refresh->result) {
+    if (loop_.get_monotonic_time() >= deadline) co_return EAGAIN;
     if (co_await refresh_changed_.wait(loop_.get_monotonic_time() + kPollInterval)) continue;
     const int error = co_await workers_.start(check_size);
     if (error == 0 && !refresh->result) co_return 0;

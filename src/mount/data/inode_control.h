@@ -37,8 +37,8 @@ class InodeControl {
   runtime::Future<bool> raise_size(fuse_ino_t node, std::uint64_t size, FifoMutex::Guard guard);
 
   // Makes the kernel send a GETATTR, whose reply must have `size`. Returns 0 once the inode has at
-  // most `size`, EAGAIN if the kernel has discarded the reply, or another errno value if neither
-  // the mount nor a descriptor of `caller` leads to the inode.
+  // most `size`, EAGAIN if the kernel has discarded the reply or that size was not seen in time, or
+  // another errno value if neither the mount nor a descriptor of `caller` leads to the inode.
   Task<int> lower_size(fuse_ino_t node, std::uint64_t size, pid_t caller);
   // Call for each GETATTR of a SyscallThread.
   void record_own_get_attributes(fuse_ino_t node, pid_t thread);
