@@ -13,7 +13,8 @@ This was inferred from the kernel's source and from traces of the daemon. In eac
 Each later reader then waits in its `GETATTR`, where it locks no page, until the size is lowered.
 
 **Open.** By the source, the race remains if the wait ends after its 50 polls, if a `READ` follows no `GETATTR`, as for a page fault,
-or if the truncation comes between a write's commit and its return. None was reproduced.
+or if the truncation comes between a write's commit and its return. An independent tester (a model) got zeros with an append from a mapping of the file,
+and with `splice` from another PID namespace (`KnownIssuePaddingTest`, 16 of 20 runs). Neither was traced, and no fix was tried.
 
 **Test.** That test, unchanged. It passed 80 of 80 runs, while the build without the fix passed 6 of 20 beside it.
 

@@ -282,21 +282,21 @@ TEST_F(MountInodeSizeTest, AppendsAfterRemoteTruncationsDoNotEachWaitForAStarved
   EXPECT_FALSE(has_reader_run);
 }
 
-TEST_F(MountUnnamedCallerSizeTest, AppendsAndSendfileFinishDuringRemoteTruncations) {
+// Appends to four files on the mount `a` and truncates them on `b`. Other threads repeat
+// `read_tail` with a cached descriptor and the offset of the last byte that is never removed.
+void run_appends_and_remote_truncations(
+    const std::filesystem::path& a, const std::filesystem::path& b,
+    const std::function<void(const FileDescriptor&, off_t)>& read_tail) {
   constexpr off_t kMinSize = 400'000;
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(8);
   run_concurrently(4, [&](int index) {
     const std::string name = std::to_string(index);
     write_text_file(a / name, std::string(kMinSize, 'x'));
     const FileDescriptor file = open_cached_reader(a / name);
-    const FileDescriptor output = open_file("/dev/null", O_WRONLY);
     const FileDescriptor appender = open_file(a / name, O_WRONLY | O_APPEND);
     const FileDescriptor remote_file = open_file(b / name, O_WRONLY);
-    const auto send_tail = [&] {
-      off_t offset = kMinSize - 1;
-      EXPECT_GT(sendfile(output.get(), file.get(), &offset, 60'000), 0);
-    };
-    const std::array callers{start_loop(send_tail), start_loop(send_tail),
+    const auto read_file = [&] { read_tail(file, kMinSize - 1); };
+    const std::array callers{start_loop(read_file), start_loop(read_file),
                              start_loop([&] { get_file_size(file); })};
     while (std::chrono::steady_clock::now() < deadline) {
       for (int count = 0; count < 2; ++count)
@@ -304,6 +304,13 @@ TEST_F(MountUnnamedCallerSizeTest, AppendsAndSendfileFinishDuringRemoteTruncatio
       ASSERT_EQ(get_file_size(remote_file), kMinSize + 6000);
       ASSERT_EQ(get_errno(ftruncate(remote_file.get(), kMinSize)), 0);
     }
+  });
+}
+
+TEST_F(MountUnnamedCallerSizeTest, AppendsAndSendfileFinishDuringRemoteTruncations) {
+  const FileDescriptor output = open_file("/dev/null", O_WRONLY);
+  run_appends_and_remote_truncations(a, b, [&](const FileDescriptor& file, off_t offset) {
+    EXPECT_GT(sendfile(output.get(), file.get(), &offset, 60'000), 0);
   });
 }
 
@@ -397,6 +404,24 @@ TEST_F(KnownIssueOldSizeTest, DelayedCallerOfUtimensatRestoresAnOldSizeInACovere
   const std::filesystem::path covered_path = "/proc/self/fd/" + std::to_string(root.get());
   expect_known_race(is_old_size_restored(a, covered_path),
                     "the kernel's size is below the result of an earlier fstat");
+}
+
+using KnownIssuePaddingTest = MountUnnamedCallerSizeTest;
+
+TEST_F(KnownIssuePaddingTest, SpliceGetsZerosDuringAppendsAndRemoteTruncations) {
+  std::atomic<bool> has_zeros = false;
+  run_appends_and_remote_truncations(a, b, [&](const FileDescriptor& file, off_t offset) {
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(get_errno(pipe2(descriptors.data(), O_CLOEXEC)), 0);
+    const FileDescriptor pipe_reader(descriptors[0]);
+    const FileDescriptor pipe_writer(descriptors[1]);
+    const ssize_t length = splice(file.get(), &offset, pipe_writer.get(), nullptr, 60'000, 0);
+    ASSERT_GT(length, 0);
+    std::string data(length, '.');
+    ASSERT_EQ(read(pipe_reader.get(), data.data(), data.size()), length);
+    if (data.find('\0') != std::string::npos) has_zeros = true;
+  });
+  expect_known_race(has_zeros, "splice returns zeros that no caller has written");
 }
 
 }  // namespace
