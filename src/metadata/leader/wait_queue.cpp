@@ -125,11 +125,13 @@ void WaitQueue::wake_claimants(const LockQueue& queue, Priority priority) {
 const WaitQueue::LockQueue* WaitQueue::find_suspended_queue(const Lock& lock) const {
   if (!max_stalled_index_ || lock.scope == Lock::Scope::kObject) return nullptr;
   const auto queue = queues_.find({lock.object, Lock::Scope::kObject, {}});
-  const auto is_stalled = [this](const IntentTable::Intent& intent) {
-    return intent.index <= *max_stalled_index_;
+  if (queue == queues_.end()) return nullptr;
+  // Younger intents may have passed the suspended claim, and a stream of them would starve it.
+  const auto is_stalled = [&](const IntentTable::Intent& intent) {
+    return intent.index <= *max_stalled_index_ &&
+           intent.priority < queue->second.get_oldest_priority();
   };
-  return queue != queues_.end() && intents_.has_holder(queue->first, is_stalled) ? &queue->second
-                                                                                 : nullptr;
+  return intents_.has_holder(queue->first, is_stalled) ? &queue->second : nullptr;
 }
 
 void WaitQueue::mark_stalled_intents(LogIndex max_index) {

@@ -33,8 +33,9 @@ struct LockUse {
 // One exception: the prepare of an entry waits briefly behind an older claim on its whole directory
 // even if it holds locks. Such claims belong to listings, which soon finish.
 //
-// A claim on a whole object does not delay the prepares of its parts while the object has a stalled
-// intent: the claimant cannot proceed anyway, possibly for the whole outage of another partition.
+// A claim on a whole object does not delay the prepares of its parts while the object has an older,
+// stalled intent: the claimant cannot proceed anyway, possibly for another partition's whole
+// outage.
 //
 // A release examines only the oldest of the prepares that are queued for a lock, so the cost of a
 // handoff is logarithmic in their number.

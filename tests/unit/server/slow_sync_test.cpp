@@ -1,9 +1,11 @@
 #include <array>
 #include <chrono>
+#include <string>
 #include <utility>
 
 #include <gtest/gtest.h>
 
+#include "runtime/task_scope.h"
 #include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
@@ -97,6 +99,76 @@ TEST(SlowSyncTest, OperationsOnSeveralPartitionsFinish) {
 // An expected failure, for a known issue in README.md.
 TEST(KnownIssueSlowSyncTest, OperationsOnSeveralPartitionsDoNotFinish) {
   EXPECT_FALSE(run_operations(4s))
+      << "the known issue is gone: replace this test and its README entry";
+}
+
+// Server 3 has the only replica of partition 2, and only its syncs are slow.
+class SlowSourceTest : public testing::Test {
+ protected:
+  static constexpr int kRenameCount = 400;
+
+  // Returns whether `call` finishes while overlapping renames from partition 2 into `target_`
+  // start.
+  bool finishes_during_renames(Task<Result<Attributes>> call) {
+    for (int index = 0; index < kRenameCount; ++index) {
+      EXPECT_TRUE(
+          simulation_.run_task(client_->create_file({}, source_, std::to_string(index), {})));
+      EXPECT_TRUE(
+          simulation_.run_task(client_->create_file({}, target_, std::to_string(index), {})));
+    }
+    slow_server_.set_sync_latency(1300ms);
+    runtime::TaskScope renames;
+    runtime::TaskScope calls;
+    const auto start_renames = [&](int begin, int end) {
+      for (int index = begin; index < end; ++index) {
+        renames.spawn(move_entry(std::to_string(index)));
+        simulation_.run_for(250ms);
+      }
+    };
+    start_renames(0, kRenameCount / 4);
+    calls.spawn(expect_success(std::move(call)));
+    start_renames(kRenameCount / 4, kRenameCount);
+    const bool has_finished = calls.get_task_count() == 0;
+    simulation_.run_for(2min);
+    EXPECT_EQ(calls.get_task_count() + renames.get_task_count(), 0);
+    return has_finished;
+  }
+
+  static Task<void> expect_success(Task<Result<Attributes>> call) {
+    EXPECT_TRUE(co_await std::move(call));
+  }
+  Task<void> move_entry(std::string name) {
+    EXPECT_TRUE(co_await client_->rename({.timeout = 1h}, source_, name, target_, name,
+                                         RenameMode::kReplace));
+  }
+  ObjectId create_directory(const std::string& name, std::uint32_t partition) {
+    return simulation_
+        .run_task(client_->create_directory({}, kRootId, name, {.partition = partition}))
+        .value()
+        .id;
+  }
+
+  SimulatedCluster cluster_{1, {}, /*server_count=*/3, {.replica_count = 1}};
+  simulation::Simulation& simulation_ = cluster_.get_simulation();
+  proto::ClusterMap map_ = cluster_.get_map();
+  SlowLogServer slow_server_{cluster_, 3, map_};
+  std::unique_ptr<Client> client_ = cluster_.create_client();
+  std::unique_ptr<Client> waiting_client_ = cluster_.create_client();
+  ObjectId source_ = create_directory("source", 2);
+  ObjectId target_ = create_directory("target", 1);
+};
+
+TEST_F(SlowSourceTest, RenamesDoNotStarveChmodOfTheirTarget) {
+  EXPECT_TRUE(finishes_during_renames(
+      waiting_client_->set_attributes({.timeout = 1h}, target_, {.mode = 0700}, Via::kHandle)));
+}
+
+// An expected failure, for a known issue in README.md.
+using KnownIssueSlowSourceTest = SlowSourceTest;
+
+TEST_F(KnownIssueSlowSourceTest, RenamesStarveStatOfTheirTarget) {
+  EXPECT_FALSE(finishes_during_renames(
+      waiting_client_->get_attributes({.timeout = 1h}, target_, Via::kHandle)))
       << "the known issue is gone: replace this test and its README entry";
 }
 
