@@ -11,8 +11,11 @@ The clock had taken its term above the recovery's. It was therefore the newest l
 **Fix.** After a forced recovery, a comparison does not end while the newest log has no membership entry and ends in a later term than every intact log.
 The intact members adopt that term and elect a leader, whose log then replaces the discarded one.
 
-**What remains.** With two replicas the intact one cannot elect a leader, so the group waits. Empty the restored disk: `force-recovery` would choose its log by the term (read from the code).
+With two replicas the intact one cannot elect a leader. `force-recovery` then chose the discarded log by its term, also before that regression, and 12 of 96 files were lost.
+It now prefers the intact voter of two, which has every committed entry, to a restored log that does not show the last recovery.
 
-**Test.** `NodeForcedRecoveryTest.LogOfADiscardedGroupDoesNotWinByItsTerm`.
+**What remains.** Such a group of two waits for that command (`KnownIssueDiscardedTermTest`). No automatic recovery was tried.
+
+**Test.** `NodeForcedRecoveryTest.LogOfADiscardedGroupDoesNotWinByItsTerm`, `ForcedRecoveryPlanTest.IntactVoterOfTwoOutranksADiscardedLogWithALaterTerm`.
 
 **Cost.** Such a comparison lasts one election longer. Not measured.

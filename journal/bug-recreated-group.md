@@ -16,7 +16,8 @@ Deleting such a replica at once was rejected: in a restore of the whole discarde
 
 - Groups that were added before feature version 4 keep term 0.
 - With two replicas, a host of the control group that is restored with more groups than the current map has never adopts that map. It waits for the control group to confirm the deletion,
-  and the control group waits for it (`KnownIssueDiscardedMapTest`). No fix was tried, because that wait protects restored groups from a discarded map.
+  and the control group waits for it (`KnownIssueDiscardedMapTest`). Adopting the map of the other host, if that is intact, ended the wait, but was undone:
+  when all servers but that host were restored, they deleted the backup's added groups within two seconds, before `force-recovery` could report the conflict.
 
 **Test.** `RecreatedGroupTest`.
 

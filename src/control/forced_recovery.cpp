@@ -48,12 +48,31 @@ void add_retained_replicas(const std::vector<ServerHealth>& servers,
   }
 }
 
+// True if `intact` is one of two voters, and so has every committed entry, while `restored` may be
+// from a history that a forced recovery discarded. Terms do not order such logs.
+bool supersedes_restored_log(const proto::ReplicaStatus& intact,
+                             const proto::ReplicaStatus& restored) {
+  const proto::Membership& membership = get_newest_membership(intact);
+  const proto::Membership& restored_membership = get_newest_membership(restored);
+  const bool is_in_every_quorum = intact.membership().voters_size() <= 2 &&
+                                  membership.voters_size() == 2 && membership.learners().empty() &&
+                                  membership.target_voter_count() != 1;
+  const Term restored_recovery_term =
+      restored_membership.version() == 0 ? 0 : restored_membership.recovery_term();
+  return !intact.is_recovering() && restored.is_recovering() && is_in_every_quorum &&
+         restored_recovery_term < membership.recovery_term();
+}
+
 // The most recent log contains every committed entry that any of the others has. Among equal logs a
 // leader wins, because its followers refuse the request. The target of a move may lack chunks.
 ServerId choose_survivor(const Replicas& replicas) {
-  const auto get_rank = [](const Replicas::value_type& replica) {
+  const auto get_rank = [&](const Replicas::value_type& replica) {
     const proto::ReplicaStatus& status = *replica.second;
-    return std::tuple(status.last_term(), status.last_index(),
+    const bool supersedes_other_logs = std::ranges::all_of(replicas, [&](const auto& other) {
+      return other.first == replica.first || supersedes_restored_log(status, *other.second);
+    });
+    return std::tuple(supersedes_other_logs && raft::is_voter(status.membership(), replica.first),
+                      status.last_term(), status.last_index(),
                       ServerId{status.leader()} == replica.first, !status.is_recovering(),
                       -static_cast<std::int64_t>(status.missing_chunk_count()));
   };

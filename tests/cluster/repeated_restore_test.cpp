@@ -385,6 +385,42 @@ TEST(KnownIssueDiscardedMapTest, OneOfTwoControlReplicasNeverAdoptsAMapWithFewer
                      "the restored server keeps the discarded map");
 }
 
+class KnownIssueDiscardedTermTest : public RepeatedRestoreTest {
+ protected:
+  KnownIssueDiscardedTermTest() : RepeatedRestoreTest(2) {}
+};
+
+TEST_F(KnownIssueDiscardedTermTest, OneOfTwoReplicasWithALaterTermNeedsAForcedRecovery) {
+  const Arguments recovery = {"force-recovery", "--accept-data-loss"};
+  cluster_.stop();
+  cluster_.back_up_data({1, 2});
+  add_clock_skew(2h);
+  cluster_.start_servers({1, 2});
+  cluster_.wait_until_settled();
+  create_file("discarded");
+  cluster_.stop();
+  add_clock_skew(-2h);
+  const fs::path discarded_path = cluster_.get_copy_path(10);
+  fs::rename(cluster_.get_data_path(1), discarded_path);
+  cluster_.restore_data({1, 2});
+  cluster_.start_servers({1, 2});
+  cluster_.expect_success(recovery);
+  cluster_.wait_until_settled();
+  create_file("current");
+
+  cluster_.stop();
+  fs::remove_all(cluster_.get_copy_path(1));
+  fs::rename(discarded_path, cluster_.get_copy_path(1));
+  cluster_.restore_data({1});
+  cluster_.start_servers({1, 2});
+  const CommandResult status =
+      run_admin_command(cluster_, {"status", "--wait", "--timeout-seconds=5"});
+  cluster_.expect_success(recovery);
+  cluster_.wait_until_settled();
+  EXPECT_EQ(describe_result(create_client(cluster_)->lookup(kRootId, "current")), "success");
+  expect_known_issue(status.exit_status == 4, "the groups wait for a forced recovery");
+}
+
 // The parameter is true if the discarded history has a forced recovery of its own.
 class RecreatedGroupTest : public testing::TestWithParam<bool> {
  protected:

@@ -65,6 +65,32 @@ TEST_F(ForcedRecoveryPlanTest, MostRecentLogSurvivesAndTheOthersBecomeLearners) 
   EXPECT_GT(membership.recovery_term(), 5'000'000);
 }
 
+TEST_F(ForcedRecoveryPlanTest, IntactVoterOfTwoOutranksADiscardedLogWithALaterTerm) {
+  constexpr Term kRecoveryTerm = 1000;
+  const std::vector<std::uint32_t> voters = {1, 2};
+  health_.groups.front().placement = protocol::make_placement(GroupId{}, voters, kRecoveryTerm);
+  health_.groups.front().has_lost_majority = true;
+  for (const std::uint32_t voter : voters) {
+    get_replica(voter).mutable_membership()->mutable_voters()->Truncate(2);
+  }
+  get_replica(1).set_last_term(kRecoveryTerm);
+  get_replica(1).mutable_membership()->set_recovery_term(kRecoveryTerm);
+  get_replica(2).set_last_term(5 * kRecoveryTerm);
+  get_replica(2).set_is_recovering(true);
+  const auto get_survivor = [&](std::uint64_t restored_version, Term restored_recovery_term) {
+    get_replica(2).mutable_membership()->set_version(restored_version);
+    get_replica(2).mutable_membership()->set_recovery_term(restored_recovery_term);
+    return plan_without({}).recoveries.at(0).survivor;
+  };
+  EXPECT_EQ(get_survivor(1, 0), ServerId{1});
+  // A membership of version 0 has the recovery_term of the map, whichever history the log is from.
+  EXPECT_EQ(get_survivor(0, kRecoveryTerm), ServerId{1});
+  EXPECT_EQ(get_survivor(1, kRecoveryTerm), ServerId{2});
+  // Server 2 and the learner could have committed entries without server 1.
+  get_replica(1).mutable_membership()->add_learners(3);
+  EXPECT_EQ(get_survivor(0, kRecoveryTerm), ServerId{2});
+}
+
 TEST_F(ForcedRecoveryPlanTest, UndeclaredStoppedServerPreventsTheRecovery) {
   stop_servers({3});
   const ForcedRecoveryPlan plan = plan_without({4, 5});
