@@ -9,7 +9,8 @@ Found by an independent tester (a model).
 **Fix.** An unlock visits only the files that have buffered writes, or pages that were filled since their last eviction. It first waits for the
 evictions in progress, so concurrent unlocks share them. The longest call now takes 0.2 s, or 0.4 s with mappings.
 
-**Limit.** The work is still quadratic for files that a holder has mapped through inherited descriptors, because an unlock keeps their pages. Not measured.
+**Limit.** The work is still quadratic for files that a holder has mapped through inherited descriptors, because an unlock keeps their pages
+(`EachUnlockSyncsEachInheritedMapping`, an expected failure). No fix was tried.
 
 **Test.** `EvictionCountIsLinearInTheLockCount`. `EachUnlockStoresTheMappingAgain` covers a page that is filled again.
 

@@ -5,6 +5,8 @@
 
 #include <future>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "cluster/expired_lock_fixture.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
@@ -109,6 +111,42 @@ TEST_F(MountExpiredLockTest, MappedStoreToAnotherFileIsFenced) {
   mapping.store("new");
   EXPECT_EQ(mapping.sync(), EIO);
   EXPECT_EQ(read_content(b / "data"), "old");
+}
+
+TEST_F(MountExpiredLockTest, RefusedStoreOfAProcessWithoutALockBlocksPublication) {
+  auto holder = std::async(std::launch::async, [&] {
+    return run_command({"flock", a / "lock", "bash", "-c",
+                        R"(exec 8<> "$1/out.tmp"; mkdir "$2/locked"
+                        until [ -d "$2/done" ]; do sleep 0.05; done)",
+                        "holder", a, b});
+  });
+  absl::Cleanup stop_holder = [this] { std::filesystem::create_directory(b / "done"); };
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+  expire_lock_of_a("lock");
+  write_text_file(a / "out.tmp", "old");
+  const SharedMapping mapping(open_file(a / "out.tmp", O_RDWR), 3);
+  mapping.store("new");
+  ASSERT_EQ(mapping.sync(), EIO);
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
+  write_text_file(b / "out.tmp", "rerun");
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
+  std::move(stop_holder).Invoke();
+  EXPECT_EQ(holder.get().exit_status, 0);
+}
+
+TEST_F(MountExpiredLockTest, StoreUnderAnExpiredLockOnTheFileDoesNotBlockTheRerun) {
+  write_text_file(a / "out.tmp", "old");
+  const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
+  ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
+  const SharedMapping mapping(file, 3);
+  mapping.store("one");
+  kill(mount_a->get_pid(), SIGSTOP);
+  EXPECT_EQ(get_errno(flock(open_file(b / "out.tmp", O_RDONLY).get(), LOCK_EX)), 0);
+  write_text_file(b / "out.tmp", "two");
+  kill(mount_a->get_pid(), SIGCONT);
+  ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
+  EXPECT_EQ(read_content(b / "out"), "two");
 }
 
 TEST_F(MountExpiredLockTest, FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned) {

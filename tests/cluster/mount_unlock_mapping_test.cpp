@@ -167,6 +167,35 @@ TEST_F(MountUnlockMappingTest, UnlockStoresAnInheritedMapping) {
 
 using KnownIssueUnlockMappingTest = MountUnlockMappingTest;
 
+TEST_F(KnownIssueUnlockMappingTest, EachUnlockSyncsEachInheritedMapping) {
+  constexpr std::uint64_t kFileCount = 50;
+  std::list<SharedMapping> mappings;
+  for (std::uint64_t index = 1; index <= kFileCount; ++index) {
+    const std::filesystem::path path = a / std::to_string(index);
+    write_text_file(path, "x");
+    ASSERT_EQ(mappings.emplace_back(open_file(path, O_RDWR), 1).get_bytes(), "x");
+  }
+  const std::string lock_path = a / "lock";
+  write_text_file(lock_path, "");
+  const std::uint64_t initial_count = read_write_call_count(mount_a->get_pid());
+  if (initial_count == 0) GTEST_SKIP() << "/proc/PID/io of the daemon is not readable";
+  const pid_t child = fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    const int lock = open(lock_path.c_str(), O_RDONLY);
+    for (std::uint64_t index = 0; index < kFileCount; ++index) {
+      if (flock(lock, LOCK_EX) != 0 || flock(lock, LOCK_UN) != 0) _exit(1);
+    }
+    _exit(0);
+  }
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  ASSERT_EQ(status, 0);
+  const std::uint64_t call_count = read_write_call_count(mount_a->get_pid()) - initial_count;
+  expect_known_issue(call_count >= kFileCount * kFileCount,
+                     "each unlock makes a request for each unmodified mapping");
+}
+
 TEST_F(KnownIssueUnlockMappingTest, UnlockSkipsTheMappingOfAChild) {
   const std::string data_path = a / "data";
   write_text_file(data_path, "old");

@@ -56,6 +56,22 @@ TEST_F(MountUnseenTruncationTest, MsyncReportsARefusedWriteBackOfAnotherDescript
   EXPECT_EQ(read_content(b / "out"), "");
 }
 
+TEST_F(MountUnseenTruncationTest, FsyncOfALaterDescriptorIgnoresALossBeforeATruncation) {
+  const FileDescriptor file = open_file(a / "out", O_WRONLY | O_CREAT);
+  proxy->discard_frames([](const ClusterProxy::Frame& frame) {
+    return frame.envelope.request().mutation().has_write();
+  });
+  ASSERT_EQ(write(file.get(), "first", 5), 5);
+  std::this_thread::sleep_for(std::chrono::seconds(6));  // Makes the buffered write overdue.
+  std::filesystem::resize_file(b / "out", 0);
+  proxy->heal();
+  ASSERT_EQ(get_errno(close(dup(file.get()))), EIO);
+  write_text_file(b / "out", "rerun");
+  EXPECT_EQ(get_errno(fsync(open_file(a / "out", O_WRONLY).get())), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), EIO);
+  EXPECT_EQ(read_content(b / "out"), "rerun");
+}
+
 TEST_F(MountUnseenTruncationTest, StoreToAPageThatIsReadAfterTheTruncationIsStored) {
   constexpr off_t kFileBytes = 16 << 20;  // Exceeds the read-ahead.
   const FileDescriptor other_file = open_file(b / "out", O_WRONLY | O_CREAT);

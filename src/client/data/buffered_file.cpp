@@ -60,6 +60,7 @@ class BufferedFile final : public File {
         data.rend() - std::mismatch(data.rbegin(), data.rend(), baseline.rbegin()).first;
     data.resize(length);
     baseline.resize(length);
+    if (length > 0) files_.record_write_back(*state_);
     std::optional<Timestamp> max_truncation_time;
     if (read_change_time && state_->buffer.get_reporter().is_enabled())
       max_truncation_time = state_->outage_tracker.get_max_truncation_time(*read_change_time);

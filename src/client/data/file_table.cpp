@@ -22,6 +22,9 @@ constexpr std::size_t kCommitsPerGeneration = 4096;
 constexpr std::chrono::seconds kFailurePollInterval{10};
 // Outlasts a failover. A longer outage of an input does not stop other files.
 constexpr std::chrono::seconds kInputDrainTimeout{2};
+constexpr std::chrono::seconds kLossCheckTimeout{2};
+// Session::estimate_commit_time lags behind the servers' clocks by the latency of a reply.
+constexpr std::chrono::seconds kTimeEstimateMargin{1};
 
 // Returns whether `known` arrived after the start of the request that returned `reply`, and is
 // newer.
@@ -81,14 +84,22 @@ void FileTable::merge_attributes(Attributes& attributes, std::uint64_t start_seq
   state->buffer.apply_to(attributes);
 }
 
-Task<Result<bool>> FileTable::check_truncated(ObjectId file, Timestamp change_time) {
+Task<Result<bool>> FileTable::check_truncated(ObjectId file, Timestamp change_time,
+                                              runtime::MonotonicTime deadline) {
   if (!session_.is_feature_active(protocol::Feature::kBufferReports)) co_return false;
   // A write without extents changes nothing.
-  const Call call;
+  const Call call{.deadline = deadline};
   const WriteTarget target{.file = file, .max_truncation_time = change_time};
   const auto status = co_await commit_blocks(session_, call, target, {});
   if (!status && status.error() != Error::kWouldBlock) co_return status.error();
   co_return !status;
+}
+
+Task<bool> FileTable::check_truncated_after_loss(const FileState& state) {
+  const auto is_truncated =
+      co_await check_truncated(state.id, state.failure.value().write_time + kTimeEstimateMargin,
+                               session_.get_loop().get_monotonic_time() + kLossCheckTimeout);
+  co_return is_truncated && *is_truncated;
 }
 
 std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
@@ -131,6 +142,15 @@ void FileTable::remove_external_cache(FileState& state, CacheRegistration regist
 
 void FileTable::record_cache_fill(FileState& state) {
   if (std::exchange(state.cache_fill_number, ++cache_fill_count_) == 0) update_unflushed(state);
+}
+
+void FileTable::record_write_back(FileState& state) {
+  if (lock_leases_.get_lease(state.id) != 0 && !lock_leases_.is_lease_renewed(state.id)) return;
+  const auto is_unfenced_writer = [this](const RegisteredCache& cache) {
+    return cache.is_writable && !fence_.holds_unconfirmed_lock(cache.opener);
+  };
+  if (!has_writable_cache(state) || std::ranges::any_of(state.external_caches, is_unfenced_writer))
+    state.write_back_time = session_.estimate_commit_time() + kTimeEstimateMargin;
 }
 
 Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState> state,
@@ -456,6 +476,7 @@ Task<void> FileTable::write_back(std::shared_ptr<FileState> state) {
   buffer.get_reporter().reset_first_return_time();
   while (!buffer.is_empty() || buffer.has_unreported_loss()) {
     if (buffer.has_unreported_loss()) {
+      buffer.get_reporter().raise_write_time(state->write_back_time);
       co_await buffer.report_loss(state->failure ? state->failure->write_time : Timestamp());
       continue;
     }

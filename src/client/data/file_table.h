@@ -61,6 +61,7 @@ struct FileState {
   bool is_watching_failure = false;
   Timestamp write_time{};         // The estimated server time of the last buffered write.
   std::uint64_t cache_epoch = 0;  // Increases whenever cached extents may be out of date.
+  Timestamp write_back_time{};    // Set by FileTable::record_write_back.
   std::list<RegisteredCache> external_caches;
   SharedCaller cache_openers;      // Has all their ancestries. Null until it is needed.
   std::size_t eviction_count = 0;  // Of the evictions in progress.
@@ -97,7 +98,11 @@ class FileTable {
   void merge_attributes(Attributes& attributes, std::uint64_t start_sequence);
   // Returns whether `file` has been truncated to zero since it had `change_time`. Returns false
   // before Feature::kBufferReports.
-  Task<Result<bool>> check_truncated(ObjectId file, Timestamp change_time);
+  Task<Result<bool>> check_truncated(ObjectId file, Timestamp change_time,
+                                     runtime::MonotonicTime deadline = runtime::kNoDeadline);
+  // Returns whether a truncation to zero follows the last lost write, or false if that is unknown.
+  // `state.failure` must be set.
+  Task<bool> check_truncated_after_loss(const FileState& state);
 
   // Content
 
@@ -108,6 +113,10 @@ class FileTable {
   void remove_external_cache(FileState& state, CacheRegistration registration);
   // Call before bytes enter an external cache. drain_files_written_since skips empty caches.
   void record_cache_fill(FileState& state);
+  // Call when modified bytes of an external cache arrive, before they can be refused. The time of
+  // their stores is unknown, so their loss counts against every truncation so far, unless the locks
+  // on the file, or a lock of each opener of a writable cache, may have expired.
+  void record_write_back(FileState& state);
   // Returns the files with buffered or lost writes, or with a writable external cache.
   [[nodiscard]] const absl::btree_set<ObjectId>& get_unflushed_files() const { return unflushed_; }
 

@@ -98,6 +98,10 @@ class LockFence {
   [[nodiscard]] bool is_confirmed(const WriteOrigin& origin) const {
     return !has_released_expired_lock(origin) && !find_unconfirmed_file(origin);
   }
+  // Includes the locks that are being released.
+  [[nodiscard]] bool holds_unconfirmed_lock(const SharedCaller& caller) const {
+    return find_unconfirmed_file({.caller = caller}).has_value();
+  }
   // Waits for renewals until is_confirmed. Fails with Error::kLockLost after an expiry.
   Task<Result<void>> confirm_locks(const WriteOrigin& origin, runtime::MonotonicTime deadline);
 

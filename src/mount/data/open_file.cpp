@@ -143,10 +143,14 @@ Task<Result<void>> OpenFile::sync_file(Context context) {
   const auto status = co_await file_->flush(std::move(context));
   // `file_` ignores a failure that a write(2) or close(2) returned before the open. But an exiting
   // process drops that error, and a writer may leave the fsync(2) to another process.
-  auto& failure = client_.get_file_table().find(id_)->failure;
-  if (failure && !failure->is_superseded && !std::exchange(failure->is_reported_by_fsync, true))
-    co_return failure->error;
-  co_return status;
+  const auto state = client_.get_file_table().find(id_);
+  const auto failure = state->failure;
+  if (!failure || failure->is_superseded || failure->is_reported_by_fsync) co_return status;
+  bool is_truncated = false;
+  if (status) is_truncated = co_await client_.get_file_table().check_truncated_after_loss(*state);
+  if (state->failure && state->failure->sequence == failure->sequence)
+    state->failure->is_reported_by_fsync = true;
+  co_return is_truncated ? status : failure->error;
 }
 
 void OpenFile::abandon_writes(pid_t thread) {

@@ -198,6 +198,21 @@ TEST_F(UnlockedRerunTest, StoresThatAreDroppedAfterARefusedWriteBackBlockPublica
   EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
 }
 
+TEST_F(UnlockedRerunTest, StoresThatAreDroppedAfterARefusedWriteBlockPublication) {
+  disconnect_first_job();
+  ASSERT_TRUE(simulation_.run_task(first_file_->write({}, 0, "first")));
+  client::abandon_writes(*first_file_, client::WriteCondition::kNotTruncated);
+  simulation_.run_for(5s);
+  change_output({.size = 0});
+  reconnect_first_job();
+  change_output({.size = 0});
+  ASSERT_FALSE(simulation_.run_task(first_file_->write_changes({}, 0, "empty", "store")));
+  dynamic_cast<client::ExtendedClient&>(*first_job_.operator->())
+      .record_lost_write(output_.id, Error::kOutcomeUnknown);
+  ASSERT_FALSE(simulation_.run_task(first_file_->flush({})));
+  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
+}
+
 TEST_F(UnlockedRerunTest, ClockStepDoesNotDateAWriteBackBeforeTheTruncation) {
   disconnect_first_job();
   for (const std::uint32_t server : cluster_.list_running_servers())
