@@ -12,10 +12,13 @@ The clock had taken its term above the recovery's. It was therefore the newest l
 The intact members adopt that term and elect a leader, whose log then replaces the discarded one.
 
 With two replicas the intact one cannot elect a leader. `force-recovery` then chose the discarded log by its term, also before that regression, and 12 of 96 files were lost.
-It now prefers the intact voter of two, which has every committed entry, to a restored log that does not show the last recovery.
+With two such disks of three it lost 56 files or more. A restored log now loses if it lacks the last recovery of an intact one.
+A log of a re-created group without a membership entry does not show that, and loses only to the intact voter of two, which has every committed entry.
 
 **What remains.** Such a group of two waits for that command (`KnownIssueDiscardedTermTest`). No automatic recovery was tried.
+In a larger re-created group without an intact majority, the discarded log still wins (`KnownIssueForcedRecoveryPlanTest`).
+Always preferring the intact log was rejected, because a restored log of the current history may be newer.
 
-**Test.** `NodeForcedRecoveryTest.LogOfADiscardedGroupDoesNotWinByItsTerm`, `ForcedRecoveryPlanTest.IntactVoterOfTwoOutranksADiscardedLogWithALaterTerm`.
+**Test.** `NodeForcedRecoveryTest.LogOfADiscardedGroupDoesNotWinByItsTerm`, `ForcedRecoveryPlanTest.IntactVoterOfTwoOutranksADiscardedLogWithALaterTerm` and `RestoredLogThatLacksTheRecoveryOfAnIntactOneLoses`.
 
 **Cost.** Such a comparison lasts one election longer. Not measured.

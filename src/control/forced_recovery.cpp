@@ -48,18 +48,20 @@ void add_retained_replicas(const std::vector<ServerHealth>& servers,
   }
 }
 
-// True if `intact` is one of two voters, and so has every committed entry, while `restored` may be
-// from a history that a forced recovery discarded. Terms do not order such logs.
-bool supersedes_restored_log(const proto::ReplicaStatus& intact,
+// Terms do not order the logs on both sides of a forced recovery. A log without a membership entry
+// may be from either side, and loses only to one of two voters, which has every committed entry.
+bool supersedes_restored_log(ServerId intact_server, const proto::ReplicaStatus& intact,
                              const proto::ReplicaStatus& restored) {
   const proto::Membership& membership = get_newest_membership(intact);
   const proto::Membership& restored_membership = get_newest_membership(restored);
-  const bool is_in_every_quorum = intact.membership().voters_size() <= 2 &&
+  const bool is_in_every_quorum = raft::is_voter(membership, intact_server) &&
+                                  intact.membership().voters_size() <= 2 &&
                                   membership.voters_size() == 2 && membership.learners().empty() &&
                                   membership.target_voter_count() != 1;
-  const Term restored_recovery_term =
-      restored_membership.version() == 0 ? 0 : restored_membership.recovery_term();
-  return !intact.is_recovering() && restored.is_recovering() && is_in_every_quorum &&
+  const Term restored_recovery_term = restored_membership.version() == 0 && is_in_every_quorum
+                                          ? 0
+                                          : restored_membership.recovery_term();
+  return !intact.is_recovering() && restored.is_recovering() &&
          restored_recovery_term < membership.recovery_term();
 }
 
@@ -68,11 +70,10 @@ bool supersedes_restored_log(const proto::ReplicaStatus& intact,
 ServerId choose_survivor(const Replicas& replicas) {
   const auto get_rank = [&](const Replicas::value_type& replica) {
     const proto::ReplicaStatus& status = *replica.second;
-    const bool supersedes_other_logs = std::ranges::all_of(replicas, [&](const auto& other) {
-      return other.first == replica.first || supersedes_restored_log(status, *other.second);
+    const bool is_superseded = std::ranges::any_of(replicas, [&](const auto& other) {
+      return supersedes_restored_log(other.first, *other.second, status);
     });
-    return std::tuple(supersedes_other_logs && raft::is_voter(status.membership(), replica.first),
-                      status.last_term(), status.last_index(),
+    return std::tuple(!is_superseded, status.last_term(), status.last_index(),
                       ServerId{status.leader()} == replica.first, !status.is_recovering(),
                       -static_cast<std::int64_t>(status.missing_chunk_count()));
   };

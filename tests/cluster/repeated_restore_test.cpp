@@ -385,6 +385,37 @@ TEST(KnownIssueDiscardedMapTest, OneOfTwoControlReplicasNeverAdoptsAMapWithFewer
                      "the restored server keeps the discarded map");
 }
 
+TEST(KnownIssueDivergedLearnerTest, LearnerOfAForcedRecoveryIsNotRebuilt) {
+  RestorableCluster cluster(3, {"--partitions", "1"});
+  const auto restore_servers = [&](const std::vector<int>& servers) {
+    cluster.restore_data(servers);
+    cluster.start_servers({1, 2, 3});
+    cluster.expect_success({"force-recovery", "--accept-data-loss"});
+  };
+  cluster.stop();
+  cluster.back_up_data({1, 2, 3});
+  cluster.start_servers({1, 2, 3});
+  cluster.wait_until_settled();
+  const SavedFiles discarded_files(cluster);
+  cluster.expect_success({"scrub"});  // Flushes the stores.
+  cluster.stop();
+  for (const int id : {1, 2}) fs::rename(cluster.get_data_path(id), cluster.get_copy_path(10 + id));
+  restore_servers({1, 2, 3});
+  cluster.wait_until_settled();
+
+  cluster.stop();
+  for (const int id : {1, 2}) {
+    fs::remove_all(cluster.get_copy_path(id));
+    fs::rename(cluster.get_copy_path(10 + id), cluster.get_copy_path(id));
+  }
+  restore_servers({1, 2});
+  const CommandResult wait =
+      run_admin_command(cluster, {"status", "--wait", "--timeout-seconds=5"});
+  const std::string status = run_admin_command(cluster, {"status"}).output;
+  expect_known_race(wait.exit_status != 0 && status.find("has diverged") != std::string::npos,
+                    "a diverged learner is not rebuilt");
+}
+
 class KnownIssueDiscardedTermTest : public RepeatedRestoreTest {
  protected:
   KnownIssueDiscardedTermTest() : RepeatedRestoreTest(2) {}

@@ -65,6 +65,31 @@ TEST_F(ForcedRecoveryPlanTest, MostRecentLogSurvivesAndTheOthersBecomeLearners) 
   EXPECT_GT(membership.recovery_term(), 5'000'000);
 }
 
+TEST_F(ForcedRecoveryPlanTest, RestoredLogThatLacksTheRecoveryOfAnIntactOneLoses) {
+  get_replica(1).set_last_term(5000);
+  for (const std::uint32_t server : {1, 2}) get_replica(server).set_is_recovering(true);
+  for (const std::uint32_t server : {2, 3}) {
+    get_replica(server).set_last_term(1000);
+    get_replica(server).mutable_membership()->set_recovery_term(1000);
+  }
+  EXPECT_EQ(plan_without({4, 5}).recoveries.at(0).survivor, ServerId{3});
+  get_replica(2).set_last_index(20);
+  EXPECT_EQ(plan_without({4, 5}).recoveries.at(0).survivor, ServerId{2});
+}
+
+using KnownIssueForcedRecoveryPlanTest = ForcedRecoveryPlanTest;
+
+// Without a membership entry, each log reports the initial_recovery_term of the current map.
+TEST_F(KnownIssueForcedRecoveryPlanTest, DiscardedLogOfARecreatedGroupWinsByItsTerm) {
+  for (const std::uint32_t server : {1, 2, 3}) {
+    get_replica(server).set_last_term(1000);
+    get_replica(server).mutable_membership()->set_recovery_term(1000);
+  }
+  get_replica(1).set_last_term(5000);
+  get_replica(1).set_is_recovering(true);
+  EXPECT_EQ(plan_without({4, 5}).recoveries.at(0).survivor, ServerId{1});
+}
+
 TEST_F(ForcedRecoveryPlanTest, IntactVoterOfTwoOutranksADiscardedLogWithALaterTerm) {
   constexpr Term kRecoveryTerm = 1000;
   const std::vector<std::uint32_t> voters = {1, 2};
