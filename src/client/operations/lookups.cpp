@@ -144,18 +144,21 @@ Task<Result<proto::ReadReply>> read_replaced_object(Session& session, const Call
                                                     ObjectId directory, std::string_view name,
                                                     ObjectId object, Detail detail) {
   const bool needs_content = detail == proto::LookupRequest::CONTENT;
-  const auto attributes = co_await get_attributes(session, call, object, Via::kDescriptor,
-                                                  needs_content ? kAccessRead : 0);
-  if (!attributes) co_return attributes.error();
   Result<proto::ReadReply> reply;
-  protocol::encode(*attributes, *reply->mutable_attributes());
   if (needs_content) {
     proto::ReadRequest request = make_named_read_request(directory, name);
     request.MergeFrom(make_read_request(object, 0, kMaxFileBytes, Via::kDescriptor));
     reply = co_await send_read(session, call, std::move(request));
+    if (!reply) co_return reply;
   }
-  if (reply)
-    reply->mutable_attributes()->set_link_count(attributes->type == ObjectType::kDirectory ? 2 : 1);
+  // A server of an earlier release checks no permission in that read. This check is of the current
+  // mode, which the name may never have had, so only another lookup can confirm a denial.
+  const auto attributes = co_await get_attributes(session, call, object, Via::kDescriptor,
+                                                  needs_content ? kAccessRead : 0);
+  if (needs_content && attributes.has_error(Error::kAccessDenied)) co_return Error::kNotFound;
+  if (!attributes) co_return attributes.error();
+  if (!needs_content) protocol::encode(*attributes, *reply->mutable_attributes());
+  reply->mutable_attributes()->set_link_count(attributes->type == ObjectType::kDirectory ? 2 : 1);
   co_return reply;
 }
 

@@ -13,8 +13,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Task<void> read_once(const RemoteClient& reader, std::optional<Result<FileContent>>& content) {
-  content = co_await reader->read_file({}, kRootId, "current");
+Task<void> read_once(const RemoteClient& reader, std::optional<Result<FileContent>>& content,
+                     Context context = {}) {
+  content = co_await reader->read_file(context, kRootId, "current");
 }
 
 TEST(ReadFileRaceTest, ReturnsNoBytesThatWereWrittenUnderAnotherName) {
@@ -142,7 +143,10 @@ TEST(ReadFileRaceTest, SlowReaderSucceedsWhileTemporaryFilesAreRenamedOverTheNam
   }
 }
 
-TEST(ReadFileRaceTest, SlowReaderGetsThePublishedAttributesOfAReplacedFile) {
+// Each version but the last loses the name and gets `replaced_mode` before it is read.
+Result<FileContent> read_during_mode_changes(const Context& context, std::uint32_t published_mode,
+                                             std::uint32_t replaced_mode,
+                                             runtime::Duration idle_duration) {
   SimulatedCluster cluster;
   simulation::Simulation& simulation = cluster.get_simulation();
   const auto writer = cluster.create_client();
@@ -151,7 +155,7 @@ TEST(ReadFileRaceTest, SlowReaderGetsThePublishedAttributesOfAReplacedFile) {
       run_call(writer->create_directory({}, kRootId, "scratch", {.partition = 1})).value().id;
   const auto publish_version = [&](int version, RenameMode mode) {
     const std::string name = std::to_string(version);
-    const auto created = run_call(writer->create_file({}, scratch, name, {.mode = 0640}));
+    const auto created = run_call(writer->create_file({}, scratch, name, {.mode = published_mode}));
     EXPECT_TRUE(run_call(writer->rename({}, scratch, name, kRootId, "current", mode)));
     return created.value().attributes.id;
   };
@@ -159,19 +163,37 @@ TEST(ReadFileRaceTest, SlowReaderGetsThePublishedAttributesOfAReplacedFile) {
   RemoteClient reader(cluster);
   std::optional<Result<FileContent>> content;
   runtime::TaskScope scope;
-  scope.spawn(read_once(reader, content));
+  scope.spawn(read_once(reader, content, context));
   for (int version = 1; version < 200 && !content; ++version) {
     reader.get_process().pause();
     const ObjectId replaced_file =
         std::exchange(file, publish_version(version, RenameMode::kExchange));
     EXPECT_TRUE(
         run_call(writer->set_xattr({}, replaced_file, "user.archived", "1", {}, Via::kHandle)));
-    EXPECT_TRUE(run_call(writer->set_attributes({}, replaced_file, {.mode = 0444}, Via::kHandle)));
+    EXPECT_TRUE(
+        run_call(writer->set_attributes({}, replaced_file, {.mode = replaced_mode}, Via::kHandle)));
     reader.get_process().resume();
     simulation.run_for(100us);
   }
-  ASSERT_TRUE(content && *content);
-  EXPECT_EQ(content.value().value().attributes.mode, 0640);
+  simulation.run_for(idle_duration);
+  return content.value();
+}
+
+TEST(ReadFileRaceTest, SlowReaderGetsThePublishedAttributesOfAReplacedFile) {
+  EXPECT_EQ(read_during_mode_changes({}, 0640, 0444, 0s).value().attributes.mode, 0640);
+}
+
+TEST(ReadFileRaceTest, SlowReaderIsNotDeniedByTheModeOfAReplacedFile) {
+  const Context context{.credentials = {.uid = 4321, .gid = 4321}};
+  EXPECT_EQ(read_during_mode_changes(context, 0644, 0600, 1s).value().attributes.mode, 0644);
+}
+
+TEST(ReadFileRaceTest, SlowReaderIsDeniedByThePublishedMode) {
+  const Context context{.credentials = {.uid = 4321, .gid = 4321}};
+  for (const std::uint32_t replaced_mode : {0600U, 0644U}) {
+    EXPECT_TRUE(
+        read_during_mode_changes(context, 0600, replaced_mode, 0s).has_error(Error::kAccessDenied));
+  }
 }
 
 }  // namespace
