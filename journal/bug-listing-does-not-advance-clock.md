@@ -8,9 +8,7 @@ output could then be older than that file.
 **Cause.** A leader advances its clock past the objects that a query reads, but a listing reads attributes directly. It matters only
 if the leader has not applied the file's last change since its start.
 
-**Fix.** The listing records each change time. A time beyond the maximum skew is left out, because the clock would ignore it and
-it would mask the others.
+**Open.** Advancing the clock past each listed change time was tried and undone. It let every listing trigger
+[a worse bug](bug-future-change-time-advances-clock.md), which needs no restart.
 
-**Test.** `ResponseTimeIsLaterThanTheListedChangeTimes`, `ChangeTimeBeyondTheMaximumSkewDoesNotMaskOtherChangeTimes`.
-
-**Cost.** One comparison per entry and one clock read per query; not measured.
+**Test.** `KnownIssueQueryClockTest.ResponseTimeIsEarlierThanAListedChangeTime`.

@@ -23,9 +23,8 @@ class HybridClock {
   // Ignores a `time` more than the maximum skew ahead, so that one wrong clock does not spread.
   void observe(Timestamp time) {
     if (is_planted(PlantedBug::kObservedTimeIgnored)) return;
-    if (time > latest_ && time <= get_max_observable_time()) latest_ = time;
+    if (time > latest_ && time <= get_wall_time() + max_skew_) latest_ = time;
   }
-  [[nodiscard]] Timestamp get_max_observable_time() const { return get_wall_time() + max_skew_; }
 
   [[nodiscard]] Timestamp get_wall_time() const {
     return corrected_epoch_ ? *corrected_epoch_ + get_uptime() : loop_.get_wall_time();

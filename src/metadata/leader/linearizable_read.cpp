@@ -27,7 +27,6 @@ Task<Result<void>> read_linearizably(LeaderTerm& term, ReadOptions options,
       }
     }
     View view(term.state, options.caller, options.attempt, commits);
-    view.set_max_change_time(shard.clock.get_max_observable_time());
     std::set<Lock> read_locks;
     if (proposals.has_expired_proposal(start_time)) view.record_reads(read_locks);
     const Result<void> result = read(view);

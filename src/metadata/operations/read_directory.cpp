@@ -10,15 +10,13 @@
 namespace tetherfs::metadata {
 namespace {
 
-void add_attributes(View& view, proto::ReadDirectoryReply& page) {
-  const PartitionState& state = view.get_state();
+void add_attributes(const PartitionState& state, proto::ReadDirectoryReply& page) {
   for (proto::Entry& entry : *page.mutable_entries()) {
     const ObjectId id{entry.id()};
     if (!state.is_local(id) || state.intents.is_locked({id, Lock::Scope::kObject, {}}, {}))
       continue;
     if (const auto object = state.objects.find(id); object && !object->is_orphan()) {
       protocol::encode(*object, *entry.mutable_attributes());
-      view.record_change_time(object->change_time);
     }
   }
 }
@@ -114,7 +112,7 @@ Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& vi
              !status) {
     return status;
   }
-  if (request.with_attributes()) add_attributes(view, reply);
+  if (request.with_attributes()) add_attributes(state, reply);
   return {};
 }
 

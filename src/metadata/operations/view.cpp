@@ -64,7 +64,7 @@ Result<Object> View::read_object(const Lock& lock, Via via) {
   auto object = has_intents() ? find_with_pending_commits(lock) : state_.objects.find(lock.object);
   if (!object) return object;
   if (object->is_orphan() && via == Via::kHandle) return Error::kStale;
-  record_change_time(object->change_time);
+  latest_change_time_ = std::max(latest_change_time_, object->change_time);
   return object;
 }
 
@@ -112,7 +112,7 @@ Result<void> View::visit_entry_changes(
       blocking_lock_ = lock;
       return true;
     }
-    record_change_time(commit->time);
+    latest_change_time_ = std::max(latest_change_time_, commit->time);
     visitor(cookie, lock.name);
     return false;
   };

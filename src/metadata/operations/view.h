@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <set>
 #include <string>
@@ -29,12 +28,6 @@ class View {
   [[nodiscard]] bool needs_resolution() const { return needs_resolution_; }
   // Returns the highest change time of the objects read.
   [[nodiscard]] Timestamp get_latest_change_time() const { return latest_change_time_; }
-  // For an object that was read directly from the state.
-  void record_change_time(Timestamp time) {
-    if (time <= max_change_time_) latest_change_time_ = std::max(latest_change_time_, time);
-  }
-  // get_latest_change_time ignores change times above `time`.
-  void set_max_change_time(Timestamp time) { max_change_time_ = time; }
   // The time of the command that is being applied, or the epoch. No success may depend on it.
   [[nodiscard]] Timestamp get_command_time() const { return command_time_; }
   void set_command_time(Timestamp time) { command_time_ = time; }
@@ -85,7 +78,6 @@ class View {
   std::optional<Lock> blocking_lock_;
   std::set<Lock>* read_locks_ = nullptr;
   Timestamp latest_change_time_;
-  Timestamp max_change_time_ = Timestamp::max();
   Timestamp command_time_;
   bool needs_resolution_ = false;
   bool ignores_intents_ = false;

@@ -94,7 +94,9 @@ TEST_F(ListingTest, VersionSurvivesChangesOfAnotherPartitionThatFillTheMemory) {
   }
 }
 
-TEST_F(ListingTest, ResponseTimeIsLaterThanTheListedChangeTimes) {
+using KnownIssueQueryClockTest = ListingTest;
+
+TEST_F(KnownIssueQueryClockTest, ResponseTimeIsEarlierThanAListedChangeTime) {
   const ObjectId file = create(make_create(kRootId, "input"));
   run_for(std::chrono::seconds(5));
   ASSERT_TRUE(send(make_chmod(file, 0600)));
@@ -106,20 +108,24 @@ TEST_F(ListingTest, ResponseTimeIsLaterThanTheListedChangeTimes) {
   const proto::Response response = send(request).value();
   const proto::Attributes& listed = response.query().read_directory().entries().at(0).attributes();
   ASSERT_EQ(listed.id(), to_underlying(file));
-  EXPECT_GT(response.time(), listed.change_time());
+  EXPECT_LT(response.time(), listed.change_time());
 }
 
-TEST_F(ListingTest, ChangeTimeBeyondTheMaximumSkewDoesNotMaskOtherChangeTimes) {
-  const ObjectId file = create(make_create(kRootId, "input"));
+TEST_F(KnownIssueQueryClockTest, FutureChangeTimeMakesAnOutputOlderThanAnUnrelatedInput) {
   const ObjectId future_file = create(make_create(kRootId, "future"));
-  const Timestamp change_time = get_attributes(file).value().change_time;
-  service_->set_clock_correction(std::chrono::minutes(2));
+  service_->set_clock_correction(std::chrono::seconds(63));
   ASSERT_TRUE(send(make_chmod(future_file, 0600)));
+  service_->set_clock_correction({});
+  run_for(std::chrono::seconds(4));
+  ASSERT_TRUE(get_attributes(future_file));
+  const Timestamp input_time =
+      get_attributes(create(make_create(kRootId, "input"))).value().change_time;
+  // As on another server, the clock has observed no time, and it is 5 s behind.
   service_->set_clock_correction(-std::chrono::minutes(2));
-  service_->set_clock_correction(-std::chrono::seconds(30));
-  proto::Request request = make_listing(kRootId);
-  request.mutable_query()->mutable_read_directory()->set_with_attributes(true);
-  EXPECT_GT(send(request).value().time(), protocol::encode_time(change_time));
+  service_->set_clock_correction(-std::chrono::seconds(5));
+  proto::Request request = make_create(kRootId, "output");
+  request.set_observed_time(protocol::encode_time(input_time));
+  EXPECT_LT(get_attributes(create(request)).value().modification_time, input_time);
 }
 
 }  // namespace
