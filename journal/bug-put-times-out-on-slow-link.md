@@ -9,6 +9,6 @@ Suspected from the code by an independent tester (a model), and then reproduced.
 **Fix.** The flush is repeated while the stored size grows. Each timeout must still suffice for one commit, which it did not
 at 2 Mbit/s.
 
-**Tests.** `WaitsLongerThanItsTimeoutWhileTheFileGrows`. `SlowUplinkTest` covers [uploads at 1 Mbit/s](bug-uploads-on-slow-link.md).
+**Tests.** `WaitsLongerThanItsTimeoutWhileTheFileGrows`. `KnownIssueSlowUploadTest` shows that no chunk is stored at 1 Mbit/s.
 
 **Cost.** If the cluster fails during the flush, the command takes up to 40 s longer to report it.

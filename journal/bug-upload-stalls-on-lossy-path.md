@@ -1,17 +1,19 @@
-# Packet loss to one server stalled uploads for 30 s
+# Packet loss stalled uploads for 30 s
 
 Found by an independent tester (a model). No release has it.
 
 **Symptom.** With 20% loss between a mount and one of three servers, writing and syncing 16 MiB often took 30 s.
 
-**Cause.** The [fix for slow links](bug-uploads-on-slow-link.md) extended the silence timeout of every slow upload, so
+**Cause.** An [attempted fix for slow links](bug-uploads-on-slow-link.md) extended the silence timeout of every slow upload, so
 the client stayed on the lossy path until the attempt timed out.
 
-**Fix.** The extension applies only from an interrupted upload until any server stores one within 4 s. The first silence
-therefore switches servers.
+**Failed attempt.** The extension applied only from an interrupted upload until a server stored one within 4 s. That repaired one
+lossy path. With 18% loss on the paths to two of three servers, the retry at the second got the extension. A `write` of 16 MiB then gave
+`kUnavailable` in 3 of a tester's 3 runs.
 
-**Test.** `UploadSwitchesServersAtTheFirstStallOfOnePath`. In four runs of the tester's case, the slowest of 48 files took
-6.6 s. Without either fix, the slowest of 24 took 6.9 s.
+**Fix.** All of the changes for slow links are undone. One connection's progress does not distinguish a slow uplink from a lossy
+path, and packet loss matters more than a link of 1 Mbit/s.
 
-**Cost.** On a slow link, each transfer thread may lose one more attempt. The three files of the earlier measurement took
-102, 119 and 106 s, in one run each.
+**Test.** `UploadSwitchesServersAtTheFirstStallOfOnePath`, `UploadSwitchesServersAtTheFirstStallOfEachOfTwoPaths`.
+
+**Cost.** Uploads stall at 2 Mbit/s and never finish at 1 Mbit/s, as before the attempt.

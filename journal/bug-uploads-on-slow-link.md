@@ -19,24 +19,23 @@ grow.
 
 ## At 1 and 2 Mbit/s
 
-Uploads still did not finish. The first two causes turned 4 chunks into 10 competing transfers within 6 s.
+This part is open: uploads do not finish. The changes below were tried and undone, because they
+[stalled uploads under packet loss](bug-upload-stalls-on-lossy-path.md). The first two causes turned 4 chunks into 10 competing transfers within 6 s.
 
-| Cause | Fix |
+| Cause | Change tried |
 | --- | --- |
 | Among several flows, a TLS record or a TCP retransmission takes longer than the silence timeout | Once an upload has been arriving for longer than that timeout, the timeouts of its connection grow by that time, up to 5 s |
 | The bytes of an abandoned attempt stayed queued | A connection that has only such bytes is closed |
 | A chunk that took over 10 s was retransmitted | The interval starts at the server's last report of progress |
 | A chunk took longer than an attempt | An attempt may take twice as long as the previous one: 30 s to 4 minutes |
 
-**Test.** `SlowUplinkTest`. One mount wrote a file and synced it through a `tbf` queue:
+**Test.** `KnownIssueSlowUploadTest`. One mount wrote a file and synced it through a `tbf` queue:
 
-| Link and queue | File | Before | After |
+| Link and queue | File | Without the changes | With them |
 | --- | --- | --- | --- |
 | 1 Mbit/s, 100 ms | 8 MiB | Nothing stored in 220 s | 102 s |
 | 2 Mbit/s, 100 ms | 20 MiB | Nothing stored in 220 s | 102 s |
 | 2 Mbit/s, 1 s | 20 MiB | 4 MiB stored in 220 s | 122 s |
 
-**Cost.** The first 30 s on such a link are still lost, because the initial window is too large. After an outage or a slow transfer, an
-upload waits up to 4 minutes instead of 30 s for a leader that answers pings and stores nothing; not measured. The chunks of one
-unbuffered write must all arrive within an orphan grace period, or the first are collected and the write starts again
-(`KnownIssueSlowUplinkTest`).
+Even with the changes, an unbuffered write never committed if its upload outlasted one to two orphan grace periods: its first
+chunks were collected.

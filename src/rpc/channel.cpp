@@ -108,10 +108,6 @@ void Channel::on_frame(std::string_view frame) {
   if (window_) {
     window_->record_read(std::max(envelope.response().call_id(), envelope.pong().call_id()), now);
   }
-  if (envelope.has_pong() && envelope.pong().call_id() == 0) {
-    progress_time_ = now;
-    if (has_only_abandoned_uploads()) return close_connection();
-  }
   if (envelope.has_response()) handle_response(*envelope.mutable_response(), now);
   send_waiting_calls(now);
   if (!has_calls()) monitor_.stop();
@@ -193,8 +189,7 @@ runtime::Duration Channel::get_silence_timeout() const {
 
 void Channel::check_connection() {
   const runtime::Duration silence = monitor_.get_silence();
-  const runtime::Duration excess_silence = silence - get_upload_grace_period();
-  if (excess_silence >= get_silence_timeout() && !is_unresponsive_) {
+  if (silence >= get_silence_timeout() && !is_unresponsive_) {
     get_logger().debug("server {} shard {} is unresponsive", to_underlying(endpoint_.server),
                        endpoint_.shard);
     is_unresponsive_ = true;
@@ -211,8 +206,7 @@ void Channel::check_connection() {
     fail_all_calls();
   }
   if (is_unresponsive_) server_.silence_time = loop_.get_monotonic_time();
-  if (has_only_abandoned_uploads()) return close_connection();
-  if (excess_silence >= std::max(pool_.options_.close_timeout, 3 * get_silence_timeout())) {
+  if (silence >= std::max(pool_.options_.close_timeout, 3 * get_silence_timeout())) {
     hit_probe<"rpc.silent_connection_closed">();
     return on_close();
   }

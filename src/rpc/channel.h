@@ -69,8 +69,6 @@ class Channel final : private runtime::ConnectionHandler {
   void schedule_idle_check();
   void send_ping();
   void service_calls();
-  [[nodiscard]] runtime::Duration get_upload_grace_period() const;
-  [[nodiscard]] bool has_only_abandoned_uploads() const;
 
   ConnectionPool& pool_;
   runtime::EventLoop& loop_;
@@ -93,9 +91,6 @@ class Channel final : private runtime::ConnectionHandler {
   // Added to a mutation's lifetime, because `server_clock_` may be behind by this much.
   runtime::Duration lifetime_extension_{};
   std::optional<SendWindow> window_;  // Only for a client, and a server that echoes pings.
-  // Of the last pong that answered no ping. A server sends those while it receives a large frame.
-  runtime::MonotonicTime progress_time_ = runtime::MonotonicTime::min();
-  bool has_sent_upload_ = false;
   runtime::Timer yield_timer_{loop_};
   runtime::Timer idle_timer_{loop_};
   bool has_input_since_idle_check_ = false;

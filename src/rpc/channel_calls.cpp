@@ -27,13 +27,6 @@ constexpr runtime::Duration kMutationLifetime = std::chrono::seconds(2);
 // More of a refusal's latency extends a lifetime only if this process was running meanwhile. A
 // killed caller waits for the lifetime, which must therefore not include a long pause.
 constexpr runtime::Duration kMaxUnmonitoredLatency = std::chrono::seconds(10);
-constexpr runtime::Duration kMaxUploadGracePeriod = std::chrono::seconds(5);
-// For ConnectionPool::is_uplink_suspected_.
-constexpr runtime::Duration kMaxFastUploadDuration = std::chrono::seconds(4);
-
-bool is_upload(const proto::Request& request) {
-  return request.write_chunk().data().size() >= kLargeRequestBytes;
-}
 
 // Other clients wait for these, or a lease depends on them.
 bool is_urgent(const proto::Request& request) {
@@ -63,7 +56,6 @@ Channel::~Channel() {
 }
 
 Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTime deadline) {
-  if (has_only_abandoned_uploads()) close_connection();
   if (!connect()) co_return refusal_.empty() ? Error::kUnavailable : Error::kIncompatible;
   const MonotonicTime now = loop_.get_monotonic_time();
   const bool is_suspected = server_.is_suspected(now);
@@ -149,7 +141,6 @@ void Channel::transmit(PendingCall& call, MonotonicTime now) {
   call.request.set_expiry_milliseconds(local_expiry);
   if (!is_sent) return finish_call(call, Error::kInvalidArgument);
   call.transmit_time = now;
-  has_sent_upload_ |= is_upload(call.request);
   if (std::cmp_greater_equal(call.request.GetCachedSize(), kLargeRequestBytes)) {
     yield_timer_.start_at(now, [this] { send_waiting_calls(loop_.get_monotonic_time()); });
   }
@@ -178,7 +169,6 @@ void Channel::record_unanswered_call(const PendingCall& call) {
 
 void Channel::fail_call(PendingCall& call) {
   record_unanswered_call(call);
-  if (call.transmit_time && is_upload(call.request)) pool_.is_uplink_suspected_ = true;
   finish_call(call, call.transmit_time ? Error::kInterrupted : Error::kUnavailable);
 }
 
@@ -206,33 +196,12 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
     // The leader may still be running the mutation.
     if (response.error() == to_underlying(Error::kInterrupted)) record_unanswered_call(call);
   }
-  if (is_upload(call.request) && response.error() == 0 &&
-      now - call.send_time <= kMaxFastUploadDuration) {
-    pool_.is_uplink_suspected_ = false;
-  }
   if (response.prefers_relay()) {
     const GroupId group{call.request.group()};
     server_.saturated_shard = get_shard(group, server_.shard_count.value_or(1));
     server_.saturation_end_time = now + kSaturationDuration;
   }
   finish_call(call, std::move(response));
-}
-
-// Returns the time for which the server has been receiving the oldest upload, up to a limit. On a
-// link that is so slow, one TCP retransmission can exceed the silence timeout.
-runtime::Duration Channel::get_upload_grace_period() const {
-  if (!has_sent_upload_ || !pool_.is_uplink_suspected_) return {};
-  for (const auto& [call_id, call] : sent_calls_) {
-    if (is_upload(call->request) && progress_time_ > call->send_time + get_silence_timeout()) {
-      return std::min(progress_time_ - call->send_time, kMaxUploadGracePeriod);
-    }
-  }
-  return {};
-}
-
-// Their bytes would compete with the retries for the link. Only closing the connection drops them.
-bool Channel::has_only_abandoned_uploads() const {
-  return has_sent_upload_ && !has_calls() && get_queued_bytes() >= kCongestedQueueBytes;
 }
 
 // Retransmits in the order of call ids, because the server executes only ids that rise.
@@ -243,11 +212,7 @@ void Channel::service_calls() {
     const auto [call_id, call] = *entry;
     watch_deadline(*call, now);
     call->monitored_latency += monitor_.get_interval();
-    // The socket's buffer may still hold the end of an upload.
-    const MonotonicTime activity_time = is_upload(call->request)
-                                            ? std::max(*call->transmit_time, progress_time_)
-                                            : *call->transmit_time;
-    if (now - activity_time >= pool_.options_.retransmit_interval &&
+    if (now - *call->transmit_time >= pool_.options_.retransmit_interval &&
         get_queued_bytes() < kCongestedQueueBytes) {
       transmit(*call, now);
     }

@@ -256,10 +256,7 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
                                                                MonotonicTime deadline) {
   std::ignore = update_cluster_map();
   if (router_.is_server_silent(server)) pool_.suspect_server(server);
-  // Only the caller of write_chunk knows how long its link takes for a chunk.
-  if (!request.has_write_chunk()) {
-    deadline = std::min(deadline, loop_.get_monotonic_time() + kAttemptTimeout);
-  }
+  deadline = std::min(deadline, loop_.get_monotonic_time() + kAttemptTimeout);
   const GroupId group{request.group()};
   const Endpoint endpoint = get_transfer_endpoint(server, group);
   Result<proto::Response> response = co_await pool_.call(endpoint, request, deadline);

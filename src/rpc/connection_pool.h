@@ -184,9 +184,6 @@ class ConnectionPool {
   runtime::MonotonicTime response_time_ = runtime::MonotonicTime::min();  // Of the latest response.
   runtime::MonotonicTime mutation_expiry_time_ = runtime::MonotonicTime::min();
   bool is_key_revoked_ = false;
-  // An upload was interrupted, and no server has stored one quickly since. The cause may then be
-  // the link that all connections share, and not the path to one server.
-  bool is_uplink_suspected_ = false;
   EndpointHandler connect_handler_;
   EndpointHandler close_handler_;
   NotificationHandler notification_handler_;

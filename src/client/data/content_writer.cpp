@@ -12,6 +12,8 @@
 namespace tetherfs::client {
 namespace {
 
+// An upload then waits for its TransferWindow again, which has shrunk meanwhile.
+constexpr std::chrono::seconds kUploadTimeout{30};
 // A mutation of punch_hole frees less than a page of extents more than this.
 constexpr int kMaxExtentsPerHoleStep = 4096;
 
@@ -93,7 +95,7 @@ Task<Result<void>> upload_block(Session& session, ObjectId file, WriteBlock& blo
     if (now >= deadline) break;
     TransferWindow::Slot slot(window, block.data.size());
     auto chunk = co_await session.get_chunk_client().write_chunk(
-        file, block.data, std::min(deadline, now + window.get_transfer_timeout()));
+        file, block.data, std::min(deadline, now + kUploadTimeout));
     if (chunk.has_error(Error::kUnavailable)) continue;
     if (!chunk) co_return chunk.error();
     slot.record_success();

@@ -8,8 +8,6 @@ namespace {
 
 constexpr std::chrono::seconds kTargetDuration{4};
 constexpr std::size_t kMaxWindowBytes = 256 * kMebibyte;
-constexpr runtime::Duration kMinTransferTimeout = std::chrono::seconds(30);
-constexpr runtime::Duration kMaxTransferTimeout = std::chrono::minutes(4);
 
 }  // namespace
 
@@ -20,8 +18,7 @@ TransferWindow::Slot::Slot(TransferWindow& window, std::size_t byte_count)
 
 TransferWindow::Slot::~Slot() {
   window_.used_bytes_ -= byte_count_;
-  window_.last_duration_ = window_.loop_.get_monotonic_time() - start_time_;
-  if (window_.last_duration_ > kTargetDuration) {
+  if (window_.loop_.get_monotonic_time() - start_time_ > kTargetDuration) {
     window_.max_bytes_ = std::max(window_.max_bytes_ / 2, kMaxChunkBytes);
   } else if (has_succeeded_) {
     // A window that is mostly unused has not shown that the link could carry more.
@@ -31,10 +28,6 @@ TransferWindow::Slot::~Slot() {
     }
   }
   window_.released_.notify_all();
-}
-
-runtime::Duration TransferWindow::get_transfer_timeout() const {
-  return std::clamp(2 * last_duration_, kMinTransferTimeout, kMaxTransferTimeout);
 }
 
 Task<bool> TransferWindow::wait_for_capacity(runtime::MonotonicTime deadline) {

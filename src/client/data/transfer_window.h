@@ -32,8 +32,6 @@ class TransferWindow {
 
   [[nodiscard]] std::size_t get_max_bytes() const { return max_bytes_; }
   [[nodiscard]] bool is_full() const { return used_bytes_ >= max_bytes_; }
-  // After this time a transfer should end its Slot, which shrinks the window, and start again.
-  [[nodiscard]] runtime::Duration get_transfer_timeout() const;
   // Returns false if `deadline` passes while the window is full.
   Task<bool> wait_for_capacity(runtime::MonotonicTime deadline);
 
@@ -41,7 +39,6 @@ class TransferWindow {
   runtime::EventLoop& loop_;
   std::size_t max_bytes_ = 16 * kMebibyte;
   std::size_t used_bytes_ = 0;
-  runtime::Duration last_duration_{};  // Of the last Slot that has ended.
   Notifier released_{loop_};
 };
 

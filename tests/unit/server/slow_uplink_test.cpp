@@ -1,4 +1,4 @@
-// Uploads of a client whose connections share a link of 1 Mbit/s. A full chunk takes 34 s.
+// Uploads of a client whose paths to some servers stall, and carry 1 Mbit/s in between.
 #include <algorithm>
 #include <deque>
 #include <memory>
@@ -21,7 +21,6 @@ constexpr std::size_t kBytesPerTick = 1250;
 
 struct UplinkState {
   std::size_t busy_connection_count = 0;
-  std::size_t sent_bytes = 0;
   int large_frame_count = 0;
   // For this part of every 10 s, no queued byte is sent, as during a TCP retransmission timeout.
   runtime::Duration stall_duration{};
@@ -70,7 +69,6 @@ class RateLimitedConnection final : public runtime::Connection {
     }
     const std::size_t byte_count = std::min(kBytesPerTick / uplink_.busy_connection_count,
                                             frames_.front().size() - frame_offset_);
-    uplink_.sent_bytes += byte_count;
     queued_bytes_ -= byte_count;
     frame_offset_ += byte_count;
     if (frame_offset_ == frames_.front().size()) {
@@ -109,30 +107,17 @@ class SlowUplinkTest : public testing::Test, private runtime::Network {
     return client::create_client(process_.get_loop(), *this, config);
   }
 
-  // Returns the bytes sent for each byte of the file.
-  double upload_file(std::size_t file_bytes) {
-    const auto client = create_client();
-    simulation::Simulation& simulation = cluster_.get_simulation();
-    const auto created = simulation.run_task(client->create_file({}, kRootId, "file", {}));
-    const auto file = client->open_file(created.value().attributes, std::nullopt);
-    const std::string data(file_bytes, 'x');
-    EXPECT_TRUE(simulation.run_task(file->write({}, 0, data)));
-    EXPECT_TRUE(simulation.run_task(file->flush({.timeout = 8min})));
-    EXPECT_TRUE(simulation.run_task(client->read_file({}, kRootId, "file")).value().data == data);
-    return static_cast<double>(uplink_.sent_bytes) / static_cast<double>(file_bytes);
-  }
-
-  // Returns the number of attempts within 25 s, if each stalls after `progress_duration`.
-  int count_stalled_attempts(runtime::Duration progress_duration) {
-    uplink_.stall_offset = progress_duration / kTickInterval * kBytesPerTick;
+  // Each server is the first choice for some of the writes.
+  void expect_writes_succeed() {
     const auto client = create_client();
     simulation::Simulation& simulation = cluster_.get_simulation();
     const ObjectId file =
         simulation.run_task(client->create_file({}, kRootId, "file", {})).value().attributes.id;
     const std::string data(kMaxChunkBytes, 'x');
-    EXPECT_TRUE(simulation.run_task(client->write({.timeout = 25s}, file, 0, data, Via::kHandle))
-                    .has_error(Error::kUnavailable));
-    return uplink_.large_frame_count;
+    for (int write_index = 0; write_index < 9; ++write_index) {
+      ASSERT_TRUE(
+          simulation.run_task(client->write({.timeout = 15s}, file, 0, data, Via::kHandle)));
+    }
   }
 
   UplinkState uplink_;
@@ -153,56 +138,18 @@ class SlowUplinkTest : public testing::Test, private runtime::Network {
   simulation::Process process_{cluster_.get_simulation(), "client:1"};
 };
 
-TEST_F(SlowUplinkTest, ChunkThatOutlastsTheRetransmitIntervalIsSentOnce) {
-  EXPECT_LT(upload_file(kMaxChunkBytes / 2), 1.01);
-  EXPECT_EQ(uplink_.large_frame_count, 1);
-}
-
-TEST_F(SlowUplinkTest, ChunksThatOutlastTheFirstTimeoutAreStored) {
-  EXPECT_LT(upload_file(10 * kMaxChunkBytes), 1.5);
-}
-
-TEST_F(SlowUplinkTest, StallsLongerThanTheSilenceTimeoutDoNotRestartEveryUpload) {
-  uplink_.stall_duration = 2s;
-  EXPECT_LT(upload_file(2 * kMaxChunkBytes), 1.5);
-}
-
 TEST_F(SlowUplinkTest, UploadSwitchesServersAtTheFirstStallOfOnePath) {
   unlimited_addresses_ = {SimulatedCluster::get_address(2), SimulatedCluster::get_address(3)};
   uplink_.stall_duration = 2s;
-  const auto client = create_client();
-  simulation::Simulation& simulation = cluster_.get_simulation();
-  const ObjectId file =
-      simulation.run_task(client->create_file({}, kRootId, "file", {})).value().attributes.id;
-  const std::string data(kMaxChunkBytes, 'x');
-  for (int write_index = 0; write_index < 9; ++write_index) {
-    ASSERT_TRUE(simulation.run_task(client->write({.timeout = 15s}, file, 0, data, Via::kHandle)));
-  }
+  expect_writes_succeed();
+  EXPECT_GE(uplink_.large_frame_count, 1);
+}
+
+TEST_F(SlowUplinkTest, UploadSwitchesServersAtTheFirstStallOfEachOfTwoPaths) {
+  unlimited_addresses_ = {SimulatedCluster::get_address(3)};
+  uplink_.stall_offset = 5s / kTickInterval * kBytesPerTick;
+  expect_writes_succeed();
   EXPECT_GE(uplink_.large_frame_count, 2);
-}
-
-// An attempt takes about 1.4 s, and would take 2 s with a grace period.
-TEST_F(SlowUplinkTest, UploadShorterThanTheSilenceTimeoutHasNoGracePeriod) {
-  EXPECT_GE(count_stalled_attempts(550ms), 16);
-}
-
-// The first attempt has no grace period and takes about 9 s. The second takes about 14 s.
-TEST_F(SlowUplinkTest, GracePeriodIsLimitedToFiveSeconds) {
-  EXPECT_EQ(count_stalled_attempts(8s), 3);
-}
-
-using KnownIssueSlowUplinkTest = SlowUplinkTest;
-
-// The chunks take 168 s, and the orphan grace period is 60 s.
-TEST_F(KnownIssueSlowUplinkTest, UnbufferedWriteThatOutlastsTheGracePeriodNeverCommits) {
-  const auto client = create_client();
-  simulation::Simulation& simulation = cluster_.get_simulation();
-  const ObjectId file =
-      simulation.run_task(client->create_file({}, kRootId, "file", {})).value().attributes.id;
-  const std::string data(5 * kMaxChunkBytes, 'x');
-  EXPECT_TRUE(simulation.run_task(client->write({.timeout = 8min}, file, 0, data, Via::kHandle))
-                  .has_error(Error::kUnavailable));
-  EXPECT_GT(uplink_.sent_bytes, 2 * data.size());
 }
 
 }  // namespace
