@@ -13,5 +13,5 @@ again. It cannot omit that check, because a server of an earlier release makes n
 
 **Test.** `SlowReaderIsNotDeniedByTheModeOfAReplacedFile`, `SlowReaderIsDeniedByThePublishedMode`.
 
-**Cost.** Such a reader must win one race with the publisher, and gets `kUnavailable` at its timeout or after 1,000 losses. Other reads send
-the same requests as before; not measured.
+**Cost.** Such a reader must win one race with the publisher, and gets `kUnavailable` at its timeout or after 1,000 losses.
+In three runs of the tester's case, all 181 reads succeeded, with medians of 0.2 to 0.8 s. The longest took 17 s.
