@@ -16,6 +16,7 @@ With two such disks of three it lost 56 files or more. A restored log now loses 
 A log of a re-created group without a membership entry does not show that, and loses only to the intact voter of two, which has every committed entry.
 
 **What remains.** Such a group of two waits for that command (`KnownIssueDiscardedTermTest`). No automatic recovery was tried.
+It also waits if the restored log is of the current history and alone has the uncommitted first entry of a term (read from the code).
 In a larger re-created group without an intact majority, the discarded log still wins (`KnownIssueForcedRecoveryPlanTest`).
 Always preferring the intact log was rejected, because a restored log of the current history may be newer.
 
