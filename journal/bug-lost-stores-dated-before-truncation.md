@@ -9,8 +9,9 @@ The refusal came from the expired lock of an idle process that also had the file
 stops advancing while an opener's lock has expired, and otherwise lags by up to one poll.
 
 **Fix.** Each write-back records its estimated arrival time, plus 1 s for the error of the estimate, before anything can refuse it. A report of a loss has at
-least that time. Stores that only an expired holder can have made are exempt, so that they do not block the next holder's output: those to a file whose own
-locks may have expired, or whose writable descriptors were all opened by such holders.
+least that time. Stores that only an expired holder can have made are exempt, so that they do not block the next holder's output: those to a file whose
+`O_RDWR` descriptors were all opened by such holders. The first version also exempted each file with an expired lock of its own, even a reader's.
+The same tester found that (`StoreThatAReadersExpiredLockRefusesBlocksPublication`).
 
 **Rejected.** The time at which the page was read: a store can follow a truncation that the page precedes.
 

@@ -134,6 +134,26 @@ TEST_F(MountExpiredLockTest, RefusedStoreOfAProcessWithoutALockBlocksPublication
   EXPECT_EQ(holder.get().exit_status, 0);
 }
 
+TEST_F(MountExpiredLockTest, StoreThatAReadersExpiredLockRefusesBlocksPublication) {
+  write_text_file(a / "out.tmp", "old");
+  auto reader = std::async(std::launch::async, [&] {
+    return run_command({"flock", "--shared", a / "out.tmp", "bash", "-c",
+                        R"(mkdir "$1/locked"; until [ -d "$1/done" ]; do sleep 0.05; done)",
+                        "reader", b});
+  });
+  absl::Cleanup stop_reader = [this] { std::filesystem::create_directory(b / "done"); };
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
+  const SharedMapping mapping(open_file(a / "out.tmp", O_RDWR), 3);
+  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would fail.
+  expire_lock_of_a("out.tmp");
+  write_text_file(b / "out.tmp", "two");
+  mapping.store("new");
+  ASSERT_EQ(mapping.sync(), EIO);
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
+  std::move(stop_reader).Invoke();
+  reader.wait();
+}
+
 TEST_F(MountExpiredLockTest, StoreUnderAnExpiredLockOnTheFileDoesNotBlockTheRerun) {
   write_text_file(a / "out.tmp", "old");
   const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);

@@ -145,11 +145,16 @@ void FileTable::record_cache_fill(FileState& state) {
 }
 
 void FileTable::record_write_back(FileState& state) {
-  if (lock_leases_.get_lease(state.id) != 0 && !lock_leases_.is_lease_renewed(state.id)) return;
   const auto is_unfenced_writer = [this](const RegisteredCache& cache) {
-    return cache.is_writable && !fence_.holds_unconfirmed_lock(cache.opener);
+    return cache.opener && !fence_.holds_unconfirmed_lock(cache.opener);
   };
-  if (!has_writable_cache(state) || std::ranges::any_of(state.external_caches, is_unfenced_writer))
+  // A library client has no openers, and only the locks on the file fence it.
+  const bool has_unfenced_writer =
+      std::ranges::any_of(state.external_caches,
+                          [](const auto& cache) { return cache.opener != nullptr; })
+          ? std::ranges::any_of(state.external_caches, is_unfenced_writer)
+          : lock_leases_.get_lease(state.id) == 0 || lock_leases_.is_lease_renewed(state.id);
+  if (has_unfenced_writer)
     state.write_back_time = session_.estimate_commit_time() + kTimeEstimateMargin;
 }
 

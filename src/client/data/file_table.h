@@ -114,8 +114,8 @@ class FileTable {
   // Call before bytes enter an external cache. drain_files_written_since skips empty caches.
   void record_cache_fill(FileState& state);
   // Call when modified bytes of an external cache arrive, before they can be refused. The time of
-  // their stores is unknown, so their loss counts against every truncation so far, unless the locks
-  // on the file, or a lock of each opener of a writable cache, may have expired.
+  // their stores is unknown, so their loss counts against every truncation so far, unless each
+  // possible writer holds a lock that may have expired.
   void record_write_back(FileState& state);
   // Returns the files with buffered or lost writes, or with a writable external cache.
   [[nodiscard]] const absl::btree_set<ObjectId>& get_unflushed_files() const { return unflushed_; }
