@@ -23,13 +23,20 @@ void RecentLinkChanges::record_change(const Object& file, Timestamp previous_cha
 
 void RecentLinkChanges::record_attribute_change(const Attributes& previous_attributes,
                                                 Timestamp change_time) {
-  if (previous_attributes.type != ObjectType::kFile) return;
+  if (!removal_counts_.contains(previous_attributes.id)) return;
   add_change({previous_attributes.id, previous_attributes.change_time, change_time, 0,
               std::make_unique<Attributes>(previous_attributes)});
 }
 
 void RecentLinkChanges::add_change(Change change) {
-  if (changes_.size() == kMaxChangeCount) changes_.pop_back();
+  if (changes_.size() == kMaxChangeCount) {
+    const Change& oldest_change = changes_.back();
+    if (oldest_change.removed_link_hash != 0 && --removal_counts_[oldest_change.file] == 0) {
+      removal_counts_.erase(oldest_change.file);
+    }
+    changes_.pop_back();
+  }
+  if (change.removed_link_hash != 0) ++removal_counts_[change.file];
   changes_.push_front(std::move(change));
 }
 

@@ -6,6 +6,8 @@
 #include <memory>
 #include <optional>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "metadata/state/object.h"
 
 namespace tetherfs::metadata {
@@ -21,6 +23,7 @@ class RecentLinkChanges {
   // `file` is the state after the change. `removed_link` is null if the change only added a link.
   void record_change(const Object& file, Timestamp previous_change_time, const Link* removed_link);
   // For a change to neither content nor links. `change_time` is the file's after the change.
+  // Ignores a file without a recorded removal, whose record could only evict useful ones.
   void record_attribute_change(const Attributes& previous_attributes, Timestamp change_time);
   // Returns a value only if `file` had `link`, and its content has not changed since. The link
   // count and the change time are unspecified.
@@ -38,7 +41,8 @@ class RecentLinkChanges {
 
   void add_change(Change change);
 
-  std::deque<Change> changes_;  // The newest is first.
+  std::deque<Change> changes_;                                 // The newest is first.
+  absl::flat_hash_map<ObjectId, std::size_t> removal_counts_;  // In `changes_`; no count is 0.
 };
 
 }  // namespace tetherfs::metadata

@@ -52,5 +52,20 @@ TEST_F(RecentLinkChangesTest, EvictsTheOldestChange) {
   EXPECT_FALSE(changes.find_attributes_at_removal(file, current));
 }
 
+TEST_F(RecentLinkChangesTest, AttributeChangesOfAFileWithoutARecordedRemovalEvictNothing) {
+  Object other_file = make_file(3);
+  change_links(other_file, &staging);
+  for (std::size_t count = 1; count < RecentLinkChanges::kMaxChangeCount; ++count) {
+    change_links(other_file, nullptr);
+  }
+  change_links(file, &current);  // Evicts the removal of `staging`.
+  for (std::size_t count = 0; count < RecentLinkChanges::kMaxChangeCount; ++count) {
+    const Object previous_file = other_file;
+    mark_changed(other_file, Timestamp());
+    changes.record_attribute_change(previous_file, other_file.change_time);
+  }
+  EXPECT_TRUE(changes.find_attributes_at_removal(file, current));
+}
+
 }  // namespace
 }  // namespace tetherfs::metadata
