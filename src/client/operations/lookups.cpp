@@ -153,9 +153,10 @@ Task<Result<proto::ReadReply>> read_replaced_object(Session& session, const Call
   }
   // A server of an earlier release checks no permission in that read. This check is of the current
   // mode, which the name may never have had, so only another lookup can confirm a denial.
+  const bool needs_access_check = needs_content && (reply->attributes().mode() & 0444) != 0444;
   const auto attributes = co_await get_attributes(session, call, object, Via::kDescriptor,
-                                                  needs_content ? kAccessRead : 0);
-  if (needs_content && attributes.has_error(Error::kAccessDenied)) co_return Error::kNotFound;
+                                                  needs_access_check ? kAccessRead : 0);
+  if (needs_access_check && attributes.has_error(Error::kAccessDenied)) co_return Error::kNotFound;
   if (!attributes) co_return attributes.error();
   if (!needs_content) protocol::encode(*attributes, *reply->mutable_attributes());
   reply->mutable_attributes()->set_link_count(attributes->type == ObjectType::kDirectory ? 2 : 1);

@@ -185,7 +185,9 @@ TEST(ReadFileRaceTest, SlowReaderGetsThePublishedAttributesOfAReplacedFile) {
 
 TEST(ReadFileRaceTest, SlowReaderIsNotDeniedByTheModeOfAReplacedFile) {
   const Context context{.credentials = {.uid = 4321, .gid = 4321}};
-  EXPECT_EQ(read_during_mode_changes(context, 0644, 0600, 1s).value().attributes.mode, 0644);
+  EXPECT_EQ(read_during_mode_changes(context, 0644, 0600, 0s).value().attributes.mode, 0644);
+  // This read succeeds only after the last replacement.
+  EXPECT_EQ(read_during_mode_changes(context, 0604, 0600, 1s).value().attributes.mode, 0604);
 }
 
 TEST(ReadFileRaceTest, SlowReaderIsDeniedByThePublishedMode) {
