@@ -101,6 +101,27 @@ TEST_F(MountExpiredLockTest, AnotherMountDoesNotPublishAFileWithALostWrite) {
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
 }
 
+TEST_F(MountExpiredLockTest, ReadThatWaitsForAFencedCommitDoesNotDeadlock) {
+  const FileDescriptor reader = open_file(a / "data", O_RDWR | O_CREAT);
+  const FileDescriptor writer = open_file(a / "data", O_WRONLY);
+  ASSERT_EQ(get_errno(flock(reader.get(), LOCK_EX)), 0);
+  ASSERT_EQ(get_errno(close(dup(reader.get()))), 0);  // Its RELEASE may now be pending.
+  const FileDescriptor next_holder = open_file(b / "data", O_RDONLY);
+  ASSERT_EQ(write(writer.get(), "x", 1), 1);
+  kill(mount_a->get_pid(), SIGSTOP);
+  EXPECT_EQ(get_errno(flock(next_holder.get(), LOCK_EX)), 0);
+  const auto byte_count = std::async(std::launch::async, [&] {
+    char byte = 0;
+    return pread(reader.get(), &byte, 1, 0);
+  });
+  EXPECT_EQ(byte_count.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
+  kill(mount_a->get_pid(), SIGCONT);
+  if (byte_count.wait_for(std::chrono::seconds(20)) == std::future_status::timeout) {
+    kill(mount_a->get_pid(), SIGKILL);
+    FAIL() << "pread did not return within 20 s";
+  }
+}
+
 TEST_F(MountExpiredLockTest, MappedStoreToAnotherFileIsFenced) {
   write_text_file(a / "data", "old");
   const FileDescriptor data = open_file(a / "data", O_RDWR);

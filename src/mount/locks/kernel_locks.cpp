@@ -45,7 +45,8 @@ struct KernelLocks::LockingDescriptor {
   }
 
   // Returns after the RELEASE, or once it is certain that the descriptor was open at the call.
-  Task<void> wait_for_release() {
+  // Waits for final READs only until `read_deadline`.
+  Task<void> wait_for_release(runtime::MonotonicTime read_deadline = runtime::kNoDeadline) {
     if (flush_count == 0) co_return;
     const auto may_be_closed = [this, initial_flush_count = flush_count] {
       return !is_released && flush_count == initial_flush_count;
@@ -54,8 +55,9 @@ struct KernelLocks::LockingDescriptor {
       co_await barrier.wait_for_queued_upcalls();
       if (may_be_closed()) final_read_limit = std::min(final_read_limit, loop.get_monotonic_time());
     }
-    while (may_be_closed() && (has_final_reads() || loop.get_monotonic_time() < release_deadline)) {
-      co_await deadline_changed.wait(has_final_reads() ? runtime::kNoDeadline : release_deadline);
+    const auto get_deadline = [&] { return has_final_reads() ? read_deadline : release_deadline; };
+    while (may_be_closed() && loop.get_monotonic_time() < get_deadline()) {
+      co_await deadline_changed.wait(get_deadline());
     }
     if (may_be_closed()) co_await barrier.wait_for_queued_upcalls();
   }
@@ -177,8 +179,10 @@ void KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t descript
   released.mapped()->deadline_changed.notify_all();
 }
 
-Task<void> KernelLocks::wait_for_closed_descriptors(ObjectId file) {
-  for (const auto& closing : list_closing_descriptors(file)) co_await closing->wait_for_release();
+Task<void> KernelLocks::wait_for_closed_descriptors(ObjectId file,
+                                                    runtime::MonotonicTime read_deadline) {
+  for (const auto& closing : list_closing_descriptors(file))
+    co_await closing->wait_for_release(read_deadline);
 }
 
 void KernelLocks::add_locking_descriptor(std::uint64_t descriptor) {
@@ -199,7 +203,7 @@ Task<Result<void>> KernelLocks::try_lock(ObjectId file, LockOwner owner, LockRan
   const auto status =
       co_await client_.set_lock(make_context(), file, owner, range, OnLockConflict::kFail);
   if (!status.has_error(Error::kWouldBlock)) co_return status;
-  co_await wait_for_closed_descriptors(file);
+  co_await wait_for_closed_descriptors(file, runtime::kNoDeadline);
   if (co_await client_.set_lock({.timeout = kReleaseDelay}, file, owner, range,
                                 OnLockConflict::kWait)) {
     co_return {};

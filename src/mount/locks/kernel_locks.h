@@ -61,8 +61,8 @@ class KernelLocks {
   // Call just before each FLUSH is answered.
   void record_flush(ObjectId file, std::uint64_t descriptor);
   // Returns when the unlocks of all descriptors of `file` that were closed before the call have
-  // started.
-  Task<void> wait_for_closed_descriptors(ObjectId file);
+  // started. A descriptor that still has a READ in progress at `read_deadline` counts as open.
+  Task<void> wait_for_closed_descriptors(ObjectId file, runtime::MonotonicTime read_deadline);
   // Returns whether `descriptor` has requested a lock, and its RELEASE has not arrived.
   [[nodiscard]] bool has_descriptor(std::uint64_t descriptor) const {
     return locking_descriptors_.contains(descriptor);

@@ -42,7 +42,9 @@ class LockHolders final : public client::CallerResolver {
   }
   client::SharedCaller resolve_opener(pid_t thread, uid_t uid) override;
   Task<void> wait_for_closed_descriptors(ObjectId file) override {
-    return locks_.wait_for_closed_descriptors(file);
+    // A READ may itself be waiting for the commit that makes this call.
+    constexpr std::chrono::seconds kReadTimeout{2};
+    return locks_.wait_for_closed_descriptors(file, loop_.get_monotonic_time() + kReadTimeout);
   }
 
  private:

@@ -1,0 +1,14 @@
+# A read and a fenced commit deadlocked after a lock had expired
+
+Found with the random workload of an independent tester (a model).
+
+**Symptom.** After a 19 s outage, `msync`, `close` and `write` of one file never returned, nor did unlocks of other files. One seed hung in 7 of 8 runs.
+
+**Cause.** Before the fence refuses a commit, it waits for the RELEASE of each locking descriptor that may be closed, and so for that descriptor's READs.
+A READ of buffered bytes was waiting for that commit.
+
+**Fix.** The fence waits for those READs for 2 s, and then treats the descriptor as open, which refuses the change. None of 8 runs hung.
+
+**Test.** `ReadThatWaitsForAFencedCommitDoesNotDeadlock`.
+
+**Cost.** Such a commit fails after 2 s. A process that has closed an expired lock can still get `EIO` while that descriptor's read-ahead takes over 2 s.
