@@ -14,6 +14,7 @@ The intact members adopt that term and elect a leader, whose log then replaces t
 With two replicas the intact one cannot elect a leader. `force-recovery` then chose the discarded log by its term, also before that regression, and 12 of 96 files were lost.
 With two such disks of three it lost 56 files or more. A restored log now loses if it lacks the last recovery of an intact one.
 A log of a re-created group without a membership entry does not show that, and loses only to the intact voter of two, which has every committed entry.
+That rule first compared only servers, so the empty target of a move counted as that voter, and a second tester (a model) lost about 100 of 1,080 files. It now compares the replica id too.
 
 **What remains.** Such a group of two waits for that command (`KnownIssueDiscardedTermTest`). No automatic recovery was tried.
 It also waits if the restored log is of the current history and alone has the uncommitted first entry of a term (read from the code).

@@ -54,10 +54,11 @@ bool supersedes_restored_log(ServerId intact_server, const proto::ReplicaStatus&
                              const proto::ReplicaStatus& restored) {
   const proto::Membership& membership = get_newest_membership(intact);
   const proto::Membership& restored_membership = get_newest_membership(restored);
-  const bool is_in_every_quorum = raft::is_voter(membership, intact_server) &&
-                                  intact.membership().voters_size() <= 2 &&
-                                  membership.voters_size() == 2 && membership.learners().empty() &&
-                                  membership.target_voter_count() != 1;
+  const bool is_in_every_quorum =
+      raft::is_voter(membership, intact_server) &&
+      protocol::get_replica_id(membership, intact_server) == intact.replica_id() &&
+      intact.membership().voters_size() <= 2 && membership.voters_size() == 2 &&
+      membership.learners().empty() && membership.target_voter_count() != 1;
   const Term restored_recovery_term = restored_membership.version() == 0 && is_in_every_quorum
                                           ? 0
                                           : restored_membership.recovery_term();

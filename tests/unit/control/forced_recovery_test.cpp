@@ -111,6 +111,14 @@ TEST_F(ForcedRecoveryPlanTest, IntactVoterOfTwoOutranksADiscardedLogWithALaterTe
   // A membership of version 0 has the recovery_term of the map, whichever history the log is from.
   EXPECT_EQ(get_survivor(0, kRecoveryTerm), ServerId{1});
   EXPECT_EQ(get_survivor(1, kRecoveryTerm), ServerId{2});
+  // The empty target of a move reports the initial membership, which lists its predecessor.
+  const auto set_replica_id = [&](ReplicaId replica_id) {
+    health_.groups.front().placement.mutable_replicas(0)->set_replica_id(replica_id);
+    get_replica(1).set_replica_id(replica_id);
+  };
+  set_replica_id(7);
+  EXPECT_EQ(get_survivor(0, kRecoveryTerm), ServerId{2});
+  set_replica_id(0);
   // Server 2 and the learner could have committed entries without server 1.
   get_replica(1).mutable_membership()->add_learners(3);
   EXPECT_EQ(get_survivor(0, kRecoveryTerm), ServerId{2});
