@@ -13,6 +13,9 @@ write-back with the descriptor of the latest mapping, and a database may leave t
 A descriptor also ignored a loss that a `write` or `close` had returned before its open, although an exiting process drops that error.
 The first `fsync` or `msync` after a loss now fails on any descriptor.
 
+That also failed a download that resumed after a full disk, as an earlier tester's script showed. An `ENOSPC` that `write` has returned is therefore
+not repeated on later descriptors, as in `nfs_file_write` (`ResumedWriterSyncsAfterAWriteHasReturnedNoSpace`). It still blocks publication.
+
 **Test.** `MsyncReportsARefusedWriteBackOfAnotherDescriptor`, `FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned`. Three tests
 expected the exemption, and now expect the error with the same content: `ConflictDiscardsOnlyTheWritesOfTheAbandonedFile`,
 `WritesOfAnotherProcessAreStoredWithoutThoseOfAKilledWriter` and `ExpiryDiscardsExactlyTheWritesOfTheHolder`.

@@ -255,6 +255,28 @@ TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {
   EXPECT_EQ(try_rename(a / "staging", a / "final"), 0);
 }
 
+TEST_F(FullDiskTest, ResumedWriterSyncsAfterAWriteHasReturnedNoSpace) {
+  {
+    const FileDescriptor file = open_file(a / "download", O_WRONLY | O_CREAT | O_CLOEXEC);
+    ASSERT_TRUE(wait_until([&] {
+      fill_disk();
+      return try_write(file, make_content(0, kMebibyte)) == ENOSPC;
+    }));
+  }
+  fs::remove(disk_ / "filler");
+  ASSERT_TRUE(
+      wait_until([&] { return try_write_file(b / "probe", make_content(0, kMebibyte)) == 0; }));
+  // The partition of the file accepts writes too.
+  ASSERT_TRUE(wait_until([&] {
+    return try_write(open_file(b / "download", O_WRONLY | O_APPEND | O_SYNC), "probe") == 0;
+  }));
+
+  const FileDescriptor file = open_file(a / "download", O_WRONLY | O_APPEND);
+  ASSERT_EQ(try_write(file, "resumed"), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_TRUE(read_text_file(b / "download").ends_with("resumed"));
+}
+
 class LargeStoreFullDiskTest : public FullDiskTest {
  protected:
   LargeStoreFullDiskTest() { mount_options_ = "size=512m"; }

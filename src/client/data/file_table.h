@@ -35,7 +35,8 @@ struct FileState {
     Error error{};
     std::uint64_t sequence = 0;  // `failure_count` after this failure.
     bool is_reported = false;    // A File has returned it.
-    bool is_reported_by_fsync = false;
+    // An fsync(2) has returned it, or a write(2) as ENOSPC. Later descriptors then ignore it.
+    bool is_acknowledged = false;
     Timestamp write_time;  // Of the last lost write.
     // Another client has rewritten the file. Only the Files that were open still get the error.
     bool is_superseded = false;

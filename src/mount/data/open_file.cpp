@@ -119,10 +119,20 @@ Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t 
   writers_.add(request.writepage ? 0 : thread);
   if (request.writepage) return write_back_pages(offset, std::move(data));
   if (uses_direct_io_) {
-    return write_directly(std::move(context), thread, offset, std::move(data), request,
-                          may_be_append);
+    return await_write(write_directly(std::move(context), thread, offset, std::move(data), request,
+                                      may_be_append));
   }
-  return write_through_pages(std::move(context), thread, offset, std::move(data), request);
+  return await_write(
+      write_through_pages(std::move(context), thread, offset, std::move(data), request));
+}
+
+// As on NFS, a job that resumes after write(2) has returned ENOSPC does not get that error again.
+Task<Result<void>> OpenFile::await_write(Task<Result<void>> operation) {
+  const auto status = co_await std::move(operation);
+  if (!status.has_error(Error::kNoSpace)) co_return status;
+  auto& failure = client_.get_file_table().find(id_)->failure;
+  if (failure && failure->error == Error::kNoSpace) failure->is_acknowledged = true;
+  co_return status;
 }
 
 Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
@@ -145,11 +155,11 @@ Task<Result<void>> OpenFile::sync_file(Context context) {
   // process drops that error, and a writer may leave the fsync(2) to another process.
   const auto state = client_.get_file_table().find(id_);
   const auto failure = state->failure;
-  if (!failure || failure->is_superseded || failure->is_reported_by_fsync) co_return status;
+  if (!failure || failure->is_superseded || failure->is_acknowledged) co_return status;
   bool is_truncated = false;
   if (status) is_truncated = co_await client_.get_file_table().check_truncated_after_loss(*state);
   if (state->failure && state->failure->sequence == failure->sequence)
-    state->failure->is_reported_by_fsync = true;
+    state->failure->is_acknowledged = true;
   co_return is_truncated ? status : failure->error;
 }
 
