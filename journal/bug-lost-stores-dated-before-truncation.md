@@ -13,6 +13,9 @@ least that time. Stores that only an expired holder can have made are exempt, so
 `O_RDWR` descriptors were all opened by such holders. The first version also exempted each file with an expired lock of its own, even a reader's.
 The same tester found that (`StoreThatAReadersExpiredLockRefusesBlocksPublication`).
 
+**Open.** The exemption also covers stores that follow the truncation, so another mount can publish the file without them. The holder's `msync` gives `EIO`
+(`LostStoreOfTheOnlyWriterDoesNotBlockARemoteRename`, an expected failure). The daemon does not know the time of a store, and no fix was tried.
+
 **Rejected.** The time at which the page was read: a store can follow a truncation that the page precedes.
 
 **Test.** `RefusedStoreOfAProcessWithoutALockBlocksPublication`, `StoresThatAreDroppedAfterARefusedWriteBlockPublication`.

@@ -155,6 +155,17 @@ TEST_F(MountExpiredLockTest, RefusedStoreOfAProcessWithoutALockBlocksPublication
   EXPECT_EQ(holder.get().exit_status, 0);
 }
 
+// Hides the intermediate size 0 of `path` from the daemon `daemon_pid`. A poll that sees it drops
+// even an mlocked page, and the next page fault gives SIGBUS under an expired lock.
+void rewrite_file_between_polls(pid_t daemon_pid, const std::filesystem::path& path,
+                                const std::string& content) {
+  std::this_thread::sleep_for(std::chrono::seconds(2));  // Lets a poll end the preceding outage.
+  kill(daemon_pid, SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Lets the server answer a poll.
+  write_text_file(path, content);
+  kill(daemon_pid, SIGCONT);
+}
+
 TEST_F(MountExpiredLockTest, StoreThatAReadersExpiredLockRefusesBlocksPublication) {
   write_text_file(a / "out.tmp", "old");
   auto reader = std::async(std::launch::async, [&] {
@@ -167,7 +178,7 @@ TEST_F(MountExpiredLockTest, StoreThatAReadersExpiredLockRefusesBlocksPublicatio
   const SharedMapping mapping(open_file(a / "out.tmp", O_RDWR), 3);
   ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would fail.
   expire_lock_of_a("out.tmp");
-  write_text_file(b / "out.tmp", "two");
+  rewrite_file_between_polls(mount_a->get_pid(), b / "out.tmp", "two");
   mapping.store("new");
   ASSERT_EQ(mapping.sync(), EIO);
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
@@ -281,6 +292,20 @@ TEST_F(MountExpiredLockTest, MappedStoreOfAHolderThatHasOutlivedTheLockingProces
 }
 
 using KnownIssueExpiredLockTest = MountExpiredLockTest;
+
+TEST_F(KnownIssueExpiredLockTest, LostStoreOfTheOnlyWriterDoesNotBlockARemoteRename) {
+  write_text_file(a / "out.tmp", "old");
+  const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
+  ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
+  const SharedMapping mapping(file, 3);
+  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would fail.
+  expire_lock_of_a("out.tmp");
+  rewrite_file_between_polls(mount_a->get_pid(), b / "out.tmp", "two");
+  mapping.store("new");
+  ASSERT_EQ(mapping.sync(), EIO);
+  expect_known_issue(try_rename(b / "out.tmp", b / "out") == 0 && read_content(b / "out") == "two",
+                     "a file is published without a store that followed its truncation");
+}
 
 TEST_F(KnownIssueExpiredLockTest, MappedStoreOfAHolderThatOnlyHasTheLockFileOpenIsNotFenced) {
   write_text_file(a / "data", "old");
