@@ -16,6 +16,10 @@ Each later reader then waits in its `GETATTR`, where it locks no page, until the
 or if the truncation comes between a write's commit and its return. An independent tester (a model) got zeros with an append from a mapping of the file,
 and with `splice` from another PID namespace (`KnownIssuePaddingTest`, 16 of 20 runs). Neither was traced, and no fix was tried.
 
+Another tester (a model) got zeros with only two threads in `pread` of the last page, most often with all processes on one processor:
+15 times in 8,875 truncations, against 349 in 4,997 without the fix. `KnownIssueCachedReadTest` showed it in 7 of 12 runs. It was not traced, and no fix was tried.
+Either the 50 polls end, or `has_cached_reads` takes a reader that sleeps on the other's page lock for one in a `GETATTR`.
+
 **Test.** That test, unchanged. It passed 80 of 80 runs, while the build without the fix passed 6 of 20 beside it.
 
 **Cost.** After a remote truncation, a loop of appends beside a cached reader made 1,299 to 1,437 writes in 8 s instead of 1,687 to 1,728 (three runs).

@@ -22,6 +22,10 @@ The tester saw that without this fix too, with replacing renames or directory mo
 it worse: no `stat` in 100 s instead of 4. It is kept because a down partition stopped all publication into a healthy directory.
 Keeping a read's priority needs an identity in the request, and was not tried (`KnownIssueSlowSourceTest`).
 
+`stat` also waits without a fault, while 2,000 concurrent renames from another partition replace four names (`KnownIssueContendedRenameTest`).
+On a loaded machine, the tester measured 19 to 31 s with the first version of this fix and 30 to 57 s without it. With 100 renames it took 0.4 s,
+and with 2,000 distinct names 0.9 s. That case was not traced.
+
 **Tests.** `StalledIntentTest`, `SlowSourceTest`. The tester's script now completes 754 to 1,019 renames in 15 s, none slower than 0.1 s, in six runs.
 
 **Cost.** One timer per partition with intents; not measured. Claims still delay renames for the first 2 to 4 s of an outage, and

@@ -17,7 +17,9 @@ A log of a re-created group without a membership entry does not show that, and l
 That rule first compared only servers, so the empty target of a move counted as that voter, and a second tester (a model) lost about 100 of 1,080 files. It now compares the replica id too.
 
 **What remains.** Such a group of two waits for that command (`KnownIssueDiscardedTermTest`). No automatic recovery was tried.
-It also waits if the restored log is of the current history and alone has the uncommitted first entry of a term (read from the code).
+It also waits if the restored log is of the current history and alone has the uncommitted first entry of a term (`KnownIssueUncommittedTermTest`).
+That is a regression of this fix. The second tester crashed one server during elections and copied the other's disk: 4 to 8 groups waited in 3 of 3 runs,
+and none in 2 runs without the fix. No data was lost.
 In a larger re-created group without an intact majority, the discarded log still wins (`KnownIssueForcedRecoveryPlanTest`).
 Always preferring the intact log was rejected, because a restored log of the current history may be newer.
 

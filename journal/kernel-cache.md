@@ -47,7 +47,7 @@ daemon therefore stops its callers. Recalls are acknowledged at once, and the re
   The same omission hid that the caller held the rename lock, and [moves of dentries](dentry-tree.md) waited for it. With eight
   processes moving each other's directories, the longest call fell from 4.2 s to 0.6 s once that was recognized.
 
-With the hold removed, `CachedNamesAndAttributesFollowAnotherMountAtOnce` and `TimeoutThatALocalRenameMovedHidesNoChange` fail.
+With the hold removed, `CachedNamesAndAttributesFollowAnotherMountAtOnce` failed, as did a since-removed test of a timeout that a local rename had moved.
 
 ## Attributes
 

@@ -424,5 +424,47 @@ TEST_F(KnownIssuePaddingTest, SpliceGetsZerosDuringAppendsAndRemoteTruncations) 
   expect_known_race(has_zeros, "splice returns zeros that no caller has written");
 }
 
+// The servers and the daemons inherit the test's processor affinity.
+class KnownIssueCachedReadTest : public MountTest {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(get_errno(sched_getaffinity(0, sizeof initial_affinity_, &initial_affinity_)), 0);
+    bind_to_processor(sched_getcpu());
+    MountTest::SetUp();
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(get_errno(sched_setaffinity(0, sizeof initial_affinity_, &initial_affinity_)), 0);
+    MountTest::TearDown();
+  }
+
+ private:
+  cpu_set_t initial_affinity_{};
+};
+
+TEST_F(KnownIssueCachedReadTest, TwoReadersGetZerosAfterRemoteTruncations) {
+  constexpr off_t kMinSize = 400'000;
+  write_text_file(a / "f", std::string(kMinSize, 'x'));
+  const FileDescriptor file = open_cached_reader(a / "f");
+  const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
+  const FileDescriptor remote_file = open_file(b / "f", O_WRONLY | O_APPEND);
+  std::atomic<bool> has_zeros = false;
+  const auto read_tail = [&] {
+    std::string data(100'000, '.');
+    ASSERT_GT(pread(file.get(), data.data(), data.size(), kMinSize - 1), 0);
+    if (data.find('\0') != std::string::npos) has_zeros = true;
+  };
+  const std::array readers{start_loop(read_tail), start_loop(read_tail)};
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  for (int round = 0; std::chrono::steady_clock::now() < deadline && !has_zeros; ++round) {
+    const int append_count = 1 + (round % 4);
+    for (int count = 0; count < append_count; ++count)
+      ASSERT_EQ(try_write(appender, std::string(150, 'y')), 0);
+    ASSERT_EQ(get_file_size(remote_file), kMinSize + (off_t{150} * append_count));
+    ASSERT_EQ(get_errno(ftruncate(remote_file.get(), kMinSize)), 0);
+  }
+  expect_known_race(has_zeros, "pread returns zeros that no caller has written");
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

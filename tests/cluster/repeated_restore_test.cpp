@@ -416,6 +416,38 @@ TEST(KnownIssueDivergedLearnerTest, LearnerOfAForcedRecoveryIsNotRebuilt) {
                     "a diverged learner is not rebuilt");
 }
 
+TEST(KnownIssueDivergedVoterTest, OneOfTwoReplicasStopsItsGroups) {
+  RestorableCluster cluster(2, {"--partitions", "1", "--replicas", "2"});
+  const Arguments recovery = {"force-recovery", "--accept-data-loss"};
+  cluster.stop();
+  cluster.back_up_data({1, 2});
+  cluster.start_servers({1, 2});
+  cluster.wait_until_settled();
+  const SavedFiles discarded_files(cluster);
+  cluster.expect_success({"scrub"});  // Flushes the stores.
+  cluster.stop();
+  const fs::path discarded_path = cluster.get_copy_path(10);
+  fs::rename(cluster.get_data_path(2), discarded_path);
+  cluster.restore_data({1, 2});
+  cluster.start_servers({1, 2});
+  cluster.expect_success(recovery);
+  cluster.wait_until_settled();
+  get_value(create_client(cluster)->create_file(kRootId, "current"));
+
+  cluster.stop();
+  fs::remove_all(cluster.get_copy_path(2));
+  fs::rename(discarded_path, cluster.get_copy_path(2));
+  cluster.restore_data({2});
+  cluster.start_servers({1, 2});
+  run_admin_command(cluster, {"status", "--wait", "--timeout-seconds=5"});
+  const CommandResult result =
+      run_admin_command(cluster, {"force-recovery", "--accept-data-loss", "--timeout-seconds=5"});
+  const bool is_unavailable = !create_client(cluster, kAnyServer, 2s)->lookup(kRootId, "current");
+  expect_known_race(
+      is_unavailable && result.output.find("No group needs a forced recovery") != std::string::npos,
+      "force-recovery ignores the unavailable groups");
+}
+
 class KnownIssueDiscardedTermTest : public RepeatedRestoreTest {
  protected:
   KnownIssueDiscardedTermTest() : RepeatedRestoreTest(2) {}

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include <gtest/gtest.h>
@@ -69,6 +70,52 @@ TEST(NodeForcedRecoveryTest, LogOfADiscardedGroupDoesNotWinByItsTerm) {
     EXPECT_FALSE(node.is_comparing_logs());
     EXPECT_TRUE(node.is_recovering());
   }
+}
+
+// Ticks `sender`, makes its write durable, and delivers its messages to `receiver`.
+void run_tick(ServerId sender_id, Node& sender, Node& receiver) {
+  sender.tick();
+  Output output = sender.take_output();
+  if (output.write) sender.on_write_durable(output.write->id);
+  for (OutboundMessage& outbound : output.messages) {
+    receiver.receive(sender_id, std::move(outbound.message));
+  }
+}
+
+// An expected failure, for a known issue in README.md. The group was added in term 1000. Server 1
+// won the next election, and server 2 crashed before it stored the first entry of that term.
+TEST(KnownIssueUncommittedTermTest, RestoredLeaderOfTwoNeverEndsItsComparison) {
+  const std::vector<ServerId> voters = {ServerId{1}, ServerId{2}};
+  constexpr Term kInitialTerm = 1000;
+  constexpr Term kLeaderTerm = kInitialTerm + 1;
+  constexpr std::uint64_t kNonce = 7;
+  const auto is_comparison_blocked = [&](Term recovery_term) {
+    proto::SnapshotMetadata base;
+    base.set_index(10);
+    base.set_term(kInitialTerm);
+    *base.mutable_membership() = make_membership(voters);
+    base.mutable_membership()->set_recovery_term(recovery_term);
+    proto::RaftEntry entry;
+    entry.set_term(kLeaderTerm);
+    Log log(base);
+    log.append(entry);
+    Node node(voters[0], {}, {.term = kLeaderTerm}, std::move(log), base.index(),
+              /*random_seed=*/1);
+    node.start_recovery(kNonce);
+
+    Node intact_node(voters[1], {}, {.term = kLeaderTerm, .vote = voters[0]}, Log(base),
+                     base.index(), /*random_seed=*/2);
+    node.set_reachable(voters[1], true);
+    intact_node.set_reachable(voters[0], true);
+    for (int tick = 0; tick < 1000; ++tick) {
+      run_tick(voters[0], node, intact_node);
+      run_tick(voters[1], intact_node, node);
+    }
+    return node.is_comparing_logs();
+  };
+  EXPECT_FALSE(is_comparison_blocked(0));
+  EXPECT_TRUE(is_comparison_blocked(kInitialTerm))
+      << "the known issue is gone: replace this test and its README entry";
 }
 
 }  // namespace

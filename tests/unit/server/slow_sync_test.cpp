@@ -172,5 +172,36 @@ TEST_F(KnownIssueSlowSourceTest, RenamesStarveStatOfTheirTarget) {
       << "the known issue is gone: replace this test and its README entry";
 }
 
+class KnownIssueContendedRenameTest : public SlowSourceTest {
+ protected:
+  Task<void> publish_repeatedly(int index) {
+    const std::string source_name = std::to_string(index);
+    const std::string target_name = std::to_string(index % 4);
+    while (!is_stopping_) {
+      EXPECT_TRUE(co_await client_->create_file({.timeout = 1h}, source_, source_name, {}));
+      EXPECT_TRUE(co_await client_->rename({.timeout = 1h}, source_, source_name, target_,
+                                           target_name, RenameMode::kReplace));
+    }
+  }
+
+  bool is_stopping_ = false;
+};
+
+TEST_F(KnownIssueContendedRenameTest, ThousandsOfRenamesOntoFourNamesDelayStatWithoutAFault) {
+  slow_server_.set_sync_latency(10ms);
+  runtime::TaskScope publishers;
+  runtime::TaskScope calls;
+  for (int index = 0; index < 2000; ++index) publishers.spawn(publish_repeatedly(index));
+  simulation_.run_for(5s);
+  calls.spawn(
+      expect_success(waiting_client_->get_attributes({.timeout = 1h}, target_, Via::kHandle)));
+  simulation_.run_for(10s);
+  EXPECT_EQ(calls.get_task_count(), 1)
+      << "the known issue is gone: replace this test and its README entry";
+  is_stopping_ = true;
+  simulation_.run_for(2min);
+  EXPECT_EQ(calls.get_task_count() + publishers.get_task_count(), 0);
+}
+
 }  // namespace
 }  // namespace tetherfs::server
