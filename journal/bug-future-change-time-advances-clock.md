@@ -13,3 +13,6 @@ tried. A lower limit for stored times would break the guarantee for clocks that 
 times in requests would let a wrong clock spread further.
 
 **Test.** `KnownIssueQueryClockTest.FutureChangeTimeMakesAnOutputOlderThanAnUnrelatedInput`.
+
+A query advances the clock only to its latest change time, so one that is over a minute ahead masks the others (`FutureChangeTimeMasksTheOtherChangeTimesOfAQuery`).
+A fix for that was undone with the change for listings.

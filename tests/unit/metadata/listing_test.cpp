@@ -111,6 +111,23 @@ TEST_F(KnownIssueQueryClockTest, ResponseTimeIsEarlierThanAListedChangeTime) {
   EXPECT_LT(response.time(), listed.change_time());
 }
 
+TEST_F(KnownIssueQueryClockTest, FutureChangeTimeMasksTheOtherChangeTimesOfAQuery) {
+  const ObjectId file = create(make_create(kRootId, "input"));
+  const ObjectId future_file = create(make_create(kRootId, "future"));
+  const auto change_time = protocol::encode_time(get_attributes(file).value().change_time);
+  service_->set_clock_correction(std::chrono::minutes(2));
+  ASSERT_TRUE(send(make_chmod(future_file, 0600)));
+  service_->set_clock_correction(-std::chrono::minutes(2));
+  service_->set_clock_correction(-std::chrono::seconds(30));
+  proto::Request request;
+  proto::GetAttributesRequest& query = *request.mutable_query()->mutable_get_attributes();
+  query.add_objects(to_underlying(file));
+  query.add_objects(to_underlying(future_file));
+  EXPECT_LT(send(request).value().time(), change_time);
+  query.mutable_objects()->RemoveLast();
+  EXPECT_GT(send(request).value().time(), change_time);
+}
+
 TEST_F(KnownIssueQueryClockTest, FutureChangeTimeMakesAnOutputOlderThanAnUnrelatedInput) {
   const ObjectId future_file = create(make_create(kRootId, "future"));
   service_->set_clock_correction(std::chrono::seconds(63));
