@@ -15,6 +15,8 @@ The same tester found that (`StoreThatAReadersExpiredLockRefusesBlocksPublicatio
 
 **Open.** The exemption also covers stores that follow the truncation, so another mount can publish the file without them. The holder's `msync` gives `EIO`
 (`LostStoreOfTheOnlyWriterDoesNotBlockARemoteRename`, an expected failure). The daemon does not know the time of a store, and no fix was tried.
+Another tester (a model) showed that the truncation may also precede the expiry, because the lock is checked at the write-back
+(`LostStoreBetweenATruncationAndTheExpiryDoesNotBlockARename`). In another PID namespace, a mapper without a lock is exempt too, because one user's processes count as one holder.
 
 **Rejected.** The time at which the page was read: a store can follow a truncation that the page precedes.
 
@@ -22,4 +24,4 @@ The same tester found that (`StoreThatAReadersExpiredLockRefusesBlocksPublicatio
 `StoreUnderAnExpiredLockOnTheFileDoesNotBlockTheRerun` and `MappedStoreBeforeTheUnlockDoesNotAffectTheRerun` cover the exemption.
 
 **Cost.** No additional requests; time not measured. An expired holder's late write-back blocks a rerun's publication if a process without that lock has opened
-the file with `O_RDWR` on the same mount.
+the file with `O_RDWR` on the same mount (`IdleOpenerMakesTheRerunOfAnExpiredHolderUnpublishable`, an expected failure). That is a regression of this fix.

@@ -93,6 +93,49 @@ TEST_F(KnownIssueLockHolderTest, MappedStoreUnderTheOfdLockOfAnExitedProcessIsNo
                      "the mapped store of an expired holder is stored");
 }
 
+TEST_F(KnownIssueLockHolderTest, LostStoreBetweenATruncationAndTheExpiryDoesNotBlockARename) {
+  write_text_file(a / "out.tmp", "old");
+  const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_SH)), 0);
+  const SharedMapping mapping(file, 3);
+  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would block.
+  kill(mount_a->get_pid(), SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Lets the server answer a poll.
+  write_text_file(b / "out.tmp", "two");
+  mapping.store("new");
+  expire_lock_of_a("lock");
+  ASSERT_EQ(mapping.sync(), EIO);
+  expect_known_issue(try_rename(b / "out.tmp", b / "out") == 0 && read_content(b / "out") == "two",
+                     "a file is published without a store that followed its truncation");
+}
+
+TEST_F(KnownIssueLockHolderTest, IdleOpenerMakesTheRerunOfAnExpiredHolderUnpublishable) {
+  write_text_file(a / "out.tmp", "old");
+  // setsid reparents the opener, because a descendant of this process would be a holder.
+  ASSERT_EQ(run_command({"bash", "-c", R"(setsid --fork bash -c "$0" opener "$@" &> /dev/null)",
+                         R"(exec 8<> "$1/out.tmp"; mkdir "$2/opened"
+                         while [ -d "$2/opened" ]; do sleep 0.05; done)",
+                         a, b})
+                .exit_status,
+            0);
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(b / "opened"); }));
+  const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
+  ASSERT_EQ(get_errno(set_flock_lock(file.get())), 0);
+  const SharedMapping mapping(file, 3);
+  mapping.store("one");
+  kill(mount_a->get_pid(), SIGSTOP);
+  EXPECT_EQ(get_errno(set_flock_lock(open_file(b / "out.tmp", O_RDONLY).get())), 0);
+  write_text_file(b / "out.tmp", "two");
+  kill(mount_a->get_pid(), SIGCONT);
+  ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
+  ASSERT_EQ(read_content(b / "out.tmp"), "two");
+  const int error = try_rename(b / "out.tmp", b / "out");
+  std::filesystem::remove(b / "opened");
+  // The kernel may write the page back before the pause.
+  expect_known_race(error == EIO, "a store that preceded the rerun blocks its publication");
+}
+
 class KnownIssueUnidentifiedHolderTest : public KnownIssueLockHolderTest {
  protected:
   KnownIssueUnidentifiedHolderTest() { pid_namespace = PidNamespace::kOwn; }
