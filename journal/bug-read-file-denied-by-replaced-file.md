@@ -8,11 +8,13 @@ user's 457 reads gave `kAccessDenied`. The file was in another partition than it
 **Cause.** The file's partition checked the current mode before the [required name](bug-read-file-after-rename.md). The client's
 read of a replaced file checked the current mode too.
 
-**Fix.** The server checks the name first. The client accepts a replaced file that everyone could read under the name. For other modes
-it still checks the current mode, because a server of an earlier release makes no other check. After a denial it looks the name up again.
+**Fix.** The server checks the name first. The client checks the attributes that came with the content, because a server of an earlier release
+makes no other check. Such a server, and any server for a root-squashed key, can still deny by the current mode.
+
+The first version checked the mode in a later request. With servers of 41a3df7, a second tester (a model) got the bytes of another user's file of mode 0600,
+which had been overwritten and made readable in between. The suite runs no earlier release, so only that tester's script shows it.
 
 **Test.** `SlowReaderIsNotDeniedByTheModeOfAReplacedFile`, `SlowReaderIsDeniedByThePublishedMode`. In three runs of the tester's
 case, all 101 reads succeeded within 2.6 s.
 
-**Cost.** With those other modes, the reader must win one race with the publisher, and gets `kUnavailable` at its timeout or after
-1,000 losses. When that rule applied to every mode, reads in the tester's case took up to 27 s.
+**Cost.** None: such a read takes one request less.

@@ -51,6 +51,9 @@ class CacheView {
   // False if that is unknown.
   [[nodiscard]] bool has_no_xattrs(ObjectId id, std::uint32_t access_mask);
 
+  // Applies the permission bits of `object` to the caller.
+  [[nodiscard]] bool has_access(const Attributes& object, std::uint32_t access_mask) const;
+
   // For prefetching.
   [[nodiscard]] std::optional<EntryPosition> find_listed_position(ObjectId id);
   [[nodiscard]] std::uint64_t compute_cookie(std::string_view name) const;
@@ -60,7 +63,6 @@ class CacheView {
   [[nodiscard]] const CachedObject* find_object(ObjectId id);
   [[nodiscard]] const CachedDirectory* find_directory(ObjectId id, std::uint32_t access_mask);
 
-  [[nodiscard]] bool has_access(const Attributes& object, std::uint32_t access_mask) const;
   // `value` belongs to the last result of find_object.
   template <typename T>
   [[nodiscard]] Hit<T> make_hit(T value, std::uint64_t version);

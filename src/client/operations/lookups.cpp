@@ -143,23 +143,22 @@ Task<Result<proto::ReadReply>> read_object(Session& session, const Call& call, O
 Task<Result<proto::ReadReply>> read_replaced_object(Session& session, const Call& call,
                                                     ObjectId directory, std::string_view name,
                                                     ObjectId object, Detail detail) {
-  const bool needs_content = detail == proto::LookupRequest::CONTENT;
   Result<proto::ReadReply> reply;
-  if (needs_content) {
+  if (detail == proto::LookupRequest::CONTENT) {
     proto::ReadRequest request = make_named_read_request(directory, name);
     request.MergeFrom(make_read_request(object, 0, kMaxFileBytes, Via::kDescriptor));
     reply = co_await send_read(session, call, std::move(request));
     if (!reply) co_return reply;
+    // A server of an earlier release checks no permission in that read.
+    if (!session.view_cache(call).has_access(protocol::decode(reply->attributes()), kAccessRead))
+      co_return Error::kAccessDenied;
+  } else {
+    const auto attributes = co_await get_attributes(session, call, object, Via::kDescriptor);
+    if (!attributes) co_return attributes.error();
+    protocol::encode(*attributes, *reply->mutable_attributes());
   }
-  // A server of an earlier release checks no permission in that read. This check is of the current
-  // mode, which the name may never have had, so only another lookup can confirm a denial.
-  const bool needs_access_check = needs_content && (reply->attributes().mode() & 0444) != 0444;
-  const auto attributes = co_await get_attributes(session, call, object, Via::kDescriptor,
-                                                  needs_access_check ? kAccessRead : 0);
-  if (needs_access_check && attributes.has_error(Error::kAccessDenied)) co_return Error::kNotFound;
-  if (!attributes) co_return attributes.error();
-  if (!needs_content) protocol::encode(*attributes, *reply->mutable_attributes());
-  reply->mutable_attributes()->set_link_count(attributes->type == ObjectType::kDirectory ? 2 : 1);
+  const bool is_directory = protocol::decode(reply->attributes()).type == ObjectType::kDirectory;
+  reply->mutable_attributes()->set_link_count(is_directory ? 2 : 1);
   co_return reply;
 }
 

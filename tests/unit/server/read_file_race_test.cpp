@@ -145,8 +145,7 @@ TEST(ReadFileRaceTest, SlowReaderSucceedsWhileTemporaryFilesAreRenamedOverTheNam
 
 // Each version but the last loses the name and gets `replaced_mode` before it is read.
 Result<FileContent> read_during_mode_changes(const Context& context, std::uint32_t published_mode,
-                                             std::uint32_t replaced_mode,
-                                             runtime::Duration idle_duration) {
+                                             std::uint32_t replaced_mode) {
   SimulatedCluster cluster;
   simulation::Simulation& simulation = cluster.get_simulation();
   const auto writer = cluster.create_client();
@@ -175,26 +174,24 @@ Result<FileContent> read_during_mode_changes(const Context& context, std::uint32
     reader.get_process().resume();
     simulation.run_for(100us);
   }
-  simulation.run_for(idle_duration);
   return content.value();
 }
 
 TEST(ReadFileRaceTest, SlowReaderGetsThePublishedAttributesOfAReplacedFile) {
-  EXPECT_EQ(read_during_mode_changes({}, 0640, 0444, 0s).value().attributes.mode, 0640);
+  EXPECT_EQ(read_during_mode_changes({}, 0640, 0444).value().attributes.mode, 0640);
 }
 
 TEST(ReadFileRaceTest, SlowReaderIsNotDeniedByTheModeOfAReplacedFile) {
   const Context context{.credentials = {.uid = 4321, .gid = 4321}};
-  EXPECT_EQ(read_during_mode_changes(context, 0644, 0600, 0s).value().attributes.mode, 0644);
-  // This read succeeds only after the last replacement.
-  EXPECT_EQ(read_during_mode_changes(context, 0604, 0600, 1s).value().attributes.mode, 0604);
+  EXPECT_EQ(read_during_mode_changes(context, 0644, 0600).value().attributes.mode, 0644);
+  EXPECT_EQ(read_during_mode_changes(context, 0604, 0600).value().attributes.mode, 0604);
 }
 
 TEST(ReadFileRaceTest, SlowReaderIsDeniedByThePublishedMode) {
   const Context context{.credentials = {.uid = 4321, .gid = 4321}};
   for (const std::uint32_t replaced_mode : {0600U, 0644U}) {
     EXPECT_TRUE(
-        read_during_mode_changes(context, 0600, replaced_mode, 0s).has_error(Error::kAccessDenied));
+        read_during_mode_changes(context, 0600, replaced_mode).has_error(Error::kAccessDenied));
   }
 }
 
