@@ -517,7 +517,7 @@ Task<bool> InodeSizes::wait_for_unobserved_installer(InodePointer inode,
 // After false, each reader has returned or waits for the mutex in a GETATTR.
 Task<bool> InodeSizes::has_cached_reads(InodePointer inode) {
   if (page_cache_.has_page_upcalls(inode->node)) co_return true;
-  if (!page_cache_.has_cached_descriptor(inode->node)) co_return false;
+  // splice(2) uses the page cache even on a descriptor with direct I/O.
   const std::uint64_t initial_count = inode->page_read_count;
   co_await wait_for_readers(*inode);
   // The event loop meanwhile receives the READ for which a reader sleeps.
