@@ -15,6 +15,8 @@ The first `fsync` or `msync` after a loss now fails on any descriptor.
 
 That also failed a download that resumed after a full disk, as an earlier tester's script showed. An `ENOSPC` that `write` has returned is therefore
 not repeated on later descriptors, as in `nfs_file_write` (`ResumedWriterSyncsAfterAWriteHasReturnedNoSpace`). It still blocks publication.
+At first an append's own `ENOSPC` counted too, as a third tester (a model) found (`RefusedAppendDoesNotHideAnEarlierLossFromFsync`).
+The kernel turns the error of a later fragment of one `write` into a short count, which counts as well: the descriptor's next `write`, `fsync` and `close` fail.
 
 **Test.** `MsyncReportsARefusedWriteBackOfAnotherDescriptor`, `FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned`. Three tests
 expected the exemption, and now expect the error with the same content: `ConflictDiscardsOnlyTheWritesOfTheAbandonedFile`,

@@ -277,6 +277,23 @@ TEST_F(FullDiskTest, ResumedWriterSyncsAfterAWriteHasReturnedNoSpace) {
   EXPECT_TRUE(read_text_file(b / "download").ends_with("resumed"));
 }
 
+TEST_F(FullDiskTest, RefusedAppendDoesNotHideAnEarlierLossFromFsync) {
+  {
+    const FileDescriptor file = open_file(a / "table", O_WRONLY | O_CREAT | O_CLOEXEC);
+    ASSERT_TRUE(wait_until([&] {
+      fill_disk();
+      return try_write_file(b / "probe", "content") == ENOSPC;
+    }));
+    ASSERT_EQ(try_write(file, make_content(0, kMebibyte)), 0);
+    ASSERT_EQ(get_errno(close(dup(file.get()))), ENOSPC);
+  }
+  ASSERT_EQ(try_write(open_file(a / "table", O_WRONLY | O_APPEND), make_content(1, kMebibyte)),
+            ENOSPC);
+  fs::remove(disk_ / "filler");
+  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == 0; }));
+  EXPECT_EQ(get_errno(fsync(open_file(a / "table", O_WRONLY).get())), ENOSPC);
+}
+
 class LargeStoreFullDiskTest : public FullDiskTest {
  protected:
   LargeStoreFullDiskTest() { mount_options_ = "size=512m"; }

@@ -119,20 +119,10 @@ Task<Result<void>> OpenFile::write(Context context, pid_t thread, std::uint64_t 
   writers_.add(request.writepage ? 0 : thread);
   if (request.writepage) return write_back_pages(offset, std::move(data));
   if (uses_direct_io_) {
-    return await_write(write_directly(std::move(context), thread, offset, std::move(data), request,
-                                      may_be_append));
+    return write_directly(std::move(context), thread, offset, std::move(data), request,
+                          may_be_append);
   }
-  return await_write(
-      write_through_pages(std::move(context), thread, offset, std::move(data), request));
-}
-
-// As on NFS, a job that resumes after write(2) has returned ENOSPC does not get that error again.
-Task<Result<void>> OpenFile::await_write(Task<Result<void>> operation) {
-  const auto status = co_await std::move(operation);
-  if (!status.has_error(Error::kNoSpace)) co_return status;
-  auto& failure = client_.get_file_table().find(id_)->failure;
-  if (failure && failure->error == Error::kNoSpace) failure->is_acknowledged = true;
-  co_return status;
+  return write_through_pages(std::move(context), thread, offset, std::move(data), request);
 }
 
 Task<Result<void>> OpenFile::close(Context context, pid_t thread) {
@@ -286,6 +276,11 @@ Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::ui
 Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::string data,
                                    fuse_file_info request) {
   const auto status = co_await file_->write(context, offset, std::move(data));
+  if (status.has_error(Error::kNoSpace)) {
+    // As on NFS, a job that resumes after write(2) has reported the loss does not get ENOSPC again.
+    auto& failure = client_.get_file_table().find(id_)->failure;
+    if (failure && failure->error == Error::kNoSpace) failure->is_acknowledged = true;
+  }
   if (!status) co_return status;
   start_watch();
   // O_SYNC includes the bit of O_DSYNC.

@@ -65,7 +65,6 @@ class OpenFile {
 
  private:
   Task<Result<std::string>> fill_pages(pid_t thread, std::uint64_t offset, std::uint32_t length);
-  Task<Result<void>> await_write(Task<Result<void>> operation);
   Task<Result<void>> write_back_pages(std::uint64_t offset, std::string data);
   Task<Result<void>> write_through_pages(Context context, pid_t thread, std::uint64_t offset,
                                          std::string data, fuse_file_info request);
