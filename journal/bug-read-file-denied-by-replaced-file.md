@@ -9,7 +9,7 @@ user's 457 reads gave `kAccessDenied`. The file was in another partition than it
 read of a replaced file checked the current mode too.
 
 **Fix.** The server checks the name first. The client checks the attributes that came with the content, because a server of an earlier release
-makes no other check. Such a server, and any server for a root-squashed key, can still deny by the current mode.
+makes no other check. Such a server, and any server for a root-squashed key, can still deny by the current mode (`KnownIssueReadFileRaceTest`).
 
 The first version checked the mode in a later request. With servers of 41a3df7, a second tester (a model) got the bytes of another user's file of mode 0600,
 which had been overwritten and made readable in between. The suite runs no earlier release, so only that tester's script shows it.

@@ -18,6 +18,10 @@ not repeated on later descriptors, as in `nfs_file_write` (`ResumedWriterSyncsAf
 At first an append's own `ENOSPC` counted too, as a third tester (a model) found (`RefusedAppendDoesNotHideAnEarlierLossFromFsync`).
 The kernel turns the error of a later fragment of one `write` into a short count, which counts as well: the descriptor's next `write`, `fsync` and `close` fail.
 
+**Open.** That tester found two more cases, and no fix was tried. If the writer exits after such a short count, a later descriptor's `fsync` succeeds
+(`ShortWriteHidesItsLossFromALaterDescriptor`). If only `close` returned the `ENOSPC`, the `fsync` of a complete rerun that does not truncate fails
+(`FsyncOfACompleteRerunRepeatsTheErrorOfAClose`). The second is a regression of this fix: the daemon cannot tell whether a caller checked its `close`.
+
 **Test.** `MsyncReportsARefusedWriteBackOfAnotherDescriptor`, `FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned`. Three tests
 expected the exemption, and now expect the error with the same content: `ConflictDiscardsOnlyTheWritesOfTheAbandonedFile`,
 `WritesOfAnotherProcessAreStoredWithoutThoseOfAKilledWriter` and `ExpiryDiscardsExactlyTheWritesOfTheHolder`.

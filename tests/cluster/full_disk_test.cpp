@@ -79,6 +79,13 @@ class FullDiskTest : public MountTest {
     }
   }
 
+  void fill_disk_until_writes_fail() {
+    ASSERT_TRUE(wait_until([&] {
+      fill_disk();
+      return try_write_file(b / "probe", "content") == ENOSPC;
+    }));
+  }
+
   // Starts server 1, calls `function` when it listens, and kills it.
   void run_first_server(const std::function<void()>& function) {
     const fs::path log_path = log_directory_.get_path() / "server.log";
@@ -280,10 +287,7 @@ TEST_F(FullDiskTest, ResumedWriterSyncsAfterAWriteHasReturnedNoSpace) {
 TEST_F(FullDiskTest, RefusedAppendDoesNotHideAnEarlierLossFromFsync) {
   {
     const FileDescriptor file = open_file(a / "table", O_WRONLY | O_CREAT | O_CLOEXEC);
-    ASSERT_TRUE(wait_until([&] {
-      fill_disk();
-      return try_write_file(b / "probe", "content") == ENOSPC;
-    }));
+    ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
     ASSERT_EQ(try_write(file, make_content(0, kMebibyte)), 0);
     ASSERT_EQ(get_errno(close(dup(file.get()))), ENOSPC);
   }
@@ -456,6 +460,36 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryAfterAForcedRe
 }
 
 using KnownIssueFullDiskTest = FullDiskTest;
+
+TEST_F(KnownIssueFullDiskTest, FsyncOfACompleteRerunRepeatsTheErrorOfAClose) {
+  const std::string content = make_content(0, kMebibyte);
+  {
+    const FileDescriptor file = open_file(a / "download", O_WRONLY | O_CREAT | O_CLOEXEC);
+    ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
+    ASSERT_EQ(try_write(file, content), 0);
+    ASSERT_EQ(get_errno(close(dup(file.get()))), ENOSPC);
+  }
+  fs::remove(disk_ / "filler");
+  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "download", content) == 0; }));
+  const FileDescriptor file = open_file(a / "download", O_WRONLY);
+  expect_known_issue(
+      get_errno(fsync(file.get())) == ENOSPC && read_text_file(b / "download") == content,
+      "fsync of a complete file gives ENOSPC");
+}
+
+TEST_F(KnownIssueFullDiskTest, ShortWriteHidesItsLossFromALaterDescriptor) {
+  const std::string content = make_content(0, 100 * kMebibyte);  // Exceeds the write buffer.
+  {
+    const FileDescriptor file = open_file(a / "table", O_WRONLY | O_CREAT | O_CLOEXEC);
+    ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
+    const ssize_t byte_count = write(file.get(), content.data(), content.size());
+    ASSERT_GT(byte_count, 0);
+    ASSERT_LT(byte_count, std::ssize(content));
+    ASSERT_LT(fs::file_size(b / "table"), byte_count);
+  }
+  expect_known_race(fsync(open_file(a / "table", O_WRONLY).get()) == 0,
+                    "fsync succeeds although the bytes of a short write are lost");
+}
 
 TEST_F(KnownIssueFullDiskTest, WriterDuringEachStartTakesTheBallast) {
   cluster->stop();

@@ -27,6 +27,23 @@ struct DescriptorMessage {
 
 class KnownIssueLockHolderTest : public MountExpiredLockTest {
  protected:
+  // Truncates a mapped file remotely, stores to it, and lets the lock on "lock" expire.
+  void expect_publication_of_lost_store() const {
+    write_text_file(a / "out.tmp", "old");
+    const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
+    const SharedMapping mapping(file, 3);
+    ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would block.
+    kill(mount_a->get_pid(), SIGSTOP);
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Lets the server answer a poll.
+    write_text_file(b / "out.tmp", "two");
+    mapping.store("new");
+    expire_lock_of_a("lock");
+    ASSERT_EQ(mapping.sync(), EIO);
+    expect_known_issue(
+        try_rename(b / "out.tmp", b / "out") == 0 && read_content(b / "out") == "two",
+        "a file is published without a store that followed its truncation");
+  }
+
   // A child locks "lock" on `a`, sends the descriptor to `receiver_` and exits.
   void send_locked_descriptor(int (*set_lock)(int)) {
     std::array<int, 2> sockets{};
@@ -94,20 +111,9 @@ TEST_F(KnownIssueLockHolderTest, MappedStoreUnderTheOfdLockOfAnExitedProcessIsNo
 }
 
 TEST_F(KnownIssueLockHolderTest, LostStoreBetweenATruncationAndTheExpiryDoesNotBlockARename) {
-  write_text_file(a / "out.tmp", "old");
-  const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_SH)), 0);
-  const SharedMapping mapping(file, 3);
-  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would block.
-  kill(mount_a->get_pid(), SIGSTOP);
-  std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Lets the server answer a poll.
-  write_text_file(b / "out.tmp", "two");
-  mapping.store("new");
-  expire_lock_of_a("lock");
-  ASSERT_EQ(mapping.sync(), EIO);
-  expect_known_issue(try_rename(b / "out.tmp", b / "out") == 0 && read_content(b / "out") == "two",
-                     "a file is published without a store that followed its truncation");
+  expect_publication_of_lost_store();
 }
 
 TEST_F(KnownIssueLockHolderTest, IdleOpenerMakesTheRerunOfAnExpiredHolderUnpublishable) {
@@ -159,6 +165,11 @@ TEST_F(KnownIssueUnidentifiedHolderTest, ExpiredLockFencesAnotherProcessOfItsUse
   expire_lock_of_a("lock");
   expect_known_issue(try_rename(a / "out.tmp", a / "out") == EIO,
                      "a process that never had the locked descriptor gets EIO");
+}
+
+TEST_F(KnownIssueUnidentifiedHolderTest, LostStoreOfAnotherProcessOfItsUserDoesNotBlockARename) {
+  ASSERT_NO_FATAL_FAILURE(send_locked_descriptor(set_flock_lock));
+  expect_publication_of_lost_store();
 }
 
 }  // namespace

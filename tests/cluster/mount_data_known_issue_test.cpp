@@ -1,6 +1,8 @@
 #include <linux/aio_abi.h>
+#include <linux/capability.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -147,6 +149,28 @@ TEST_F(KnownIssueMountDataTest, PageReadFailsWhileTwoMountsResizeTheFile) {
   });
   EXPECT_EQ(read_content(a / "f").substr(1), std::string(kMinSize - 1, 'x'));
   expect_known_race(has_failed, "a system call that reads a page fails during concurrent resizes");
+}
+
+TEST_F(KnownIssueMountDataTest, PageFaultInAnUnlinkedFileFailsWithoutCapDacReadSearch) {
+  if (geteuid() != 0) GTEST_SKIP() << "dropping a capability requires root";
+  constexpr off_t kInitialSize = 500'000;
+  constexpr off_t kTruncatedSize = 400'000;
+  std::thread([&] {
+    ASSERT_EQ(prctl(PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH), 0);
+    remount_b();
+  }).join();
+  write_text_file(a / "f", std::string(kInitialSize, 'x'));
+  auto* address = static_cast<char*>(
+      mmap(nullptr, kInitialSize, PROT_READ, MAP_SHARED, open_file(b / "f", O_RDONLY).get(), 0));
+  ASSERT_NE(address, MAP_FAILED);
+  const FileDescriptor remote_file = open_file(a / "f", O_WRONLY);
+  std::filesystem::remove(a / "f");
+  EXPECT_EQ(get_errno(ftruncate(remote_file.get(), kTruncatedSize)), 0);
+  // A system call gives EFAULT where a load would raise SIGBUS.
+  const FileDescriptor output(memfd_create("output", 0));
+  const int error = get_errno(write(output.get(), address + kTruncatedSize - 1, 1));
+  munmap(address, kInitialSize);
+  expect_known_race(error == EFAULT, "a page fault below the end of the file fails");
 }
 
 TEST_F(KnownIssueMountDataTest, SyncfsStoresNothing) {

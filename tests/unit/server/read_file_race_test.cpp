@@ -145,9 +145,14 @@ TEST(ReadFileRaceTest, SlowReaderSucceedsWhileTemporaryFilesAreRenamedOverTheNam
 
 // Each version but the last loses the name and gets `replaced_mode` before it is read.
 Result<FileContent> read_during_mode_changes(const Context& context, std::uint32_t published_mode,
-                                             std::uint32_t replaced_mode) {
+                                             std::uint32_t replaced_mode,
+                                             bool squashes_root = false) {
   SimulatedCluster cluster;
   simulation::Simulation& simulation = cluster.get_simulation();
+  if (squashes_root) {
+    simulation.get_network().set_principal("client:1",
+                                           {.role = runtime::Role::kClient, .squashes_root = true});
+  }
   const auto writer = cluster.create_client();
   const auto run_call = [&](auto task) { return simulation.run_task(std::move(task)); };
   const ObjectId scratch =
@@ -185,6 +190,13 @@ TEST(ReadFileRaceTest, SlowReaderIsNotDeniedByTheModeOfAReplacedFile) {
   const Context context{.credentials = {.uid = 4321, .gid = 4321}};
   EXPECT_EQ(read_during_mode_changes(context, 0644, 0600).value().attributes.mode, 0644);
   EXPECT_EQ(read_during_mode_changes(context, 0604, 0600).value().attributes.mode, 0604);
+}
+
+TEST(KnownIssueReadFileRaceTest, RootSquashedReaderIsDeniedByTheModeOfAReplacedFile) {
+  const Context context{.credentials = {.uid = 4321, .gid = 4321}};
+  EXPECT_TRUE(read_during_mode_changes(context, 0644, 0600, /*squashes_root=*/true)
+                  .has_error(Error::kAccessDenied))
+      << "the known issue is gone: replace this test and its README entry";
 }
 
 TEST(ReadFileRaceTest, SlowReaderIsDeniedByThePublishedMode) {
