@@ -23,6 +23,7 @@
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
+#include "cluster/shared_mapping.h"
 #include "runtime/posix_disk.h"
 
 namespace tetherfs::cluster_test {
@@ -296,6 +297,37 @@ TEST_F(FullDiskTest, RefusedAppendDoesNotHideAnEarlierLossFromFsync) {
   fs::remove(disk_ / "filler");
   ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == 0; }));
   EXPECT_EQ(get_errno(fsync(open_file(a / "table", O_WRONLY).get())), ENOSPC);
+}
+
+// Makes the system calls of SQLite, whose next writer or checkpoint would discard the last commit.
+TEST_F(FullDiskTest, WalIndexThatLostAStoreGrantsNoLockUntilItIsClosed) {
+  constexpr off_t kWriterByte = 120;
+  constexpr off_t kUserByte = 128;
+  const auto lock_byte = [](const FileDescriptor& file, short type, off_t offset) {
+    struct flock lock{.l_type = type, .l_start = offset, .l_len = 1};
+    return get_errno(fcntl(file.get(), F_SETLK, &lock));
+  };
+  const FileDescriptor database = open_file(a / "database", O_RDWR | O_CREAT | O_CLOEXEC);
+  write_text_file(a / "database-shm", std::string(kMebibyte, 'o'));
+  {
+    const FileDescriptor index = open_file(a / "database-shm", O_RDWR | O_CLOEXEC);
+    ASSERT_EQ(lock_byte(index, F_RDLCK, kUserByte), 0);
+    ASSERT_EQ(lock_byte(index, F_WRLCK, kWriterByte), 0);
+    const SharedMapping mapping(index, kMebibyte);
+    ASSERT_TRUE(wait_until([&] {
+      fill_disk();
+      return try_write_file(b / "probe", "content") == ENOSPC;
+    }));
+    mapping.store(std::string(kMebibyte, 'n'));
+    ASSERT_EQ(lock_byte(index, F_UNLCK, kWriterByte), 0);
+    fs::remove(disk_ / "filler");
+    ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == 0; }));
+    ASSERT_EQ(read_text_file(b / "database-shm").back(), 'o');
+    EXPECT_EQ(lock_byte(index, F_WRLCK, kWriterByte), EIO);
+    EXPECT_EQ(lock_byte(database, F_WRLCK, 1), EIO);
+  }
+  EXPECT_TRUE(wait_until([&] { return lock_byte(database, F_WRLCK, 1) == 0; }));
+  EXPECT_EQ(lock_byte(open_file(a / "database-shm", O_RDWR), F_WRLCK, kUserByte), 0);
 }
 
 class LargeStoreFullDiskTest : public FullDiskTest {

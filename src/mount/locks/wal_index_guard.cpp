@@ -1,5 +1,6 @@
 #include "mount/locks/wal_index_guard.h"
 
+#include <algorithm>
 #include <cstring>
 #include <span>
 #include <string>
@@ -8,6 +9,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "client/data/file_table.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::mount {
@@ -63,6 +65,8 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
   if (database_files->empty()) co_return {};
   indexes_[file].database_files = *database_files;
   indexes_[file].owner = kMountOwner;
+  if (!indexes_[file].initial_failure_count)
+    indexes_[file].initial_failure_count = get_failure_count(file);
   indexes_[file].descriptors.insert(descriptor);
   const auto status = co_await client_.set_lock(kRootContext, file, kMountOwner,
                                                 {LockMode::kExclusive}, on_conflict);
@@ -79,6 +83,20 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
     co_await page_cache_.evict(database_file);
   }
   co_return {};
+}
+
+std::uint64_t WalIndexGuard::get_failure_count(ObjectId file) const {
+  const auto state = client_.get_file_table().find(file);
+  return state ? state->failure_count : 0;
+}
+
+bool WalIndexGuard::has_damaged_index(ObjectId file) const {
+  return std::ranges::any_of(indexes_, [&](const auto& entry) {
+    const auto& [index_file, index] = entry;
+    return (file == index_file || file == index.database_files.front()) &&
+           index.initial_failure_count &&
+           get_failure_count(index_file) > index.initial_failure_count;
+  });
 }
 
 bool WalIndexGuard::is_lmdb_user_lock(const LockRange& range) {

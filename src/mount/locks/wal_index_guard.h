@@ -8,9 +8,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "client/extended_client.h"
 #include "mount/data/page_cache.h"
 #include "mount/node_table.h"
-#include "tetherfs/client.h"
 
 namespace tetherfs::mount {
 
@@ -23,7 +23,8 @@ namespace tetherfs::mount {
 // LMDB uses its lock file in the same way.
 class WalIndexGuard {
  public:
-  WalIndexGuard(runtime::EventLoop& loop, Client& client, PageCache& page_cache, NodeTable& nodes)
+  WalIndexGuard(runtime::EventLoop& loop, client::ExtendedClient& client, PageCache& page_cache,
+                NodeTable& nodes)
       : loop_(loop), client_(client), page_cache_(page_cache), nodes_(nodes) {}
 
   // Returns whether an fcntl lock on `range` must first await admit_lock.
@@ -39,6 +40,10 @@ class WalIndexGuard {
   [[nodiscard]] bool is_refused(std::uint64_t descriptor) const {
     return refused_descriptors_.contains(descriptor);
   }
+  // Returns whether `file` is a SQLite WAL index that has lost a write while in use, or its
+  // database. The index may lack commits until its users have closed it, so they must get no
+  // further lock.
+  [[nodiscard]] bool has_damaged_index(ObjectId file) const;
   Task<void> release_descriptor(ObjectId file, std::uint64_t descriptor);
 
  private:
@@ -46,10 +51,12 @@ class WalIndexGuard {
     std::vector<ObjectId> database_files;  // The database and its log.
     std::set<std::uint64_t> descriptors;   // That have asked for the lock.
     LockOwner owner;
+    std::optional<std::uint64_t> initial_failure_count;  // Set for SQLite.
   };
   // Maps the name of an index to the names of its database files, and any other name to none.
   using NameFunction = std::vector<std::string> (*)(std::string_view index_name);
 
+  [[nodiscard]] std::uint64_t get_failure_count(ObjectId file) const;
   Task<Result<void>> lock_lmdb_files(Context context, ObjectId file, std::uint64_t descriptor);
   Task<Result<void>> lock_for_mount(ObjectId file, LockMode mode);
   // Like find_database_files, which it repeats after a rename.
@@ -62,7 +69,7 @@ class WalIndexGuard {
                                                           NameFunction list_names);
 
   runtime::EventLoop& loop_;
-  Client& client_;
+  client::ExtendedClient& client_;
   PageCache& page_cache_;
   NodeTable& nodes_;
   absl::flat_hash_map<ObjectId, Index> indexes_;

@@ -1,0 +1,19 @@
+# SQLite in WAL mode lost a commit on a full disk
+
+Found by an independent tester (a model). Release 41a3df7 has it too.
+
+**Symptom.** The disks filled between the `fsync` of the log and the writer's unlock. The commit succeeded, and the next writer overwrote it.
+
+**Cause.** The unlock writes back and drops the pages of the WAL index. That write got `ENOSPC`, so the index reverted.
+SQLite never syncs the index, and so never saw the error.
+
+**Fix.** After an index has lost a write, `fcntl` locks on it and on its database give `EIO` until all its users have closed it. The next user rebuilds
+it from the log. The database is included because the last user's checkpoint locks only that, and then deletes the log.
+Keeping the pages would avoid the error, but the kernel treats them as clean after the write-back, and may drop them at any time.
+
+**Not covered.** By the source, a transaction that already holds its lock continues on the reverted index. An opener still gets `SIGBUS` if the writes that extend the index are lost.
+
+**Test.** `WalIndexThatLostAStoreGrantsNoLockUntilItIsClosed`. The tester's script now stops at the next writer's error. A copy that repeats that insert
+after closing the other connection kept all rows in three runs, as did three runs of the tester's load.
+
+**Cost.** Readers get the error too. Each lock request scans the mount's open indexes twice; not measured.
