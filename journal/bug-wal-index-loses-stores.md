@@ -11,9 +11,12 @@ SQLite never syncs the index, and so never saw the error.
 it from the log. The database is included because the last user's checkpoint locks only that, and then deletes the log.
 Keeping the pages would avoid the error, but the kernel treats them as clean after the write-back, and may drop them at any time.
 
-**Not covered.** By the source, a transaction that already holds its lock continues on the reverted index. An opener still gets `SIGBUS` if the writes that extend the index are lost.
+**Not covered.** By the source, a transaction that already holds its lock continues on the reverted index.
 
 **Test.** `WalIndexThatLostAStoreGrantsNoLockUntilItIsClosed`. The tester's script now stops at the next writer's error. A copy that repeats that insert
 after closing the other connection kept all rows in three runs, as did three runs of the tester's load.
+
+An opener had died of `SIGBUS` if the writes that extend the index were lost. It now reports `database is locked`
+(`SqliteReaderInWalModeGetsAnErrorInsteadOfSigbus`, and four runs of the tester's script).
 
 **Cost.** Readers get the error too. Each lock request scans the mount's open indexes twice; not measured.

@@ -314,10 +314,7 @@ TEST_F(FullDiskTest, WalIndexThatLostAStoreGrantsNoLockUntilItIsClosed) {
     ASSERT_EQ(lock_byte(index, F_RDLCK, kUserByte), 0);
     ASSERT_EQ(lock_byte(index, F_WRLCK, kWriterByte), 0);
     const SharedMapping mapping(index, kMebibyte);
-    ASSERT_TRUE(wait_until([&] {
-      fill_disk();
-      return try_write_file(b / "probe", "content") == ENOSPC;
-    }));
+    ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
     mapping.store(std::string(kMebibyte, 'n'));
     ASSERT_EQ(lock_byte(index, F_UNLCK, kWriterByte), 0);
     fs::remove(disk_ / "filler");
@@ -328,6 +325,17 @@ TEST_F(FullDiskTest, WalIndexThatLostAStoreGrantsNoLockUntilItIsClosed) {
   }
   EXPECT_TRUE(wait_until([&] { return lock_byte(database, F_WRLCK, 1) == 0; }));
   EXPECT_EQ(lock_byte(open_file(a / "database-shm", O_RDWR), F_WRLCK, kUserByte), 0);
+}
+
+TEST_F(FullDiskTest, SqliteReaderInWalModeGetsAnErrorInsteadOfSigbus) {
+  ASSERT_THAT(run_command({"sqlite3", "-bail", a / "db", ".filectrl persist_wal 1",
+                           "PRAGMA journal_mode=WAL; CREATE TABLE log(value);"}),
+              has_exit_status(0));
+  ASSERT_TRUE(fs::exists(a / "db-shm"));
+  ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
+  const CommandResult result = run_command({"sqlite3", a / "db", "SELECT * FROM log"});
+  EXPECT_GT(result.exit_status, 0) << result;
+  EXPECT_LT(result.exit_status, 128) << result;
 }
 
 class LargeStoreFullDiskTest : public FullDiskTest {
@@ -507,6 +515,15 @@ TEST_F(KnownIssueFullDiskTest, FsyncOfACompleteRerunRepeatsTheErrorOfAClose) {
   expect_known_issue(
       get_errno(fsync(file.get())) == ENOSPC && read_text_file(b / "download") == content,
       "fsync of a complete file gives ENOSPC");
+}
+
+TEST_F(KnownIssueFullDiskTest, FsyncRepeatsTheErrorOfASynchronousWrite) {
+  write_text_file(a / "download", "");
+  ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
+  ASSERT_EQ(try_write(open_file(a / "download", O_WRONLY | O_SYNC), make_content(0, kMebibyte)),
+            ENOSPC);
+  expect_known_issue(get_errno(fsync(open_file(a / "download", O_WRONLY).get())) == ENOSPC,
+                     "a later descriptor repeats the ENOSPC that write has returned");
 }
 
 TEST_F(KnownIssueFullDiskTest, ShortWriteHidesItsLossFromALaterDescriptor) {
