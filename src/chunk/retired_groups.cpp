@@ -36,6 +36,10 @@ class RetiredGroup {
   Task<void> remove_all_files() {
     ChunkFileList files = co_await directory_.list_files();
     for (const ChunkKey key : files.temporary_files) co_await directory_.remove_temporary(key);
+    // An interrupted repair or removal can leave a marker without its chunk file.
+    for (const ChunkKey key : files.damage_markers) {
+      if (!std::ranges::binary_search(files.chunks, key)) co_await directory_.remove_file(key);
+    }
     rpc::Backoff backoff(kMinBackoff, kMaxBackoff);
     while (true) {
       files.chunks = co_await remove_unneeded_files(files.chunks);

@@ -130,6 +130,19 @@ TEST_F(LostChunkTest, RemovedServerRestoresTheLastCopies) {
   EXPECT_EQ(count_chunk_files(3), 0);
 }
 
+TEST_F(LostChunkTest, RemovedServerDeletesADamageMarkerWithoutAChunkFile) {
+  const proto::GroupPlacement group = cluster_.get_map().chunk_groups(0);
+  cluster_.stop_server(3);
+  cluster_.add_server();
+  cluster_.remove_server(3);
+  cluster_.get_simulation().run_for(5min);
+  std::ignore = open_chunk_directory(3, group)->open_file("1000000000-1.damaged");
+  open_chunk_directory(3, group)->sync_directory();
+  cluster_.restart_server(3);
+  cluster_.get_simulation().run_for(1min);
+  EXPECT_EQ(open_chunk_directory(3, group)->list_files(), std::vector<std::string>());
+}
+
 TEST_F(LostChunkTest, CopyOfARemovedServerRestoresTheLastCopies) {
   write_and_remove_chunks({1, 2});
   cluster_.stop_server(3);
