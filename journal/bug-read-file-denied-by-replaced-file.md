@@ -14,10 +14,10 @@ makes no other check. Such a server, and any server for a root-squashed key, can
 The first version checked the mode in a later request. With servers of 41a3df7, a second tester (a model) got the bytes of another user's file of mode 0600,
 which had been overwritten and made readable in between. The suite runs no earlier release, so only that tester's script shows it.
 
-**Open.** A client learns from a lease grant that its key squashes root. Without a cache, its check therefore admits uid 0 and group 0.
-With servers of 41a3df7, a third tester (a model) read another user's file of mode 0600 that way. That is a regression of this fix.
+A client learns from a lease grant that its key squashes root. Without a cache, its check therefore admits uid 0 and group 0.
+With servers of 41a3df7, a third tester (a model) read another user's file of mode 0600 that way. Before feature version 4, the client therefore asks the server too.
 
 **Test.** `SlowReaderIsNotDeniedByTheModeOfAReplacedFile`, `SlowReaderIsDeniedByThePublishedMode`. In three runs of the tester's
 case, all 101 reads succeeded within 2.6 s.
 
-**Cost.** None: such a read takes one request less.
+**Cost.** None: from feature version 4, such a read takes one request less.

@@ -34,6 +34,7 @@ enum class Feature : std::uint32_t {
   kSquashedLockCheck = 4,     // A root-squashed caller cannot lock what only root may open.
   kBufferReports = 4,         // WriteRequest.buffer_report, and write_barrier_time.
   kForwardedExpiry = 4,       // A forwarding server converts Request.expiry_milliseconds.
+  kCheckedNamedRead = 4,      // A ReadRequest that requires a name always checks permission.
   kRemovedDirectoryParent = 4,  // A removed directory keeps ObjectRecord.parent.
 };
 
