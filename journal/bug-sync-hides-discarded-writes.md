@@ -22,8 +22,8 @@ The kernel turns the error of a later fragment of one `write` into a short count
 (`ShortWriteHidesItsLossFromALaterDescriptor`). If only `close` returned the `ENOSPC`, the `fsync` of a complete rerun that does not truncate fails
 (`FsyncOfACompleteRerunRepeatsTheErrorOfAClose`). The second is a regression of this fix: the daemon cannot tell whether a caller checked its `close`.
 
-Another tester (a model) got the second case after a `write` with `O_SYNC`, `O_DSYNC` or `O_DIRECT`, whose flush does not count as
-reporting the loss (`FsyncRepeatsTheErrorOfASynchronousWrite`).
+Another tester (a model) got the second case after a `write` with `O_SYNC`, `O_DSYNC` or `O_DIRECT`, whose flush did not count as
+reporting the loss. It does now (`FsyncDoesNotRepeatTheErrorOfASynchronousWrite`).
 
 **Test.** `MsyncReportsARefusedWriteBackOfAnotherDescriptor`, `FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned`. Three tests
 expected the exemption, and now expect the error with the same content: `ConflictDiscardsOnlyTheWritesOfTheAbandonedFile`,

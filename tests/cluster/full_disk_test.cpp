@@ -285,6 +285,14 @@ TEST_F(FullDiskTest, ResumedWriterSyncsAfterAWriteHasReturnedNoSpace) {
   EXPECT_TRUE(read_text_file(b / "download").ends_with("resumed"));
 }
 
+TEST_F(FullDiskTest, FsyncDoesNotRepeatTheErrorOfASynchronousWrite) {
+  write_text_file(a / "download", "");
+  ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
+  ASSERT_EQ(try_write(open_file(a / "download", O_WRONLY | O_SYNC), make_content(0, kMebibyte)),
+            ENOSPC);
+  EXPECT_EQ(get_errno(fsync(open_file(a / "download", O_WRONLY).get())), 0);
+}
+
 TEST_F(FullDiskTest, RefusedAppendDoesNotHideAnEarlierLossFromFsync) {
   {
     const FileDescriptor file = open_file(a / "table", O_WRONLY | O_CREAT | O_CLOEXEC);
@@ -515,15 +523,6 @@ TEST_F(KnownIssueFullDiskTest, FsyncOfACompleteRerunRepeatsTheErrorOfAClose) {
   expect_known_issue(
       get_errno(fsync(file.get())) == ENOSPC && read_text_file(b / "download") == content,
       "fsync of a complete file gives ENOSPC");
-}
-
-TEST_F(KnownIssueFullDiskTest, FsyncRepeatsTheErrorOfASynchronousWrite) {
-  write_text_file(a / "download", "");
-  ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
-  ASSERT_EQ(try_write(open_file(a / "download", O_WRONLY | O_SYNC), make_content(0, kMebibyte)),
-            ENOSPC);
-  expect_known_issue(get_errno(fsync(open_file(a / "download", O_WRONLY).get())) == ENOSPC,
-                     "a later descriptor repeats the ENOSPC that write has returned");
 }
 
 TEST_F(KnownIssueFullDiskTest, ShortWriteHidesItsLossFromALaterDescriptor) {

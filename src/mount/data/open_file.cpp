@@ -275,17 +275,18 @@ Task<Result<void>> OpenFile::store_at_end(Context context, pid_t thread, std::ui
 
 Task<Result<void>> OpenFile::store(Context context, std::uint64_t offset, std::string data,
                                    fuse_file_info request) {
-  const auto status = co_await file_->write(context, offset, std::move(data));
+  auto status = co_await file_->write(context, offset, std::move(data));
+  if (status) {
+    start_watch();
+    // O_SYNC includes the bit of O_DSYNC.
+    if ((request.flags & (O_DSYNC | O_DIRECT)) != 0) status = co_await file_->flush(context);
+  }
   if (status.has_error(Error::kNoSpace)) {
     // As on NFS, a job that resumes after write(2) has reported the loss does not get ENOSPC again.
     auto& failure = client_.get_file_table().find(id_)->failure;
     if (failure && failure->error == Error::kNoSpace) failure->is_acknowledged = true;
   }
-  if (!status) co_return status;
-  start_watch();
-  // O_SYNC includes the bit of O_DSYNC.
-  if ((request.flags & (O_DSYNC | O_DIRECT)) == 0) co_return status;
-  co_return co_await file_->flush(context);
+  co_return status;
 }
 
 void OpenFile::start_watch() {
