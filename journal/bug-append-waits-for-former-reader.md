@@ -11,7 +11,7 @@ appends took 1 to 8 s each, and up to 103 s while a third process had page fault
 Skipping the wait for a file without a cached descriptor was undone: `splice` then got zeros in 9 of a tester's 32 loads.
 The thread stays in `readers`, because the eviction of padding needs progress after that eviction.
 
-**Remaining wait.** One append still waits for that 1 ms: up to 2.6 s in the tester's case (three runs).
+**Remaining wait.** One or two appends still wait for that 1 ms: up to 2.6 s in the tester's case (three runs).
 `/proc` does not show whether a runnable thread is inside `read`, and a deadline would let a starved reader get zeros.
 Even with the wait skipped, 7 of 180 appends took 0.2 to 2.3 s, and 4 of 120 took 0.2 to 1 s before either fix. The likely cause, which was not traced, is the wait after the eviction of padding.
 
