@@ -17,6 +17,9 @@ which had been overwritten and made readable in between. The suite runs no earli
 A client learns from a lease grant that its key squashes root. Without a cache, its check therefore admits uid 0 and group 0.
 With servers of 41a3df7, a third tester (a model) read another user's file of mode 0600 that way. Before feature version 4, the client therefore asks the server too.
 
+**Open.** A fourth tester (a model) changed the mode and the content between that check and the read, and a squashed uid 0 got the new content.
+Taking the squashing from the client's key was not tried.
+
 **Test.** `SlowReaderIsNotDeniedByTheModeOfAReplacedFile`, `SlowReaderIsDeniedByThePublishedMode`. In three runs of the tester's
 case, all 101 reads succeeded within 2.6 s.
 

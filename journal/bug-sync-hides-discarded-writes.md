@@ -24,6 +24,7 @@ The kernel turns the error of a later fragment of one `write` into a short count
 
 Another tester (a model) got the second case after a `write` with `O_SYNC`, `O_DSYNC` or `O_DIRECT`, whose flush did not count as
 reporting the loss. It does now (`FsyncDoesNotRepeatTheErrorOfASynchronousWrite`).
+A file has one failure record, so such an error also acknowledges another writer's earlier loss (`ErrorOfAnotherWriteHidesALossFromALaterDescriptor`).
 
 **Test.** `MsyncReportsARefusedWriteBackOfAnotherDescriptor`, `FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned`. Three tests
 expected the exemption, and now expect the error with the same content: `ConflictDiscardsOnlyTheWritesOfTheAbandonedFile`,

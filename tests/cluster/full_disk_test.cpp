@@ -307,14 +307,18 @@ TEST_F(FullDiskTest, RefusedAppendDoesNotHideAnEarlierLossFromFsync) {
   EXPECT_EQ(get_errno(fsync(open_file(a / "table", O_WRONLY).get())), ENOSPC);
 }
 
+// The bytes of a WAL index that SQLite locks.
+constexpr off_t kWriterByte = 120;
+constexpr off_t kReaderByte = 124;
+constexpr off_t kUserByte = 128;
+
+int lock_byte(const FileDescriptor& file, short type, off_t offset) {
+  struct flock lock{.l_type = type, .l_start = offset, .l_len = 1};
+  return get_errno(fcntl(file.get(), F_SETLK, &lock));
+}
+
 // Makes the system calls of SQLite, whose next writer or checkpoint would discard the last commit.
 TEST_F(FullDiskTest, WalIndexThatLostAStoreGrantsNoLockUntilItIsClosed) {
-  constexpr off_t kWriterByte = 120;
-  constexpr off_t kUserByte = 128;
-  const auto lock_byte = [](const FileDescriptor& file, short type, off_t offset) {
-    struct flock lock{.l_type = type, .l_start = offset, .l_len = 1};
-    return get_errno(fcntl(file.get(), F_SETLK, &lock));
-  };
   const FileDescriptor database = open_file(a / "database", O_RDWR | O_CREAT | O_CLOEXEC);
   write_text_file(a / "database-shm", std::string(kMebibyte, 'o'));
   {
@@ -523,6 +527,37 @@ TEST_F(KnownIssueFullDiskTest, FsyncOfACompleteRerunRepeatsTheErrorOfAClose) {
   expect_known_issue(
       get_errno(fsync(file.get())) == ENOSPC && read_text_file(b / "download") == content,
       "fsync of a complete file gives ENOSPC");
+}
+
+TEST_F(KnownIssueFullDiskTest, OpenTransactionCommitsAfterItsWalIndexHasLostAStore) {
+  write_text_file(a / "database", "");
+  const FileDescriptor log = open_file(a / "database-wal", O_RDWR | O_CREAT | O_CLOEXEC);
+  write_text_file(a / "database-shm", std::string(kMebibyte, 'o'));
+  const FileDescriptor index = open_file(a / "database-shm", O_RDWR | O_CLOEXEC);
+  ASSERT_EQ(lock_byte(index, F_RDLCK, kUserByte), 0);
+  ASSERT_EQ(lock_byte(index, F_RDLCK, kReaderByte), 0);
+  ASSERT_EQ(lock_byte(index, F_WRLCK, kWriterByte), 0);
+  const SharedMapping mapping(index, kMebibyte);
+  ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
+  mapping.store(std::string(kMebibyte, 'n'));
+  ASSERT_EQ(lock_byte(index, F_UNLCK, kReaderByte), 0);
+  fs::remove(disk_ / "filler");
+  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == 0; }));
+  expect_known_race(
+      mapping.get_bytes().back() == 'o' && try_write(log, "commit") == 0 && fsync(log.get()) == 0,
+      "the log accepts a commit although its index has reverted");
+}
+
+TEST_F(KnownIssueFullDiskTest, ErrorOfAnotherWriteHidesALossFromALaterDescriptor) {
+  {
+    const FileDescriptor file = open_file(a / "table", O_WRONLY | O_CREAT | O_CLOEXEC);
+    ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
+    ASSERT_EQ(try_write(file, make_content(0, kMebibyte)), 0);
+  }
+  ASSERT_EQ(try_write(open_file(a / "table", O_WRONLY | O_SYNC), make_content(1, kMebibyte)),
+            ENOSPC);
+  expect_known_race(fsync(open_file(a / "table", O_WRONLY).get()) == 0,
+                    "fsync succeeds although the first writer never saw its loss");
 }
 
 TEST_F(KnownIssueFullDiskTest, ShortWriteHidesItsLossFromALaterDescriptor) {

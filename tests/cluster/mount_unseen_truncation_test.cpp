@@ -2,6 +2,7 @@
 #include <future>
 #include <thread>
 
+#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/proxied_mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -108,6 +109,21 @@ TEST_F(MountUnseenTruncationTest, OwnTruncationCausesNoLaterEviction) {
   unsigned char page_flags = 0;
   ASSERT_EQ(get_errno(mincore(mapping.get_address(), 5, &page_flags)), 0);
   EXPECT_EQ(page_flags & 1, 1);
+}
+
+using KnownIssueUnseenTruncationTest = ProxiedMountTest;
+
+TEST_F(KnownIssueUnseenTruncationTest, SynchronousWriteFailsAfterATruncationDuringItsOutage) {
+  write_text_file(a / "out", "empty");
+  const FileDescriptor file = open_file(a / "out", O_WRONLY | O_SYNC);
+  proxy->discard_frames([](const ClusterProxy::Frame& frame) {
+    return frame.envelope.request().mutation().has_write();
+  });
+  auto error = std::async(std::launch::async, [&] { return try_write(file, "first"); });
+  EXPECT_EQ(error.wait_for(std::chrono::seconds(6)), std::future_status::timeout);
+  std::filesystem::resize_file(b / "out", 0);
+  proxy->heal();
+  expect_known_race(error.get() == EIO, "a write that could follow the truncation is refused");
 }
 
 }  // namespace
