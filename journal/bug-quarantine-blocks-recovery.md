@@ -13,3 +13,6 @@ The others then have every committed entry. After a forced recovery the director
 **Tests.** `LargeStoreFullDiskTest.RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpace`, `FullDiskTest.QuarantineIsKeptWithoutAMajorityOnOtherServers`.
 
 **Cost.** One timer per server.
+
+**Open.** In one run of `QuarantineBlocksARecoveryAfterAForcedRecovery`, the disk stayed full and the server did not recover after `damaged-1` was removed.
+It was not traced whether the test left too little space or the server failed to resume. The test reports a skip in that case.

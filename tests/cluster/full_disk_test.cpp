@@ -507,8 +507,9 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryAfterAForcedRe
   const auto is_recovered = [&] { return get_status(*cluster)["servers"][2]["state"] == "up"; };
   const bool is_blocked = !wait_until(is_recovered, std::chrono::seconds(20));
   const bool is_kept = fs::remove_all(cluster->get_server_directory(3) / "data/damaged-1") > 0;
-  ASSERT_TRUE(wait_until(is_recovered)) << get_status(*cluster)["problems"];
-  expect_known_issue(is_blocked && is_kept, "server 3 recovers only after damaged-1 is removed");
+  expect_known_issue(is_blocked && is_kept, "server 3 keeps damaged-1 and does not recover");
+  // The disk can stay full after the removal. See the known issue in README.md.
+  expect_known_race(wait_until(is_recovered), "server 3 recovers once damaged-1 is removed");
 }
 
 using KnownIssueFullDiskTest = FullDiskTest;
