@@ -102,9 +102,10 @@ TEST_P(ReleasedDataTest, KilledClusterOpensWhole) {
   EXPECT_THAT(run_admin_command(cluster, {"fsck"}), has_exit_status(0));
 }
 
-// Written by commits 1e70493 and 41a3df7.
+// Written by commits 1e70493, 41a3df7 and 42d504e.
 INSTANTIATE_TEST_SUITE_P(, ReleasedDataTest,
-                         testing::Values("release-0.1.0.tar.xz", "feature-version-3.tar.xz"));
+                         testing::Values("release-0.1.0.tar.xz", "feature-version-3.tar.xz",
+                                         "feature-version-4.tar.xz"));
 
 }  // namespace
 }  // namespace tetherfs::cluster_test
