@@ -38,6 +38,8 @@ enum class Error : std::uint32_t {
   kSnapshotLost = 24,   // The servers no longer have the state that a listing began to show.
   kWriteLost = 25,      // A client has lost a write to the file, which is therefore not published.
   kWritesPending = 26,  // A client has buffered writes to the file and does not store them.
+  kWriterRevoked = 27,  // This client was silent while another needed the file, and lost writes.
+  kFileAbandoned = 28,  // A revoked writer may have left the file partial, so it is not published.
 
   // The library retries the following errors and never returns them.
   kNotLeader = 100,

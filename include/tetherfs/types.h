@@ -60,6 +60,9 @@ struct Attributes {
   Timestamp change_time;              // Strictly increases with every change to the object.
   std::uint64_t allocated_bytes = 0;  // The size without holes.
   std::uint64_t device = 0;           // The dev_t of a device file.
+  // Differs whenever a file's size or bytes differ. Compare it only for equality.
+  std::uint64_t content_version = 0;
+  bool has_writers = false;  // A client may hold unstored bytes of the file.
 
   bool operator==(const Attributes&) const = default;
 };

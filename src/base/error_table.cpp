@@ -41,6 +41,8 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kSnapshotLost, EIO, "the snapshot of the listing is no longer available"},
     {Error::kWriteLost, EIO, "a write to the file was lost"},
     {Error::kWritesPending, EIO, "a client has not stored its writes to the file"},
+    {Error::kWriterRevoked, EIO, "this client's registration as a writer was revoked"},
+    {Error::kFileAbandoned, EIO, "an unresponsive writer may have left the file incomplete"},
     {Error::kNotLeader, EIO, "server is not the leader", RetryClass::kNotApplied},
     {Error::kOverloaded, EIO, "server is overloaded", RetryClass::kNotApplied},
     {Error::kInterrupted, EIO, "request interrupted", RetryClass::kMaybeApplied},

@@ -36,11 +36,15 @@ enum class Feature : std::uint32_t {
   kForwardedExpiry = 4,       // A forwarding server converts Request.expiry_milliseconds.
   kCheckedNamedRead = 4,      // A ReadRequest that requires a name always checks permission.
   kRemovedDirectoryParent = 4,  // A removed directory keeps ObjectRecord.parent.
+  kRegisteredWriters = 5,       // writer.proto, and the content versions of files.
+  kLockExpiryOnConflict = 5,    // A lapsed lock lease ends only when another client needs it.
+  kHistoryIds = 5,              // The random id and the parent chain of each history.
+  kDataDisks = 5,               // The disk records of the cluster map.
 };
 
 // The range of ClusterMap.feature_version that this release supports.
 inline constexpr std::uint32_t kMinFeatureVersion = 1;
-inline constexpr std::uint32_t kMaxFeatureVersion = 4;
+inline constexpr std::uint32_t kMaxFeatureVersion = 5;
 
 // A leader checks this before it proposes a command that needs `feature`. The result never changes
 // from true to false. Applying a command must not depend on it.
