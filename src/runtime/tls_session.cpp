@@ -142,6 +142,7 @@ void TlsSession::set_record_buffers_retained(bool is_retained) {
 void TlsSession::advance_handshake() {
   if (!ssl_) create_ssl();
   handshake_bytes_ += input_.size();
+  ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
   if (result != 1) {
     handle_error(result);
@@ -190,7 +191,8 @@ int TlsSession::check_certificate(X509& certificate) {
   return X509_V_OK;
 }
 
-// Each failure empties the thread's error queue, which SSL_get_error requires.
+// SSL_get_error requires that the thread's error queue was empty before the failed call. Other
+// users of OpenSSL on this thread may have left errors there.
 void TlsSession::handle_error(int result) {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ && input_.empty()) return;
   state_ = State::kFailed;
@@ -205,6 +207,7 @@ void TlsSession::handle_error(int result) {
 bool TlsSession::has_input() const { return !input_.empty() || SSL_pending(ssl_.get()) > 0; }
 
 std::size_t TlsSession::decrypt(std::span<char> space) {
+  ERR_clear_error();
   std::size_t total_bytes = 0;
   while (total_bytes < space.size() && has_input()) {
     std::size_t byte_count = 0;
@@ -221,6 +224,7 @@ std::size_t TlsSession::decrypt(std::span<char> space) {
 
 void TlsSession::encrypt(std::string_view plaintext) {
   if (plaintext.empty() || state_ == State::kFailed) return;
+  ERR_clear_error();
   const std::size_t new_record_count = (plaintext.size() - 1) / kMaxRecordBytes + 1;
   if (record_count_ >= records_per_traffic_key_) {
     record_count_ = 0;

@@ -46,6 +46,8 @@ rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& options
   constexpr double kFilterBitsPerKey = 10;
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(options.block_cache_bytes);
+  // A newer library's defaults could write tables that an older one rejects as corrupt.
+  table.format_version = 5;
   table.checksum = rocksdb::kXXH3;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kFilterBitsPerKey));
   table.whole_key_filtering = false;  // Cells are read by scans of their rows.
@@ -88,10 +90,10 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   return database;
 }
 
-// A damaged footer can name an unknown checksum or compression, and a damaged CURRENT a missing
-// file.
+// A damaged CURRENT can name a missing file. NotSupported is no damage: RocksDB returns it for a
+// block that has passed its checksum and needs a compression that this build lacks.
 bool is_damage(const rocksdb::Status& status) {
-  return status.IsCorruption() || status.IsNotSupported() || status.IsPathNotFound();
+  return status.IsCorruption() || status.IsPathNotFound();
 }
 
 void check_status(const rocksdb::DB& database, const rocksdb::Status& status,
@@ -123,7 +125,8 @@ void scan_range(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   options.iterate_upper_bound = &end_key;
   options.auto_prefix_mode = true;  // Uses the prefix filter if the range is within one prefix.
   // Otherwise RocksDB before 8.5.2 drops some read errors and reports a short scan as complete.
-  // See journal/store-damage.md.
+  // The only effect is that erased keys may show, which KeyValueStore's contract permits. See
+  // journal/store-damage.md.
   options.ignore_range_deletions = true;
   const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
   for (iterator->Seek(first_key); iterator->Valid(); iterator->Next()) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include <gmock/gmock.h>
+#include <openssl/err.h>
 
 #include "unit/runtime/test_keys.h"
 
@@ -57,6 +58,18 @@ TEST_F(TlsSessionTest, CiphertextHidesThePlaintextAndDetectsAChange) {
   transfer_bytes(ciphertext, acceptor);
   EXPECT_EQ(decrypt_all(acceptor), "");
   EXPECT_EQ(acceptor.get_state(), State::kFailed);
+}
+
+TEST_F(TlsSessionTest, PartialRecordIsNoFailureAfterAnUnrelatedOpenSslError) {
+  TlsSession opener(keys.create_context(), Side::kOpener);
+  run_handshake(opener, acceptor);
+  opener.encrypt("message");
+  ERR_raise(ERR_LIB_PEM, ERR_R_PASSED_INVALID_ARGUMENT);
+  transfer_bytes(opener.get_output().substr(0, 8), acceptor);
+  EXPECT_EQ(decrypt_all(acceptor), "");
+  EXPECT_EQ(acceptor.get_state(), State::kEstablished);
+  transfer_bytes(opener.get_output().substr(8), acceptor);
+  EXPECT_EQ(decrypt_all(acceptor), "message");
 }
 
 TEST_F(TlsSessionTest, DataSurvivesChangesOfTheTrafficKey) {
