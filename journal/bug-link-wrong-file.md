@@ -36,3 +36,20 @@ A later tester (a model) found that `AT_SYMLINK_FOLLOW` could then link a symbol
 The upcalls of `open(O_PATH)` and `linkat` equal those of `link`. So a caller that `/proc` does not show (another PID namespace, io_uring)
 gets `ESTALE` if its source is replaced twice during the call. `KnownIssueLinkRaceTest` expects that for such a caller,
 and 180 of its 240 calls got it in one run.
+
+## The daemon no longer links a replacement
+
+A tester (a model) showed that the lookup of the replacement is itself wrong. The kernel had resolved the source's parent earlier. If another
+client moved that parent and then replaced the source, `link` returned 0 for a file that never had the source path: 10 times in 10.
+
+The rule is now that the daemon repeats a request only with the same object ids. A stale source gives `ESTALE`, and the kernel repeats both
+walks once. That deleted `link_replacement`, the daemon's copy of each call's lookups, and the read of `/proc`. No other mutation looked a
+name up again: the lookups that remain answer a `LOOKUP`, prefetch, or move dentries.
+
+| Rejected | Reason |
+| --- | --- |
+| Link the old file although it has no name | A handle that was stale would work again |
+| Confirm every component of both paths, then link the replacement | It copies the kernel's walk, with symbolic links, mounts and permissions, and needs a thread id |
+| Delay the replacement while the kernel repeats the call | Every removal would have to check a new kind of lease, for a case that has a clear error |
+
+The cost is `ESTALE` for every caller whose source is replaced twice during one call, as callers in another PID namespace already got.

@@ -34,23 +34,26 @@ TEST_F(MountCallStateTest, LinkOfADescriptorAfterALostRaceLinksNoOtherFile) {
   EXPECT_EQ(try_link(file, a / "locked/target"), ENOENT);
 }
 
-TEST_F(MountCallStateTest, LinkSucceedsWhileItsSourceIsReplacedWithOtherFileTypes) {
+TEST_F(MountCallStateTest, LinkOfAReplacedSourceLinksItsReplacementOfAnotherFileType) {
   write_text_file(b / "source", "");
-  fs::create_directory_symlink(".", b / "self");
-  const auto client = create_client(*cluster);
-  const std::jthread file_writer = start_loop([&] {
-    EXPECT_TRUE(client->create_file(kRootId, "file"));
-    EXPECT_TRUE(client->rename(kRootId, "file", kRootId, "source"));
-  });
-  const std::jthread fifo_writer = start_loop([&] {
-    EXPECT_TRUE(client->create_special_file(kRootId, "fifo", {.type = ObjectType::kFifo}));
-    EXPECT_TRUE(client->rename(kRootId, "fifo", kRootId, "source"));
-  });
-  for (int round = 0; round < 200; ++round) {
-    const int flags = round % 2 == 0 ? 0 : AT_SYMLINK_FOLLOW;
-    ASSERT_EQ(try_link(a / "source", a / "self" / std::to_string(round), flags), 0)
-        << "round " << round;
-  }
+  ASSERT_EQ(get_errno(mkfifo((b / "fifo").c_str(), S_IRWXU)), 0);
+  run_with_overtaking_change([&] { EXPECT_EQ(try_link(a / "source", a / "locked/target"), 0); },
+                             [&] { fs::rename(b / "fifo", b / "source"); });
+
+  EXPECT_TRUE(fs::is_fifo(a / "locked/target"));
+}
+
+TEST_F(MountCallStateTest, LinkNeverLinksAFileThatReplacedItsSourceAfterAnAncestorMoved) {
+  create_directories({"job"});
+  for (const char* name : {"job/source", "replacement"}) write_text_file(b / name, name);
+  run_with_overtaking_change(
+      [&] { EXPECT_EQ(try_link(a / "job/source", a / "locked/target"), ENOENT); },
+      [&] {
+        fs::rename(b / "job", b / "moved");
+        fs::rename(b / "replacement", b / "moved/source");
+      });
+
+  EXPECT_EQ(try_stat(b / "locked/target"), ENOENT);
 }
 
 TEST_F(MountCallStateTest, LinkThatFollowsSymlinksNeverLinksOne) {

@@ -1,13 +1,13 @@
 // Another client changes a name between the kernel's lookup and the mutation that follows it.
 #include <unistd.h>
 
+#include <atomic>
 #include <thread>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "cluster/cluster_access.h"
-#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/mount_fixture.h"
 
@@ -71,55 +71,36 @@ TEST_P(MountOperandRaceTest, ConcurrentRenamesOntoOneFileNameAllSucceed) {
   });
 }
 
-class MountLinkRaceTest : public MountTest {
- protected:
-  // Returns the errno value of each link(2).
-  [[nodiscard]] std::vector<int> link_replaced_source() const {
-    const auto client = create_client(*cluster);
-    get_value(client->create_file(kRootId, "source"));
-    const auto replace_source = [&](const std::stop_token& stop, const std::string& name) {
-      while (!stop.stop_requested()) {
-        ASSERT_TRUE(client->create_file(kRootId, name));
-        ASSERT_TRUE(client->rename(kRootId, name, kRootId, "source"));
-      }
-    };
-    const std::jthread first_writer(replace_source, "first");
-    const std::jthread second_writer(replace_source, "second");
-    // The daemon cannot tell concurrent callers apart from another PID namespace.
-    const std::jthread reader([&](const std::stop_token& stop) {
-      while (pid_namespace == PidNamespace::kShared && !stop.stop_requested()) {
-        const FileDescriptor file = open_file(a / "source", O_RDONLY);
-        struct stat status{};
-        for (int count = 0; count < 10; ++count)
-          ASSERT_EQ(get_errno(fstat(file.get(), &status)), 0);
-      }
-    });
-    std::vector<int> errors;
-    for (int round = 0; round < 4 * kRoundCount; ++round) {
-      const fs::path target = a / std::to_string(round);
-      const int error = get_errno(link((a / "source").c_str(), target.c_str()));
-      EXPECT_EQ(try_stat(target), error == 0 ? 0 : ENOENT) << "round " << round;
-      errors.push_back(error);
+// The kernel repeats a call once, so only two replacements during one call may fail it.
+TEST_P(MountOperandRaceTest, LinkIsStaleOnlyIfItsSourceNameIsReplacedTwice) {
+  const auto client = create_client(*cluster);
+  get_value(client->create_file(kRootId, "source"));
+  std::atomic<int> started_count = 0;
+  std::atomic<int> finished_count = 0;
+  const std::jthread writer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ASSERT_TRUE(client->create_file(kRootId, "new"));
+      ++started_count;
+      ASSERT_TRUE(client->rename(kRootId, "new", kRootId, "source"));
+      ++finished_count;
     }
-    return errors;
+  });
+  // The daemon cannot tell concurrent callers apart from another PID namespace.
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (pid_namespace == PidNamespace::kShared && !stop.stop_requested()) {
+      const FileDescriptor file = open_file(a / "source", O_RDONLY);
+      struct stat status{};
+      for (int count = 0; count < 10; ++count) ASSERT_EQ(get_errno(fstat(file.get(), &status)), 0);
+    }
+  });
+  for (int round = 0; round < 4 * kRoundCount; ++round) {
+    const fs::path target = a / std::to_string(round);
+    const int earlier_count = finished_count;
+    const int error = get_errno(link((a / "source").c_str(), target.c_str()));
+    const bool may_be_stale = started_count - earlier_count >= 2;
+    ASSERT_THAT(error, testing::AnyOf(0, may_be_stale ? ESTALE : 0)) << "round " << round;
+    ASSERT_EQ(try_stat(target), error == 0 ? 0 : ENOENT) << "round " << round;
   }
-};
-
-TEST_F(MountLinkRaceTest, LinkSucceedsWhileItsSourceNameIsReplaced) {
-  EXPECT_THAT(link_replaced_source(), testing::Each(0));
-}
-
-class KnownIssueLinkRaceTest : public MountLinkRaceTest {
- protected:
-  KnownIssueLinkRaceTest() { pid_namespace = PidNamespace::kOwn; }
-};
-
-// Without a thread id, the source may be a descriptor, whose replacement must not be linked.
-TEST_F(KnownIssueLinkRaceTest, LinkIsStaleIfItsSourceNameIsReplacedTwice) {
-  const std::vector<int> errors = link_replaced_source();
-  ASSERT_THAT(errors, testing::Each(testing::AnyOf(0, ESTALE)));
-  ASSERT_THAT(errors, testing::Contains(0));
-  expect_known_race(std::ranges::count(errors, ESTALE) > 0, "link gives ESTALE");
 }
 
 TEST_P(MountOperandRaceTest, LinkOfADescriptorNeverLinksTheFileThatReplacedIt) {

@@ -246,7 +246,7 @@ TEST_F(MountPermissionTest, LinkChecksEachFileThatReplacesItsSource) {
     for (int round = 0; round < 240; ++round) {
       const fs::path target = a / std::to_string(round);
       const int result = get_errno(link((a / "source").c_str(), target.c_str()));
-      if (are_links_protected && result == EPERM) continue;
+      if (result == ESTALE || (are_links_protected && result == EPERM)) continue;
       ASSERT_EQ(result, 0) << "round " << round;
       ASSERT_TRUE(!are_links_protected || (get_stat(target).st_mode & S_IWOTH) != 0);
     }

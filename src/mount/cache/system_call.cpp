@@ -156,13 +156,6 @@ class ProcFileCache {
 
 }  // namespace
 
-bool SystemCall::is_link_of_name() const {
-#ifdef SYS_link
-  if (number == SYS_link) return true;
-#endif
-  return number == SYS_linkat && static_cast<int>(arguments[4]) == 0;
-}
-
 bool SystemCall::is_replacing_rename() const {
   return is_rename && (number != SYS_renameat2 || static_cast<int>(arguments[4]) == 0);
 }

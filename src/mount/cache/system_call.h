@@ -19,8 +19,6 @@ struct SystemCall {
   [[nodiscard]] bool may_be_rename() const {
     return is_rename || (may_return_attributes && !is_lock_free);
   }
-  // True only for a link(2) whose source cannot be a descriptor.
-  [[nodiscard]] bool is_link_of_name() const;
   // True only for a rename(2) without flags.
   [[nodiscard]] bool is_replacing_rename() const;
   [[nodiscard]] bool is_chown() const;

@@ -3,7 +3,6 @@
 
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
-#include "mount/threads/current_call.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -47,54 +46,22 @@ Task<Result<Attributes>> link_node(const Upcall& upcall, fuse_ino_t node, Object
   co_return co_await state.client.create_link(context, id, directory, name);
 }
 
-// Links the object that now has the name of `source`, which has lost its last name. Each further
-// attempt needs another replacement of that name.
-Task<Reply> link_replacement(const Upcall& upcall, OperandTracker::Lookup source,
-                             ObjectId directory, const std::string& name, bool may_follow_symlink) {
-  Client& client = upcall.get_client();
-  const Context context = upcall.get_context();
-  for (ObjectId stale_object = source.object.id;;) {
-    const auto object =
-        co_await client.lookup(context, get_directory(upcall, source.entry), source.entry.name);
-    if (!object) co_return to_entry_error(object.error());
-    if (object->id == stale_object) co_return Error::kNotFound;  // `directory` was removed.
-    if (object->type == ObjectType::kDirectory) co_return Error::kNotPermitted;
-    // Only the kernel can resolve it.
-    if (may_follow_symlink && object->type == ObjectType::kSymlink) co_return Error::kStale;
-    stale_object = object->id;
-    const auto permitted = co_await check_link_permission(client, context, *object);
-    if (permitted.has_error(Error::kStale)) continue;
-    if (!permitted) co_return permitted.error();
-    const auto linked = co_await client.create_link(context, object->id, directory, name);
-    if (linked.has_error(Error::kStale)) continue;
-    if (!linked || linked->type == source.object.type) co_return upcall.make_mutation_reply(linked);
-    // The kernel refuses a reply with another file type. It looks the entry up before any use.
-    co_return upcall.make_entry(source.object,
-                                upcall.get_state().nodes.add_alias(source.object.id));
-  }
-}
-
-// If `node` has lost its last name, its replacement is linked only for a caller that is known to
-// have passed a name, and not a descriptor. Where the flags of linkat(2) allow both, ESTALE makes
-// the kernel repeat the call once, and only a name is then looked up again.
+// Only the kernel may resolve the operands again. A lookup under a parent that it resolved earlier
+// could find a file that never had the source path. ESTALE makes it repeat the call, once.
 Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std::string name) {
-  OperandTracker& operands = upcall.get_state().operands;
-  const ObjectId object = upcall.get_state().nodes.get_object(node);
-  const auto [source, refused_object] = operands.start_link(upcall.get_thread(), object);
+  MountState& state = upcall.get_state();
+  const ObjectId object = state.nodes.get_object(node);
+  const bool was_refused = state.operands.start_link(upcall.get_thread()) == object;
   const auto linked = co_await link_node(upcall, node, directory, name);
-  if (linked)
-    upcall.get_state().sizes.record_link_reply(to_underlying(object), node, upcall.get_thread());
-  if (!linked.has_error(Error::kStale) || refused_object == object) {
-    co_return upcall.make_mutation_reply(linked);
-  }
-  const SystemCall call = co_await wait_for_system_call(upcall);
-  const bool is_repetition = refused_object && call.signature != kUnknownSignature;
-  if (source && (call.is_link_of_name() || is_repetition)) {
-    co_return co_await link_replacement(upcall, *source, directory, name, !call.is_link_of_name());
-  }
-  operands.record_link_refusal(upcall.get_thread(), object);
-  bind_saved_state(upcall, call);
-  co_return Error::kStale;
+  if (linked) state.sizes.record_link_reply(to_underlying(object), node, upcall.get_thread());
+  // No lookup finds a refused object again, so the caller has passed its descriptor.
+  if (!linked.has_error(Error::kStale) || was_refused) co_return upcall.make_mutation_reply(linked);
+  const auto source = co_await state.client.get_attributes(upcall.get_context_without_groups(),
+                                                           object, Via::kHandle);
+  if (source) co_return Error::kNotFound;  // `directory` was removed.
+  if (source.has_error(Error::kStale))
+    state.operands.record_link_refusal(upcall.get_thread(), object);
+  co_return source.error();
 }
 
 }  // namespace

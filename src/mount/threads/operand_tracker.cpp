@@ -5,12 +5,6 @@
 #include "mount/threads/thread_tracker.h"
 
 namespace tetherfs::mount {
-namespace {
-
-// The source of a link, and two lookups of each of the 40 symbolic links that a path may have.
-constexpr std::size_t kMaxLookupCount = 81;
-
-}  // namespace
 
 bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
                                    const Result<Attributes>& object, bool is_repeated) {
@@ -28,12 +22,6 @@ bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
   state.has_alias = is_refused_entry && is_directory;
   state.last_entry = entry;
   state.last_object = object ? std::optional(*object) : std::nullopt;
-  if (object && !is_directory) {
-    std::vector<Lookup>& lookups = state.non_directories;
-    if (object->type != ObjectType::kSymlink) lookups.clear();
-    if (lookups.size() == kMaxLookupCount) lookups.erase(lookups.begin());
-    lookups.push_back({entry, *object});
-  }
   return state.has_alias;
 }
 
@@ -60,13 +48,8 @@ void OperandTracker::record_refusal(pid_t thread, NodeEntry entry) {
   threads_[thread].refused_entry = std::move(entry);
 }
 
-OperandTracker::Link OperandTracker::start_link(pid_t thread, ObjectId object) {
-  const Thread state = std::exchange(threads_[thread], {});
-  Link link{.refused_object = state.refused_link_source};
-  for (const Lookup& lookup : state.non_directories) {
-    if (lookup.object.id == object) link.source = lookup;
-  }
-  return link;
+std::optional<ObjectId> OperandTracker::start_link(pid_t thread) {
+  return std::exchange(threads_[thread], {}).refused_link_source;
 }
 
 void OperandTracker::record_link_refusal(pid_t thread, ObjectId object) {
@@ -74,8 +57,7 @@ void OperandTracker::record_link_refusal(pid_t thread, ObjectId object) {
 }
 
 bool OperandTracker::has_refusal(pid_t thread) {
-  const Thread& state = threads_[thread];
-  return state.refused_entry || state.refused_link_source;
+  return threads_[thread].refused_entry.has_value();
 }
 
 }  // namespace tetherfs::mount

@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <optional>
-#include <vector>
 
 #include "mount/node_table.h"
 #include "mount/threads/thread_map.h"
@@ -21,16 +20,6 @@ namespace tetherfs::mount {
 // mark affects no other caller, so it needs no condition and cannot be refused.
 class OperandTracker {
  public:
-  struct Lookup {
-    NodeEntry entry;
-    Attributes object;
-  };
-  struct Link {
-    // The thread's last lookup that found the source, since any refusal.
-    std::optional<Lookup> source;
-    std::optional<ObjectId> refused_object;
-  };
-
   // Call with the result of each LOOKUP. `is_repeated` is true if the previous upcall of `thread`
   // was a LOOKUP of `entry`, or if this one has already recorded a result. Returns true if the
   // reply must have a new alias.
@@ -48,8 +37,8 @@ class OperandTracker {
   // Call before that upcall is answered with ESTALE.
   void record_refusal(pid_t thread, NodeEntry entry);
 
-  // Call for each LINK of `object`.
-  [[nodiscard]] Link start_link(pid_t thread, ObjectId object);
+  // Call for each LINK. Returns the source of the thread's previous one, if that was refused.
+  [[nodiscard]] std::optional<ObjectId> start_link(pid_t thread);
   // Call before that upcall is answered with ESTALE.
   void record_link_refusal(pid_t thread, ObjectId object);
 
@@ -62,8 +51,6 @@ class OperandTracker {
     NodeEntry last_entry;
     std::optional<Attributes> last_object;  // Found at `last_entry`.
     bool has_alias = false;                 // The reply with `last_object` had a new alias.
-    // The last non-directory that ended a path, and the symbolic links found after it.
-    std::vector<Lookup> non_directories;
     std::optional<NodeEntry> refused_entry;
     bool may_have_ended = false;  // The last lookup failed or was of `refused_entry`.
     std::optional<ObjectId> refused_link_source;

@@ -1,6 +1,6 @@
 // One mount writes temporary files and renames each over the same name, sometimes before closing
 // it. Readers on all mounts must always find that name, and read one whole, current version.
-// Some read it through a hard link, which they must always be able to create.
+// Some read it through a hard link, which only two replacements during the call may refuse.
 
 #include <algorithm>
 #include <array>
@@ -55,7 +55,10 @@ class PublishRound final : public Round {
     MountCaller& caller = worker.caller;
     const Entry link{caller.get_top(), fmt::format("{}/link-{}", staging_directory_, worker.index)};
     const int minimum = bounds_.get_minimum();
-    caller.link(get_published_entry(caller), link);
+    if (caller.link(get_published_entry(caller), link, {ESTALE}) != 0) {
+      if (bounds_.get_maximum() >= minimum + 2) return;
+      get_log().report_violation("link gave ESTALE without two replacements", link.name);
+    }
     check_content(caller, link, minimum);
     caller.unlink(link);
   }
