@@ -1,0 +1,121 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "runtime/event_loop.h"
+#include "tetherfs/result.h"
+#include "tetherfs/task.h"
+#include "tetherfs/types.h"
+
+namespace tetherfs::vfs {
+
+// The FUSE node id of one of the kernel's inodes. A file can have several.
+using NodeId = std::uint64_t;
+// 0 stands for every thread outside the daemon's PID namespace.
+using ThreadId = std::int32_t;
+
+struct KernelFeatures {
+  std::uint64_t page_bytes = 4096;
+  // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6: a descriptor with direct I/O permits MAP_SHARED.
+  bool has_direct_mmap = false;
+  // The memory for copies of the pages that a process may modify.
+  std::size_t max_baseline_bytes = SIZE_MAX;
+};
+
+enum class PagePresence : std::uint8_t { kAbsent, kPresent, kUnknown };
+
+enum class CallType : std::uint8_t {
+  kUnknown,
+  kAsyncIo,  // io_submit(2) or io_uring_enter(2).
+  kOther,
+};
+
+// Its destruction releases the kernel's lock of an inode (i_rwsem).
+class InodeLock {
+ public:
+  virtual ~InodeLock() = default;
+};
+
+// What the daemon can do to the kernel's inodes of regular files, and learn about its callers,
+// apart from replying. The mount implements it with notifications and with system calls on its own
+// mount, and the simulator with a model. Of the upcalls that those calls cause, only LOOKUP,
+// GETATTR and write-backs reach the FileSystem, the first two with Caller::is_daemon.
+//
+// Call it on the event loop. Each Task may be destroyed at any time, and its effect may still
+// follow. An inode is "unreachable" if the daemon cannot open it, as in a covered mount. The
+// descriptors of `caller` are then another way to reach it.
+class Kernel {
+ public:
+  virtual ~Kernel() = default;
+
+  [[nodiscard]] virtual KernelFeatures get_features() const = 0;
+
+  // Notifications. They need no descriptor, and do nothing if the kernel has no such inode. Each
+  // advances attr_version, so the kernel discards the attributes in the reply to each GETATTR and
+  // LOOKUP that it has already sent.
+
+  // FUSE_NOTIFY_INVAL_INODE with offset -1. Takes effect before it returns.
+  virtual void discard_replies(NodeId node) = 0;
+  // FUSE_NOTIFY_INVAL_INODE: invalidate_inode_pages2_range. Waits for each page's lock, writes the
+  // page back if it is modified, and removes it from the cache even if it is referenced. A `length`
+  // of 0 extends to the end.
+  virtual Task<void> evict_pages(NodeId node, std::uint64_t offset, std::uint64_t length) = 0;
+  // FUSE_NOTIFY_STORE of an unreadable byte: fuse_write_update_attr. Raises i_size to `size` if it
+  // is lower, also under FUSE_I_SIZE_UNSTABLE, and changes no page. Returns once it has done so,
+  // without waiting for a page. May leave a last page that is not up to date.
+  virtual Task<void> raise_size(NodeId node, std::uint64_t size) = 0;
+
+  // System calls of the daemon's own threads.
+
+  // POSIX_FADV_DONTNEED for the page at `offset`, which skips it if it is locked, modified, mapped
+  // or referenced. Then cachestat(2), for which a locked page is present. The result is kUnknown
+  // for an unreachable inode. Before Linux 6.5, it is kPresent for an up-to-date page and otherwise
+  // kUnknown.
+  virtual Task<PagePresence> try_evict_page(NodeId node, std::uint64_t offset) = 0;
+  // statx(2), whose GETATTR gets FileSystem::get_recorded_size and bypasses every other rule.
+  // Succeeds as soon as i_size is at most `size`. Fails with Error::kWouldBlock if it is not, and
+  // with Error::kStale for an unreachable inode. Calls `on_finished` in every case, once the statx
+  // has returned: that can be later, because truncate_pagecache waits for locked pages.
+  virtual Task<Result<void>> lower_size(NodeId node, std::uint64_t size, ThreadId caller,
+                                        runtime::Callback on_finished) = 0;
+  // fchownat(2) without changes, whose SETATTR is refused when the result is destroyed. Waits for
+  // the lock. Returns null for an unreachable inode.
+  virtual Task<std::unique_ptr<InodeLock>> lock_inode(NodeId node, ThreadId caller) = 0;
+  // sync_file_range(2): starts the write-back of all modified pages, in large WRITEs.
+  virtual Task<void> start_write_back(NodeId node) = 0;
+  // fsync(2): also waits for those WRITEs and for the inode's lock. Returns false for an
+  // unreachable inode.
+  virtual Task<bool> store_pages(NodeId node) = 0;
+
+  // Callers
+
+  // False for thread 0, and if /proc is that of another PID namespace.
+  [[nodiscard]] virtual bool can_observe(ThreadId thread) const = 0;
+  // Waits until each of `threads` has received its replies and has then slept, exited, or used far
+  // more CPU time than a section of kernel code without a sleep takes. Returns those that slept.
+  virtual Task<std::vector<ThreadId>> wait_for_threads(std::vector<ThreadId> threads) = 0;
+  // Like wait_for_threads. Returns false if `thread` may be waiting for a page in a system call.
+  virtual Task<bool> wait_for_return(ThreadId thread) = 0;
+
+  // For each of these, `thread` waits for the reply to an upcall.
+
+  virtual Task<CallType> identify_call(ThreadId thread) = 0;
+  // Returns `descriptor_flags` with the RWF_APPEND or RWF_NOAPPEND of the write to `file` applied
+  // to O_APPEND, or nothing if the flags of the call are unknown.
+  virtual Task<std::optional<int>> read_write_flags(ThreadId thread, ObjectId file,
+                                                    int descriptor_flags) = 0;
+  // The kernel pins the buffer of a direct READ, and copies the reply into those pages even if they
+  // have been evicted from a mapped file. Stores `data`, the bytes of `file` at `offset`, in the
+  // parts of the buffer that lie in shared mappings, if the call can be identified.
+  // `has_modifiable_pages` is false if no page of this mount can be such a part.
+  virtual Task<Result<void>> copy_to_mapped_buffer(ThreadId thread, ObjectId file,
+                                                   std::uint64_t offset, std::string_view data,
+                                                   bool has_modifiable_pages) = 0;
+};
+
+}  // namespace tetherfs::vfs

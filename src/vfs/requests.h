@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "tetherfs/types.h"
+#include "vfs/kernel.h"
+
+// The arguments of upcalls, without libfuse's types.
+namespace tetherfs::vfs {
+
+struct Caller {
+  ThreadId thread = 0;
+  bool is_daemon = false;  // One of the daemon's own threads. Its upcalls wait for no resize.
+};
+
+struct ReadRequest {
+  ThreadId thread = 0;
+  std::uint64_t offset = 0;
+  std::uint32_t length = 0;
+  int flags = 0;             // Those of open(2) that the description has now.
+  bool fills_pages = false;  // Otherwise the kernel copies the reply into a process's buffer.
+};
+
+struct WriteRequest {
+  ThreadId thread = 0;
+  std::uint64_t offset = 0;  // For an append, the kernel's i_size when the write(2) began.
+  std::string data;
+  int flags = 0;               // As in ReadRequest. RWF_DSYNC appears here, RWF_APPEND does not.
+  bool is_write_back = false;  // FUSE_WRITE_CACHE: whole modified pages, cut at i_size.
+};
+
+struct AllocateRequest {
+  ThreadId thread = 0;
+  int mode = 0;  // That of fallocate(2).
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+}  // namespace tetherfs::vfs
