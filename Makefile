@@ -17,7 +17,7 @@ PRESET_TESTS = test-release test-planted test-asan test-tsan
 
 # Each step uses JOBS cores by itself.
 .NOTPARALLEL:
-.PHONY: black-box build demo test test-large-models lint format clean test-packages $(PRESET_TESTS)
+.PHONY: black-box build demo test test-debian-kernel test-large-models lint format clean test-packages $(PRESET_TESTS)
 
 build:
 	@scripts/install_packages.sh build
@@ -44,6 +44,13 @@ $(PRESET_TESTS): test-%: test-packages
 	cmake --preset $* -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
 	cmake --build build/$* -j $(JOBS) --target $(TARGETS_$*)
 	ctest --test-dir build/$* -j $(JOBS) -L '$(LABELS_$*)' --no-tests=error --output-on-failure
+
+# The kernel contract tests and the main mount tests, on Debian's kernel under software emulation.
+test-debian-kernel:
+	@scripts/install_packages.sh emulation
+	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
+	cmake --build build/release -j $(JOBS) --target cluster_test kernel_contract_test
+	scripts/test_on_debian_kernel.sh build/release
 
 # The SPIN models with larger bounds. Each search takes up to several minutes and gigabytes.
 test-large-models: test-packages

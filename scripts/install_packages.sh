@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Usage: install_packages.sh build|test
+# Usage: install_packages.sh build|test|emulation
 # Installs those Debian 12 packages for building, or for building and testing, that are missing.
+# "emulation" adds those that test_on_debian_kernel.sh needs.
 set -euo pipefail
 
 packages=(
@@ -11,6 +12,9 @@ packages=(
 )
 case "${1:-}" in
   build) ;;
+  emulation)
+    packages+=(busybox-static cpio qemu-system-x86)
+    ;&
   test)
     packages+=(
       binutils clang-format-19 clang-tidy-22 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
@@ -19,7 +23,7 @@ case "${1:-}" in
     )
     ;;
   *)
-    echo "usage: $0 build|test" >&2
+    echo "usage: $0 build|test|emulation" >&2
     exit 2
     ;;
 esac

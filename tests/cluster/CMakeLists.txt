@@ -19,6 +19,24 @@ add_dependencies(cluster_test tetherfs)
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                      PROPERTIES LABELS cluster TIMEOUT 300 PROCESSORS 2)
 
+# The main mount tests run again with daemons that get the thread id 0 for every caller, except those
+# for what the daemon does with a caller's /proc directory.
+set(tests_of_identified_callers
+    MountInodeSizeTest.AppendFlagKeepsARemoteAppend
+    MountInodeSizeTest.NoAppendFlagOverwrites
+    MountInodeSizeTest.SeekInACoveredMountSeesARemoteTruncation
+    MountMappedStoreTest.ReadIntoAMappingSurvivesOpensOfTheMappedFile
+    MountPageCacheTest.PagesSurviveChangesOfMetadataButNotOfData
+    Sizes/MountFileTest.WritesContinueAfterARestartOfAllServers/*)
+file(STRINGS main_mount_tests.txt main_mount_tests REGEX "^[^#]")
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS main_mount_tests.txt)
+list(JOIN main_mount_tests ":" included_tests)
+list(JOIN tests_of_identified_callers ":" excluded_tests)
+gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
+                     TEST_PREFIX other_pid_namespace. TEST_FILTER ${included_tests}-${excluded_tests}
+                     PROPERTIES LABELS cluster TIMEOUT 300 PROCESSORS 2
+                     ENVIRONMENT TETHERFS_TEST_PID_NAMESPACE=own)
+
 file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cpp)
 foreach(source ${preload_sources})
   cmake_path(GET source STEM name)

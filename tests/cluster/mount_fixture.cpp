@@ -58,6 +58,15 @@ Process start_daemon(const Arguments& command, PidNamespace pid_namespace) {
 
 }  // namespace
 
+PidNamespace get_default_pid_namespace() {
+  const char* variable = std::getenv("TETHERFS_TEST_PID_NAMESPACE");
+  const std::string_view value = variable != nullptr ? variable : "shared";
+  if (value == "shared") return PidNamespace::kShared;
+  if (value == "own") return PidNamespace::kOwn;
+  throw std::invalid_argument(
+      fmt::format("TETHERFS_TEST_PID_NAMESPACE is '{}', expected 'own' or 'shared'", value));
+}
+
 std::optional<std::string> find_fuse_error() {
   const runtime::FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device.is_open()) return fmt::format("cannot open /dev/fuse: {}", std::strerror(errno));

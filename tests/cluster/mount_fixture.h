@@ -30,6 +30,10 @@ namespace tetherfs::cluster_test {
 // A daemon in a PID namespace of its own gets the thread id 0 for every caller.
 enum class PidNamespace : std::uint8_t { kShared, kOwn };
 
+// Returns kOwn if the environment variable TETHERFS_TEST_PID_NAMESPACE is "own". Throws
+// std::invalid_argument if it is set to anything but "own" or "shared".
+[[nodiscard]] PidNamespace get_default_pid_namespace();
+
 // A `tetherfs mount --foreground` process with a watchdog, on a new directory of the cluster's
 // scratch directory.
 class TestMount {
@@ -37,7 +41,7 @@ class TestMount {
   // Passes `options` to `tetherfs mount`, and returns when mounted. Throws std::runtime_error on
   // failure.
   TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options = {},
-            PidNamespace pid_namespace = PidNamespace::kShared);
+            PidNamespace pid_namespace = get_default_pid_namespace());
   TestMount(const TestMount&) = delete;
   TestMount& operator=(const TestMount&) = delete;
   // Unmounts, and fails the test unless the daemon exits with status 0 or was killed on purpose.
@@ -72,8 +76,9 @@ class MountTest : public testing::Test {
   std::optional<TestMount> mount_b;
   std::filesystem::path a;
   std::filesystem::path b;
-  PidNamespace pid_namespace = PidNamespace::kShared;  // Of both daemons. Set it before SetUp.
-  int server_count = 3;                                // Set it before SetUp.
+  PidNamespace pid_namespace =
+      get_default_pid_namespace();  // Of both daemons. Set it before SetUp.
+  int server_count = 3;             // Set it before SetUp.
 
  private:
   Arguments options_;

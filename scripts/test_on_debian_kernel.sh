@@ -1,0 +1,104 @@
+#!/usr/bin/env bash
+# Usage: test_on_debian_kernel.sh BUILD_DIRECTORY [GTEST_FILTER]
+# Boots Debian's own kernel under software emulation, once without and once with full preemption,
+# and runs the kernel contract tests and those cluster tests that match GTEST_FILTER, by default the
+# main data tests of the mount. The guest has no network, and reads this machine's files through a
+# read-only share. The kernel package is unpacked in BUILD_DIRECTORY, and is not installed.
+#
+# PREEMPTION_MODES lists the values of the kernel's preempt= parameter, and CPU_COUNT is the number
+# of the guest's processors.
+set -euo pipefail
+
+if (($# < 1 || $# > 2)); then
+  echo "usage: $0 BUILD_DIRECTORY [GTEST_FILTER]" >&2
+  exit 2
+fi
+build_directory=$(realpath "$1")
+filter=${2:-$(grep -v '^#' "$(dirname "$0")/../tests/cluster/main_mount_tests.txt" | paste -sd:)}
+cache_directory=$build_directory/debian-kernel
+timeout_seconds=3600
+
+# Sets kernel_directory.
+unpack_kernel() {
+  local package
+  package=$(apt-cache depends linux-image-amd64 | awk '$1 == "Depends:" { print $2; exit }')
+  if [[ -z $package ]]; then
+    echo "apt knows no package linux-image-amd64: run apt-get update on Debian for amd64" >&2
+    exit 1
+  fi
+  kernel_directory=$cache_directory/$package
+  [[ ! -d $kernel_directory ]] || return 0
+  (cd "$work_directory" && apt-get download --quiet "$package")
+  dpkg-deb --fsys-tarfile "$work_directory/$package"_*.deb |
+    tar --extract --one-top-level="$work_directory/kernel" --wildcards './boot/vmlinuz-*' \
+      '*/kernel/fs/fuse/*' '*/kernel/fs/9p/*' '*/kernel/fs/netfs/*' '*/kernel/fs/fscache/*' \
+      '*/kernel/net/9p/*' '*/kernel/drivers/virtio/*'
+  mv "$work_directory/kernel" "$kernel_directory"
+}
+
+create_initramfs() {
+  local root=$work_directory/root module
+  # In the order of their dependencies.
+  local modules=(virtio_ring virtio virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci
+    netfs fscache 9pnet 9pnet_virtio 9p fuse)
+  mkdir -p "$root/host"
+  cp /bin/busybox "$root"
+  for module in "${modules[@]}"; do
+    find "$kernel_directory" -name "$module.ko" -exec cp {} "$root" \;
+  done
+  cat >"$root/init" <<EOF
+#!/busybox sh
+for module in ${modules[*]}; do /busybox insmod /\$module.ko; done
+/busybox mount -t 9p -o ro,trans=virtio,cache=loose,msize=512000 host /host
+/busybox mount -t proc proc /host/proc
+/busybox mount -t sysfs sysfs /host/sys
+/busybox mount -t fusectl fusectl /host/sys/fs/fuse/connections
+/busybox mount -t devtmpfs devtmpfs /host/dev
+/busybox mount -t tmpfs tmpfs /host/run
+/busybox ln -s /proc/self/fd /host/dev/fd
+/busybox ip link set lo up
+/busybox cp /busybox /run_tests.sh /host/run
+exec /busybox switch_root /host /bin/bash /run/run_tests.sh
+EOF
+  cat >"$root/run_tests.sh" <<EOF
+export PATH=/usr/sbin:/usr/bin:/sbin:/bin TMPDIR=/run/tmp GTEST_COLOR=no
+mkdir -m 1777 /run/tmp
+ulimit -n 65536
+uname -a
+status=0
+${build_directory@Q}/kernel_contract_test || status=1
+${build_directory@Q}/cluster_test --gtest_filter=${filter@Q} || status=1
+echo "guest exit status \$status"
+/run/busybox poweroff -f
+EOF
+  chmod +x "$root/init"
+  (cd "$root" && find . | cpio --quiet --create --format=newc) >"$work_directory/initramfs"
+}
+
+# Fails unless the guest reports that all tests passed.
+run_guest() {
+  local log=$cache_directory/preempt-$1.log
+  timeout "$timeout_seconds" qemu-system-x86_64 -accel tcg,thread=multi -cpu max \
+    -smp "${CPU_COUNT:-4}" -m 4G -nic none -display none -monitor none -serial stdio -no-reboot \
+    -kernel "$kernel_directory"/boot/vmlinuz-* -initrd "$work_directory/initramfs" \
+    -append "console=ttyS0 quiet panic=-1 mitigations=off preempt=$1" \
+    -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
+    </dev/null | tee "$log"
+  grep -q '^guest exit status 0' "$log"
+}
+
+mkdir -p "$cache_directory"
+work_directory=$(mktemp -d "$cache_directory/work.XXXXXX")
+trap 'rm -rf "$work_directory"' EXIT
+unpack_kernel
+create_initramfs
+status=0
+for mode in ${PREEMPTION_MODES:-voluntary full}; do
+  if run_guest "$mode"; then
+    echo "preempt=$mode: passed"
+  else
+    echo "preempt=$mode: failed, see $cache_directory/preempt-$mode.log" >&2
+    status=1
+  fi
+done
+exit "$status"
