@@ -122,6 +122,11 @@ void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, Format
   if (is_formatted())
     throw SetupError(fmt::format("{}: the cluster is already formatted", path_.string()));
   options = apply_defaults(options, servers.size(), shard_count.value_or(kAssumedShardCount));
+  if (options.replica_count == 2) {
+    throw SetupError(
+        "--replicas is 2; expected 1 or 3 to 5, because a group of two stops if either server "
+        "fails");
+  }
   validate_partition_count(options, shard_count.value_or(kAssumedShardCount));
   proto::ClusterMap map = control::make_initial_map(
       servers, *options.replica_count, *options.partition_count, generate_parameters(options));

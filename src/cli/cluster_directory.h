@@ -42,8 +42,8 @@ inline constexpr std::uint32_t kDefaultOrphanGraceSeconds = 300;
 inline constexpr auto kFormatOptions = std::to_array<FormatOption>({
     {&FormatOptions::server_count, "servers", 1, control::kMaxServerCount,
      "Number of servers (default 3); a higher value later adds servers"},
-    {&FormatOptions::replica_count, "replicas", 1, 5,
-     "Replicas of each group, at most one per server (default 3)"},
+    {&FormatOptions::replica_count, "replicas", 1, control::kMaxReplicaCount,
+     "Replicas of each group, at most one per server; not 2 (default 3)"},
     {&FormatOptions::partition_count, "partitions", 1, kMaxPartitionCount,
      "Number of partitions (default: at least 8 per server and 1 per core)"},
     {&FormatOptions::object_number_bits, "object-number-bits", kMinObjectNumberBits,

@@ -250,6 +250,16 @@ Outcome readmit_server(proto::ClusterMap& map, const ServerInfo& request) {
   return std::nullopt;
 }
 
+// The planner adds replicas to groups below the count, and removes none from groups above it.
+Outcome raise_replica_count(proto::PlacementPolicy& policy, std::uint32_t replica_count) {
+  if (replica_count < policy.replica_count() || replica_count > kMaxReplicaCount) {
+    return Refusal{fmt::format("replica_count is {}; expected {} to {}, because it can only rise",
+                               replica_count, policy.replica_count(), kMaxReplicaCount)};
+  }
+  policy.set_replica_count(replica_count);
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
@@ -281,6 +291,8 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       }
       map.mutable_policy()->set_lost_server_seconds(request.lost_server_seconds());
       return std::nullopt;
+    case proto::MembershipRequest::kReplicaCount:
+      return raise_replica_count(*map.mutable_policy(), request.replica_count());
     case proto::MembershipRequest::kAreLeasesDisabled:
       set_leases_disabled(map, request.are_leases_disabled());
       return std::nullopt;

@@ -8,6 +8,7 @@
 namespace tetherfs::control {
 
 inline constexpr std::uint32_t kDefaultReplicaCount = 3;
+inline constexpr std::uint32_t kMaxReplicaCount = 5;
 inline constexpr std::uint32_t kDefaultLostServerSeconds = 60;
 inline constexpr std::uint32_t kMaxLostServerSeconds = 100'000'000;
 inline constexpr std::uint32_t kMaxServerCount = 1000;

@@ -295,7 +295,8 @@ TEST_F(KnownIssueForcedRecoveryTest, LostServersServeWhileNoOtherServerIsReachab
 }
 
 TEST(BackupRestoreTest, GroupOfTwoHealsAnEmptyDiskAfterAMoveAndARestart) {
-  RestorableCluster cluster(3, {"--partitions", "3", "--replicas", "2"});
+  RestorableCluster cluster(3, {"--partitions", "3", "--replicas", "1"});
+  cluster.convert_to_two_replicas();
   const SavedFiles files(cluster);
   cluster.expect_success({"remove-server", "3"});
   cluster.wait_until_settled();

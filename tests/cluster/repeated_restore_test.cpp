@@ -360,7 +360,7 @@ TEST(DiscardedMapTest, EmptyServerDoesNotDeleteTheGroupsOfARestoredNewerBackup) 
 }
 
 TEST(KnownIssueDiscardedMapTest, OneOfTwoControlReplicasNeverAdoptsAMapWithFewerGroups) {
-  RestorableCluster cluster(2, {"--partitions", "2", "--replicas", "2"});
+  RestorableCluster cluster(2, {"--partitions", "2"});
   cluster.stop();
   cluster.back_up_data({1, 2});
   cluster.start({"--servers", "3"});
@@ -417,7 +417,7 @@ TEST(KnownIssueDivergedLearnerTest, LearnerOfAForcedRecoveryIsNotRebuilt) {
 }
 
 TEST(KnownIssueDivergedVoterTest, OneOfTwoReplicasStopsItsGroups) {
-  RestorableCluster cluster(2, {"--partitions", "1", "--replicas", "2"});
+  RestorableCluster cluster(2, {"--partitions", "1"});
   const Arguments recovery = {"force-recovery", "--accept-data-loss"};
   cluster.stop();
   cluster.back_up_data({1, 2});

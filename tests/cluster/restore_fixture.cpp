@@ -2,9 +2,13 @@
 
 #include <utility>
 
+#include <absl/strings/str_replace.h>
+
+#include "base/ids.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
 #include "cluster/membership_fixture.h"
+#include "cluster/raw_connection.h"
 
 namespace tetherfs::cluster_test {
 
@@ -41,6 +45,22 @@ void RestorableCluster::set_feature_version(const std::vector<int>& servers,
     EXPECT_TRUE(wait_until(
         [&] { return read_stored_map(*this, server).feature_version() == feature_version; }));
   }
+}
+
+void RestorableCluster::convert_to_two_replicas() const {
+  proto::Request request;
+  request.set_group(to_underlying(kControlGroup));
+  request.mutable_change_membership()->set_replica_count(2);
+  RawConnection connection(*this, load_key(*this, get_directory() / "admin.key"));
+  ASSERT_EQ(connection.send_hello(), "");
+  ASSERT_TRUE(wait_until([&] {
+    return connection.send_request(request).value().change_membership().has_map() &&
+           read_stored_map(*this, 1).policy().replica_count() == 2;
+  }));
+  wait_until_settled();
+  const fs::path options_path = get_directory() / "cluster.toml";
+  write_text_file(options_path, absl::StrReplaceAll(read_text_file(options_path),
+                                                    {{"replicas = 1", "replicas = 2"}}));
 }
 
 void RestorableCluster::back_up_data(const std::vector<int>& servers) const {

@@ -25,6 +25,10 @@ class RestorableCluster : public TestCluster {
   // Restarts `servers` with `feature_version` in their configs, and waits until it is active.
   void set_feature_version(const std::vector<int>& servers, std::uint32_t feature_version) const;
 
+  // Turns a cluster of `--replicas 1` into one that an earlier release has formatted with
+  // `--replicas 2`.
+  void convert_to_two_replicas() const;
+
   // These two require stopped servers.
   void back_up_data(const std::vector<int>& servers) const;
   void restore_data(const std::vector<int>& servers) const;
