@@ -2,9 +2,13 @@ file(GLOB runtime_sources CONFIGURE_DEPENDS runtime/*.cpp)
 add_library(tetherfs_simulated_runtime STATIC ${runtime_sources})
 target_link_libraries(tetherfs_simulated_runtime PUBLIC tetherfs_runtime tetherfs_storage)
 
+file(GLOB kernel_sources CONFIGURE_DEPENDS kernel/*.cpp)
+add_library(tetherfs_kernel_model STATIC ${kernel_sources})
+target_link_libraries(tetherfs_kernel_model PUBLIC tetherfs_simulated_runtime)
+
 file(GLOB runtime_test_sources CONFIGURE_DEPENDS runtime_tests/*.cpp)
 add_executable(simulated_runtime_test ${runtime_test_sources})
-target_link_libraries(simulated_runtime_test PRIVATE tetherfs_simulated_runtime GTest::gmock
+target_link_libraries(simulated_runtime_test PRIVATE tetherfs_kernel_model GTest::gmock
                       GTest::gtest_main)
 add_dependencies(unit_tests simulated_runtime_test)
 gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit)
@@ -13,11 +17,11 @@ gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES L
 add_library(tetherfs_conflict_workload STATIC tree_hints.cpp workload.cpp workload_files.cpp)
 target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
 
-file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp mounts/*.cpp)
 list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload|workload_files)[.]cpp$")
 add_executable(tetherfs_simulator ${simulator_sources})
 target_link_libraries(tetherfs_simulator PRIVATE tetherfs_conflict_workload
-                      tetherfs_simulated_runtime tetherfs_verify)
+                      tetherfs_kernel_model tetherfs_verify tetherfs_vfs)
 if(NOT TETHERFS_SANITIZERS)
   target_link_libraries(tetherfs_simulator PRIVATE PkgConfig::jemalloc)
 endif()
