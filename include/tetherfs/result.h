@@ -33,13 +33,14 @@ enum class Error : std::uint32_t {
   kWouldBlock = 19,      // Another owner holds a conflicting file lock.
   kLockLost = 20,        // The file lock that guarded this call has expired.
   kTooManyLocks = 21,
-  kNoAttribute = 22,    // The object has no extended attribute with that name.
-  kCorrupt = 23,        // Every replica of the data fails its checksum.
-  kSnapshotLost = 24,   // The servers no longer have the state that a listing began to show.
-  kWriteLost = 25,      // A client has lost a write to the file, which is therefore not published.
-  kWritesPending = 26,  // A client has buffered writes to the file and does not store them.
-  kWriterRevoked = 27,  // This client was silent while another needed the file, and lost writes.
-  kFileAbandoned = 28,  // A revoked writer may have left the file partial, so it is not published.
+  kNoAttribute = 22,     // The object has no extended attribute with that name.
+  kCorrupt = 23,         // Every replica of the data fails its checksum.
+  kSnapshotLost = 24,    // The servers no longer have the state that a listing began to show.
+  kWriteLost = 25,       // A client has lost a write to the file, which is therefore not published.
+  kWritesPending = 26,   // A client has buffered writes to the file and does not store them.
+  kWriterRevoked = 27,   // This client was silent while another needed the file, and lost writes.
+  kFileAbandoned = 28,   // A revoked writer may have left the file partial, so it is not published.
+  kTooManyWriters = 29,  // The file has the maximum number of registered and revoked writers.
 
   // The library retries the following errors and never returns them.
   kNotLeader = 100,
@@ -48,6 +49,7 @@ enum class Error : std::uint32_t {
   kConflict = 103,       // The transaction attempt must release its intents and restart.
   kChunkExpired = 104,   // The chunk was collected. Upload it again, or read the extents again.
   kWritesOverdue = 105,  // As kWritesPending, and that client has stored nothing for 10 s.
+  kFlushRequired = 106,  // The mutation must first wait for the writers of a file.
 };
 
 // Returns a short lower-case description, such as "stale handle".

@@ -43,12 +43,14 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kWritesPending, EIO, "a client has not stored its writes to the file"},
     {Error::kWriterRevoked, EIO, "this client's registration as a writer was revoked"},
     {Error::kFileAbandoned, EIO, "an unresponsive writer may have left the file incomplete"},
+    {Error::kTooManyWriters, EIO, "too many clients are registered as writers of the file"},
     {Error::kNotLeader, EIO, "server is not the leader", RetryClass::kNotApplied},
     {Error::kOverloaded, EIO, "server is overloaded", RetryClass::kNotApplied},
     {Error::kInterrupted, EIO, "request interrupted", RetryClass::kMaybeApplied},
     {Error::kConflict, EIO, "transaction conflict"},
     {Error::kChunkExpired, EIO, "chunk was collected"},
     {Error::kWritesOverdue, EIO, "the buffered writes of a client are overdue"},
+    {Error::kFlushRequired, EIO, "the writers of the file are not flushed"},
 });
 
 // Returns the first row for an unknown error.

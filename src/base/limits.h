@@ -39,6 +39,9 @@ inline constexpr std::size_t kMaxXattrsPerObject = 250;
 
 // Disjoint ranges that one owner may lock in one file.
 inline constexpr int kMaxLockRangesPerOwner = 1024;
+// The registrations and abandoned marks of one file.
+inline constexpr std::uint32_t kMaxWritersPerFile = 16384;
+inline constexpr std::size_t kMaxHostFieldBytes = 255;
 
 // The mutations that a client sends to one partition, from its oldest one in progress on. The
 // partition stores at most this many of its replies.

@@ -156,6 +156,8 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
     case proto::PartitionCommand::kExpireLease:
       applied.unlocked_files = state.file_locks.expire(command.expire_lease());
       break;
+    case proto::PartitionCommand::kRevokeWriters:
+    case proto::PartitionCommand::kIndexReports:
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;

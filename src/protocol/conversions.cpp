@@ -38,6 +38,9 @@ void encode(const Attributes& attributes, proto::Attributes& message) {
   message.set_access_time(encode_time(attributes.access_time));
   message.set_modification_time(encode_time(attributes.modification_time));
   message.set_change_time(encode_time(attributes.change_time));
+  message.set_content_version_offset(static_cast<std::int64_t>(
+      attributes.content_version - static_cast<std::uint64_t>(message.change_time())));
+  message.set_has_writers(attributes.has_writers);
 }
 
 Attributes decode(const proto::Attributes& message) {
@@ -52,7 +55,10 @@ Attributes decode(const proto::Attributes& message) {
           .modification_time = decode_time(message.modification_time()),
           .change_time = decode_time(message.change_time()),
           .allocated_bytes = message.allocated_bytes(),
-          .device = message.device()};
+          .device = message.device(),
+          .content_version = static_cast<std::uint64_t>(message.change_time()) +
+                             static_cast<std::uint64_t>(message.content_version_offset()),
+          .has_writers = message.has_writers()};
 }
 
 DirectoryEntry decode(const proto::Entry& message) {

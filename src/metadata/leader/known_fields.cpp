@@ -29,9 +29,16 @@ bool is_certainly_known(const proto::Mutation& mutation) {
       !has_only_known_fields(mutation.credentials())) {
     return false;
   }
-  if (mutation.has_create()) return has_only_known_fields(mutation.create());
+  if (mutation.has_create()) {
+    const proto::CreateRequest& request = mutation.create();
+    return has_only_known_fields<1>(request) && has_only_known_fields<1>(request.writer()) &&
+           has_only_known_fields(request.writer().host());
+  }
   if (mutation.has_remove()) return has_only_known_fields(mutation.remove());
-  if (mutation.has_rename()) return has_only_known_fields(mutation.rename());
+  if (mutation.has_rename()) {
+    return has_only_known_fields<1>(mutation.rename()) &&
+           has_only_known_fields(mutation.rename().host());
+  }
   return false;
 }
 

@@ -17,7 +17,7 @@ MutationResult plan_link(const proto::LinkRequest& request, Execution& execution
   // The object is locked until its step is applied, so these will be its attributes.
   Attributes attributes = added->attributes;
   ++attributes.link_count;
-  mark_changed(attributes, time);
+  execution.get_state().objects.mark_metadata_changed(attributes, time);
   execution.set_entry(link, EntryTarget{attributes.id, attributes.type});
   return make_attributes_reply(attributes);
 }

@@ -77,7 +77,7 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
     }
   } else {
     const Attributes previous_attributes = static_cast<const Attributes&>(*object);
-    mark_changed(*object, mutation.point.time);
+    mutation.state.objects.mark_metadata_changed(*object, mutation.point.time);
     mutation.state.link_changes.record_attribute_change(previous_attributes, object->change_time);
   }
   change_owner_and_mode(request, mutation.execution.get_caller(), *object);

@@ -132,7 +132,7 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
     if (object->is_orphan()) state.orphans.push({point.index, object->id});
   }
   const Timestamp previous_change_time = object->change_time;
-  mark_changed(*object, point.time);
+  state.objects.mark_metadata_changed(*object, point.time);
   state.link_changes.record_change(*object, previous_change_time, removed_link);
   state.objects.put(*object);
 }
@@ -156,7 +156,7 @@ bool preview_step(const PartitionState& state, const Step& step, Timestamp time,
     object.link_count = 0;
   }
   ++object.link_version;
-  mark_changed(object, time);
+  state.objects.mark_metadata_changed(object, time);
   return true;
 }
 

@@ -186,6 +186,7 @@ class Validator {
       case proto::Mutation::kSetFileLock:
         require(mutation.set_file_lock().owner().client() == mutation.id().client());
         return check_file_lock(mutation.set_file_lock());
+      case proto::Mutation::kAcceptFile:
       case proto::Mutation::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }

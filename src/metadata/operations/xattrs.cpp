@@ -54,7 +54,7 @@ MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
     xattrs.erase(object->id, request.name());
   }
   const Attributes previous_attributes = static_cast<const Attributes&>(*object);
-  mark_changed(*object, mutation.point.time);
+  mutation.state.objects.mark_metadata_changed(*object, mutation.point.time);
   mutation.state.link_changes.record_attribute_change(previous_attributes, object->change_time);
   mutation.state.objects.put(*object);
   return {};

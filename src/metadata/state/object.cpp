@@ -28,7 +28,7 @@ Timestamp decode_offset(std::uint64_t offset, std::uint64_t base) {
 void encode_record(const Object& object, unsigned number_bits,
                    absl::FunctionRef<void(std::string_view)> store_bytes) {
   const std::uint64_t change_time = protocol::encode_time(object.change_time);
-  storage::RecordWriter record(Record::kPendingWritersFieldNumber,
+  storage::RecordWriter record(Record::kAbandonedCountFieldNumber,
                                object.first_link.name.size() + object.pending_writers.size());
   record.add_varint(Record::kGenerationFieldNumber,
                     (to_underlying(object.id) & kMaxSerial) >> number_bits);
@@ -57,6 +57,10 @@ void encode_record(const Object& object, unsigned number_bits,
                      protocol::encode_time(object.truncation_time));
   record.add_varint(Record::kHasLostWriteFieldNumber, object.has_lost_write ? 1 : 0);
   record.add_bytes(Record::kPendingWritersFieldNumber, object.pending_writers);
+  record.add_varint(Record::kContentVersionOffsetFieldNumber,
+                    encode_offset(decode_offset(0, object.content_version), change_time));
+  record.add_varint(Record::kRegistrationCountFieldNumber, object.registration_count);
+  record.add_varint(Record::kAbandonedCountFieldNumber, object.abandoned_count);
   store_bytes(record.get_bytes());
 }
 
@@ -92,6 +96,11 @@ namespace {
       decode_offset(0, record.read_fixed64(Record::kTruncationTimeFieldNumber));
   object.has_lost_write = record.read_varint(Record::kHasLostWriteFieldNumber) != 0;
   object.pending_writers = record.read_bytes(Record::kPendingWritersFieldNumber);
+  object.content_version = protocol::encode_time(
+      decode_offset(record.read_varint(Record::kContentVersionOffsetFieldNumber), change_time));
+  object.registration_count = record.read_varint(Record::kRegistrationCountFieldNumber);
+  object.abandoned_count = record.read_varint(Record::kAbandonedCountFieldNumber);
+  object.has_writers = object.registration_count != 0;
 }
 
 }  // namespace

@@ -37,15 +37,25 @@ struct Object : Attributes {
   bool has_lost_write = false;
   Timestamp truncation_time{};
   std::string pending_writers{};
+  // The file's cells in WriterTable, which alone changes these.
+  std::uint32_t registration_count = 0;
+  std::uint32_t abandoned_count = 0;
 
   [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
   [[nodiscard]] bool is_orphan() const { return link_count == 0; }
+  // Returns whether the file has a registration, a pending BufferReport or a mark.
+  [[nodiscard]] bool has_writer_state() const {
+    return registration_count != 0 || abandoned_count != 0 || has_lost_write ||
+           !pending_writers.empty();
+  }
 };
 
 // Advances the change time even if `time` is behind it, as after a failover to a slower clock or
-// when concurrent transactions resolve out of order.
+// when concurrent transactions resolve out of order. Also changes the content version, which is a
+// change time at which the object had its present content.
 inline void mark_changed(Attributes& attributes, Timestamp time) {
   attributes.change_time = std::max(time, attributes.change_time + Timestamp::duration(1));
+  attributes.content_version = attributes.change_time.time_since_epoch().count();
 }
 
 inline void mark_modified(Attributes& attributes, Timestamp time) {
@@ -55,6 +65,7 @@ inline void mark_modified(Attributes& attributes, Timestamp time) {
 
 inline void mark_created(Attributes& attributes, Timestamp time) {
   attributes.access_time = attributes.modification_time = attributes.change_time = time;
+  attributes.content_version = time.time_since_epoch().count();
 }
 
 // These convert from and to the bytes of an ObjectRecord, which holds the id's generation.

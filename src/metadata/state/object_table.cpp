@@ -64,6 +64,15 @@ void ObjectTable::put(const Object& object) {
   });
 }
 
+void ObjectTable::mark_metadata_changed(Attributes& attributes, Timestamp time) const {
+  const std::uint64_t content_version = attributes.content_version;
+  mark_changed(attributes, time);
+  if (attributes.type == ObjectType::kFile &&
+      header_.has_feature(protocol::Feature::kRegisteredWriters)) {
+    attributes.content_version = content_version;
+  }
+}
+
 Result<ObjectId> ObjectTable::allocate() {
   const std::uint64_t number_count = std::uint64_t{1} << number_bits_;
   std::uint64_t serial = header_->last_serial();

@@ -26,6 +26,8 @@ class ObjectTable {
   // As find, but also finds an object that is deleted and not yet erased.
   Result<Object> find_including_deleted(ObjectId id) const;
   void put(const Object& object);
+  // As mark_changed, for a change that leaves the size and the bytes. Stores nothing.
+  void mark_metadata_changed(Attributes& attributes, Timestamp time) const;
 
   // Returns an id that was never issued and whose number is free. The caller must put an object
   // with that id in the same command. Error::kConflict means that the search reached its bound and
