@@ -41,6 +41,8 @@ class ExtendedClient : public Client {
  public:
   // For a CacheView.
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
+  // For how long a removed object that nobody retains is kept.
+  [[nodiscard]] virtual runtime::Duration get_orphan_grace_period() const = 0;
   [[nodiscard]] virtual FileTable& get_file_table() = 0;
   // While this is true, the times in the attributes of `object` are estimates.
   [[nodiscard]] virtual bool has_buffered_writes(ObjectId object) const = 0;

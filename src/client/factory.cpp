@@ -282,6 +282,9 @@ class ClusterClient final : public ExtendedClient {
 
   void retain(ObjectId object) override { open_reporter_.retain(object); }
   void release(ObjectId object) override { open_reporter_.release(object); }
+  [[nodiscard]] runtime::Duration get_orphan_grace_period() const override {
+    return session_.get_orphan_grace_period();
+  }
 
   [[nodiscard]] Handle get_handle(ObjectId object) const override {
     return {.file_system = session_.get_file_system(), .id = object};

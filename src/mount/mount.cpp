@@ -205,6 +205,7 @@ bool Mount::serve(const client::ClientConfig& config) {
   set_termination_mask(SIG_UNBLOCK);
   state.polls.spawn(poll_owners(state));
   state.polls.spawn(poll_directory_paths(state));
+  state.polls.spawn(state.bind_sources.refresh_periodically());
   loop.run();
   state_ = nullptr;
   return are_writes_stored;

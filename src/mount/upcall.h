@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "client/extended_client.h"
+#include "mount/bind_sources.h"
 #include "mount/cache/directory_attributes.h"
 #include "mount/data/descriptor_table.h"
 #include "mount/data/large_write_queue.h"
@@ -67,6 +68,7 @@ struct MountState {
   ThreadTracker threads{};
   OperandTracker operands{};
   OrphanOpenFilter orphan_opens{loop};
+  BindSources bind_sources{loop, client, syscall_threads};
   OperandPrefetcher prefetcher{client};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   InodeControl inode_control{loop, session, workers, syscall_threads, permissions};

@@ -32,19 +32,27 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
 
 // An orphan that is not open on this mount may be collected before the next report of open objects.
 // A file therefore opens only after a lookup in the same call. A directory has no data to lose, and
-// also opens as "..".
+// also opens as "..". The source of a bind mount is retained, and opens without a lookup.
 Task<bool> is_orphan_refused(const Upcall& upcall, Attributes orphan) {
-  if (upcall.get_thread() == kUnknownThread) {
-    if (orphan.type == ObjectType::kDirectory) co_return false;
-    co_return upcall.get_state().orphan_opens.record_open(upcall.get_header().node,
-                                                          fuse_req_ctx(upcall.get_request())->uid);
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  if (thread == kUnknownThread) {
+    if (orphan.type == ObjectType::kDirectory ||
+        !state.orphan_opens.record_open(upcall.get_header().node,
+                                        fuse_req_ctx(upcall.get_request())->uid)) {
+      co_return false;
+    }
+  } else {
+    const SystemCall call = co_await wait_for_system_call(upcall);
+    if (call.number == SYS_open_by_handle_at) co_return true;
+    if (call.number && orphan.type == ObjectType::kDirectory) co_return false;
+    bind_saved_state(upcall, call);
+    if (!state.threads.record_open(thread, orphan.id, /*is_orphan=*/true)) co_return false;
+    // The kernel repeats the call, so the common race with a rename reads no mount table.
+    if (state.threads.has_refusal(thread)) co_return true;
   }
-  const SystemCall call = co_await wait_for_system_call(upcall);
-  if (call.number == SYS_open_by_handle_at) co_return true;
-  if (call.number && orphan.type == ObjectType::kDirectory) co_return false;
-  bind_saved_state(upcall, call);
-  co_return upcall.get_state().threads.record_open(upcall.get_thread(), orphan.id,
-                                                   /*is_orphan=*/true);
+  if (!state.bind_sources.contains(orphan.id)) co_await state.bind_sources.refresh();
+  co_return !state.bind_sources.contains(orphan.id);
 }
 
 // The kernel applies O_TRUNC afterwards, with a SETATTR.

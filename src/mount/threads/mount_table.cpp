@@ -67,6 +67,24 @@ bool shows_mount_below(const std::filesystem::path& process, dev_t device,
   });
 }
 
+// Returns the directory in /proc of one process for each mount namespace, the daemon's first.
+std::vector<std::filesystem::path> list_namespace_processes() {
+  std::vector<std::filesystem::path> processes;
+  std::set<std::filesystem::path> namespaces;
+  std::error_code error;
+  const auto add_process = [&](const std::filesystem::path& process) {
+    if (namespaces.insert(std::filesystem::read_symlink(process / "ns/mnt", error)).second) {
+      processes.push_back(process);
+    }
+  };
+  add_process("/proc/self");
+  for (std::filesystem::directory_iterator process("/proc", error);
+       process != std::filesystem::directory_iterator(); process.increment(error)) {
+    add_process(process->path());
+  }
+  return processes;
+}
+
 }  // namespace
 
 std::vector<std::string> list_mountpoints(dev_t device) {
@@ -97,19 +115,22 @@ std::vector<int> list_other_mount_ids(pid_t thread, dev_t device) {
   return ids;
 }
 
-bool has_mount_below(dev_t device, const std::string& directory) {
-  std::set<std::filesystem::path> namespaces;
-  std::error_code error;
-  const auto has_mount = [&](const std::filesystem::path& process) {
-    return namespaces.insert(std::filesystem::read_symlink(process / "ns/mnt", error)).second &&
-           shows_mount_below(process, device, directory);
-  };
-  if (has_mount("/proc/self")) return true;
-  for (std::filesystem::directory_iterator process("/proc", error);
-       process != std::filesystem::directory_iterator(); process.increment(error)) {
-    if (has_mount(process->path())) return true;
+std::vector<std::string> list_bind_mounts(dev_t device) {
+  std::vector<std::string> paths;
+  for (const std::filesystem::path& process : list_namespace_processes()) {
+    for (const auto& [id, mount] : read_mount_table(device, process)) {
+      if (mount.has_device && mount.root != "/") {
+        paths.push_back((process / "root").string() + mount.mountpoint);
+      }
+    }
   }
-  return false;
+  return paths;
+}
+
+bool has_mount_below(dev_t device, const std::string& directory) {
+  return std::ranges::any_of(list_namespace_processes(), [&](const auto& process) {
+    return shows_mount_below(process, device, directory);
+  });
 }
 
 }  // namespace tetherfs::mount

@@ -16,6 +16,9 @@ namespace tetherfs::mount {
 // Returns the mounts that the mount table of `thread` shows with a device other than `device`.
 [[nodiscard]] std::vector<int> list_other_mount_ids(pid_t thread, dev_t device);
 
+// Returns a path through /proc to each mount of a part of `device`, in every mount namespace.
+[[nodiscard]] std::vector<std::string> list_bind_mounts(dev_t device);
+
 // Returns whether anything is mounted on or below `directory`, a path from the root of `device`.
 // Reads the mount table of one process in each mount namespace.
 [[nodiscard]] bool has_mount_below(dev_t device, const std::string& directory);
