@@ -211,6 +211,10 @@ bool is_io_uring_call(pid_t thread, const SystemCall& call) {
   return name.starts_with("iou-");
 }
 
+bool may_have_mapped_buffer(pid_t thread, const SystemCall& call) {
+  return call.number == SYS_io_submit || !are_buffers_private(thread, list_buffers(thread, call));
+}
+
 int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file, std::uint64_t offset,
                           std::string_view data, std::optional<dev_t> mapped_device) {
   const auto request = call.number == SYS_io_submit

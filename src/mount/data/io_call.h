@@ -26,6 +26,10 @@ namespace tetherfs::mount {
 // Returns whether `thread`, which is in `call`, executes a request of io_uring.
 [[nodiscard]] bool is_io_uring_call(pid_t thread, const SystemCall& call);
 
+// Returns false if copy_to_mapped_buffer has nothing to do for `call`. Waits for page faults, so it
+// must not run on the event loop.
+[[nodiscard]] bool may_have_mapped_buffer(pid_t thread, const SystemCall& call);
+
 // The kernel pins the buffer of a direct READ, and copies the reply into those pages even if they
 // have meanwhile been evicted from a mapped file. This stores `data`, the bytes of `file` at
 // `offset`, in the parts of the buffer of `call` that lie in shared mappings. Returns 0 or an errno

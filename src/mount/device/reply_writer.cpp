@@ -65,6 +65,16 @@ void ReplyWriter::record_backlog() {
   if (get_max_thread_count() > 0) handoff_count_ = kHandoffsPerBacklog;
 }
 
+std::uint64_t ReplyWriter::get_queued_count() const {
+  const std::scoped_lock lock(mutex_);
+  return dequeued_count_ + replies_.size();
+}
+
+bool ReplyWriter::has_written(std::uint64_t count) const {
+  const std::scoped_lock lock(mutex_);
+  return (active_indexes_.empty() ? dequeued_count_ : active_indexes_.front()) >= count;
+}
+
 void ReplyWriter::run_thread() {
   std::unique_lock lock(mutex_);
   while (!replies_.empty() || !is_stopping_) {
@@ -76,6 +86,7 @@ void ReplyWriter::run_thread() {
     }
     const auto [request, reply] = std::move(replies_.front());
     replies_.pop_front();
+    const std::uint64_t index = active_indexes_.emplace_back(dequeued_count_++);
     has_replies_ = !replies_.empty();
     lock.unlock();
     write_reply(request, reply);
@@ -84,6 +95,7 @@ void ReplyWriter::run_thread() {
     while (!(has_replies_ && lock.try_lock()) && std::chrono::steady_clock::now() < deadline) {
     }
     if (!lock) lock.lock();
+    std::erase(active_indexes_, index);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <cstdint>
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -29,6 +30,11 @@ class ReplyWriter {
   void send(fuse_req_t request, Reply reply);
   void record_backlog();
 
+  // Returns how many replies have ever been queued for the threads.
+  [[nodiscard]] std::uint64_t get_queued_count() const;
+  // Returns whether the first `count` of those are written.
+  [[nodiscard]] bool has_written(std::uint64_t count) const;
+
  private:
   void run_thread();
 
@@ -36,10 +42,12 @@ class ReplyWriter {
   std::vector<std::jthread> threads_;
   std::atomic<bool> has_replies_ = false;  // Lets a thread poll without the mutex.
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable wake_up_;
   std::deque<std::pair<fuse_req_t, Reply>> replies_;
-  std::size_t awake_count_ = 0;  // Includes the threads of `wake_up_count_`.
+  std::uint64_t dequeued_count_ = 0;
+  std::vector<std::uint64_t> active_indexes_;  // Of the replies that are being written.
+  std::size_t awake_count_ = 0;                // Includes the threads of `wake_up_count_`.
   std::size_t wake_up_count_ = 0;
   bool is_stopping_ = false;
 };

@@ -1,27 +1,11 @@
 #include "mount/threads/current_call.h"
 
-#include <chrono>
-
 #include "mount/threads/thread_progress.h"
 
 namespace tetherfs::mount {
-namespace {
 
-constexpr std::chrono::microseconds kSleepPollInterval{20};
-constexpr int kMaxSleepPollCount = 500'000;
-
-}  // namespace
-
-// A caller that was preempted after queueing its upcall is not yet asleep, and /proc shows nothing.
 Task<SystemCall> wait_for_system_call(const Upcall& upcall) {
-  static const bool has_own_proc = has_own_proc_file_system();
-  if (upcall.get_thread() == kUnknownThread || !has_own_proc) co_return SystemCall{};
-  for (int count = 0; count < kMaxSleepPollCount; ++count) {
-    const SystemCall call = read_system_call(upcall.get_thread());
-    if (!call.is_running) co_return call;
-    co_await runtime::sleep_for(upcall.get_state().loop, kSleepPollInterval);
-  }
-  co_return SystemCall{};
+  return wait_for_system_call(upcall.get_state().loop, upcall.get_thread());
 }
 
 bool has_saved_state(const Upcall& upcall) {

@@ -76,22 +76,28 @@ Task<void> make_idle(SyscallThread* thread, std::vector<SyscallThread*>* idle_th
 
 }  // namespace
 
+// The ids in /proc differ from gettid(2) if it was mounted in another PID namespace.
+const std::filesystem::path& get_own_proc_directory() {
+  thread_local const std::filesystem::path directory = [] {
+    std::error_code error;
+    return std::filesystem::canonical("/proc/thread-self", error);
+  }();
+  return directory;
+}
+
+bool is_in_uninterruptible_sleep(const std::filesystem::path& proc_directory) {
+  std::string status;
+  std::getline(std::ifstream(proc_directory / "stat"), status);
+  return status.find(") D ") != std::string::npos;
+}
+
 SyscallThread::SyscallThread(SyscallThreadPool& pool) : pool_(pool) {
   const auto initialize = [this] {
     isolate_thread();
     id_ = gettid();
-    // The ids in /proc differ if it was mounted in another PID namespace.
-    std::error_code error;
-    status_path_ = std::filesystem::canonical("/proc/thread-self/stat", error);
+    proc_directory_ = get_own_proc_directory();
   };
   asio::post(thread_, asio::use_future(initialize)).get();
-}
-
-bool SyscallThread::is_waiting_for_lock() const {
-  // The wait for a reply is interruptible, so its state is S.
-  std::string status;
-  std::getline(std::ifstream(status_path_), status);
-  return status.find(") D ") != std::string::npos;
 }
 
 Task<int> SyscallThread::run(Function function) { co_return co_await post(std::move(function)); }

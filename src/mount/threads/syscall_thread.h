@@ -22,6 +22,12 @@ namespace tetherfs::mount {
 
 class SyscallThreadPool;
 
+// Returns the directory of the calling thread in /proc. The reference lasts as long as the thread.
+[[nodiscard]] const std::filesystem::path& get_own_proc_directory();
+// For a thread of the daemon. Such a sleep is for a kernel lock: the wait for a reply is
+// interruptible.
+[[nodiscard]] bool is_in_uninterruptible_sleep(const std::filesystem::path& proc_directory);
+
 // A thread of the daemon that makes system calls on the daemon's own mount.
 //
 // It has a descriptor table of its own. A thread that waits for a FUSE reply cannot be killed, so
@@ -35,8 +41,11 @@ class SyscallThread {
 
   // The id with which its upcalls arrive.
   [[nodiscard]] pid_t get_id() const { return id_; }
+  [[nodiscard]] const std::filesystem::path& get_proc_directory() const { return proc_directory_; }
   // Returns whether it waits for a kernel lock, rather than for a reply or a processor.
-  [[nodiscard]] bool is_waiting_for_lock() const;
+  [[nodiscard]] bool is_waiting_for_lock() const {
+    return is_in_uninterruptible_sleep(proc_directory_);
+  }
 
   // Returns the result of `function`, which runs to its end even if the Task is destroyed.
   Task<int> run(Function function);
@@ -51,7 +60,7 @@ class SyscallThread {
   SyscallThreadPool& pool_;
   asio::thread_pool thread_{1};
   pid_t id_ = 0;
-  std::filesystem::path status_path_;
+  std::filesystem::path proc_directory_;
 };
 
 // Lends SyscallThreads, which it starts on demand.

@@ -15,6 +15,8 @@ namespace {
 
 constexpr std::chrono::microseconds kPollInterval{100};
 constexpr std::uint64_t kMinCpuNanoseconds = 1'000'000;
+constexpr std::chrono::microseconds kSleepPollInterval{20};
+constexpr int kMaxSleepPollCount = 500'000;
 
 // /proc/TID/stat has the state too, but reading it waits for an execve(2) in progress.
 bool is_runnable(pid_t thread) {
@@ -44,7 +46,20 @@ bool has_own_proc_file_system() {
 bool ThreadProgress::has_progressed() {
   const auto cpu_time = read_cpu_time_if_runnable(thread_);
   if (!initial_cpu_time_) initial_cpu_time_ = cpu_time;
+  has_slept_ = !cpu_time;
   return !cpu_time || *cpu_time - *initial_cpu_time_ >= kMinCpuNanoseconds;
+}
+
+// A caller that was preempted after queueing its upcall is not yet asleep, and /proc shows nothing.
+Task<SystemCall> wait_for_system_call(runtime::EventLoop& loop, pid_t thread) {
+  static const bool has_own_proc = has_own_proc_file_system();
+  if (thread == 0 || !has_own_proc) co_return SystemCall{};
+  for (int count = 0; count < kMaxSleepPollCount; ++count) {
+    const SystemCall call = read_system_call(thread);
+    if (!call.is_running) co_return call;
+    co_await runtime::sleep_for(loop, kSleepPollInterval);
+  }
+  co_return SystemCall{};
 }
 
 Task<void> wait_for_progress(SyscallThreadPool& threads, pid_t thread) {

@@ -1,0 +1,141 @@
+#include "mount/data/fuse_kernel.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <bit>
+#include <filesystem>
+#include <tuple>
+
+namespace tetherfs::mount {
+namespace {
+
+constexpr std::chrono::microseconds kPollInterval{100};
+
+// FUSE_NOTIFY_STORE is the only notification that raises a size. The kernel does that before it
+// copies the data, so an unreadable last byte raises the size and changes no page.
+void store_unreadable_byte(fuse_session& session, fuse_ino_t node, std::uint64_t offset) {
+  fuse_notify_store_out store{.nodeid = node, .offset = offset, .size = 1};
+  fuse_out_header header{.len = sizeof header + sizeof store + 1, .error = FUSE_NOTIFY_STORE};
+  const std::array<iovec, 3> parts{
+      {{&header, sizeof header}, {&store, sizeof store}, {nullptr, 1}}};
+  std::ignore = writev(fuse_session_fd(&session), parts.data(), parts.size());
+}
+
+// cachestat(2), which the headers of Debian 12 lack.
+vfs::PagePresence query_page(int file, std::uint64_t offset, std::uint64_t page_bytes) {
+  constexpr long kCachestatNumber = 451;
+  const std::array range{offset, page_bytes};
+  std::array<std::uint64_t, 5> counts{};
+  if (syscall(kCachestatNumber, file, range.data(), counts.data(), /*flags=*/0) != 0)
+    return vfs::PagePresence::kUnknown;
+  return counts[0] > 0 ? vfs::PagePresence::kPresent : vfs::PagePresence::kAbsent;
+}
+
+}  // namespace
+
+// The copies of pages may use an eighth of the physical memory.
+FuseKernel::FuseKernel(runtime::EventLoop& loop, fuse_session& session, WorkerPool& workers,
+                       SyscallThreadPool& threads, PermissionRefresher& refresher,
+                       const ReplyWriter& replies)
+    : loop_(loop),
+      session_(session),
+      workers_(workers),
+      threads_(threads),
+      features_{.page_bytes = static_cast<std::uint64_t>(getpagesize()),
+                .max_baseline_bytes =
+                    static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) / 8 * getpagesize())},
+      calls_(loop, workers, threads, refresher),
+      callers_(loop, workers, replies) {}
+
+void FuseKernel::record_retrieved_data(fuse_req_t request, const void* cookie,
+                                       const fuse_bufvec& data) {
+  if (const auto entry = retrievals_.extract(std::bit_cast<std::uintptr_t>(cookie)))
+    entry.mapped().set_value(fuse_buf_size(&data) > 0);
+  fuse_reply_none(request);
+}
+
+void FuseKernel::discard_replies(vfs::NodeId node) {
+  fuse_lowlevel_notify_inval_inode(&session_, node, /*off=*/-1, /*len=*/0);
+}
+
+// Fails only if the kernel has no such inode, and therefore no pages.
+Task<void> FuseKernel::evict_pages(vfs::NodeId node, std::uint64_t offset, std::uint64_t length) {
+  const auto invalidate_pages = [=, &session = session_] {
+    return fuse_lowlevel_notify_inval_inode(&session, node, static_cast<off_t>(offset),
+                                            static_cast<off_t>(length));
+  };
+  co_await workers_.start(invalidate_pages);
+}
+
+// Once the size is raised, the thread may wait for the last page, whose READ may be held.
+Task<void> FuseKernel::raise_size(vfs::NodeId node, std::uint64_t size) {
+  if (size == 0) co_return;
+  struct Store {
+    runtime::Notifier finished;
+    bool is_finished = false;
+    std::atomic<const std::filesystem::path*> proc_directory = nullptr;
+  };
+  const std::shared_ptr<Store> store(new Store{runtime::Notifier(loop_)});
+  std::ignore = workers_.start(
+      [=, &session = session_] {
+        store->proc_directory = &get_own_proc_directory();
+        store_unreadable_byte(session, node, size - 1);
+        return 0;
+      },
+      [store] {
+        store->is_finished = true;
+        store->finished.notify_all();
+      });
+  while (!store->is_finished) {
+    if (co_await store->finished.wait(loop_.get_monotonic_time() + kPollInterval)) break;
+    const std::filesystem::path* directory = store->proc_directory;
+    if (directory != nullptr && is_in_uninterruptible_sleep(*directory)) break;
+  }
+}
+
+Task<vfs::PagePresence> FuseKernel::try_evict_page(vfs::NodeId node, std::uint64_t offset) {
+  const std::uint64_t page_offset = offset - offset % features_.page_bytes;
+  const auto advise_and_query = [page_offset, page_bytes = features_.page_bytes](int file) {
+    posix_fadvise(file, static_cast<off_t>(page_offset), static_cast<off_t>(page_bytes),
+                  POSIX_FADV_DONTNEED);
+    return static_cast<int>(query_page(file, page_offset, page_bytes));
+  };
+  const int result = co_await calls_.call_with_descriptor(node, advise_and_query);
+  if (result < 0) co_return vfs::PagePresence::kUnknown;
+  const auto presence = static_cast<vfs::PagePresence>(result);
+  if (presence != vfs::PagePresence::kUnknown) co_return presence;
+  const bool is_present = co_await retrieve_page(node, page_offset);
+  co_return is_present ? vfs::PagePresence::kPresent : vfs::PagePresence::kUnknown;
+}
+
+Task<void> FuseKernel::start_write_back(vfs::NodeId node) {
+  const auto write_pages = [](int file) {
+    return sync_file_range(file, /*offset=*/0, /*count=*/0, SYNC_FILE_RANGE_WRITE);
+  };
+  co_await calls_.call_with_descriptor(node, write_pages);
+}
+
+Task<bool> FuseKernel::store_pages(vfs::NodeId node) {
+  const InodeCalls::FileFunction sync_file = fsync;
+  co_return co_await calls_.call_with_descriptor(node, sync_file) == 0;
+}
+
+// mincore(2) needs a mapping, whose removal waits for write-backs while it locks the daemon's
+// address space. FUSE_NOTIFY_RETRIEVE waits for nothing.
+Task<bool> FuseKernel::retrieve_page(vfs::NodeId node, std::uint64_t offset) {
+  const std::uintptr_t cookie = ++retrieval_count_;
+  if (fuse_lowlevel_notify_retrieve(&session_, node, /*size=*/1, static_cast<off_t>(offset),
+                                    std::bit_cast<void*>(cookie)) != 0) {
+    co_return false;
+  }
+  const runtime::Promise<bool> is_present(loop_);
+  retrievals_.emplace(cookie, is_present);
+  co_return co_await is_present.get_future();
+}
+
+}  // namespace tetherfs::mount
