@@ -9,6 +9,7 @@ include(cmake/CompilerOptions.cmake)
 include(cmake/Dependencies.cmake)
 
 add_subdirectory(src)
+add_subdirectory(packaging)
 if(TETHERFS_BUILD_TESTS)
   enable_testing()
   add_subdirectory(specs)

@@ -2,11 +2,11 @@
 JOBS ?= $(shell nproc)
 
 CXX_FILES = $(shell find include src tests -name '*.cpp' -o -name '*.h')
-SHELL_FILES = .ci/run $(shell find examples scripts specs tests -name '*.sh')
+SHELL_FILES = .ci/run $(shell find examples packaging scripts specs tests -name '*.sh')
 
 # What each CMake preset builds, and the labels of the tests that it runs.
 TARGETS_release = all
-LABELS_release = unit|simulation|cluster|model
+LABELS_release = unit|simulation|cluster|model|package
 TARGETS_planted = property_test tetherfs_black_box bench_detection_test tetherfs_simulator
 LABELS_planted = planted
 TARGETS_asan = unit_tests tetherfs_simulator tetherfs_fuzzer
@@ -17,7 +17,7 @@ PRESET_TESTS = test-release test-planted test-asan test-tsan
 
 # Each step uses JOBS cores by itself.
 .NOTPARALLEL:
-.PHONY: black-box build demo test test-debian-kernel test-large-models lint format clean test-packages $(PRESET_TESTS)
+.PHONY: black-box build demo package test test-debian-kernel test-large-models lint format clean test-packages $(PRESET_TESTS)
 
 build:
 	@scripts/install_packages.sh build
@@ -27,6 +27,11 @@ build:
 
 demo: build
 	@scripts/demo.sh build/release/tetherfs
+
+# Writes the Debian packages and the relocatable archive to build/package.
+package: build
+	@scripts/install_packages.sh package
+	@packaging/build_packages.sh build/release build/package
 
 # Example: make black-box DURATION=3600 OPTIONS='--replicas 5 --seed 7'
 DURATION ?= 300

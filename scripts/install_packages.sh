@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Usage: install_packages.sh build|test|emulation
-# Installs those Debian 12 packages for building, or for building and testing, that are missing.
+# Usage: install_packages.sh build|package|test|emulation
+# Installs those Debian 12 packages for building, and for packaging or testing, that are missing.
 # "emulation" adds those that test_on_debian_kernel.sh needs.
 set -euo pipefail
 
@@ -10,8 +10,10 @@ packages=(
   libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   nlohmann-json3-dev
 )
+packaging_packages=(debhelper dpkg-dev)
 case "${1:-}" in
   build) ;;
+  package) packages+=("${packaging_packages[@]}") ;;
   emulation)
     packages+=(busybox-static cpio qemu-system-x86)
     ;&
@@ -20,10 +22,11 @@ case "${1:-}" in
       binutils clang-format-19 clang-tidy-22 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
       attr bwa gcc git librapidcheck-dev rsync samtools snakemake shellcheck spin sqlite3 xz-utils
       btrfs-progs e2fsprogs xfsprogs
+      "${packaging_packages[@]}" groff-base
     )
     ;;
   *)
-    echo "usage: $0 build|test|emulation" >&2
+    echo "usage: $0 build|package|test|emulation" >&2
     exit 2
     ;;
 esac

@@ -12,7 +12,8 @@ endfunction()
 add_layer(base absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
           absl::function_ref absl::inlined_vector absl::node_hash_map absl::strings fmt::fmt
           spdlog::spdlog PkgConfig::tomlplusplus PkgConfig::xxhash Threads::Threads)
-target_include_directories(tetherfs_base PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
+target_include_directories(tetherfs_base PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                           $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
 
 add_subdirectory(protocol)
 add_layer(runtime tetherfs_base OpenSSL::SSL)

@@ -22,5 +22,6 @@ void add_bench_merge_command(CLI::App& app);
 void add_key_command(CLI::App& app);
 void add_scrub_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
+void add_generate_command(CLI::App& app);
 
 }  // namespace tetherfs::cli

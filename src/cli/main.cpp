@@ -12,6 +12,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
+#include "cli/mount_helper.h"
 #include "cli/options.h"
 #include "cli/planted_bug_option.h"
 #include "runtime/descriptor_limit.h"
@@ -37,6 +38,7 @@ void add_commands(CLI::App& app) {
   add_bench_merge_command(app);
   add_scrub_command(app);
   add_fsck_command(app);
+  add_generate_command(app);
 }
 
 // Keeps sockets and files from getting the numbers 0 to 2. Input and output still fail with EBADF.
@@ -87,6 +89,9 @@ int main(int argument_count, char** arguments) {
     tetherfs::cli::reserve_standard_descriptors();
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tetherfs"));
     tetherfs::runtime::raise_descriptor_limit();
+    if (argument_count > 0 && tetherfs::cli::is_mount_helper_name(arguments[0])) {
+      return tetherfs::cli::run_mount_helper(argument_count, arguments);
+    }
     return tetherfs::cli::flush_output(tetherfs::cli::run_command_line(argument_count, arguments));
   } catch (const std::exception& error) {
     tetherfs::cli::print_error(error.what());

@@ -18,6 +18,7 @@
 #include <fmt/os.h>
 
 #include "runtime/posix_disk.h"
+#include "runtime/program_path.h"
 #include "server/data_directory.h"
 
 namespace tetherfs::cli {
@@ -41,7 +42,7 @@ pid_t spawn_detached(const ServerFiles& files, int log_descriptor) {
   posix_spawn_file_actions_addchdir_np(&actions, files.directory.c_str());
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
 
-  const fs::path executable = fs::read_symlink("/proc/self/exe");
+  const fs::path executable = fs::canonical(runtime::get_program_path());
   const fs::path config_path = files.get_config_path();
   const auto arguments = std::to_array<const char*>(
       {executable.c_str(), "server", "--config", config_path.c_str(), nullptr});

@@ -9,6 +9,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "mount/mount_paths.h"
 #include "mount/threads/inode_opener.h"
 #include "mount/threads/mount_table.h"
 
@@ -117,7 +118,8 @@ Task<void> poll_directory_paths(MountState& state) {
       handles.push_back(state.client.get_handle(state.nodes.get_object(node)));
     }
     const auto paths =
-        co_await state.client.resolve_paths({.timeout = kRequestTimeout}, std::move(handles));
+        co_await resolve_mount_paths(state.client, {.timeout = kRequestTimeout},
+                                     state.nodes.get_root_object(), std::move(handles));
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const fuse_ino_t node = nodes[index];
       const Dentry* dentry = dentries.find(node);

@@ -8,9 +8,7 @@
 #include <array>
 #include <csignal>
 #include <cstdlib>
-#include <cstring>
 #include <string>
-#include <system_error>
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
@@ -23,6 +21,8 @@
 #include "mount/device/init_flags.h"
 #include "mount/device/read_ahead.h"
 #include "mount/inode_polling.h"
+#include "mount/kernel_types.h"
+#include "mount/mountpoint.h"
 #include "mount/operations/operations.h"
 #include "mount/root_binding.h"
 #include "mount/upcall.h"
@@ -35,7 +35,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kDevicePath = "/dev/fuse";
 // Bounds the kernel's read-ahead and write-back upcalls in progress. It is the largest value,
 // because those of one unavailable file must not block all others.
 constexpr unsigned kMaxBackgroundUpcalls = 65535;
@@ -73,10 +72,16 @@ fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
 
 fuse_session* create_session(MountState** state, const MountOptions& mount_options) {
   // For the reasons for default_permissions, see journal/mount.md.
-  std::string options = "-ofsname=tetherfs,subtype=tetherfs,default_permissions";
-  if (geteuid() == 0) options += ",allow_other";
+  char* options = nullptr;
+  const absl::Cleanup free_options = [&options] { std::free(options); };
+  fuse_opt_add_opt(&options, "-osubtype=tetherfs,default_permissions");
+  fuse_opt_add_opt_escaped(&options, ("fsname=" + mount_options.source).c_str());
+  if (geteuid() == 0) fuse_opt_add_opt(&options, "allow_other");
+  for (const std::string& option : mount_options.kernel_options) {
+    fuse_opt_add_opt_escaped(&options, option.c_str());
+  }
   std::string program = "tetherfs";
-  std::array argument_vector{program.data(), options.data()};
+  std::array argument_vector{program.data(), options};
   fuse_args arguments{.argc = argument_vector.size(), .argv = argument_vector.data()};
   const fuse_lowlevel_ops operations = make_operations(mount_options);
   fuse_session* session =
@@ -139,25 +144,22 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
 
 }  // namespace
 
-fs::path validate_mountpoint(const fs::path& mountpoint) {
-  std::error_code error;
-  const bool is_directory = fs::is_directory(mountpoint, error);
-  if (!is_directory) {
-    throw SetupError(fmt::format("mountpoint {}: {}", mountpoint.string(),
-                                 error ? error.message() : "Not a directory"));
-  }
-  if (access(kDevicePath, R_OK | W_OK) != 0) {
-    throw SetupError(fmt::format("FUSE is unavailable: {}: {}", kDevicePath, std::strerror(errno)));
-  }
-  return fs::canonical(mountpoint);
-}
-
-Mount::Mount(const fs::path& path, FileSystemId file_system, const MountOptions& options)
+// A subdirectory keeps the node id and generation that it has on every other mount.
+Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& options)
     : path_(path),
-      root_node_(NodeTable::make_root_node(file_system)),
+      root_object_(root.id),
+      root_node_(root.id == kRootId ? NodeTable::make_root_node(root.file_system)
+                                    : to_underlying(root.id)),
       session_(create_session(&state_, options), fuse_session_destroy) {
   set_termination_mask(SIG_BLOCK);
-  if (!mount_with_bound_root(*session_, path, root_node_, [this] { mount_session(); })) {
+  const BoundRoot bound_root{root_node_, to_entry({.id = root.id}, root.file_system).generation};
+  if (!mount_with_bound_root(*session_, path, bound_root, [this] { mount_session(); })) {
+    // The handle of an unbound root would open another directory on the next such mount.
+    if (root.id != kRootId) {
+      throw SetupError(fmt::format("cannot mount a subdirectory on {}: that requires CAP_SYS_ADMIN",
+                                   path.string()));
+    }
+    while (has_disconnected_mount(path)) detach_mount(path);
     root_node_ = FUSE_ROOT_ID;
     session_.reset(create_session(&state_, options));
     mount_session();
@@ -192,7 +194,7 @@ bool Mount::serve(const client::ClientConfig& config) {
       });
   MountState state{loop, *client, *session_, path_};
   state_ = &state;
-  state.nodes.set_kernel_root(root_node_);
+  state.nodes.set_root(root_object_, root_node_);
   if (has_direct_mmap_) state.page_cache.enable_direct_mmap();
   raise_read_ahead(path_);
   bool are_writes_stored = false;

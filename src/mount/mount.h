@@ -6,9 +6,11 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "client/config.h"
-#include "tetherfs/types.h"
+#include "tetherfs/handle.h"
 
 struct fuse_session;
 
@@ -22,19 +24,19 @@ struct MountOptions {
   // request per upcall. Turn it on only to measure a workload that calls stat(2) on every listed
   // entry, and keep it on if that is faster. None in journal/listings.md was.
   bool uses_readdirplus = false;
+  std::string source = "tetherfs";  // The first column of the mount table.
+  // Options that libfuse passes to the kernel, such as "ro" and "noexec".
+  std::vector<std::string> kernel_options;
 };
-
-// Returns the absolute path of `mountpoint`. Throws SetupError if it is no directory or if FUSE is
-// unavailable.
-[[nodiscard]] std::filesystem::path validate_mountpoint(const std::filesystem::path& mountpoint);
 
 // One mounted file system. Construction leaves no thread and opens no socket, so the process may
 // fork before it calls serve. System calls on the mount and termination signals wait until then.
 class Mount {
  public:
   // `path` is a result of validate_mountpoint. Throws SetupError. A mount by root is open to all
-  // users, and any other only to its user.
-  Mount(const std::filesystem::path& path, FileSystemId file_system, const MountOptions& options);
+  // users, and any other only to its user. It replaces a disconnected mount. `root` is the
+  // directory to mount, and one other than kRootId requires CAP_SYS_ADMIN.
+  Mount(const std::filesystem::path& path, const Handle& root, const MountOptions& options);
   Mount(const Mount&) = delete;
   Mount& operator=(const Mount&) = delete;
   // Unmounts, if the file system is still the topmost one at its path.
@@ -50,6 +52,7 @@ class Mount {
   void mount_session();
 
   std::filesystem::path path_;
+  ObjectId root_object_;
   std::uint64_t root_node_;  // The kernel's node id.
   bool has_direct_mmap_ = false;
   std::optional<dev_t> device_number_;

@@ -6,6 +6,7 @@
 namespace tetherfs::mount {
 
 ObjectId NodeTable::get_object(fuse_ino_t node) const {
+  if (node == FUSE_ROOT_ID) return root_object_;
   if (!is_alias(node)) return ObjectId{node};
   if (is_portable(node)) return ObjectId{node - kAliasBit - std::bit_floor(node - kAliasBit)};
   const auto alias = alias_objects_.find(node);
@@ -13,7 +14,12 @@ ObjectId NodeTable::get_object(fuse_ino_t node) const {
 }
 
 std::vector<fuse_ino_t> NodeTable::list_nodes(ObjectId object) const {
-  std::vector<fuse_ino_t> nodes{to_underlying(object)};
+  std::vector<fuse_ino_t> nodes;
+  if (object == root_object_) {
+    nodes.push_back(FUSE_ROOT_ID);
+  } else if (object != kRootId) {
+    nodes.push_back(to_underlying(object));
+  }
   for (auto alias = aliases_.lower_bound({object, 0});
        alias != aliases_.end() && alias->first == object; ++alias) {
     nodes.push_back(alias->second);
@@ -47,7 +53,8 @@ fuse_ino_t NodeTable::add_file_alias(ObjectId file) {
 fuse_ino_t NodeTable::add_directory_node(ObjectId directory) {
   const auto is_unused = [this](fuse_ino_t node) { return directories_.find(node) == nullptr; };
   const fuse_ino_t primary = to_underlying(directory);
-  return is_unused(primary) ? primary : add_portable_alias(directory, is_unused);
+  const bool is_available = directory != root_object_ && is_unused(primary);
+  return is_available ? primary : add_portable_alias(directory, is_unused);
 }
 
 fuse_ino_t NodeTable::add_portable_alias(ObjectId object,

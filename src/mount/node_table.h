@@ -45,7 +45,12 @@ class NodeTable {
   [[nodiscard]] static constexpr fuse_ino_t make_root_node(FileSystemId file_system) {
     return kAliasBit | (to_underlying(file_system) % kLowestMarkerBit);
   }
-  void set_kernel_root(fuse_ino_t node) { kernel_root_ = node; }
+  // `directory` is the root of the mount, and `kernel_node` the kernel's id of it.
+  void set_root(ObjectId directory, fuse_ino_t kernel_node) {
+    root_object_ = directory;
+    kernel_root_ = kernel_node;
+  }
+  [[nodiscard]] ObjectId get_root_object() const { return root_object_; }
   // The daemon always calls the root FUSE_ROOT_ID. Returns the kernel's id of `node`.
   [[nodiscard]] fuse_ino_t get_kernel_node(fuse_ino_t node) const {
     return node == FUSE_ROOT_ID ? kernel_root_ : node;
@@ -114,6 +119,7 @@ class NodeTable {
   std::optional<fuse_ino_t> unpin_entry(const NodeEntry& entry);
 
   std::uint64_t next_alias_;
+  ObjectId root_object_ = kRootId;
   fuse_ino_t kernel_root_ = FUSE_ROOT_ID;
   absl::flat_hash_map<fuse_ino_t, Node> nodes_;
   absl::flat_hash_map<fuse_ino_t, ObjectId> alias_objects_;

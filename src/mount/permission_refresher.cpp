@@ -11,6 +11,7 @@
 #include <spdlog/spdlog.h>
 
 #include "mount/kernel_types.h"
+#include "mount/mount_paths.h"
 #include "mount/threads/thread_progress.h"
 
 namespace tetherfs::mount {
@@ -198,9 +199,9 @@ InodeIdentity PermissionRefresher::get_identity(fuse_ino_t node) const {
 
 Task<int> PermissionRefresher::open_node(SyscallThread& thread, fuse_ino_t node) {
   const Handle handle = client_.get_handle(nodes_.get_object(node));
-  const auto open_handle = [&threads = threads_, inode = get_identity(node)] {
+  const auto open_handle = [&threads = threads_, node, inode = get_identity(node)] {
     const int root = threads.open_root();
-    return inode.number == FUSE_ROOT_ID ? root : open_by_node_id(root, inode);
+    return node == FUSE_ROOT_ID ? root : open_by_node_id(root, inode);
   };
   const int file = co_await run_unless_blocked(thread, open_handle);
   if (file != -EPERM && file != -EBADF) co_return file;
@@ -208,7 +209,8 @@ Task<int> PermissionRefresher::open_node(SyscallThread& thread, fuse_ino_t node)
   // The daemon lacks CAP_DAC_READ_SEARCH, or may not read the root.
   const Context context{.timeout = std::nullopt};
   const std::vector handles{handle};
-  const auto paths = co_await client_.resolve_paths(context, handles);
+  const auto paths =
+      co_await resolve_mount_paths(client_, context, nodes_.get_root_object(), handles);
   if (!paths.front()) co_return file;
   const auto open_path = [&threads = threads_, path = "./" + *paths.front()] {
     return openat(threads.open_root(), path.c_str(), O_PATH | O_NOFOLLOW);

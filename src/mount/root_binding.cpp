@@ -15,6 +15,7 @@
 #include <future>
 #include <tuple>
 
+#include "mount/mountpoint.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::mount {
@@ -31,15 +32,14 @@ void write_raw_reply(fuse_session& session, const fuse_in_header& request, int e
 }
 
 // No reply has a timeout, so no later call uses these attributes for a permission check.
-void answer_setup_upcall(fuse_session& session, const fuse_in_header& request,
-                         fuse_ino_t root_node) {
+void answer_setup_upcall(fuse_session& session, const fuse_in_header& request, BoundRoot root) {
   const fuse_attr directory{
       .ino = FUSE_ROOT_ID, .mode = S_IFDIR | S_IXUSR, .nlink = 1, .uid = geteuid()};
   if (request.opcode == FUSE_GETATTR) {
     fuse_attr_out results{.attr = directory};
     write_raw_reply(session, request, /*error=*/0, {&results, sizeof results});
   } else if (request.opcode == FUSE_LOOKUP) {
-    fuse_entry_out results{.nodeid = root_node, .attr = directory};
+    fuse_entry_out results{.nodeid = root.node, .generation = root.generation, .attr = directory};
     write_raw_reply(session, request, /*error=*/0, {&results, sizeof results});
   } else {
     write_raw_reply(session, request, EOPNOTSUPP);
@@ -60,9 +60,9 @@ bool disable_propagation() {
          fchdir(root.get()) == 0 && chroot(".") == 0;
 }
 
-// Returns a detached mount of `root_node`. Changes the thread's working directory.
+// Returns a detached mount of `root`. Changes the thread's working directory.
 runtime::FileDescriptor clone_root(fuse_session& session, const fs::path& mountpoint,
-                                   fuse_ino_t root_node) {
+                                   BoundRoot root) {
   pollfd device{.fd = fuse_session_fd(&session), .events = POLLIN};
   auto has_entered = std::async(std::launch::async, [&mountpoint, descriptor = device.fd] {
     // A killed thread that kept the device open would wait for its reply for ever.
@@ -72,7 +72,7 @@ runtime::FileDescriptor clone_root(fuse_session& session, const fs::path& mountp
   fuse_buf upcall{};
   while (has_entered.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
     if (poll(&device, 1, /*timeout=*/1) > 0 && fuse_session_receive_buf(&session, &upcall) > 0) {
-      answer_setup_upcall(session, *static_cast<fuse_in_header*>(upcall.mem), root_node);
+      answer_setup_upcall(session, *static_cast<fuse_in_header*>(upcall.mem), root);
     }
   }
   std::free(upcall.mem);
@@ -81,18 +81,34 @@ runtime::FileDescriptor clone_root(fuse_session& session, const fs::path& mountp
       open_tree(AT_FDCWD, "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
 }
 
+// Attaches the detached mount `tree` beneath a disconnected mount before that is removed, so that
+// no call reaches the underlying directory in between. Linux has that flag from 6.5 on.
+bool attach_mount(const runtime::FileDescriptor& tree, const fs::path& mountpoint, bool replaces) {
+  constexpr unsigned kMoveMountBeneath = 0x200;
+  const auto move_tree = [&](unsigned flags) {
+    return move_mount(tree.get(), "", AT_FDCWD, mountpoint.c_str(),
+                      MOVE_MOUNT_F_EMPTY_PATH | flags) == 0;
+  };
+  if (!replaces) return move_tree(0);
+  const bool is_attached = move_tree(kMoveMountBeneath);
+  detach_mount(mountpoint);
+  return is_attached || move_tree(0);
+}
+
 }  // namespace
 
-bool mount_with_bound_root(fuse_session& session, const fs::path& mountpoint, fuse_ino_t root_node,
+bool mount_with_bound_root(fuse_session& session, const fs::path& mountpoint, BoundRoot root,
                            absl::FunctionRef<void()> mount_session) {
-  const auto create_root = [&]() -> runtime::FileDescriptor {
+  const bool replaces = has_disconnected_mount(mountpoint);
+  const auto create_tree = [&]() -> runtime::FileDescriptor {
     if (unshare(CLONE_NEWNS) != 0 || !disable_propagation()) return {};
+    // libfuse reads the attributes of the mountpoint.
+    while (replaces && has_disconnected_mount(mountpoint)) detach_mount(mountpoint);
     mount_session();
-    return clone_root(session, mountpoint, root_node);
+    return clone_root(session, mountpoint, root);
   };
-  const runtime::FileDescriptor root = std::async(std::launch::async, create_root).get();
-  return root.is_open() &&
-         move_mount(root.get(), "", AT_FDCWD, mountpoint.c_str(), MOVE_MOUNT_F_EMPTY_PATH) == 0;
+  const runtime::FileDescriptor tree = std::async(std::launch::async, create_tree).get();
+  return tree.is_open() && attach_mount(tree, mountpoint, replaces);
 }
 
 bool translate_root_node(fuse_session& session, fuse_ino_t root_node, const fuse_buf& upcall) {

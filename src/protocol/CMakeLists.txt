@@ -14,5 +14,5 @@ foreach(schema ${schemas})
 endforeach()
 
 add_library(tetherfs_protocol STATIC ${sources})
-target_include_directories(tetherfs_protocol SYSTEM PUBLIC ${generated_directory})
+target_include_directories(tetherfs_protocol SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_directory}>)
 target_link_libraries(tetherfs_protocol PUBLIC tetherfs_base protobuf::libprotobuf)

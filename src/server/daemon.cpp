@@ -30,6 +30,7 @@
 #include "runtime/epoll_event_loop.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/posix_disk.h"
+#include "runtime/program_path.h"
 #include "runtime/tcp_listener.h"
 #include "runtime/tcp_network.h"
 #include "runtime/thread_executor.h"
@@ -97,8 +98,8 @@ std::shared_ptr<runtime::TlsContext> load_key(const ServerConfig& config) {
 
 // Replaces the process image and keeps the pid. Returns only after an error.
 void execute_server(const ServerConfig& config) {
-  execl("/proc/self/exe", program_invocation_name, "server", "--config", config.path.c_str(),
-        nullptr);
+  execl(runtime::get_program_path(), program_invocation_name, "server", "--config",
+        config.path.c_str(), nullptr);
 }
 
 // Huge pages save up to a sixth of the CPU time: see journal/page-cache.md. Each arena then takes

@@ -10,6 +10,7 @@
 #include <absl/strings/str_split.h>
 
 #include "client/data/file_table.h"
+#include "mount/mount_paths.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::mount {
@@ -197,7 +198,12 @@ Task<Result<std::vector<ObjectId>>> WalIndexGuard::find_database_files(Context c
   const std::string directory_path = path->substr(0, name_offset);
   auto directory = co_await client_.lookup_directory(context, directory_path);
   if (directory.has_error(Error::kAccessDenied)) {
-    const auto cached_directory = find_cached_directory(nodes_, directory_path);
+    const std::vector handles{client_.get_handle(file)};
+    const Result<std::string> mount_path =
+        (co_await resolve_mount_paths(client_, context, nodes_.get_root_object(), handles)).front();
+    if (!mount_path) co_return Error::kAccessDenied;
+    const auto cached_directory =
+        find_cached_directory(nodes_, mount_path->substr(0, mount_path->rfind('/')));
     if (!cached_directory) co_return Error::kAccessDenied;
     const auto entry = co_await client_.lookup_entry(context, *cached_directory, name);
     if (entry && entry->id == file) directory = *cached_directory;

@@ -42,7 +42,7 @@ bool try_answer_own_root_check(const Upcall& upcall) {
                                        /*off=*/-1, /*len=*/0) != 0) {
     return false;
   }
-  upcall.send_reply(Attributes{.id = kRootId,
+  upcall.send_reply(Attributes{.id = state.nodes.get_root_object(),
                                .type = ObjectType::kDirectory,
                                .mode = cached->mode & ALLPERMS,
                                .uid = cached->uid,

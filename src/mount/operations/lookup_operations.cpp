@@ -23,7 +23,8 @@ Task<Reply> lookup_handle(Upcall upcall, fuse_ino_t node) {
   if (!attributes) co_return attributes.error();
   const bool has_portable_aliases =
       attributes->type == ObjectType::kFile ||
-      (attributes->type == ObjectType::kDirectory && attributes->id != kRootId);
+      (attributes->type == ObjectType::kDirectory && attributes->id != kRootId &&
+       attributes->id != upcall.get_state().nodes.get_root_object());
   if (NodeTable::is_alias(node) && !has_portable_aliases) co_return Error::kStale;
   co_return upcall.make_entry(*attributes, node);
 }
@@ -44,6 +45,10 @@ Task<Reply> lookup_parent(Upcall upcall, fuse_ino_t node) {
   const auto parent = co_await state.client.get_parent(upcall.get_context_without_groups(),
                                                        state.nodes.get_object(node));
   if (!parent) co_return parent.error();
+  if (*parent == state.nodes.get_root_object())
+    co_return co_await lookup_handle(upcall, FUSE_ROOT_ID);
+  // The directory is outside the mounted subdirectory.
+  if (*parent == kRootId) co_return Error::kStale;
   co_return co_await lookup_handle(upcall, to_underlying(*parent));
 }
 

@@ -14,6 +14,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <linux/openat2.h>
 
+#include "mount/kernel_types.h"
 #include "mount/threads/inode_opener.h"
 #include "mount/threads/mount_table.h"
 #include "runtime/file_descriptor.h"
@@ -195,16 +196,19 @@ Result<void> DentryWalker::answer_rename() {
 }
 
 Task<int> DentryWalker::open_root() {
-  return thread_->run(
-      [&threads = threads_, control = control_, node = nodes_.get_kernel_node(FUSE_ROOT_ID)] {
-        int root = threads.open_root();
-        if (root < 0 && control.caller != 0) {
-          const dev_t device = threads.get_mount_device().value_or(0);
-          root = open_through_thread(control.caller, {device, FUSE_ROOT_ID, node});
-        }
-        if (root < 0 || !control.uses_mount_clone) return root;
-        return open_tree(root, "", OPEN_TREE_CLONE | AT_EMPTY_PATH);
-      });
+  const Handle handle = client_.get_handle(nodes_.get_root_object());
+  const fuse_entry_param entry = to_entry({.id = handle.id}, handle.file_system);
+  return thread_->run([&threads = threads_, control = control_, entry,
+                       node = nodes_.get_kernel_node(FUSE_ROOT_ID)] {
+    int root = threads.open_root();
+    if (root < 0 && control.caller != 0) {
+      const dev_t device = threads.get_mount_device().value_or(0);
+      root = open_through_thread(control.caller, {device, entry.attr.st_ino, node,
+                                                  static_cast<std::uint32_t>(entry.generation)});
+    }
+    if (root < 0 || !control.uses_mount_clone) return root;
+    return open_tree(root, "", OPEN_TREE_CLONE | AT_EMPTY_PATH);
+  });
 }
 
 Task<int> DentryWalker::open_node(fuse_ino_t node) {

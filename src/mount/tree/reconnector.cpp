@@ -32,9 +32,10 @@ struct PathComponent {
   std::string name;  // Empty if the directory was removed.
 };
 
-// Reads the names first, and then each parent. Returns Error::kConflict if they do not match.
-Task<Result<std::vector<PathComponent>>> try_read_path(Client& client, ObjectId directory,
-                                                       bool checks_names) {
+// Reads the names first, and then each parent. Returns Error::kConflict if they do not match, and
+// Error::kNotFound if `directory` is not below `root`.
+Task<Result<std::vector<PathComponent>>> try_read_path(Client& client, ObjectId root,
+                                                       ObjectId directory, bool checks_names) {
   const Context context{.timeout = std::nullopt};
   const std::vector<Handle> handles{client.get_handle(directory)};
   const auto paths = co_await client.resolve_paths(context, handles);
@@ -42,6 +43,7 @@ Task<Result<std::vector<PathComponent>>> try_read_path(Client& client, ObjectId 
   const std::vector<std::string> names = absl::StrSplit(*paths.front(), '/', absl::SkipEmpty());
   std::vector<PathComponent> path;
   for (const std::string& name : std::views::reverse(names)) {
+    if (directory == root && root != kRootId) break;
     const auto parent = co_await client.get_parent(context, directory);
     if (!parent || directory == kRootId) co_return Error::kConflict;
     if (checks_names) {
@@ -52,32 +54,33 @@ Task<Result<std::vector<PathComponent>>> try_read_path(Client& client, ObjectId 
     }
     path.push_back({std::exchange(directory, *parent), name});
   }
-  if (directory != kRootId) co_return Error::kConflict;
+  if (directory != root) co_return directory == kRootId ? Error::kNotFound : Error::kConflict;
   std::ranges::reverse(path);
   co_return path;
 }
 
-// Returns the path from the root to `directory`. Each link existed during the call. If renames keep
+// Returns the path from `root` to `directory`. Each link existed during the call. If renames keep
 // outrunning the reads, only the parents did, and check_path corrects the names later.
-Task<Result<std::vector<PathComponent>>> read_path(Client& client, ObjectId directory) {
+Task<Result<std::vector<PathComponent>>> read_path(Client& client, ObjectId root,
+                                                   ObjectId directory) {
   for (int count = 0; count < kMaxNameCheckCount; ++count) {
-    auto path = co_await try_read_path(client, directory, /*checks_names=*/true);
+    auto path = co_await try_read_path(client, root, directory, /*checks_names=*/true);
     if (!path.has_error(Error::kConflict)) co_return path;
   }
-  co_return co_await try_read_path(client, directory, /*checks_names=*/false);
+  co_return co_await try_read_path(client, root, directory, /*checks_names=*/false);
 }
 
 // Like read_path, but follows the last parent of each removed directory.
 Task<Result<std::vector<PathComponent>>> read_last_path(client::ExtendedClient& client,
-                                                        ObjectId directory) {
+                                                        ObjectId root, ObjectId directory) {
   const Context context{.timeout = std::nullopt};
   std::vector<PathComponent> removed_components;
-  auto path = co_await read_path(client, directory);
+  auto path = co_await read_path(client, root, directory);
   while (path.has_error(Error::kStale) && removed_components.size() < kMaxRemovedDepth) {
     const auto parent = co_await client.get_last_parent(context, directory);
     if (!parent) co_return parent.error();
     removed_components.push_back({std::exchange(directory, *parent), ""});
-    path = co_await read_path(client, directory);
+    path = co_await read_path(client, root, directory);
   }
   if (path) path->insert(path->end(), removed_components.rbegin(), removed_components.rend());
   co_return path;
@@ -249,8 +252,8 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node,
   const Dentry* start = dentries_.find(node);
   const ObjectId directory = nodes_.get_object(node);
   auto path_reader = start != nullptr && start->needs_last_parent
-                         ? read_last_path(client_, directory)
-                         : read_path(client_, directory);
+                         ? read_last_path(client_, nodes_.get_root_object(), directory)
+                         : read_path(client_, nodes_.get_root_object(), directory);
   const auto path = co_await path_reader;
   if (!path) co_return path.has_error(Error::kConflict) ? EINTR : ENOENT;
   fuse_ino_t parent = FUSE_ROOT_ID;

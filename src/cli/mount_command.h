@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "mount/mount.h"
+
+namespace tetherfs::cli {
+
+inline constexpr std::uint32_t kMaxMountTimeoutSeconds = 1'000'000;
+
+struct MountArguments {
+  std::filesystem::path config_path;
+  std::filesystem::path mountpoint;
+  std::string subdirectory = "/";
+  mount::MountOptions options;
+  bool is_read_only = false;
+  bool is_foreground = false;
+  // If the mountpoint has a working TetherFS mount, succeed if that is the requested one and fail
+  // otherwise, instead of covering it.
+  bool is_idempotent = false;
+  std::uint32_t timeout_seconds = 10;
+};
+
+// Returns the exit status, or throws. Without `is_foreground`, the calling process exits with
+// status 0 once the file system is mounted, and the function returns only in the daemon.
+[[nodiscard]] int run_mount(const MountArguments& arguments);
+
+}  // namespace tetherfs::cli

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+// Inspects a mountpoint in the calling thread's mount namespace. No function waits for a cluster.
+// Each `mountpoint` is a result of validate_mountpoint, except in that function.
+namespace tetherfs::mount {
+
+struct ExistingMount {
+  std::string source;  // See MountOptions.
+  bool is_read_only = false;
+};
+
+// Returns the absolute path of `mountpoint`, which may have a disconnected mount. Throws SetupError
+// if it is no directory or if FUSE is unavailable.
+[[nodiscard]] std::filesystem::path validate_mountpoint(const std::filesystem::path& mountpoint);
+
+// Returns the topmost mount on `mountpoint`, if that is a TetherFS mount.
+[[nodiscard]] std::optional<ExistingMount> find_mount(const std::filesystem::path& mountpoint);
+
+// Returns whether find_mount has a result whose daemon has exited. Waits for a paused daemon.
+[[nodiscard]] bool has_disconnected_mount(const std::filesystem::path& mountpoint);
+
+// Unmounts the topmost mount lazily, through fusermount3 if necessary. Throws SetupError.
+void detach_mount(const std::filesystem::path& mountpoint);
+
+}  // namespace tetherfs::mount
