@@ -174,7 +174,7 @@ complete -o default -F _tetherfs_complete tetherfs
 }  // namespace
 
 void add_generate_command(CLI::App& app) {
-  static const std::map<std::string, void (*)(const CLI::App&)> kPrinters{
+  static const std::map<std::string, void (*)(const CLI::App&)> printers{
       {"manual", print_manual},
       {"mount-manual", print_mount_manual},
       {"bash-completion", print_bash_completion}};
@@ -183,11 +183,11 @@ void add_generate_command(CLI::App& app) {
       *app.add_subcommand("generate", "Print a manual page or the shell completion");
   command.add_option("DOCUMENT", *document, "manual, mount-manual or bash-completion")
       ->required()
-      ->check(CLI::IsMember(kPrinters).description(""));
+      ->check(CLI::IsMember(printers).description(""));
   set_examples(command, {"tetherfs generate manual | man -l -",
                          "source <(tetherfs generate bash-completion)"});
   set_action(command, [&app, document] {
-    kPrinters.at (*document)(app);
+    printers.at (*document)(app);
     return kExitSuccess;
   });
 }

@@ -84,7 +84,9 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
     {"timeout_seconds=N", "How long to wait for the cluster before mounting. The default is 10.",
      apply_timeout},
     {"suid, nosuid, dev, nodev, exec, noexec, sync, async, atime, noatime",
-     "As in mount(8). The defaults are nosuid, nodev, exec and async.", apply_kernel_flag},
+     "As in mount(8), except that the defaults include nosuid and nodev. mount(8) does not pass "
+     "suid and dev to a helper, so set them with: mount -i -o remount,suid,dev MOUNTPOINT",
+     apply_kernel_flag},
     {"remount", "Change the above flags, ro and rw on an existing mount.",
      [](const ParsedOption& /*option*/, HelperArguments& arguments) {
        arguments.flags |= MS_REMOUNT;
@@ -96,7 +98,7 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      }},
     {"relatime, norelatime, strictatime, nostrictatime, diratime, nodiratime, lazytime, "
      "nolazytime, dirsync, hard, intr, silent, loud, nomand, iversion, noiversion, allow_other, "
-     "default_permissions",
+     "default_permissions, user_id=N, group_id=N",
      "No effect. Reads never update access times, directory changes are durable, calls wait for "
      "the cluster, and a mount by root checks the permissions of all users.",
      ignore_option},
