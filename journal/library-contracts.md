@@ -9,3 +9,9 @@ A review by a model listed calls that a library's documentation excludes. Each w
 | `PositionedAppend` repeated failed writes | It is only for aligned direct I/O, and must extend the file. The POSIX implementation happened to be a plain `pwrite` | The file has its own descriptor |
 | `ignore_range_deletions` with `DeleteRange` | The documented effect is that erased keys can show. `KeyValueStore` states that, and no erased range is read or written again | None. Without the option, this version [reports short scans as complete](store-damage.md) |
 | OpenSSL's error queue was not cleared before a call | Reproduced: an unrelated error on the thread turned a partial record into a failed connection | It is cleared first. `PartialRecordIsNoFailureAfterAnUnrelatedOpenSslError` |
+
+One more was checked against the header of libfuse 3.14.
+
+| Finding | What the header says | Change |
+| --- | --- | --- |
+| `fuse_session_custom_io` was called on a session that `fuse_session_mount` had mounted, to add flags to the reply to INIT | It is called instead of `fuse_session_mount` and `fuse_session_unmount` | One session only mounts and unmounts. A second gets a duplicate of its descriptor through `fuse_session_custom_io`, and answers the upcalls. Calling mount(2) directly was rejected, because users other than root need libfuse's protocol with `fusermount3` |

@@ -150,10 +150,11 @@ Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& optio
       root_object_(root.id),
       root_node_(root.id == kRootId ? NodeTable::make_root_node(root.file_system)
                                     : to_underlying(root.id)),
+      mount_session_(create_session(&state_, options), fuse_session_destroy),
       session_(create_session(&state_, options), fuse_session_destroy) {
   set_termination_mask(SIG_BLOCK);
   const BoundRoot bound_root{root_node_, to_entry({.id = root.id}, root.file_system).generation};
-  if (!mount_with_bound_root(*session_, path, bound_root, [this] { mount_session(); })) {
+  if (!mount_with_bound_root(*session_, path, bound_root, [this] { connect_session(); })) {
     // The handle of an unbound root would open another directory on the next such mount.
     if (root.id != kRootId) {
       throw SetupError(fmt::format("cannot mount a subdirectory on {}: that requires CAP_SYS_ADMIN",
@@ -161,27 +162,31 @@ Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& optio
     }
     while (has_disconnected_mount(path)) detach_mount(path);
     root_node_ = FUSE_ROOT_ID;
+    mount_session_.reset(create_session(&state_, options));
     session_.reset(create_session(&state_, options));
-    mount_session();
+    connect_session();
   }
   device_number_ = read_device_number(path);
 }
 
-void Mount::mount_session() {
+void Mount::connect_session() {
   fuse_buf init{};
   const absl::Cleanup free_buffer = [&init] { std::free(init.mem); };
   // libfuse prints the cause.
-  if (fuse_session_mount(session_.get(), path_.c_str()) != 0 ||
+  if (fuse_session_mount(mount_session_.get(), path_.c_str()) != 0 ||
+      !attach_device(*session_, fuse_session_fd(mount_session_.get())) ||
       fuse_session_receive_buf(session_.get(), &init) <= 0) {
     throw SetupError(fmt::format("cannot mount on {}", path_.string()));
   }
-  has_direct_mmap_ = negotiate_init_flags(*session_, init);
+  has_direct_mmap_ = negotiate_init_flags(init);
   fuse_session_process_buf(session_.get(), &init);
 }
 
 // libfuse unmounts by path. After a lazy unmount or a move, that may name another file system.
 Mount::~Mount() {
-  if (read_device_number(path_) == device_number_) fuse_session_unmount(session_.get());
+  const bool is_topmost = read_device_number(path_) == device_number_;
+  session_.reset();  // An open device would make the unmount wait for upcalls.
+  if (is_topmost) fuse_session_unmount(mount_session_.get());
 }
 
 bool Mount::serve(const client::ClientConfig& config) {

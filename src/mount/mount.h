@@ -48,8 +48,10 @@ class Mount {
   [[nodiscard]] bool serve(const client::ClientConfig& config);
 
  private:
-  // Mounts `session_` in the calling thread's mount namespace, and answers INIT.
-  void mount_session();
+  using Session = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
+
+  // Mounts in the calling thread's mount namespace, connects `session_`, and answers INIT.
+  void connect_session();
 
   std::filesystem::path path_;
   ObjectId root_object_;
@@ -57,7 +59,10 @@ class Mount {
   bool has_direct_mmap_ = false;
   std::optional<dev_t> device_number_;
   MountState* state_ = nullptr;  // Set during serve. Its address is the session's user data.
-  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;
+  // libfuse does not let a session that it has mounted use custom I/O functions. So the first only
+  // mounts and unmounts, and the second answers the upcalls.
+  Session mount_session_;
+  Session session_;
 };
 
 }  // namespace tetherfs::mount

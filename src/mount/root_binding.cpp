@@ -64,10 +64,11 @@ bool disable_propagation() {
 runtime::FileDescriptor clone_root(fuse_session& session, const fs::path& mountpoint,
                                    BoundRoot root) {
   pollfd device{.fd = fuse_session_fd(&session), .events = POLLIN};
-  auto has_entered = std::async(std::launch::async, [&mountpoint, descriptor = device.fd] {
+  auto has_entered = std::async(std::launch::async, [&mountpoint] {
     // A killed thread that kept the device open would wait for its reply for ever.
-    return unshare(CLONE_FILES) == 0 && close(descriptor) == 0 &&
-           chdir((mountpoint / kBoundRootPath.substr(1)).c_str()) == 0;
+    if (unshare(CLONE_FILES) != 0) return false;
+    closefrom(0);
+    return chdir((mountpoint / kBoundRootPath.substr(1)).c_str()) == 0;
   });
   fuse_buf upcall{};
   while (has_entered.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {

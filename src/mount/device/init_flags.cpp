@@ -1,5 +1,6 @@
 #include "mount/device/init_flags.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -8,8 +9,6 @@
 #include <cstdint>
 #include <cstring>
 #include <utility>
-
-#include "base/check.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -42,13 +41,18 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*
 
 }  // namespace
 
-bool negotiate_init_flags(fuse_session& session, const fuse_buf& upcall) {
+bool attach_device(fuse_session& session, int device) {
+  const fuse_custom_io io{.writev = write_reply, .read = read_upcall};
+  const int duplicate = fcntl(device, F_DUPFD_CLOEXEC, 0);
+  if (fuse_session_custom_io(&session, &io, duplicate) == 0) return true;
+  close(duplicate);
+  return false;
+}
+
+bool negotiate_init_flags(const fuse_buf& upcall) {
   InitUpcall init{};
   std::memcpy(&init, upcall.mem, std::min(sizeof init, upcall.size));
   if (init.header.opcode != FUSE_INIT) return false;
-  const fuse_custom_io io{.writev = write_reply, .read = read_upcall};
-  check(fuse_session_custom_io(&session, &io, fuse_session_fd(&session)) == 0,
-        "libfuse accepts custom I/O functions");
   added_init_flags =
       (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
       (FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT | kDirectMmapFlag);

@@ -4,11 +4,15 @@
 
 namespace tetherfs::mount {
 
-// Call before `session` processes `upcall`, which is its first. If that is an INIT which offers
+// Makes `session`, which is not mounted, use a duplicate of the descriptor `device`, with the I/O
+// functions that negotiate_init_flags needs. Returns false on an error.
+[[nodiscard]] bool attach_device(fuse_session& session, int device);
+
+// Call before the session processes `upcall`, which is its first. If that is an INIT which offers
 // FUSE_DIRECT_IO_ALLOW_MMAP, makes the reply request it and returns true. The flag permits
 // MAP_SHARED on a descriptor with direct I/O. Linux has it from 6.6 on, but libfuse 3.14 does not.
 // The reply also requests FUSE_HANDLE_KILLPRIV and FUSE_PARALLEL_DIROPS, which libfuse 3.14 never
 // sends.
-[[nodiscard]] bool negotiate_init_flags(fuse_session& session, const fuse_buf& upcall);
+[[nodiscard]] bool negotiate_init_flags(const fuse_buf& upcall);
 
 }  // namespace tetherfs::mount
