@@ -5,8 +5,8 @@
 # main data tests of the mount. The guest has no network, and reads this machine's files through a
 # read-only share. The kernel package is unpacked in BUILD_DIRECTORY, and is not installed.
 #
-# PREEMPTION_MODES lists the values of the kernel's preempt= parameter, and CPU_COUNT is the number
-# of the guest's processors.
+# PREEMPTION_MODES lists the values of the kernel's preempt= parameter. For each, GUEST_COUNT guests
+# with CPU_COUNT processors and 4 GiB share the tests. The default uses all of this machine's cores.
 set -euo pipefail
 
 if (($# < 1 || $# > 2)); then
@@ -16,7 +16,9 @@ fi
 build_directory=$(realpath "$1")
 filter=${2:-$(grep -v '^#' "$(dirname "$0")/../tests/cluster/main_mount_tests.txt" | paste -sd:)}
 cache_directory=$build_directory/debian-kernel
-timeout_seconds=3600
+timeout_seconds=7200
+cpu_count=${CPU_COUNT:-4}
+guest_count=${GUEST_COUNT:-$((($(nproc) + cpu_count - 1) / cpu_count))}
 
 # Sets kernel_directory.
 unpack_kernel() {
@@ -62,6 +64,7 @@ exec /busybox switch_root /host /bin/bash /run/run_tests.sh
 EOF
   cat >"$root/run_tests.sh" <<EOF
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin TMPDIR=/run/tmp GTEST_COLOR=no
+export GTEST_TOTAL_SHARDS=$guest_count
 mkdir -m 1777 /run/tmp
 ulimit -n 65536
 uname -a
@@ -75,16 +78,24 @@ EOF
   (cd "$root" && find . | cpio --quiet --create --format=newc) >"$work_directory/initramfs"
 }
 
-# Fails unless the guest reports that all tests passed.
+# Usage: run_guest MODE INDEX. The kernel passes unknown parameters to init as its environment.
 run_guest() {
-  local log=$cache_directory/preempt-$1.log
-  timeout "$timeout_seconds" qemu-system-x86_64 -accel tcg,thread=multi -cpu max \
-    -smp "${CPU_COUNT:-4}" -m 4G -nic none -display none -monitor none -serial stdio -no-reboot \
+  timeout --foreground "$timeout_seconds" qemu-system-x86_64 -accel tcg,thread=multi -cpu max \
+    -smp "$cpu_count" -m 4G -nic none -display none -monitor none -serial stdio -no-reboot \
     -kernel "$kernel_directory"/boot/vmlinuz-* -initrd "$work_directory/initramfs" \
-    -append "console=ttyS0 quiet panic=-1 mitigations=off preempt=$1" \
+    -append "console=ttyS0 quiet panic=-1 mitigations=off preempt=$1 GTEST_SHARD_INDEX=$2" \
     -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
-    </dev/null | tee "$log"
-  grep -q '^guest exit status 0' "$log"
+    </dev/null | tee "$cache_directory/preempt-$1-$2.log" |
+    grep --line-buffered -E '^\[ +(OK|FAILED|SKIPPED) +\] .* ms\)'
+}
+
+# Usage: run_guests MODE. Fails unless every guest reports that all its tests passed.
+run_guests() {
+  local index
+  rm -f "$cache_directory/preempt-$1"-*.log
+  for ((index = 0; index < guest_count; ++index)); do run_guest "$1" "$index" & done
+  wait
+  (($(cat "$cache_directory/preempt-$1"-*.log | grep -c '^guest exit status 0') == guest_count))
 }
 
 mkdir -p "$cache_directory"
@@ -94,10 +105,10 @@ unpack_kernel
 create_initramfs
 status=0
 for mode in ${PREEMPTION_MODES:-voluntary full}; do
-  if run_guest "$mode"; then
+  if run_guests "$mode"; then
     echo "preempt=$mode: passed"
   else
-    echo "preempt=$mode: failed, see $cache_directory/preempt-$mode.log" >&2
+    echo "preempt=$mode: failed, see $cache_directory/preempt-$mode-*.log" >&2
     status=1
   fi
 done

@@ -161,6 +161,15 @@ TEST_F(KernelContractTest, CachestatCountsPageThatAwaitsRead) {
   EXPECT_EQ(count_cached_pages(file, 0, page_size), 0);
 }
 
+TEST_F(KernelContractTest, RetrievalFindsOnlyCachedPageAndSendsNoRead) {
+  EXPECT_FALSE(daemon->retrieve_byte(page_size));
+  EXPECT_TRUE(daemon->list_upcalls(FUSE_READ).empty());
+  ASSERT_EQ(read_bytes(page_size, 1), "a");
+  EXPECT_TRUE(daemon->retrieve_byte(page_size));
+  daemon->invalidate_inode(page_size, page_size);
+  EXPECT_FALSE(daemon->retrieve_byte(page_size));
+}
+
 TEST_F(KernelContractTest, DirectWriteEvictsItsPagesOnlyWithDirectMmap) {
   const int direct_file = open_file(O_WRONLY, FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE);
   PageReference reference(file, 0, 1);

@@ -124,6 +124,14 @@ void ScriptedDaemon::store_unreadable_byte(std::uint64_t offset) {
   std::ignore = writev(device_.get(), parts.data(), parts.size());
 }
 
+bool ScriptedDaemon::retrieve_byte(std::uint64_t offset) {
+  const fuse_notify_retrieve_out retrieval{
+      .notify_unique = 1, .nodeid = kFileNode, .offset = offset, .size = 1};
+  hold_next_upcall(FUSE_NOTIFY_REPLY);
+  write_message(/*unique=*/0, FUSE_NOTIFY_RETRIEVE, encode_structures(retrieval));
+  return take_held_upcall().get_arguments<fuse_notify_retrieve_in>().size == 1;
+}
+
 void ScriptedDaemon::receive_upcalls() {
   std::string buffer(std::size_t{2} * kMaxWriteBytes, '\0');
   while (true) {

@@ -69,6 +69,8 @@ class ScriptedDaemon {
   void invalidate_inode(std::int64_t offset, std::int64_t length);
   // FUSE_NOTIFY_STORE of one byte at `offset`, from an address that the kernel cannot read.
   void store_unreadable_byte(std::uint64_t offset);
+  // FUSE_NOTIFY_RETRIEVE of one byte. Returns whether the kernel sends it.
+  [[nodiscard]] bool retrieve_byte(std::uint64_t offset);
 
  private:
   void receive_upcalls();
