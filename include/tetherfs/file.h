@@ -16,15 +16,14 @@ struct ExternalCache {
   // Passes the modified bytes to File::write, then drops all bytes. The client calls it when it
   // takes or releases a lock on the file, and may destroy the Task at any time.
   std::function<Task<void>()> evict;
-  // If set, a rename or link that publishes the file calls `evict` too.
+  // If set, a rename or link that publishes the file calls `evict` too, and so does a lock on
+  // another file if this one has changed.
   bool is_writable = false;
   // Optional. The client calls that of one File after it has taken a lock and called `evict`.
   std::function<Task<void>()> refresh;
-  // Set only by the mount. The opening thread and its user relate the cache to locks on other
-  // files.
-  std::int32_t thread = 0;
-  std::uint32_t uid = 0;
-  std::function<Task<void>()> write_back{};  // As `evict`, but may keep the bytes.
+  // Optional. As `evict`, but may keep the bytes. The client calls that of one writable cache of
+  // each file before it releases an exclusive lock on any file.
+  std::function<Task<void>()> write_back{};
 };
 
 enum class SeekTarget : std::uint8_t { kData, kHole };

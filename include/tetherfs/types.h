@@ -42,8 +42,6 @@ struct Context {
   Credentials credentials;
   // How long to retry while the partition is unavailable. Empty retries without limit.
   std::optional<std::chrono::milliseconds> timeout = std::chrono::seconds(30);
-  // Set only by the mount: the calling thread, whose expired locks make mutations fail.
-  std::int32_t thread = 0;
 };
 
 struct Attributes {

@@ -63,9 +63,7 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
       decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr) {}
 
 Call Session::start_call(Context context) const {
-  Call call{.credentials = std::move(context.credentials),
-            .thread = context.thread,
-            .sequence = fence_.allocate_sequence()};
+  Call call{.credentials = std::move(context.credentials), .sequence = fence_.allocate_sequence()};
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   const auto max_timeout =
       std::chrono::floor<std::chrono::milliseconds>(runtime::kNoDeadline - now);
@@ -147,12 +145,6 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   if (const auto status = co_await start_request(partition, call.deadline); !status) {
     co_return status.error();
   }
-  WriteOrigin origin;
-  if (call.origin != nullptr) {
-    origin = *call.origin;
-  } else if (call.sequence != 0) {
-    origin = co_await fence_.resolve_origin(call.thread, call.credentials.uid, call.sequence);
-  }
   MutationWindow::Slot slot(mutation_windows_.try_emplace(partition, loop_).first->second,
                             call.deadline);
   if (slot.is_waiting() && !co_await slot.wait_for_admission()) co_return Error::kUnavailable;
@@ -186,9 +178,9 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   request.set_group(to_underlying(partition));
   request.set_may_be_applied(is_repeated);
   *request.mutable_mutation() = std::move(mutation);
-  auto response =
-      co_await (origin.caller ? send_fenced_mutation(call, origin, std::move(request))
-                              : leases_.send_mutation(std::move(request), call.deadline));
+  auto response = co_await (fence_.has_dependency(call.sequence)
+                                ? send_fenced_mutation(call, std::move(request))
+                                : leases_.send_mutation(std::move(request), call.deadline));
   retained.reservation.reset();
   if (!response) co_return response.error();
   co_return std::move(*response->mutable_mutation());
@@ -196,11 +188,10 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
 
 // Each attempt ends, in the servers too, before any lock can expire.
 Task<Result<proto::Response>> Session::send_fenced_mutation(const Call& call,
-                                                            const WriteOrigin& origin,
                                                             proto::Request request) {
   while (true) {
     const runtime::MonotonicTime expiry_time = lock_leases_.get_next_expiry_time();
-    if (const auto status = co_await fence_.confirm_locks(origin, call.deadline); !status) {
+    if (const auto status = co_await fence_.confirm_locks(call.sequence, call.deadline); !status) {
       co_return request.may_be_applied() ? Error::kOutcomeUnknown : status.error();
     }
     // The confirmation may have waited for a renewal.

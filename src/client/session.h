@@ -41,9 +41,7 @@ struct Call {
   Credentials credentials;
   runtime::MonotonicTime deadline = runtime::kNoDeadline;
   RetainedRequestId* retained_id = nullptr;  // Only for one mutation at a time.
-  std::int32_t thread = 0;                   // As in Context.
-  std::uint64_t sequence = 0;           // As in WriteOrigin. With 0, the call depends on no lock.
-  const WriteOrigin* origin = nullptr;  // Replaces the previous two, for buffered writes.
+  std::uint64_t sequence = 0;                // See LockFence. With 0, the call depends on no lock.
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.
@@ -126,8 +124,7 @@ class Session {
   [[nodiscard]] LockFence& get_lock_fence() { return fence_; }
 
  private:
-  Task<Result<proto::Response>> send_fenced_mutation(const Call& call, const WriteOrigin& origin,
-                                                     proto::Request request);
+  Task<Result<proto::Response>> send_fenced_mutation(const Call& call, proto::Request request);
   [[nodiscard]] bool has_cluster_map() const;
   // Counts a request, and loads the map that it needs.
   Task<Result<void>> start_request(GroupId partition, runtime::MonotonicTime deadline);

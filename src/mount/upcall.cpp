@@ -186,9 +186,7 @@ Context Upcall::get_context() const {
 
 Context Upcall::get_context_without_groups() const {
   const fuse_ctx& caller = *fuse_req_ctx(request_);
-  return {.credentials = {.uid = caller.uid, .gid = caller.gid},
-          .timeout = std::nullopt,
-          .thread = caller.pid};
+  return {.credentials = {.uid = caller.uid, .gid = caller.gid}, .timeout = std::nullopt};
 }
 
 Context Upcall::get_permitted_context(ObjectId object, std::uint32_t access_mask) const {

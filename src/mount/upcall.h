@@ -24,7 +24,6 @@
 #include "mount/permission_refresher.h"
 #include "mount/prefetch/operand_prefetcher.h"
 #include "mount/threads/killed_callers.h"
-#include "mount/threads/lock_holders.h"
 #include "mount/threads/operand_tracker.h"
 #include "mount/threads/orphan_open_filter.h"
 #include "mount/threads/syscall_thread.h"
@@ -62,8 +61,6 @@ struct MountState {
   absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};
   KernelLocks locks{loop, client, descriptors, syscall_threads};
   WalIndexGuard wal_indexes{loop, client, page_cache, nodes};
-  LockHolders lock_holders{loop, client.get_lock_fence(), workers, locks,
-                           syscall_threads.get_mount_device()};
   KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};
   OperandTracker operands{};

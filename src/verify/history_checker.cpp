@@ -92,6 +92,35 @@ bool may_be_blocked_by_expired_attempt(const History& history, const Operation& 
   });
 }
 
+// True if the client of `grant` had removed all locks of that owner and file before `event`.
+bool is_unlocked_before(const History& history, const Operation& grant, EventIndex event) {
+  const auto& lock = std::get<calls::SetLock>(grant.call);
+  return std::ranges::any_of(history, [&](const Operation& other) {
+    const auto* unlock = std::get_if<calls::SetLock>(&other.call);
+    return unlock && other.result && other.client == grant.client &&
+           unlock->object == lock.object && unlock->owner == lock.owner &&
+           unlock->range == LockRange() && grant.returned_at < other.invoked_at &&
+           other.returned_at < event;
+  });
+}
+
+// An expired lock on any file refuses every mutation of its client, which then changes nothing.
+bool may_be_fenced(const History& history, const Operation& operation,
+                   const std::vector<const Operation*>& possible_grants,
+                   const CheckOptions& options) {
+  if (!operation.result.has_error(Error::kLockLost) || !is_mutation(operation.call) ||
+      std::holds_alternative<calls::SetLock>(operation.call)) {
+    return false;
+  }
+  return std::ranges::any_of(possible_grants, [&](const Operation* grant) {
+    return grant->client == operation.client && grant->invoked_at < operation.returned_at &&
+           std::get<calls::SetLock>(grant->call).range.mode != LockMode::kUnlocked &&
+           (!options.has_lease_elapsed ||
+            options.has_lease_elapsed(grant->invoked_at, operation.returned_at)) &&
+           !is_unlocked_before(history, *grant, operation.invoked_at);
+  });
+}
+
 // Drops the operations that neither changed nor observed anything.
 History select_significant_operations(const History& history, const CheckOptions& options) {
   const std::vector<const Operation*> possible_grants =
@@ -103,6 +132,7 @@ History select_significant_operations(const History& history, const CheckOptions
         operation.result.has_error(Error::kOutcomeUnknown) || is_interrupted_lock_change(operation);
     if (is_unknown ? !is_mutation(operation.call) : is_unavailable) continue;
     if (may_be_blocked_by_expired_attempt(history, operation, possible_grants)) continue;
+    if (may_be_fenced(history, operation, possible_grants, options)) continue;
     selected.push_back(operation);
     if (is_unknown) selected.back().result = Error::kOutcomeUnknown;
   }

@@ -1,7 +1,6 @@
 // Changes to names and files after a lock has expired.
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <future>
 
@@ -10,6 +9,7 @@
 #include "cluster/expired_lock_fixture.h"
 #include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
+#include "cluster/run_as.h"
 #include "cluster/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
@@ -50,6 +50,20 @@ TEST_F(MountExpiredLockTest, FenceEndsWithTheClose) {
   EXPECT_EQ(try_rename(a / "lock", a / "old_lock"), 0);
 }
 
+TEST_F(MountExpiredLockTest, OutageWithoutAConflictFailsNothing) {
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  ASSERT_EQ(try_write(data, "new"), 0);
+  kill(mount_a->get_pid(), SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::seconds(5));
+  kill(mount_a->get_pid(), SIGCONT);
+  EXPECT_EQ(try_rename(a / "data", a / "out"), 0);
+  EXPECT_EQ(read_content(b / "out"), "new");
+  EXPECT_EQ(get_errno(flock(open_file(b / "lock", O_RDONLY).get(), LOCK_EX | LOCK_NB)),
+            EWOULDBLOCK);
+}
+
 TEST_F(MountExpiredLockTest, ThreadThatSharesTheLockIsFenced) {
   write_text_file(a / "out.tmp", "output");
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
@@ -72,7 +86,7 @@ TEST_F(MountExpiredLockTest, HolderChangesNoOtherFile) {
   EXPECT_EQ(read_content(b / "data"), "old");
 }
 
-TEST_F(MountExpiredLockTest, ProcessThatHasTheFileOpenOnAnotherMountIsNotFenced) {
+TEST_F(MountExpiredLockTest, UnrelatedProcessIsFencedUntilTheHolderExits) {
   auto holder = std::async(std::launch::async, [&] {
     return run_command(
         {"flock", a / "lock", "bash", "-c",
@@ -81,10 +95,10 @@ TEST_F(MountExpiredLockTest, ProcessThatHasTheFileOpenOnAnotherMountIsNotFenced)
   });
   EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
   expire_lock_of_a("lock");
-  const FileDescriptor lock = open_file(b / "lock", O_RDONLY);
-  EXPECT_EQ(try_rename(a / "locked", a / "renamed"), 0);
+  EXPECT_EQ(try_rename(a / "locked", a / "renamed"), EIO);
   std::filesystem::create_directory(b / "done");
   EXPECT_NE(holder.get().exit_status, 0);
+  EXPECT_EQ(try_rename(a / "locked", a / "renamed"), 0);
 }
 
 TEST_F(MountExpiredLockTest, AnotherMountDoesNotPublishAFileWithALostWrite) {
@@ -143,9 +157,10 @@ TEST_F(MountExpiredLockTest, RefusedStoreOfAProcessWithoutALockBlocksPublication
   });
   absl::Cleanup stop_holder = [this] { std::filesystem::create_directory(b / "done"); };
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
-  expire_lock_of_a("lock");
   write_text_file(a / "out.tmp", "old");
   const SharedMapping mapping(open_file(a / "out.tmp", O_RDWR), 3);
+  mapping.store("old");
+  expire_lock_of_a("lock");
   mapping.store("new");
   ASSERT_EQ(mapping.sync(), EIO);
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
@@ -233,7 +248,7 @@ TEST_F(MountExpiredLockTest, OpenDropsThePagesOfALostStore) {
   EXPECT_EQ(read_content(a / "data").substr(0, 3), "ooo");
 }
 
-TEST_F(MountExpiredLockTest, MappedStoreToAFileThatAHolderOnlyReadsIsStored) {
+TEST_F(MountExpiredLockTest, MappedStoreOfAnUnrelatedProcessIsFenced) {
   write_text_file(a / "data", "old");
   auto holder = std::async(std::launch::async, [&] {
     return run_command({"bash", "-c", R"(exec 8< "$1/data" 9> "$1/lock"; flock 9; mkdir "$2/locked"
@@ -245,13 +260,13 @@ TEST_F(MountExpiredLockTest, MappedStoreToAFileThatAHolderOnlyReadsIsStored) {
   const SharedMapping mapping(data, 3);
   expire_lock_of_a("lock");
   mapping.store("new");
-  EXPECT_EQ(mapping.sync(), 0);
-  EXPECT_EQ(read_content(b / "data"), "new");
+  EXPECT_EQ(mapping.sync(), EIO);
+  EXPECT_EQ(read_content(b / "data"), "old");
   std::filesystem::create_directory(b / "done");
   EXPECT_EQ(holder.get().exit_status, 0);
 }
 
-TEST_F(MountExpiredLockTest, MappedStoreBeforeTheUnlockDoesNotAffectTheRerun) {
+TEST_F(MountExpiredLockTest, MappedStoreBeforeTheUnlockDoesNotOverwriteTheRerun) {
   write_text_file(a / "out.tmp", "old");
   const FileDescriptor data = open_file(a / "out.tmp", O_RDWR);
   const SharedMapping mapping(data, 3);
@@ -263,32 +278,8 @@ TEST_F(MountExpiredLockTest, MappedStoreBeforeTheUnlockDoesNotAffectTheRerun) {
   mapping.store("new");
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
   EXPECT_EQ(mapping.sync(), EIO);
-  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
-  EXPECT_EQ(read_content(b / "out"), "two");
-}
-
-TEST_F(MountExpiredLockTest, MappedStoreOfAHolderThatHasOutlivedTheLockingProcessIsFenced) {
-  write_text_file(a / "data", "old");
-  auto locker = std::async(std::launch::async, [&] {
-    return run_command({"bash", "-c", R"(exec 9> "$1/lock"; flock 9; ln -s $$ "$2/pid"
-                        until [ -d "$2/done" ]; do sleep 0.05; done)",
-                        "locker", a, b});
-  });
-  EXPECT_TRUE(wait_until([&] { return std::filesystem::is_symlink(b / "pid"); }));
-  const FileDescriptor process(static_cast<int>(
-      syscall(SYS_pidfd_open, std::stoi(std::filesystem::read_symlink(b / "pid")), 0)));
-  const FileDescriptor lock(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), 9, 0)));
-  const int error = get_errno(lock.get());
-  std::filesystem::create_directory(b / "done");
-  ASSERT_EQ(locker.get().exit_status, 0);
-  if (error == EPERM) GTEST_SKIP() << "pidfd_getfd is not permitted";
-  ASSERT_EQ(error, 0);
-  const FileDescriptor data = open_file(a / "data", O_RDWR);
-  const SharedMapping mapping(data, 3);
-  expire_lock_of_a("lock");
-  mapping.store("new");
-  EXPECT_EQ(mapping.sync(), EIO);
-  EXPECT_EQ(read_content(b / "data"), "old");
+  EXPECT_EQ(read_content(b / "out.tmp"), "two");
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);  // The lost store followed the truncation.
 }
 
 using KnownIssueExpiredLockTest = MountExpiredLockTest;
@@ -307,27 +298,6 @@ TEST_F(KnownIssueExpiredLockTest, LostStoreOfTheOnlyWriterDoesNotBlockARemoteRen
                      "a file is published without a store that followed its truncation");
 }
 
-TEST_F(KnownIssueExpiredLockTest, MappedStoreOfAHolderThatOnlyHasTheLockFileOpenIsNotFenced) {
-  write_text_file(a / "data", "old");
-  const FileDescriptor data = open_file(a / "data", O_RDWR);
-  const SharedMapping mapping(data, 3);
-  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
-  auto locker = std::async(std::launch::async, [&] {
-    return run_command({"flock", a / "lock", "bash", "-c",
-                        R"(mkdir "$1/locked"; until [ -d "$1/done" ]; do sleep 0.05; done)",
-                        "locker", b});
-  });
-  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
-  expire_lock_of_a("lock");
-  EXPECT_EQ(try_rename(a / "locked", a / "renamed"), EIO);
-  mapping.store("new");
-  const int error = mapping.sync();
-  std::filesystem::create_directory(b / "done");
-  EXPECT_EQ(locker.get().exit_status, 0);
-  expect_known_issue(error == 0 && read_content(b / "data") == "new",
-                     "the mapped store of an expired holder is stored");
-}
-
 class MountUnidentifiedHolderTest : public MountExpiredLockTest {
  protected:
   MountUnidentifiedHolderTest() { pid_namespace = PidNamespace::kOwn; }
@@ -341,6 +311,15 @@ TEST_F(MountUnidentifiedHolderTest, HolderInAnotherPidNamespaceIsFenced) {
   EXPECT_EQ(try_rename(a / "out.tmp", a / "out"), EIO);
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
   EXPECT_EQ(try_rename(a / "out.tmp", a / "out"), 0);
+}
+
+TEST_F(MountUnidentifiedHolderTest, HolderIsFencedUnderAnotherUid) {
+  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT | O_SYNC);
+  const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(get_errno(set_flock_lock(lock.get())), 0);
+  expire_lock_of_a("lock");
+  run_as({.uid = 1001, .gid = 2001}, [&] { EXPECT_EQ(try_write(data, "late"), EIO); });
+  EXPECT_EQ(read_content(b / "data"), "");
 }
 
 using KnownIssueKilledMountTest = MountTest;

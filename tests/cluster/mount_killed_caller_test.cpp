@@ -429,7 +429,7 @@ TEST_F(MountWriteFenceTest, LaterWriterOfASharedDescriptorKeepsTheFence) {
     EXPECT_EQ(write(data.get(), " other ", 7), 7);
   });
   EXPECT_EQ(error, EIO);
-  EXPECT_EQ(read_content(b / "data"), "second other killed");
+  EXPECT_EQ(read_content(b / "data"), "second");
 }
 
 TEST_F(MountWriteFenceTest, CloseOfAnInheritedLockDescriptorKeepsTheFence) {
@@ -461,109 +461,20 @@ TEST_F(MountWriteFenceTest, OrphanThatHasInheritedTheLockDescriptorIsFenced) {
   EXPECT_EQ(read_content(b / "data"), "second");
 }
 
-TEST_F(MountWriteFenceTest, WriteUnderALockThatWasReleasedInTimeIsStored) {
-  auto holder = std::async(std::launch::async, [&] { return run_idle_holder("lock"); });
-  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
-  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
-  const FileDescriptor input = open_file(a / "input", O_RDONLY | O_CREAT);
-  EXPECT_EQ(get_errno(flock(input.get(), LOCK_SH)), 0);
-  EXPECT_EQ(write(data.get(), "killed", 6), 6);
-  EXPECT_EQ(get_errno(flock(input.get(), LOCK_UN)), 0);
-  run_next_holder([] {});
-  EXPECT_EQ(get_errno(fsync(data.get())), 0);
-  EXPECT_EQ(read_content(b / "data"), "killed");
-  std::filesystem::create_directory(b / "done");
-  EXPECT_EQ(holder.get(), 0);
-}
-
-TEST_F(MountBlockedHolderTest, ExpiryKeepsTheWriteOfAnExitedThreadOfAnotherProcess) {
+TEST_F(MountBlockedHolderTest, ExpiryFencesTheBufferedWriteOfAnotherProcess) {
   auto holder = std::async(std::launch::async, [&] { return run_idle_holder("lock"); });
   EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
   const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
   EXPECT_EQ(std::async(std::launch::async, write, data.get(), "killed", 6).get(), 6);
   run_next_holder(
       [&] { EXPECT_EQ(pwrite(open_file(b / "data", O_WRONLY).get(), " other", 6, 6), 6); });
-  EXPECT_EQ(get_errno(fsync(data.get())), 0);
-  EXPECT_EQ(read_content(b / "data"), "killed other");
+  EXPECT_EQ(get_errno(fsync(data.get())), EIO);
+  EXPECT_EQ(read_content(b / "data"), std::string(6, '\0') + " other");
   std::filesystem::create_directory(b / "done");
   EXPECT_EQ(holder.get(), 0);
-}
-
-TEST_F(MountBlockedHolderTest, ExpiryDiscardsExactlyTheWritesOfTheHolder) {
-  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
-  const Arguments command{"perl", "-e", R"(
-      sub wait_for_directory { select(undef, undef, undef, 0.05) until -d "$ARGV[1]/$_[0]" }
-      open(DATA, "+<$ARGV[0]/data") or die;
-      chdir $ARGV[0] and open(LOCK, ">lock") and flock(LOCK, 2) and mkdir "locked" or die;
-      wait_for_directory("started");
-      syswrite(DATA, "holder") and mkdir "written" or die;
-      wait_for_directory("done"))",
-                          a, b};
-  auto holder = std::async(std::launch::async, [&] { return run_command(command); });
-  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
-  EXPECT_EQ(write(data.get(), "killed", 6), 6);
-  EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
-  EXPECT_EQ(write(data.get(), " one", 4), 4);
-  std::filesystem::create_directory(b / "started");
-  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "written"); }));
-  EXPECT_EQ(write(data.get(), " two", 4), 4);
-  run_next_holder([] {});
-  EXPECT_EQ(get_errno(fsync(data.get())), EIO);  // It covers the holder's data too.
-  EXPECT_EQ(read_content(b / "data"), "killed one two");
-  std::filesystem::create_directory(b / "done");
-  holder.wait();
-}
-
-// An idle process of the mount `a` keeps a lock that has expired.
-class MountEarlierExpiryTest : public MountBlockedHolderTest {
- protected:
-  void SetUp() override {
-    MountBlockedHolderTest::SetUp();
-    if (IsSkipped()) return;
-    idle_holder_ = std::async(std::launch::async, [this] { return run_idle_holder("idle"); });
-    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
-    kill(mount_a->get_pid(), SIGSTOP);
-    EXPECT_EQ(get_errno(flock(open_file(b / "idle", O_RDONLY).get(), LOCK_EX)), 0);
-    kill(mount_a->get_pid(), SIGCONT);
-  }
-
-  void TearDown() override {
-    if (!idle_holder_.valid()) return;
-    std::filesystem::create_directory(b / "done");
-    EXPECT_EQ(idle_holder_.get(), 0);
-    MountBlockedHolderTest::TearDown();
-  }
-
- private:
-  std::future<int> idle_holder_;
-};
-
-TEST_F(MountEarlierExpiryTest, LaterExpiryFencesABufferedWrite) { expect_fenced_write(0); }
-
-TEST_F(MountEarlierExpiryTest, WriteOfAnExitedThreadWithoutLocksIsStored) {
-  const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
-  ASSERT_EQ(std::async(std::launch::async, write, data.get(), "killed", 6).get(), 6);
-  EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
-  EXPECT_EQ(pwrite(open_file(b / "data", O_WRONLY).get(), " other", 6, 6), 6);
-  is_commit_blocked = false;
-  EXPECT_EQ(get_errno(fsync(data.get())), 0);
-  EXPECT_EQ(read_content(b / "data"), "killed other");
 }
 
 TEST_F(MountBlockedHolderTest, ExpiredLockFencesACallInProgress) { expect_fenced_write(O_APPEND); }
-
-TEST_F(MountBlockedHolderTest, ExpiryKeepsTheWritesOfAnotherProcessThatIsBlockedInItsExit) {
-  auto holder = std::async(std::launch::async, [&] { return run_idle_holder("lock"); });
-  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
-  Process job({"bash", "-c", R"(exec > "$1"; printf killed)", "job", a / "data"});
-  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
-  run_next_holder(
-      [&] { EXPECT_EQ(pwrite(open_file(b / "data", O_WRONLY).get(), " other", 6, 6), 6); });
-  EXPECT_EQ(job.wait_for_exit().exit_status, 0);
-  EXPECT_EQ(read_content(b / "data"), "killed other");
-  std::filesystem::create_directory(b / "done");
-  EXPECT_EQ(holder.get(), 0);
-}
 
 }  // namespace
 }  // namespace tetherfs::cluster_test

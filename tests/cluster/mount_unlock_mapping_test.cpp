@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <future>
@@ -61,6 +62,20 @@ TEST_F(MountUnlockMappingTest, EachUnlockStoresTheMappingAgain) {
   }
 }
 
+TEST_F(MountUnlockMappingTest, MappedCounterUnderASeparateLockFileLosesNoIncrement) {
+  write_text_file(a / "data", "a");
+  const std::array mappings{SharedMapping(open_file(a / "data", O_RDWR), 1),
+                            SharedMapping(open_file(b / "data", O_RDWR), 1)};
+  const std::array locks{open_file(a / "lock", O_RDWR | O_CREAT), open_file(b / "lock", O_RDWR)};
+  for (int count = 0; count < 10; ++count) {
+    const int index = count % 2;
+    ASSERT_EQ(get_errno(flock(locks[index].get(), LOCK_EX)), 0);
+    mappings[index].store(std::string(1, static_cast<char>(mappings[index].get_bytes()[0] + 1)));
+    ASSERT_EQ(get_errno(flock(locks[index].get(), LOCK_UN)), 0);
+  }
+  EXPECT_EQ(read_content(a / "data"), "k");
+}
+
 // Each eviction is a write(2) to /dev/fuse.
 std::uint64_t read_write_call_count(pid_t process) {
   std::ifstream counters("/proc/" + std::to_string(process) + "/io");
@@ -71,7 +86,7 @@ std::uint64_t read_write_call_count(pid_t process) {
   return 0;
 }
 
-TEST_F(MountUnlockMappingTest, EvictionCountIsLinearInTheLockCount) {
+TEST_F(MountUnlockMappingTest, ConcurrentUnlocksShareTheirWriteBacks) {
   constexpr std::uint64_t kFileCount = 400;
   std::list<FileDescriptor> files;
   std::list<SharedMapping> mappings;
@@ -83,7 +98,10 @@ TEST_F(MountUnlockMappingTest, EvictionCountIsLinearInTheLockCount) {
   }
   const std::uint64_t initial_count = read_write_call_count(mount_a->get_pid());
   if (initial_count == 0) GTEST_SKIP() << "/proc/PID/io of the daemon is not readable";
-  for (const FileDescriptor& file : files) ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
+  mappings.clear();
+  files.clear();
+  for (std::uint64_t index = 0; index < kFileCount; ++index)
+    ASSERT_EQ(get_errno(flock(open_file(b / std::to_string(index), O_RDONLY).get(), LOCK_EX)), 0);
   EXPECT_LT(read_write_call_count(mount_a->get_pid()) - initial_count, 100 * kFileCount);
 }
 
@@ -129,9 +147,7 @@ TEST_F(MountUnidentifiedUnlockTest, UnlockKeepsTheMappedPagesOfAnotherProcess) {
   expect_resident_page_after_unrelated_unlock(a);
 }
 
-using KnownIssueUnidentifiedUnlockTest = MountUnidentifiedUnlockTest;
-
-TEST_F(KnownIssueUnidentifiedUnlockTest, UnlockSkipsTheMappingOfAnotherFile) {
+TEST_F(MountUnidentifiedUnlockTest, UnlockStoresTheMappingOfAnotherFile) {
   write_text_file(a / "data", "old");
   const FileDescriptor data = open_file(a / "data", O_RDWR);
   const SharedMapping mapping(data, 3);
@@ -139,8 +155,7 @@ TEST_F(KnownIssueUnidentifiedUnlockTest, UnlockSkipsTheMappingOfAnotherFile) {
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
   mapping.store("new");
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
-  // The kernel may write the page back at any time.
-  expect_known_race(read_content(b / "data") == "old", "the next holder misses the mapped store");
+  EXPECT_EQ(read_content(b / "data"), "new");
 }
 
 TEST_F(MountUnlockMappingTest, UnlockStoresAnInheritedMapping) {
@@ -167,7 +182,7 @@ TEST_F(MountUnlockMappingTest, UnlockStoresAnInheritedMapping) {
 
 using KnownIssueUnlockMappingTest = MountUnlockMappingTest;
 
-TEST_F(KnownIssueUnlockMappingTest, EachUnlockSyncsEachInheritedMapping) {
+TEST_F(KnownIssueUnlockMappingTest, EachUnlockSyncsEachMapping) {
   constexpr std::uint64_t kFileCount = 50;
   std::list<SharedMapping> mappings;
   for (std::uint64_t index = 1; index <= kFileCount; ++index) {
@@ -196,7 +211,7 @@ TEST_F(KnownIssueUnlockMappingTest, EachUnlockSyncsEachInheritedMapping) {
                      "each unlock makes a request for each unmodified mapping");
 }
 
-TEST_F(KnownIssueUnlockMappingTest, UnlockSkipsTheMappingOfAChild) {
+TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingOfAChild) {
   const std::string data_path = a / "data";
   write_text_file(data_path, "old");
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
@@ -215,9 +230,7 @@ TEST_F(KnownIssueUnlockMappingTest, UnlockSkipsTheMappingOfAChild) {
   const std::string content = read_content(b / "data");
   kill(child, SIGCONT);
   ASSERT_EQ(waitpid(child, nullptr, 0), child);
-  ASSERT_EQ(read_content(b / "data"), "new");
-  // The kernel may write the page back at any time.
-  expect_known_race(content == "old", "the next holder misses the mapped store");
+  EXPECT_EQ(content, "new");
 }
 
 }  // namespace

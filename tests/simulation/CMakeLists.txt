@@ -54,7 +54,8 @@ if(TETHERFS_PLANTED_BUGS)
               acknowledge-before-sync no-chunk-fence no-lock-fence no-receipt
               chunk-acknowledged-before-sync vote-after-data-loss pre-vote-counts-as-vote
               read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait
-              certificate-passes-recall)
+              certificate-passes-recall only-locked-file-fenced unlock-skips-other-files
+              lock-expires-without-conflict)
     add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 400
                         --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)

@@ -40,7 +40,11 @@ bool ApplicationWorkload::check_status(Session session, std::string_view call_na
 }
 
 bool ApplicationWorkload::is_permitted_expiry(Error error, const ContactProbe& probe) const {
-  if (error == Error::kLockLost) return probe.get_max_gap() >= configuration_.get_lock_lease();
+  // An expired lock forbids the retry that would fetch the outcome of a mutation.
+  if ((error == Error::kLockLost || error == Error::kOutcomeUnknown) &&
+      probe.get_max_gap() >= configuration_.get_lock_lease()) {
+    return true;
+  }
   if (error == Error::kStale) return probe.get_max_gap() >= configuration_.get_orphan_grace();
   return error == Error::kOutcomeUnknown &&
          probe.get_age() + max_clock_offset_ - min_clock_offset_ >=
@@ -61,7 +65,9 @@ std::shared_ptr<ContactProbe> ApplicationWorkload::share_contact_probe(Session s
   return probe;
 }
 
-void ApplicationWorkload::start(ObjectId directory, const Attributes& counter_file) {
+void ApplicationWorkload::start(ObjectId directory, const Attributes& counter_file,
+                                const Attributes& guarded_file) {
+  guarded_file_ = guarded_file;
   directory_ = directory;
   counter_file_ = counter_file;
 }
@@ -240,37 +246,88 @@ Task<void> ApplicationWorkload::increment_counter(Session session, Duration hold
                                              OnLockConflict::kWait))) {
     co_return;
   }
-  co_await increment_locked_counter(session, *file, hold_time);
+  const auto value = co_await increment_locked_counter(session, *file, hold_time);
+  const std::unique_ptr<File> copy = client.open_file(guarded_file_, std::nullopt);
+  const bool is_copied =
+      value &&
+      check_status(session, "write",
+                   co_await copy->write(context_, 0, fmt::format("{:{}}", *value, kCounterBytes)));
   check_status(session, "unlock",
                co_await client.set_lock(context_, id, owner, {}, OnLockConflict::kFail));
+  if (!is_copied) co_return;
+  co_await runtime::sleep_for(session.loop, hold_time);
+  if (!check_status(session, "flush", co_await copy->flush(context_))) co_return;
+  stored_copies_.insert(*value);
+  check_missed_copy(*value);
 }
 
-Task<void> ApplicationWorkload::increment_locked_counter(Session session, File& file,
-                                                         Duration hold_time) {
+Task<void> ApplicationWorkload::check_guarded_copy(Session session, std::uint64_t value) {
+  const auto content =
+      co_await session.client.read(context_, guarded_file_.id, 0, kCounterBytes, Via::kDescriptor);
+  if (!check_status(session, "read", content)) co_return;
+  std::uint64_t copy = 0;
+  if (absl::SimpleAtoi(content->data, &copy) && copy >= value) co_return;
+  missed_copies_.insert(value);
+  check_missed_copy(value);
+}
+
+void ApplicationWorkload::check_missed_copy(std::uint64_t value) {
+  if (stored_copies_.contains(value) && missed_copies_.contains(value))
+    report_violation(fmt::format("the copy of {} was stored after its lock had ended", value));
+}
+
+Task<void> ApplicationWorkload::check_guarded_fence(Session session, std::uint64_t value) {
+  const bool has_successor = *acknowledged_values_.rbegin() > value;
+  const auto written = co_await session.client.write(context_, guarded_file_.id, kCounterBytes, "x",
+                                                     Via::kDescriptor);
+  if (check_status(session, "write", written) && has_successor)
+    report_violation(fmt::format("the reader of {} wrote another file after its successor", value));
+}
+
+void ApplicationWorkload::check_uncontended_pause(Simulation& simulation, Session session,
+                                                  const std::function<void()>& pause_client) {
+  if (!directory_) return;
+  const auto set_lock = [&](LockMode mode) {
+    return simulation.run_task(
+        session.client.set_lock(context_, counter_file_.id, {}, {mode}, OnLockConflict::kWait));
+  };
+  const bool is_locked = set_lock(LockMode::kExclusive).has_value();
+  pause_client();
+  const auto read = simulation.run_task(
+      session.client.read(context_, counter_file_.id, 0, kCounterBytes, Via::kDescriptor));
+  if (!is_locked || !read || !set_lock(LockMode::kUnlocked))
+    report_violation("a lock did not outlast a pause in which nobody else requested it");
+}
+
+Task<std::optional<std::uint64_t>> ApplicationWorkload::increment_locked_counter(
+    Session session, File& file, Duration hold_time) {
   const std::uint64_t min_value = *acknowledged_values_.rbegin();
   const Result<std::string> text = co_await file.read(context_, 0, kCounterBytes);
-  if (!check_status(session, "read", text)) co_return;
+  if (!check_status(session, "read", text)) co_return std::nullopt;
   std::uint64_t value = 0;
   if ((!text->empty() && !absl::SimpleAtoi(*text, &value)) || value < min_value) {
     report_violation(fmt::format("the counter reads {} under its lock after {} was acknowledged",
                                  verify::quote_bytes(*text), min_value));
   }
+  co_await check_guarded_copy(session, value);
   lock_holder_ = &session.client;
   co_await runtime::sleep_for(session.loop, hold_time);
   lock_holder_ = nullptr;
+  co_await check_guarded_fence(session, value);
 
   const std::string next_text = fmt::format("{:{}}", ++value, kCounterBytes);
   if (random_.generate_bool(0.5)) {
     const auto written =
         co_await session.client.write(context_, counter_file_.id, 0, next_text, Via::kDescriptor);
-    if (!check_status(session, "write", written)) co_return;
+    if (!check_status(session, "write", written)) co_return std::nullopt;
   } else if (!check_status(session, "write", co_await file.write(context_, 0, next_text)) ||
              !check_status(session, "flush", co_await file.flush(context_))) {
-    co_return;
+    co_return std::nullopt;
   }
   hit_probe<"simulator.counter_incremented">();
-  if (acknowledged_values_.insert(value).second) co_return;
-  report_violation(fmt::format("two lock holders have written the counter value {}", value));
+  if (!acknowledged_values_.insert(value).second)
+    report_violation(fmt::format("two lock holders have written the counter value {}", value));
+  co_return value;
 }
 
 void ApplicationWorkload::report_violation(std::string message) {

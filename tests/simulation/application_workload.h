@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -11,6 +12,7 @@
 #include "simulation/configuration.h"
 #include "simulation/contact_probe.h"
 #include "simulation/outcome.h"
+#include "simulation/runtime/simulation.h"
 #include "simulation/workload.h"
 #include "verify/model/content.h"
 
@@ -20,7 +22,8 @@ namespace tetherfs::simulation {
 // scenarios use unrecorded clients in a directory of their own, and check their results themselves:
 //  - a published name shows the whole content, and an open sees every earlier flush;
 //  - an open file that was replaced keeps its content;
-//  - no increment of a counter under a lock is lost or repeated, even if the lock expires.
+//  - no increment of a counter under a lock is lost or repeated, even if the lock expires;
+//  - that lock also guards another file: an unlock stores it, and an expiry fences it.
 class ApplicationWorkload {
  public:
   // The references must outlive the workload.
@@ -28,12 +31,17 @@ class ApplicationWorkload {
       : random_(random), configuration_(configuration), counters_(counters) {}
 
   // Until this call, scenarios do nothing.
-  void start(ObjectId directory, const Attributes& counter_file);
+  void start(ObjectId directory, const Attributes& counter_file, const Attributes& guarded_file);
   [[nodiscard]] std::optional<ObjectId> get_directory() const { return directory_; }
 
   Task<void> run_scenario(Session session);
   // Waits for `hold_time` between reading the counter and writing it.
   Task<void> increment_counter(Session session, Duration hold_time);
+
+  // Nobody else may request the lock meanwhile. `pause_client` pauses the client of `session` for
+  // longer than its lease.
+  void check_uncontended_pause(Simulation& simulation, Session session,
+                               const std::function<void()>& pause_client);
 
   // Returns whether `client` is the last to have read the counter under its lock, and has not yet
   // begun to write it.
@@ -63,7 +71,13 @@ class ApplicationWorkload {
   Task<Result<void>> set_modification_time(Session session, ObjectId id);
   // Returns whether `file` was read and compared: not if its version is no longer `version`.
   Task<bool> compare_content(Session session, ObjectId id, File& file, std::uint64_t version);
-  Task<void> increment_locked_counter(Session session, File& file, Duration hold_time);
+  // Returns the new value if it was acknowledged.
+  Task<std::optional<std::uint64_t>> increment_locked_counter(Session session, File& file,
+                                                              Duration hold_time);
+  // Each is called under the lock, after reading `value` from the counter.
+  Task<void> check_guarded_copy(Session session, std::uint64_t value);
+  Task<void> check_guarded_fence(Session session, std::uint64_t value);
+  void check_missed_copy(std::uint64_t value);
 
   // Returns whether `result` has a value.
   template <typename T>
@@ -84,6 +98,9 @@ class ApplicationWorkload {
   std::uint64_t name_count_ = 0;
 
   Attributes counter_file_;
+  Attributes guarded_file_;  // Each holder buffers a copy of the counter there, and then unlocks.
+  std::set<std::uint64_t> stored_copies_;  // A flush after the unlock has succeeded.
+  std::set<std::uint64_t> missed_copies_;  // A later holder has read an older value.
   std::uint64_t lock_count_ = 0;
   std::set<std::uint64_t> acknowledged_values_{0};
   const Client* lock_holder_ = nullptr;

@@ -37,6 +37,8 @@ void ClientNode::restart() {
   spdlog::info("{} starts with pinned server {}", process.get_address(),
                options.pinned_server.value_or(0));
   client_ = client::create_client(process.get_loop(), process.get_network(), config, options);
+  unrecorded_client_ =
+      client::create_client(process.get_loop(), process.get_network(), config, options);
   recording_client_.emplace(*client_, recorder_, 100 * run_count_++ + index_);
 }
 
@@ -64,6 +66,7 @@ void ClientNode::stop() {
   background_tasks_.cancel_all();
   recording_client_.reset();
   client_.reset();
+  unrecorded_client_.reset();
 }
 
 Task<void> ClientNode::run_worker() {

@@ -40,7 +40,9 @@ class ClientNode {
   // These are valid until the next restart.
   [[nodiscard]] Process& get_process() { return *process_; }
   [[nodiscard]] Session get_session() { return {process_->get_loop(), *recording_client_}; }
-  [[nodiscard]] Session get_unrecorded_session() { return {process_->get_loop(), *client_}; }
+  [[nodiscard]] Session get_unrecorded_session() {
+    return {process_->get_loop(), *unrecorded_client_};
+  }
 
  private:
   void stop();
@@ -58,6 +60,8 @@ class ClientNode {
   std::size_t background_task_count_ = 0;  // Includes those that are yet to start.
   std::optional<Process> process_;
   std::unique_ptr<Client> client_;
+  // Separate, because an expired lock fails every mutation of its client.
+  std::unique_ptr<Client> unrecorded_client_;
   std::optional<verify::RecordingClient> recording_client_;
   runtime::TaskScope workers_;
   runtime::TaskScope background_tasks_;

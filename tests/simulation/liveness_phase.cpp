@@ -188,6 +188,11 @@ class LivenessPhase {
       simulation_.run_for(kPollInterval);
     }
     wait_until("the applications finish", [&] { return !testbed_.has_background_tasks(); });
+    applications.check_uncontended_pause(simulation_, holder.get_unrecorded_session(), [&] {
+      holder.get_process().pause();
+      simulation_.run_for(2 * testbed_.configuration.get_lock_lease());
+      holder.get_process().resume();
+    });
     applications.check_results();
   }
 

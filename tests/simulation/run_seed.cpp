@@ -30,10 +30,14 @@ void prepare_applications(Testbed& testbed) {
       testbed.simulation.run_task(node.get_session().client.create_directory(
           {}, kRootId, kReservedName, {.partition = testbed.random.generate_below(1000U)}));
   check(directory.has_value(), "the applications' directory is created before any fault");
-  const Result<CreateResult> counter = testbed.simulation.run_task(
-      node.get_unrecorded_session().client.create_file({}, directory->id, "counter", {}));
-  check(counter.has_value(), "the counter file is created before any fault");
-  testbed.applications.start(directory->id, counter->attributes);
+  const auto create_file = [&](const std::string& name) {
+    const Result<CreateResult> file = testbed.simulation.run_task(
+        node.get_unrecorded_session().client.create_file({}, directory->id, name, {}));
+    check(file.has_value(), "the counter's files are created before any fault");
+    return file->attributes;
+  };
+  const Attributes counter = create_file("counter");
+  testbed.applications.start(directory->id, counter, create_file("guarded"));
 }
 
 // A fault strikes during a burst of operations. Smaller bursts follow while it lasts.

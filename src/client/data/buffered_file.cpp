@@ -19,7 +19,7 @@ class BufferedFile final : public File {
         content_(content),
         id_(file.id),
         state_(files.open(file)) {
-    writer_->abandons_overdue_writes = cache && cache->thread != 0;
+    writer_->abandons_overdue_writes = cache && cache->write_back;
     if (cache) cache_registration_ = files_.add_external_cache(*state_, std::move(*cache));
     // A failure that nobody has seen is reported even to a File that is opened later.
     const auto& failure = state_->failure;

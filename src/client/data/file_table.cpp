@@ -5,7 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
 
 #include "base/logger.h"
@@ -44,7 +43,7 @@ bool is_waiting_for(const FileState* state, const FileState* input) {
 
 // Takes a copy of `cache`, whose File may be destroyed meanwhile.
 Task<void> evict(ExternalCache cache, bool keeps_bytes, Notifier& evicted) {
-  co_await (keeps_bytes ? cache.write_back() : cache.evict());
+  co_await (keeps_bytes && cache.write_back ? cache.write_back() : cache.evict());
   evicted.notify_all();
 }
 
@@ -113,8 +112,7 @@ std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
                     .committed = {file, ++sequence_},
                     .buffer = {session_, content_, budget_, file.id},
                     .retention = {open_reporter_, file.id},
-                    .outage_tracker = OutageTracker(session_.get_loop()),
-                    .eviction_finished = Notifier(session_.get_loop())},
+                    .outage_tracker = OutageTracker(session_.get_loop())},
       remove_state);
   states_.emplace(file.id, state);
   return state;
@@ -126,17 +124,13 @@ std::shared_ptr<FileState> FileTable::find(ObjectId file) const {
 }
 
 FileTable::CacheRegistration FileTable::add_external_cache(FileState& state, ExternalCache cache) {
-  SharedCaller opener =
-      cache.is_writable ? fence_.resolve_opener(cache.thread, cache.uid) : nullptr;
-  state.external_caches.push_front({std::move(cache), std::move(opener)});
-  state.cache_openers.reset();
+  state.external_caches.push_front(std::move(cache));
   update_unflushed(state);
   return state.external_caches.begin();
 }
 
 void FileTable::remove_external_cache(FileState& state, CacheRegistration registration) {
   state.external_caches.erase(registration);
-  state.cache_openers.reset();
   update_unflushed(state);
 }
 
@@ -145,16 +139,7 @@ void FileTable::record_cache_fill(FileState& state) {
 }
 
 void FileTable::record_write_back(FileState& state) {
-  const auto is_unfenced_writer = [this](const RegisteredCache& cache) {
-    return cache.opener && !fence_.holds_unconfirmed_lock(cache.opener);
-  };
-  // A library client has no openers, and only the locks on the file fence it.
-  const bool has_unfenced_writer =
-      std::ranges::any_of(state.external_caches,
-                          [](const auto& cache) { return cache.opener != nullptr; })
-          ? std::ranges::any_of(state.external_caches, is_unfenced_writer)
-          : lock_leases_.get_lease(state.id) == 0 || lock_leases_.is_lease_renewed(state.id);
-  if (has_unfenced_writer)
+  if (lock_leases_.get_lease(state.id) == 0 || lock_leases_.is_lease_renewed(state.id))
     state.write_back_time = session_.estimate_commit_time() + kTimeEstimateMargin;
 }
 
@@ -178,19 +163,13 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
                                            std::shared_ptr<Writer> writer, std::uint64_t offset,
                                            std::string_view data, std::string_view baseline,
                                            std::optional<Timestamp> max_truncation_time) {
-  WriteOrigin origin;
-  if (!baseline.empty() && has_writable_cache(*state)) {
-    if (fence_.has_locks()) co_await add_inheriting_holders(*state);
-    origin = get_cache_origin(*state);
-  } else {
-    origin = co_await fence_.resolve_origin(call.thread, call.credentials.uid, call.sequence);
-  }
-  if (const auto status = co_await fence_.confirm_locks(origin, call.deadline); !status)
+  const bool is_write_back = !baseline.empty() || state->eviction_count > 0;
+  const std::uint64_t sequence = is_write_back ? fence_.get_write_back_sequence() : call.sequence;
+  if (const auto status = co_await fence_.confirm_locks(sequence, call.deadline); !status)
     co_return status;
   // The bytes of an external cache may be older than an unlock request.
-  const std::uint64_t lease = !baseline.empty() || state->eviction_count > 0
-                                  ? lock_leases_.get_lease(state->id)
-                                  : lock_leases_.get_write_lease(state->id);
+  const std::uint64_t lease =
+      is_write_back ? lock_leases_.get_lease(state->id) : lock_leases_.get_write_lease(state->id);
   if (lease == kExpiredLease && !is_planted(PlantedBug::kNoLockFence)) co_return Error::kLockLost;
   const LockLeases::Pin lease_pin = lock_leases_.pin_lease(state->id);
   const std::uint64_t failure_count = state->failure_count;
@@ -202,7 +181,7 @@ Task<Result<void>> FileTable::buffer_write(const Call& call, std::shared_ptr<Fil
     if (!co_await state->buffer.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     // `data` must not be stored behind the gap that discarded writes have left.
     if (state->failure && state->failure_count != failure_count) co_return state->failure->error;
-    const std::size_t byte_count = state->buffer.write(writer, call.credentials, lease, origin,
+    const std::size_t byte_count = state->buffer.write(writer, call.credentials, lease, sequence,
                                                        offset, data, baseline, max_truncation_time);
     state->write_sequence = ++sequence_;
     buffered_inputs_.erase(state->id);
@@ -252,75 +231,31 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
   co_return {};
 }
 
-Task<void> FileTable::drain_files_written_since(std::uint64_t sequence, HeldLock lock) {
+Task<void> FileTable::store_all_writes() {
   const Call call;
-  const auto no_ancestry = std::make_shared<Caller>();
-  const auto is_of_holder = [&](const RegisteredCache& cache) {
-    const std::int64_t process = cache.opener ? cache.opener->ancestry.front() : 0;
-    return process > 0 && fence_.is_recorded_holder(process, lock);
-  };
-  // Concurrent unlocks of one holder would otherwise each start an eviction of each of its files.
-  for (auto entry = possibly_dirty_files_.begin(); entry != possibly_dirty_files_.end();) {
-    const auto state = find(*entry++);
-    if (state && state->eviction_count > 0 && state->id != lock.first &&
-        std::ranges::any_of(state->external_caches, is_of_holder)) {
-      co_await state->eviction_finished.wait();
-      entry = possibly_dirty_files_.upper_bound(state->id);
-    }
-  }
   std::vector<Task<Result<void>>> drains;
-  for (const ObjectId file : possibly_dirty_files_) {
-    const auto state = find(file);
-    if (!state) continue;
-    // Descendants and unidentified processes count only if the lock may have expired: each unlock
-    // would store their unrelated mappings.
-    WriteOrigin origin = get_cache_origin(*state);
-    if (origin.caller && lock_leases_.is_lease_renewed(lock.first)) origin.caller = no_ancestry;
-    if (file != lock.first && std::ranges::any_of(state->external_caches, is_of_holder)) {
-      drains.push_back(evict_and_drain(call, file, EvictedCaches::kWritable, sequence));
-    } else if (file != lock.first && fence_.depends_on_lock(origin, lock)) {
-      // Dropping the pages of another process could discard its direct I/O into them.
-      drains.push_back(evict_and_drain(call, file, EvictedCaches::kNone, sequence));
-    } else if (state->write_sequence > sequence) {
-      drains.push_back(drain(call, file));
-    }
-  }
+  // Dropping the pages of an unrelated process could discard its direct I/O into them.
+  for (const ObjectId file : possibly_dirty_files_)
+    drains.push_back(evict_and_drain(call, file, EvictedCaches::kNone));
   co_await runtime::when_all(session_.get_loop(), std::move(drains));
 }
 
-Task<void> FileTable::add_inheriting_holders(FileState& state) {
-  std::vector<std::pair<std::int32_t, std::uint32_t>> openers;
-  for (RegisteredCache& cache : state.external_caches) {
-    if (!cache.opener || cache.opener->ancestry.front() <= 0) continue;
-    if (!std::exchange(cache.is_opener_checked, true) || fence_.has_unconfirmed_locks())
-      openers.emplace_back(cache.opener->ancestry.front(), cache.uid);
+Task<void> FileTable::revalidate_caches() {
+  std::vector<Task<void>> revalidations;
+  for (const ObjectId file : possibly_dirty_files_) {
+    auto state = find(file);
+    if (state && state->cache_fill_number != 0 && has_writable_cache(*state))
+      revalidations.push_back(revalidate_cache(std::move(state)));
   }
-  for (const auto& [process, uid] : openers) {
-    const SharedCaller caller = co_await fence_.resolve_caller(process, uid);
-    const auto is_opened_by_ancestry = [&](const RegisteredCache& cache) {
-      const SharedCaller opener = fence_.resolve_opener(cache.thread, cache.uid);
-      return opener && absl::c_linear_search(caller->ancestry, opener->ancestry.front());
-    };
-    for (const HeldLock& lock : fence_.list_flock_locks(*caller)) {
-      const auto lock_file = find(lock.first);
-      if (lock_file && std::ranges::none_of(lock_file->external_caches, is_opened_by_ancestry))
-        fence_.add_holder(lock, std::make_shared<Caller>(
-                                    Caller{.ancestry = caller->ancestry, .is_inferred = true}));
-    }
-  }
+  co_await runtime::when_all(session_.get_loop(), std::move(revalidations));
 }
 
-WriteOrigin FileTable::get_cache_origin(FileState& state) {
-  if (!fence_.has_locks() || !has_writable_cache(state)) return {};
-  if (!state.cache_openers) {
-    Caller openers;
-    for (const RegisteredCache& cache : state.external_caches) {
-      if (cache.opener)
-        std::ranges::copy(cache.opener->ancestry, std::back_inserter(openers.ancestry));
-    }
-    state.cache_openers = std::make_shared<Caller>(std::move(openers));
-  }
-  return {state.cache_openers, fence_.allocate_sequence(), state.id};
+Task<void> FileTable::revalidate_cache(std::shared_ptr<FileState> state) {
+  const Call call;
+  const auto file = co_await get_attributes(session_, call, state->id, Via::kDescriptor);
+  if (file && file->change_time == state->cache_change_time) co_return;
+  std::ignore = co_await synchronize(call, state->id);
+  if (file) state->cache_change_time = file->change_time;
 }
 
 Task<void> FileTable::drain_inputs(runtime::MonotonicTime deadline, FileState* output) {
@@ -390,15 +325,12 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
   co_return attributes;
 }
 
-Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches,
-                                              std::uint64_t skipped_sequence) {
+Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file,
+                                              EvictedCaches caches) {
   const auto state = find(file);
   if (!state) co_return {};
   ++state->eviction_count;
-  absl::Cleanup finish_eviction = [&state] {
-    --state->eviction_count;
-    state->eviction_finished.notify_all();
-  };
+  absl::Cleanup finish_eviction = [&state] { --state->eviction_count; };
   const std::uint64_t cache_fill_number = state->cache_fill_number;
   const bool evicts_bytes = caches != EvictedCaches::kNone && has_writable_cache(*state);
   Notifier evicted(session_.get_loop());
@@ -417,7 +349,6 @@ Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file, E
     update_unflushed(*state);
   }
   std::move(finish_eviction).Invoke();
-  if (skipped_sequence != 0 && state->write_sequence <= skipped_sequence) co_return {};
   co_return co_await state->buffer.drain(call.deadline);
 }
 
@@ -427,10 +358,7 @@ void FileTable::update_attributes(FileState& state, const Attributes& attributes
   if (attributes.change_time != state.committed.attributes.change_time) ++state.cache_epoch;
   state.committed = {attributes, ++sequence_};
   state.outage_tracker.record_change_time(attributes.change_time);
-  if (!fence_.has_unconfirmed_locks() ||
-      (lock_leases_.is_lease_confirmed(state.id) && fence_.is_confirmed(get_cache_origin(state)))) {
-    state.confirmed_attributes = attributes;
-  }
+  if (!fence_.has_unconfirmed_locks()) state.confirmed_attributes = attributes;
 }
 
 void FileTable::record_commit(FileState& state, const Attributes& attributes,
@@ -447,6 +375,7 @@ void FileTable::record_failure(ObjectId file, Error error, std::optional<Timesta
   get_logger().warn("buffered writes to object {} were lost: {}", to_underlying(file),
                     get_message(error));
   ++failure_count_;
+  state->cache_change_time = {};
   ++state->cache_epoch;
   const Timestamp loss_time = std::max({write_time.value_or(session_.estimate_commit_time()),
                                         state->buffer.get_reporter().get_base_change_time(),

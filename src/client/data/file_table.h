@@ -23,11 +23,6 @@ struct CommittedAttributes {
   std::uint64_t sequence = 0;  // FileTable::get_sequence after their arrival.
 };
 
-struct RegisteredCache : ExternalCache {
-  SharedCaller opener;             // Null unless it is writable.
-  bool is_opener_checked = false;  // By FileTable::add_inheriting_holders.
-};
-
 // What the Files of one client share for one object. It exists while the object is open, has
 // buffered writes, or has lost some and still has a name.
 struct FileState {
@@ -47,10 +42,8 @@ struct FileState {
   WriteBuffer buffer;
   OpenReporter::Guard retention;
   OutageTracker outage_tracker;
-  Notifier eviction_finished;
   Timestamp read_change_time{};  // In the latest reply to a read, which `committed` may lack.
-  // `committed`, without what arrived while the locks of the file, or those on which its
-  // external caches depend, may have expired.
+  // `committed`, without what arrived while a lock of the client may have expired.
   Attributes confirmed_attributes = committed.attributes;
   Attributes base_attributes{};  // `confirmed_attributes` before the buffered writes.
   bool is_writing_back = false;
@@ -63,8 +56,9 @@ struct FileState {
   Timestamp write_time{};         // The estimated server time of the last buffered write.
   std::uint64_t cache_epoch = 0;  // Increases whenever cached extents may be out of date.
   Timestamp write_back_time{};    // Set by FileTable::record_write_back.
-  std::list<RegisteredCache> external_caches;
-  SharedCaller cache_openers;      // Has all their ancestries. Null until it is needed.
+  std::list<ExternalCache> external_caches;
+  // No byte in them is older than this. It is the epoch if they may hold lost writes.
+  Timestamp cache_change_time = committed.attributes.change_time;
   std::size_t eviction_count = 0;  // Of the evictions in progress.
   // Identifies the latest FileTable::record_cache_fill. It is 0 once those bytes are evicted.
   std::uint64_t cache_fill_number = 0;
@@ -73,7 +67,7 @@ struct FileState {
 // The files that one client has open or is writing, and their write-back.
 class FileTable {
  public:
-  using CacheRegistration = std::list<RegisteredCache>::iterator;
+  using CacheRegistration = std::list<ExternalCache>::iterator;
 
   FileTable(Session& session, ContentReader& content, OpenReporter& open_reporter)
       : session_(session), content_(content), open_reporter_(open_reporter) {}
@@ -86,6 +80,12 @@ class FileTable {
   Task<Result<void>> synchronize(const Call& call, ObjectId file);
   // Call after synchronize if a lock was granted.
   Task<void> refresh_external_cache(ObjectId file) const;
+  // Call after a lock is granted, which may guard any file. Evicts the writable external caches of
+  // the files that have changed since their last eviction.
+  Task<void> revalidate_caches();
+  // Call before an exclusive lock is released. Stores the buffered writes and the modified bytes
+  // in the external caches of all files. A write error is kept for flush and rename.
+  Task<void> store_all_writes();
   [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
 
   // Attributes
@@ -112,11 +112,11 @@ class FileTable {
   [[nodiscard]] std::shared_ptr<FileState> find(ObjectId file) const;
   [[nodiscard]] CacheRegistration add_external_cache(FileState& state, ExternalCache cache);
   void remove_external_cache(FileState& state, CacheRegistration registration);
-  // Call before bytes enter an external cache. drain_files_written_since skips empty caches.
+  // Call before bytes enter an external cache. store_all_writes skips empty caches.
   void record_cache_fill(FileState& state);
   // Call when modified bytes of an external cache arrive, before they can be refused. The time of
-  // their stores is unknown, so their loss counts against every truncation so far, unless each
-  // possible writer holds a lock that may have expired.
+  // their stores is unknown, so their loss counts against every truncation so far, unless a lock on
+  // the file may have expired.
   void record_write_back(FileState& state);
   // Returns the files with buffered or lost writes, or with a writable external cache.
   [[nodiscard]] const absl::btree_set<ObjectId>& get_unflushed_files() const { return unflushed_; }
@@ -138,9 +138,6 @@ class FileTable {
   // Each waits until earlier writes are committed or lost, and fails only at the deadline.
   Task<Result<void>> drain(const Call& call, ObjectId file) const;
   Task<Result<void>> drain_all(const Call& call);  // Includes the writes in external caches.
-  // For the files that were written after get_sequence returned `sequence`, or whose external
-  // caches a holder of `lock` may have modified.
-  Task<void> drain_files_written_since(std::uint64_t sequence, HeldLock lock);
   // Buffered bytes get their time at the commit, and an output must not be older than an input.
   // So if they are read, drain_inputs stores them before any later write or creation.
   void record_buffered_read(ObjectId file) { buffered_inputs_.insert(file); }
@@ -164,18 +161,12 @@ class FileTable {
   // With kNone, the caches only write back.
   enum class EvictedCaches : std::uint8_t { kAll, kWritable, kNone };
 
-  // Does not wait for a buffer that has no write after `skipped_sequence`, unless that is 0.
-  Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches,
-                                     std::uint64_t skipped_sequence = 0);
+  Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches);
+  Task<void> revalidate_cache(std::shared_ptr<FileState> state);
   Task<Result<void>> buffer_write(const Call& call, std::shared_ptr<FileState> state,
                                   std::shared_ptr<Writer> writer, std::uint64_t offset,
                                   std::string_view data, std::string_view baseline,
                                   std::optional<Timestamp> max_truncation_time);
-  // Records each opener of a writable cache as a holder of the flock locks on the files that it has
-  // open, but that neither it nor an ancestor has opened: it has outlived the process that did.
-  Task<void> add_inheriting_holders(FileState& state);
-  // The external caches of a file share their bytes, so any opener may have modified them.
-  [[nodiscard]] WriteOrigin get_cache_origin(FileState& state);
   Task<void> wait_for_report(FileState& state, runtime::MonotonicTime deadline);
   void update_attributes(FileState& state, const Attributes& attributes,
                          std::uint64_t start_sequence);

@@ -138,7 +138,7 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
                                RenamedEntry& moved, bool may_expect_change_time) {
   moved.expected_change_time.reset();
   moved.expected_object.reset();
-  if (files.get_unflushed_files().empty() && !session.get_lock_fence().has_locks()) co_return {};
+  if (files.get_unflushed_files().empty()) co_return {};
   const auto entry = co_await lookup_entry(session, call, moved.directory, moved.name);
   // No object has the id 0, so the rename expects that the entry is still absent.
   if (entry.has_error(Error::kNotFound)) {
@@ -158,20 +158,6 @@ Task<Result<void>> flush_entry(Session& session, FileTable& files, const Call& c
     if (moved.expected_change_time) co_return {};
   }
   co_return co_await flush_directory(session, files, call, entry->id);
-}
-
-// Returns the origin of `call`, which also depends on this client's locks on `published_files`.
-Task<WriteOrigin> resolve_publisher(Session& session, const Call& call,
-                                    std::vector<ObjectId> published_files) {
-  WriteOrigin origin = co_await session.get_lock_fence().resolve_origin(
-      call.thread, call.credentials.uid, call.sequence);
-  std::erase_if(published_files,
-                [&](ObjectId file) { return session.get_lock_leases().get_lease(file) == 0; });
-  if (published_files.empty()) co_return origin;
-  Caller publisher = origin.caller ? *origin.caller : Caller();
-  publisher.files.insert(published_files.begin(), published_files.end());
-  origin.caller = std::make_shared<Caller>(std::move(publisher));
-  co_return origin;
 }
 
 // Waits for other clients' buffered writes between the attempts of one rename or link.
@@ -244,16 +230,13 @@ class WriteBarrier {
 Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& call,
                               RenamedEntry source, RenamedEntry target, RenameMode mode,
                               WriteBarrier& barrier) {
-  WriteOrigin origin;
-  Call fenced_call = call;
-  fenced_call.origin = &origin;
   for (int attempt = 0;; ++attempt) {
     if (attempt >= kMaxConditionalAttempts) {
       const auto lost_writes = co_await flush_all_files(session, files, call);
       if (!lost_writes) co_return lost_writes.error();
       if (lost_writes->empty()) {
         source.expected_object = target.expected_object = std::nullopt;
-        co_return co_await rename(session, fenced_call, source, target, mode, Timestamp::max());
+        co_return co_await rename(session, call, source, target, mode, Timestamp::max());
       }
     }
     const bool is_first_attempt = attempt == 0;
@@ -262,12 +245,8 @@ Task<Result<void>> try_rename(Session& session, FileTable& files, const Call& ca
       status = co_await flush_entry(session, files, call, target, /*may_expect_change_time=*/false);
     }
     if (!status) co_return status;
-    std::vector moved_files{source.expected_object.value_or(ObjectId{})};
-    if (mode == RenameMode::kExchange)
-      moved_files.push_back(target.expected_object.value_or(ObjectId{}));
-    origin = co_await resolve_publisher(session, call, std::move(moved_files));
     barrier.require_operands(source, target);
-    status = co_await rename(session, fenced_call, source, target, mode, barrier.get_time());
+    status = co_await rename(session, call, source, target, mode, barrier.get_time());
     if (!status.has_error(Error::kWouldBlock)) co_return status;
     if (source.expected_change_time) continue;
     if (target.required_object && !barrier.has_time()) co_return status;
@@ -296,8 +275,6 @@ Task<Result<void>> flush_and_rename(Session& session, FileTable& files, Call cal
 
 Task<Result<Attributes>> flush_and_link(Session& session, FileTable& files, Call call,
                                         ObjectId object, EntryOperand entry) {
-  const WriteOrigin origin = co_await resolve_publisher(session, call, {object});
-  call.origin = &origin;
   for (WriteBarrier barrier(session, files);;) {
     const auto flushed = co_await files.flush_for_publication(call, object);
     if (!flushed) co_return flushed.error();

@@ -90,23 +90,22 @@ Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
 
 std::size_t WriteBuffer::write(const std::shared_ptr<Writer>& writer,
                                const Credentials& credentials, std::uint64_t lease,
-                               const WriteOrigin& origin, std::uint64_t offset,
-                               std::string_view data, std::string_view baseline,
+                               std::uint64_t sequence, std::uint64_t offset, std::string_view data,
+                               std::string_view baseline,
                                std::optional<Timestamp> max_truncation_time) {
   // The baselines of a block are concatenated in the order of their offsets.
   const bool fits_baseline =
       baseline.empty() ? open_baseline_.empty()
                        : !open_baseline_.empty() && offset >= open_block_.get_end_offset();
   if (writer != writer_ || credentials.uid != credentials_.uid || lease != lease_ ||
-      !origin.has_same_locks(origin_) || !fits_baseline ||
-      max_truncation_time != open_max_truncation_time_) {
+      sequence < sequence_ || !fits_baseline || max_truncation_time != open_max_truncation_time_) {
     seal();
   }
   if (open_block_.is_empty()) {
     credentials_ = credentials;
     writer_ = writer;
     lease_ = lease;
-    origin_ = origin;
+    sequence_ = sequence;
     open_max_truncation_time_ = max_truncation_time;
     first_write_time_ = session_.get_loop().get_monotonic_time();
     start_seal_timer();
@@ -206,17 +205,14 @@ void WriteBuffer::record_refused_write_back() {
                              replication::subtract_drift_margin(age));
 }
 
-// Includes the later blocks of their writers, which must not be stored behind a gap, unless those
-// are known to be of another process.
+// Includes the later blocks of their writers, which must not be stored behind a gap.
 void WriteBuffer::discard_blocks(absl::FunctionRef<bool(const SealedBlock&)> is_refused) {
   seal();
   std::vector<const SealedBlock*> refused_blocks;
   for (SealedBlock& sealed : sealed_blocks_) {
     if (is_refused(sealed)) refused_blocks.push_back(&sealed);
     const auto has_same_writer = [&sealed](const SealedBlock* refused) {
-      const std::int64_t process = refused->origin.process;
-      return refused->writer == sealed.writer &&
-             (process == 0 || sealed.origin.process == 0 || process == sealed.origin.process);
+      return refused->writer == sealed.writer;
     };
     if (std::ranges::any_of(refused_blocks, has_same_writer)) sealed.is_discarded = true;
   }
@@ -266,12 +262,6 @@ Task<Result<Attributes>> WriteBuffer::commit_next_batch() {
       });
       continue;
     }
-    if (sealed_blocks_.front().lease == 0 && sealed_blocks_.front().origin.caller &&
-        (attributes.has_error(Error::kLockLost) || attributes.has_error(Error::kOutcomeUnknown))) {
-      discard_blocks(
-          [&](const SealedBlock& sealed) { return std::ranges::count(batch, &sealed.block) > 0; });
-      continue;
-    }
     if (attributes && expected_file_) expected_file_ = *attributes;
     if (!attributes) {
       hit_probe<"client.buffered_writes_discarded">();
@@ -306,7 +296,7 @@ void WriteBuffer::seal() {
                             .max_truncation_time = open_max_truncation_time_,
                             .credentials = credentials_,
                             .lease = lease_,
-                            .origin = std::exchange(origin_, {}),
+                            .sequence = sequence_,
                             .writer = writer_,
                             .first_write_time = first_write_time_});
   uploads_.spawn(upload(sealed_blocks_.back()));
@@ -338,7 +328,7 @@ std::vector<WriteBlock*> WriteBuffer::select_batch() {
         inline_bytes > kMaxInlineBytes) {
       break;
     }
-    if (!sealed.origin.has_same_locks(first.origin)) break;
+    if (sealed.sequence < first.sequence) break;
     batch.push_back(&sealed.block);
     if (!sealed.changes.expired()) break;
   }
@@ -387,7 +377,7 @@ Task<Result<Attributes>> WriteBuffer::commit_with_report(std::span<WriteBlock* c
 Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> batch) {
   const SealedBlock& first = sealed_blocks_.front();
   const Call call{
-      .credentials = first.credentials, .retained_id = &commit_id_, .origin = &first.origin};
+      .credentials = first.credentials, .retained_id = &commit_id_, .sequence = first.sequence};
   const WriteTarget target = get_write_target();
   if (!first.baseline.empty()) {
     co_return co_await commit_changes(session_, content_, call, target, first.block,
@@ -395,7 +385,7 @@ Task<Result<Attributes>> WriteBuffer::commit_batch(std::span<WriteBlock* const> 
   }
   if (const auto changes = sealed_blocks_[batch.size() - 1].changes.lock()) {
     const Call changing_call{
-        .credentials = changes->credentials, .retained_id = &commit_id_, .origin = call.origin};
+        .credentials = changes->credentials, .retained_id = &commit_id_, .sequence = call.sequence};
     WriteTarget changed_target = target;
     changed_target.attribute_changes = &changes->request;
     changes->may_be_applied = true;
@@ -436,7 +426,7 @@ Task<Result<Attributes>> WriteBuffer::commit_if_unchanged(std::span<WriteBlock* 
                                                           Attributes expected) {
   const SealedBlock& first = sealed_blocks_.front();
   const Call call{
-      .credentials = first.credentials, .retained_id = &commit_id_, .origin = &first.origin};
+      .credentials = first.credentials, .retained_id = &commit_id_, .sequence = first.sequence};
   WriteTarget target = get_write_target();
   target.expected_change_time = expected.change_time;
   while (true) {

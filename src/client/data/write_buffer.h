@@ -63,7 +63,7 @@ class WriteBuffer {
   // Buffers a prefix of `data` and returns its length. `lease` is that of WriteRequest. `baseline`
   // is empty, or as in File::write_changes. `max_truncation_time` requires a `baseline`.
   std::size_t write(const std::shared_ptr<Writer>& writer, const Credentials& credentials,
-                    std::uint64_t lease, const WriteOrigin& origin, std::uint64_t offset,
+                    std::uint64_t lease, std::uint64_t sequence, std::uint64_t offset,
                     std::string_view data, std::string_view baseline,
                     std::optional<Timestamp> max_truncation_time);
 
@@ -111,7 +111,7 @@ class WriteBuffer {
     std::optional<Timestamp> max_truncation_time;
     Credentials credentials;
     std::uint64_t lease = 0;
-    WriteOrigin origin;  // Of the first write. The others have the same locks.
+    std::uint64_t sequence = 0;  // For LockFence: the lowest of its writes.
     std::shared_ptr<Writer> writer;
     runtime::MonotonicTime first_write_time;
     WriteCondition condition = WriteCondition::kNone;
@@ -154,7 +154,7 @@ class WriteBuffer {
   Credentials credentials_;  // Of the writes in `open_block_`, as are the next three.
   std::shared_ptr<Writer> writer_;
   std::uint64_t lease_ = 0;
-  WriteOrigin origin_;
+  std::uint64_t sequence_ = 0;
   runtime::Timer seal_timer_{session_.get_loop()};
   runtime::MonotonicTime first_write_time_;  // Of `open_block_`.
   runtime::MonotonicTime short_delay_end_time_ = runtime::MonotonicTime::min();

@@ -6,9 +6,12 @@
 #include <vector>
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 
 #include "base/logger.h"
+#include "base/planted_bug.h"
 #include "base/probe.h"
+#include "client/operations/handle_batches.h"
 #include "client/run_concurrently.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -23,6 +26,7 @@ constexpr int kUnlockBatchSize = 256;
 constexpr std::chrono::milliseconds kResendDelay{100};
 constexpr std::size_t kMaxUnlockingOwners = 16;
 constexpr std::chrono::seconds kAnnouncedUnlockTimeout{5};
+constexpr std::chrono::seconds kPathLookupTimeout{1};
 
 bool is_valid(const LockRange& range) {
   return range.mode <= LockMode::kExclusive && range.first_byte <= range.last_byte &&
@@ -225,19 +229,17 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
   if (mode < strongest.mode) {
     std::ignore = co_await files_.synchronize(call, file.id);
     // A lock may guard other files, such as the journal of a database, and any process's writes.
-    // After an expiry the fence refuses them, but it knows the age only of buffered writes.
-    if (file.lease != kExpiredLease && strongest.mode == LockMode::kExclusive) {
-      co_await files_.drain_files_written_since(file.start_sequence, {file.id, change.owner});
-    } else if (!files_.get_lock_leases().is_lease_renewed(file.id)) {
-      co_await files_.drain_files_written_since(UINT64_MAX, {file.id, change.owner});
-    }
+    // After an expiry the fence must refuse the modified pages, whose age it cannot know later.
+    if (strongest.mode == LockMode::kExclusive ||
+        !files_.get_lock_leases().is_lease_renewed(file.id))
+      co_await store_client_writes();
   }
-  if (file.held_ranges.empty()) file.start_sequence = files_.get_sequence();
   const auto status = co_await store_range(file, change.owner, change.range);
   if (!status || mode <= weakest.mode) co_return change.result.set_value(status);
 
   std::ignore = co_await files_.synchronize(call, file.id);
   co_await files_.refresh_external_cache(file.id);
+  co_await files_.revalidate_caches();
   change.result.set_value({});
   if (co_await change.is_grant_received.get_future()) co_return;
   hit_probe<"client.unclaimed_lock_grant_reverted">();
@@ -245,6 +247,21 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
   std::ignore = co_await files_.drain(call, file.id);
   for (const LockRange& part : previous_parts) {
     if (part.mode < mode) std::ignore = co_await store_range(file, change.owner, part);
+  }
+}
+
+Task<void> LockManager::store_client_writes() {
+  if (is_planted(PlantedBug::kUnlockSkipsOtherFiles)) co_return;
+  const std::uint64_t earlier_count = started_store_count_;
+  while (finished_store_count_ <= earlier_count) {
+    if (finished_store_count_ < started_store_count_) {
+      co_await store_finished_.wait();
+      continue;
+    }
+    ++started_store_count_;
+    co_await files_.store_all_writes();
+    ++finished_store_count_;
+    store_finished_.notify_all();
   }
 }
 
@@ -349,10 +366,22 @@ void LockManager::update_unlocking(const LockedFile& file) {
 
 void LockManager::set_lease(LockedFile& file, std::uint64_t lease) {
   if (lease == kExpiredLease && file.lease != kExpiredLease) {
-    get_logger().warn("the locks on object {} have expired", to_underlying(file.id));
+    std::set<std::uint32_t> pids;
+    for (const auto& [owner, ranges] : file.held_ranges) pids.insert(ranges.begin()->pid());
+    if (!pids.empty()) scope_.spawn(log_expiry(file.id, std::move(pids)));
   }
   file.lease = lease;
   files_.get_lock_leases().set_lease(file.id, lease);
+}
+
+Task<void> LockManager::log_expiry(ObjectId file, std::set<std::uint32_t> pids) {
+  const Call call{.deadline = session_.get_loop().get_monotonic_time() + kPathLookupTimeout};
+  const Result<std::string> path =
+      (co_await resolve_paths(session_, call, {Handle{session_.get_file_system(), file}})).front();
+  get_logger().warn(
+      "the lock of process {} on {} (object {}) has expired, so every change by this mount or "
+      "client fails until that file is unlocked or closed",
+      fmt::join(pids, ", "), path ? *path : "an unknown path", to_underlying(file));
 }
 
 Task<void> LockManager::renew_while_locked(GroupId partition) {

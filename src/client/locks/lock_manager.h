@@ -60,7 +60,6 @@ class LockManager {
     std::map<LockOwner, protocol::LockRanges> held_ranges;  // None is empty.
     // The lease of `held_ranges`: 0 without any, and kExpiredLease once the partition has none.
     std::uint64_t lease = 0;
-    std::uint64_t start_sequence = 0;  // FileTable::get_sequence before the first of `held_ranges`.
     std::shared_ptr<Change> running_change;
     std::deque<std::shared_ptr<Change>> queued_changes;
 
@@ -79,6 +78,8 @@ class LockManager {
                                     std::optional<LockRange> range);
   Task<void> run_changes(LockedFile& file);
   Task<void> run_change(LockedFile& file, Change& change);
+  // Returns after a FileTable::store_all_writes that started after the call.
+  Task<void> store_client_writes();
   Task<Result<void>> store_range(LockedFile& file, LockOwner owner, LockRange range);
   Task<Result<std::uint64_t>> send_range(ObjectId file, LockOwner owner, LockRange range);
   Task<Result<std::optional<LockRange>>> find_conflict(const Call& call, ObjectId file,
@@ -87,12 +88,17 @@ class LockManager {
   void record_range(LockedFile& file, LockOwner owner, const LockRange& range, bool has_expired);
   void update_unlocking(const LockedFile& file);
   void set_lease(LockedFile& file, std::uint64_t lease);
+  Task<void> log_expiry(ObjectId file, std::set<std::uint32_t> pids);
   Task<void> renew_while_locked(GroupId partition);
   Task<void> renew_lease(GroupId partition, runtime::MonotonicTime deadline);
 
   Session& session_;
   FileTable& files_;
   std::map<GroupId, LockedFiles> partitions_;  // Each has a task that renews, and later erases it.
+  // Concurrent unlocks share calls of FileTable::store_all_writes, which run one at a time.
+  std::uint64_t started_store_count_ = 0;
+  std::uint64_t finished_store_count_ = 0;
+  Notifier store_finished_{session_.get_loop()};
   runtime::TaskScope scope_;
 };
 

@@ -7,6 +7,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/planted_bug.h"
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
@@ -18,6 +19,9 @@ namespace {
 constexpr int kChecksPerLease = 20;
 // The excess covers the time from a client's last renewal to its loss of contact.
 constexpr int kMaxMissedCheckCount = kChecksPerLease + 2;
+// Bound what dead clients leave behind. With the default period, the first is a day.
+constexpr int kMaxLapsedCheckCount = 5760 * kChecksPerLease;
+constexpr std::size_t kMaxLapsedLeaseCount = 4096;
 constexpr runtime::Duration kMaxWait = std::chrono::seconds(1);
 constexpr runtime::Duration kHandoffTimeout = std::chrono::milliseconds(20);
 constexpr runtime::Duration kAnnouncementLifetime = std::chrono::seconds(5);
@@ -53,6 +57,8 @@ class KnownLocks {
 }  // namespace
 
 void FileLockMonitor::stop() {
+  is_stopped_ = true;
+  expiry_applied_.notify_all();
   handoff_timers_.clear();
   for (const auto& [file, waiting] : waiting_requests_) waiting.wakeup.set_value(true);
 }
@@ -100,8 +106,41 @@ proto::TestFileLockReply FileLockMonitor::find_conflict(
                                               request.range());
 }
 
+bool FileLockMonitor::has_lapsed(std::uint64_t client) const {
+  const auto count = missed_check_counts_.find(client);
+  return count != missed_check_counts_.end() && count->second > kMaxMissedCheckCount;
+}
+
+bool FileLockMonitor::has_lapsed_conflict(const proto::TestFileLockRequest& request) const {
+  const proto::TestFileLockReply held = find_conflict(request);
+  return held.has_conflict() && held.conflict_client() != request.owner().client() &&
+         has_lapsed(held.conflict_client());
+}
+
+Task<Result<void>> FileLockMonitor::expire_conflicts(const proto::SetFileLockRequest& request) {
+  proto::TestFileLockRequest test;
+  test.set_object(request.object());
+  *test.mutable_owner() = request.owner();
+  *test.mutable_range() = request.range();
+  co_return co_await expire_conflicts(test);
+}
+
+Task<Result<void>> FileLockMonitor::expire_conflicts(const proto::TestFileLockRequest& request) {
+  while (has_lapsed_conflict(request)) {
+    const std::uint64_t client = find_conflict(request).conflict_client();
+    const LogIndex lease = term_.state.file_locks.get_lease(client);
+    hit_probe<"metadata.lease_expired_by_conflict">();
+    start_expiry(client);
+    const auto is_held = [&] { return term_.state.file_locks.get_lease(client) == lease; };
+    while (is_held() && expiring_clients_.contains(client) && !is_stopped_)
+      co_await expiry_applied_.wait();
+    if (is_held()) co_return Error::kUnavailable;
+  }
+  co_return {};
+}
+
 Task<void> FileLockMonitor::wait_for_release(const proto::TestFileLockRequest& request) {
-  if (!find_conflict(request).has_conflict()) co_return;
+  if (!find_conflict(request).has_conflict() || has_lapsed_conflict(request)) co_return;
   const runtime::Promise<bool> wakeup(term_.shard.loop);
   const auto position =
       waiting_requests_.emplace(ObjectId{request.object()}, WaitingRequest{&request, wakeup});
@@ -148,13 +187,50 @@ Task<void> FileLockMonitor::expire_leases_periodically() {
     const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
     absl::erase_if(announcement_expiry_times_,
                    [now](const auto& entry) { return entry.second <= now; });
-    for (const auto& [client, lease] : term_.state.file_locks.get_leases()) {
-      if ((lease == 0 || ++missed_check_counts_[client] > kMaxMissedCheckCount) &&
-          expiring_clients_.insert(client).second) {
-        term_.spawn(expire_lease(client, lease));
-      }
+    check_leases();
+  }
+}
+
+void FileLockMonitor::check_leases() {
+  const FileLockTable& locks = term_.state.file_locks;
+  const bool keeps_lapsed_leases =
+      protocol::is_feature_active(term_.shard.cluster_map,
+                                  protocol::Feature::kLockExpiryOnConflict) &&
+      !is_planted(PlantedBug::kLockExpiresWithoutConflict);
+  std::vector<std::uint64_t> ended_clients;
+  std::vector<std::pair<int, std::uint64_t>> lapsed_clients;  // With their missed checks.
+  bool has_new_lapse = false;
+  for (const auto& [client, lease] : locks.get_leases()) {
+    if (lease == 0) {
+      ended_clients.push_back(client);
+      continue;
+    }
+    const int count = ++missed_check_counts_[client];
+    if (count <= kMaxMissedCheckCount) continue;
+    const bool is_new_lapse = count == kMaxMissedCheckCount + 1;
+    if (!keeps_lapsed_leases || count > kMaxLapsedCheckCount ||
+        ((is_new_lapse || count % kChecksPerLease == 0) && !locks.may_have_locks(client))) {
+      ended_clients.push_back(client);
+    } else {
+      lapsed_clients.emplace_back(count, client);
+      has_new_lapse |= is_new_lapse;
     }
   }
+  if (lapsed_clients.size() > kMaxLapsedLeaseCount) {
+    std::ranges::sort(lapsed_clients);
+    for (std::size_t index = kMaxLapsedLeaseCount; index < lapsed_clients.size(); ++index)
+      ended_clients.push_back(lapsed_clients[index].second);
+  }
+  for (const std::uint64_t client : ended_clients) start_expiry(client);
+  if (!has_new_lapse) return;
+  for (const auto& [file, waiting] : waiting_requests_) {
+    if (has_lapsed_conflict(*waiting.request)) waiting.wakeup.set_value(true);
+  }
+}
+
+void FileLockMonitor::start_expiry(std::uint64_t client) {
+  if (expiring_clients_.insert(client).second)
+    term_.spawn(expire_lease(client, term_.state.file_locks.get_lease(client)));
 }
 
 Task<void> FileLockMonitor::expire_lease(std::uint64_t client, LogIndex lease) {
@@ -168,6 +244,7 @@ Task<void> FileLockMonitor::expire_lease(std::uint64_t client, LogIndex lease) {
     hit_probe<"metadata.lease_expired">();
     ++term_.shard.counters.leases_expired;
     missed_check_counts_.erase(client);
+    expiry_applied_.notify_all();
   }
   command.mutable_expire_lease()->clear_lease();
   while (term_.state.file_locks.has_expired_locks(client)) {
@@ -175,6 +252,7 @@ Task<void> FileLockMonitor::expire_lease(std::uint64_t client, LogIndex lease) {
     if (!co_await term_.propose(command)) break;
   }
   expiring_clients_.erase(client);
+  expiry_applied_.notify_all();
 }
 
 }  // namespace tetherfs::metadata

@@ -8,12 +8,17 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "metadata/leader/leader_term.h"
+#include "runtime/notifier.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {
 
 // The leader's soft state about advisory locks: when each lease was renewed, and who waits for a
 // release. A new leader gives every lease a whole period.
+//
+// A lease that is not renewed for a period has lapsed. Under Feature::kLockExpiryOnConflict it
+// keeps its locks, and can still be renewed, until another client requests or tests a conflicting
+// lock.
 class FileLockMonitor {
  public:
   explicit FileLockMonitor(LeaderTerm& term) : term_(term) {}
@@ -28,6 +33,11 @@ class FileLockMonitor {
   // See RenewLeaseRequest.unlocking_object.
   [[nodiscard]] bool is_unlock_announced(const proto::TestFileLockRequest& request) const;
   void clear_announcement(const proto::SetFileLockRequest& request);
+
+  // Expires the lapsed leases whose locks conflict with `request`, up to the first conflict with a
+  // current lease. Await it before `request` is executed.
+  Task<Result<void>> expire_conflicts(const proto::TestFileLockRequest& request);
+  Task<Result<void>> expire_conflicts(const proto::SetFileLockRequest& request);
 
   // Returns when `request` seems to have no conflict, or after about a second.
   Task<void> wait_for_release(const proto::TestFileLockRequest& request);
@@ -45,7 +55,11 @@ class FileLockMonitor {
       const proto::TestFileLockRequest& request) const;
   void schedule_wakeups(ObjectId file, runtime::Duration delay);
   void wake_requests(ObjectId file);
+  [[nodiscard]] bool has_lapsed(std::uint64_t client) const;
+  [[nodiscard]] bool has_lapsed_conflict(const proto::TestFileLockRequest& request) const;
   Task<void> expire_leases_periodically();
+  void check_leases();
+  void start_expiry(std::uint64_t client);
   Task<void> expire_lease(std::uint64_t client, LogIndex lease);
 
   LeaderTerm& term_;
@@ -53,11 +67,13 @@ class FileLockMonitor {
   // expire leases while this process is paused and therefore deaf to renewals.
   absl::flat_hash_map<std::uint64_t, int> missed_check_counts_;
   absl::flat_hash_set<std::uint64_t> expiring_clients_;
+  runtime::Notifier expiry_applied_{term_.shard.loop};  // Also after a failure.
   // By client and file.
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, runtime::MonotonicTime>
       announcement_expiry_times_;
   std::multimap<ObjectId, WaitingRequest> waiting_requests_;
   std::map<ObjectId, runtime::Timer> handoff_timers_;
+  bool is_stopped_ = false;
 };
 
 }  // namespace tetherfs::metadata

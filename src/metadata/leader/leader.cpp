@@ -38,6 +38,7 @@ Task<Result<void>> run_lock_test(FileLockMonitor& monitor,
                                  const proto::TestFileLockRequest& request, Task<Result<void>> read,
                                  proto::Response& response) {
   if (request.waits()) co_await monitor.wait_for_release(request);
+  if (const auto expired = co_await monitor.expire_conflicts(request); !expired) co_return expired;
   const auto status = co_await read;
   if (status && monitor.is_unlock_announced(request))
     response.mutable_query()->mutable_test_file_lock()->set_is_unlock_announced(true);
@@ -199,8 +200,11 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   ++term_.shard.counters.mutations;
   if (mutation.has_set_file_lock() || mutation.write().lease() != 0) {
     file_lock_monitor_.renew_lease(mutation.id().client());
-    if (mutation.has_set_file_lock())
-      file_lock_monitor_.clear_announcement(mutation.set_file_lock());
+  }
+  if (mutation.has_set_file_lock()) {
+    file_lock_monitor_.clear_announcement(mutation.set_file_lock());
+    const auto expired = co_await file_lock_monitor_.expire_conflicts(mutation.set_file_lock());
+    if (!expired) co_return expired;
   }
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
   const runtime::MonotonicTime deadline = term_.shard.make_deadline();

@@ -1,5 +1,6 @@
 #include "metadata/state/file_lock_table.h"
 
+#include <algorithm>
 #include <string>
 
 #include "base/limits.h"
@@ -9,6 +10,7 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr std::size_t kMaxIndexedFileCount = 4096;
+constexpr std::size_t kMaxCheckedLockCount = 64;
 
 storage::RowKey get_lease_row(std::uint64_t client) { return {kLeaseTable, client}; }
 
@@ -38,6 +40,19 @@ void FileLockTable::load() {
 LogIndex FileLockTable::get_lease(std::uint64_t client) const {
   const auto lease = leases_.find(client);
   return lease == leases_.end() ? 0 : lease->second;
+}
+
+bool FileLockTable::may_have_locks(std::uint64_t client) const {
+  std::vector<ObjectId> files;
+  store_.scan_row(get_lease_row(client), {},
+                  [&](std::string_view column, std::string_view /*value*/) {
+                    if (column != kRecordColumn)
+                      files.emplace_back(ObjectId{parse_column({}, column)->number});
+                    return files.size() < kMaxCheckedLockCount;
+                  });
+  return files.size() == kMaxCheckedLockCount || std::ranges::any_of(files, [this](ObjectId file) {
+           return objects_.find(file).has_value();
+         });
 }
 
 proto::TestFileLockReply FileLockTable::find_conflict(ObjectId file,

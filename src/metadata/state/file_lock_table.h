@@ -28,6 +28,8 @@ class FileLockTable {
   [[nodiscard]] const Leases& get_leases() const { return leases_; }
   // Returns 0 if `client` has no lease.
   [[nodiscard]] LogIndex get_lease(std::uint64_t client) const;
+  // Returns false if `client` has only a few locks, all on deleted files.
+  [[nodiscard]] bool may_have_locks(std::uint64_t client) const;
   [[nodiscard]] bool has_expired_locks(std::uint64_t client) const {
     return leases_.contains(client) && get_lease(client) == 0;
   }

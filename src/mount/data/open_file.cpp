@@ -66,7 +66,6 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
       id_(file.id),
       credentials_(std::move(credentials)),
       mode_at_open_(file.mode),
-      opening_thread_(thread),
       open_time_(services.loop.get_monotonic_time()),
       is_writable_((flags & O_ACCMODE) != O_RDONLY),
       can_modify_pages_((flags & O_ACCMODE) == O_RDWR),
@@ -83,8 +82,6 @@ OpenFile::OpenFile(const Services& services, fuse_ino_t node, const Attributes& 
       ExternalCache{.evict = [services, id = id_] { return services.page_cache.evict(id); },
                     .is_writable = can_modify_pages_,
                     .refresh = [services, id = id_] { return refresh_size(services, id); },
-                    .thread = thread,
-                    .uid = credentials_.uid,
                     .write_back = [services, id = id_] { return store_pages(services, id); }});
   if (!keeps_pages_ && !NodeTable::is_alias(node)) unconfirmed_version_ = file;
 }

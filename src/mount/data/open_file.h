@@ -42,7 +42,6 @@ class OpenFile {
   [[nodiscard]] ObjectId get_id() const { return id_; }
   [[nodiscard]] File& get_file() const { return *file_; }
   [[nodiscard]] std::uint32_t get_mode_at_open() const { return mode_at_open_; }
-  [[nodiscard]] pid_t get_opening_thread() const { return opening_thread_; }
   [[nodiscard]] runtime::MonotonicTime get_open_time() const { return open_time_; }
   // Read-ahead and write-back name no user, and no upcall has the supplementary groups.
   [[nodiscard]] Context get_context() const {
@@ -87,7 +86,6 @@ class OpenFile {
   const ObjectId id_;
   const Credentials credentials_;
   const std::uint32_t mode_at_open_;
-  const pid_t opening_thread_;
   const runtime::MonotonicTime open_time_;
   const bool is_writable_;
   const bool can_modify_pages_;

@@ -16,6 +16,9 @@ constexpr std::chrono::milliseconds kReleaseDelay{50};
 constexpr std::chrono::seconds kMaxReleaseDelay{1};
 // An unlock after RELEASE that takes longer is announced, so that other mounts wait for it.
 constexpr std::chrono::milliseconds kAnnouncementDelay{5};
+// Bounds the wait of a fenced change for a RELEASE, which the kernel may have queued behind READs
+// that wait for that change.
+constexpr std::chrono::seconds kFenceCloseTimeout{2};
 
 // Servers check no permission for a lock: the kernel has checked the descriptor's access mode.
 Context make_context() { return {.timeout = std::nullopt}; }
@@ -24,6 +27,11 @@ Task<void> announce_after_delay(runtime::EventLoop& loop, client::ExtendedClient
                                 ObjectId file) {
   co_await runtime::sleep_for(loop, kAnnouncementDelay);
   co_await client.announce_unlock(file);
+}
+
+Task<void> notify_after(Task<void> task, client::Notifier& notifier) {
+  co_await task;
+  notifier.notify_all();
 }
 
 }  // namespace
@@ -45,8 +53,7 @@ struct KernelLocks::LockingDescriptor {
   }
 
   // Returns after the RELEASE, or once it is certain that the descriptor was open at the call.
-  // Waits for final READs only until `read_deadline`.
-  Task<void> wait_for_release(runtime::MonotonicTime read_deadline = runtime::kNoDeadline) {
+  Task<void> wait_for_release() {
     if (flush_count == 0) co_return;
     const auto may_be_closed = [this, initial_flush_count = flush_count] {
       return !is_released && flush_count == initial_flush_count;
@@ -55,7 +62,9 @@ struct KernelLocks::LockingDescriptor {
       co_await barrier.wait_for_queued_upcalls();
       if (may_be_closed()) final_read_limit = std::min(final_read_limit, loop.get_monotonic_time());
     }
-    const auto get_deadline = [&] { return has_final_reads() ? read_deadline : release_deadline; };
+    const auto get_deadline = [&] {
+      return has_final_reads() ? runtime::kNoDeadline : release_deadline;
+    };
     while (may_be_closed() && loop.get_monotonic_time() < get_deadline()) {
       co_await deadline_changed.wait(get_deadline());
     }
@@ -73,6 +82,16 @@ struct KernelLocks::LockingDescriptor {
   runtime::MonotonicTime final_read_limit = runtime::MonotonicTime::min();
   runtime::MonotonicTime release_deadline = runtime::MonotonicTime::min();
 };
+
+KernelLocks::KernelLocks(runtime::EventLoop& loop, client::ExtendedClient& client,
+                         const DescriptorTable& descriptors, SyscallThreadPool& threads)
+    : loop_(loop), client_(client), barrier_(loop, descriptors, threads) {
+  client_.get_lock_fence().set_close_waiter([this](ObjectId file) {
+    return wait_for_closed_descriptors(file, loop_.get_monotonic_time() + kFenceCloseTimeout);
+  });
+}
+
+KernelLocks::~KernelLocks() { client_.get_lock_fence().set_close_waiter(nullptr); }
 
 KernelLocks::ReadGuard::ReadGuard(KernelLocks& locks, std::uint64_t descriptor) {
   const auto entry = locks.locking_descriptors_.find(descriptor);
@@ -114,17 +133,17 @@ Task<Result<void>> KernelLocks::set_fcntl_lock(ObjectId file, std::uint64_t desc
 }
 
 Task<Result<void>> KernelLocks::set_flock_lock(ObjectId file, std::uint64_t descriptor,
-                                               LockMode mode, OnLockConflict on_conflict) {
+                                               LockRange range, OnLockConflict on_conflict) {
   const LockOwner owner{descriptor, LockKind::kFlock};
   add_locking_descriptor(descriptor);
-  if (on_conflict == OnLockConflict::kFail) co_return co_await try_lock(file, owner, {mode});
+  if (on_conflict == OnLockConflict::kFail) co_return co_await try_lock(file, owner, range);
   auto status =
-      co_await client_.set_lock(make_context(), file, owner, {mode}, OnLockConflict::kFail);
+      co_await client_.set_lock(make_context(), file, owner, range, OnLockConflict::kFail);
   if (!status.has_error(Error::kWouldBlock)) co_return status;
   // As on Linux, a conversion waits without its old lock, so two of them do not deadlock.
   status = co_await unlock(file, owner);
   if (!status) co_return status;
-  co_return co_await client_.set_lock(make_context(), file, owner, {mode}, OnLockConflict::kWait);
+  co_return co_await client_.set_lock(make_context(), file, owner, range, OnLockConflict::kWait);
 }
 
 Task<Result<std::optional<LockRange>>> KernelLocks::test_fcntl_lock(ObjectId file,
@@ -180,9 +199,14 @@ void KernelLocks::release_descriptor_locks(ObjectId file, std::uint64_t descript
 }
 
 Task<void> KernelLocks::wait_for_closed_descriptors(ObjectId file,
-                                                    runtime::MonotonicTime read_deadline) {
-  for (const auto& closing : list_closing_descriptors(file))
-    co_await closing->wait_for_release(read_deadline);
+                                                    runtime::MonotonicTime deadline) {
+  const Descriptors closing_descriptors = list_closing_descriptors(file);
+  client::Notifier finished(loop_);
+  runtime::TaskScope waits;
+  for (const auto& closing : closing_descriptors)
+    waits.spawn(notify_after(closing->wait_for_release(), finished));
+  while (waits.get_task_count() > 0 && co_await finished.wait(deadline)) {
+  }
 }
 
 void KernelLocks::add_locking_descriptor(std::uint64_t descriptor) {

@@ -43,13 +43,15 @@ class KernelLocks {
   };
 
   KernelLocks(runtime::EventLoop& loop, client::ExtendedClient& client,
-              const DescriptorTable& descriptors, SyscallThreadPool& threads)
-      : loop_(loop), client_(client), barrier_(loop, descriptors, threads) {}
+              const DescriptorTable& descriptors, SyscallThreadPool& threads);
+  KernelLocks(const KernelLocks&) = delete;
+  KernelLocks& operator=(const KernelLocks&) = delete;
+  ~KernelLocks();
 
   // `owner` is fuse_file_info::lock_owner, and `descriptor` is fuse_file_info::fh.
   Task<Result<void>> set_fcntl_lock(ObjectId file, std::uint64_t descriptor, std::uint64_t owner,
                                     LockRange range, OnLockConflict on_conflict);
-  Task<Result<void>> set_flock_lock(ObjectId file, std::uint64_t descriptor, LockMode mode,
+  Task<Result<void>> set_flock_lock(ObjectId file, std::uint64_t descriptor, LockRange range,
                                     OnLockConflict on_conflict);
   Task<Result<std::optional<LockRange>>> test_fcntl_lock(ObjectId file, std::uint64_t owner,
                                                          LockRange range);
@@ -60,13 +62,6 @@ class KernelLocks {
   void release_descriptor_locks(ObjectId file, std::uint64_t descriptor);
   // Call just before each FLUSH is answered.
   void record_flush(ObjectId file, std::uint64_t descriptor);
-  // Returns when the unlocks of all descriptors of `file` that were closed before the call have
-  // started. A descriptor that still has a READ in progress at `read_deadline` counts as open.
-  Task<void> wait_for_closed_descriptors(ObjectId file, runtime::MonotonicTime read_deadline);
-  // Returns whether `descriptor` has requested a lock, and its RELEASE has not arrived.
-  [[nodiscard]] bool has_descriptor(std::uint64_t descriptor) const {
-    return locking_descriptors_.contains(descriptor);
-  }
 
  private:
   using Descriptors = std::vector<std::shared_ptr<LockingDescriptor>>;
@@ -74,6 +69,9 @@ class KernelLocks {
   void add_locking_descriptor(std::uint64_t descriptor);
   // Returns the locking descriptors of `file` whose RELEASE may be pending.
   [[nodiscard]] Descriptors list_closing_descriptors(ObjectId file) const;
+  // Returns when the unlocks of all descriptors of `file` that were closed before the call have
+  // started, or at `deadline`.
+  Task<void> wait_for_closed_descriptors(ObjectId file, runtime::MonotonicTime deadline);
   Task<Result<void>> try_lock(ObjectId file, LockOwner owner, LockRange range);
   Task<void> unlock_after_release(ObjectId file, LockOwner owner);
   Task<Result<void>> unlock(ObjectId file, LockOwner owner);

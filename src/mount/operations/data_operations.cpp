@@ -25,7 +25,6 @@ Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
   const OpenFile& file = get_open_file(upcall, descriptor);
   if ((file.get_mode_at_open() & (S_ISUID | S_ISGID)) != 0) return upcall.get_context();
   Context context = file.get_context();
-  context.thread = upcall.get_thread();
   return context.credentials.uid == 0 ? upcall.get_context_without_groups() : context;
 }
 

@@ -84,23 +84,13 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
   co_return admitted;
 }
 
-Task<Reply> await_change(Upcall upcall, std::uint64_t descriptor, client::HeldLock lock,
-                         Task<Result<void>> change) {
-  MountState& state = upcall.get_state();
-  const LockHolders::LockRequest request{
-      .lock = lock,
-      .descriptor = descriptor,
-      .thread = upcall.get_thread(),
-      .uid = upcall.get_context_without_groups().credentials.uid,
-      .opening_thread = state.descriptors.get_open_file(descriptor).get_opening_thread()};
-  co_return make_empty_reply(co_await state.lock_holders.run_change(request, std::move(change)));
-}
+Task<Reply> await_change(Task<Result<void>> change) { co_return make_empty_reply(co_await change); }
 
 // Any signal ends a wait for a lock. The client reverts a grant that crosses with the signal.
-void serve_change(const Upcall& upcall, std::uint64_t descriptor, client::HeldLock lock,
-                  Task<Result<void>> change, LockMode mode, OnLockConflict on_conflict) {
+void serve_change(const Upcall& upcall, Task<Result<void>> change, LockMode mode,
+                  OnLockConflict on_conflict) {
   const bool may_wait = on_conflict == OnLockConflict::kWait && mode != LockMode::kUnlocked;
-  upcall.spawn(await_change(upcall, descriptor, lock, std::move(change)),
+  upcall.spawn(await_change(std::move(change)),
                may_wait ? CancelOn::kAnySignal : CancelOn::kFatalSignal);
 }
 
@@ -118,8 +108,8 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     const LockRange range = to_lock_range(*lock);
     const OnLockConflict on_conflict = waits != 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
     const ObjectId id = get_object(request, node);
-    serve_change(upcall, file->fh, {id, {file->lock_owner, LockKind::kFcntl}},
-                 set_fcntl_lock(upcall, id, *file, range, on_conflict), range.mode, on_conflict);
+    serve_change(upcall, set_fcntl_lock(upcall, id, *file, range, on_conflict), range.mode,
+                 on_conflict);
   };
   operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, int operation) {
     const Upcall upcall(request);
@@ -129,9 +119,9 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     const OnLockConflict on_conflict =
         (operation & LOCK_NB) == 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
     const ObjectId id = get_object(request, node);
-    serve_change(upcall, file->fh, {id, {file->fh, LockKind::kFlock}},
-                 upcall.get_state().locks.set_flock_lock(id, file->fh, mode, on_conflict), mode,
-                 on_conflict);
+    const LockRange range{.mode = mode, .pid = static_cast<std::uint32_t>(upcall.get_thread())};
+    serve_change(upcall, upcall.get_state().locks.set_flock_lock(id, file->fh, range, on_conflict),
+                 mode, on_conflict);
   };
 }
 

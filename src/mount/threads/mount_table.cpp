@@ -107,14 +107,6 @@ std::vector<std::string> list_covered_paths(dev_t device) {
   return paths;
 }
 
-std::vector<int> list_other_mount_ids(pid_t thread, dev_t device) {
-  std::vector<int> ids;
-  for (const auto& [id, mount] : read_mount_table(device, fmt::format("/proc/{}", thread))) {
-    if (!mount.has_device) ids.push_back(id);
-  }
-  return ids;
-}
-
 std::vector<std::string> list_bind_mounts(dev_t device) {
   std::vector<std::string> paths;
   for (const std::filesystem::path& process : list_namespace_processes()) {

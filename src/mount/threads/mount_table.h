@@ -13,9 +13,6 @@ namespace tetherfs::mount {
 // Returns the paths, from the root of `device`, of the mountpoints on it in that namespace.
 [[nodiscard]] std::vector<std::string> list_covered_paths(dev_t device);
 
-// Returns the mounts that the mount table of `thread` shows with a device other than `device`.
-[[nodiscard]] std::vector<int> list_other_mount_ids(pid_t thread, dev_t device);
-
 // Returns a path through /proc to each mount of a part of `device`, in every mount namespace.
 [[nodiscard]] std::vector<std::string> list_bind_mounts(dev_t device);
 

@@ -7,47 +7,66 @@
 namespace tetherfs::client {
 namespace {
 
-// The parent of each process has a tenth of its id.
-class LockFenceTest : public ClientTest, public CallerResolver {
+using namespace std::chrono_literals;
+
+class LockFenceTest : public ClientTest {
  protected:
-  LockFenceTest() { fence.set_resolver(this); }
+  static constexpr HeldLock kLock{ObjectId{2}, {}};
+  static constexpr std::uint64_t kLease = 7;
 
-  Task<SharedCaller> resolve_caller(std::int32_t thread, std::uint32_t uid) override {
-    co_return resolve_opener(thread, uid);
-  }
-  SharedCaller resolve_opener(std::int32_t thread, std::uint32_t /*uid*/) override {
-    return std::make_shared<Caller>(Caller{{thread, thread / 10}});
-  }
-  Task<void> wait_for_closed_descriptors(ObjectId /*file*/) override { co_return; }
-
-  WriteOrigin resolve_origin(std::int32_t thread) {
-    return simulation.run_task(fence.resolve_origin(thread, /*uid=*/0, fence.allocate_sequence()));
+  LockFenceTest() {
+    leases.set_lease(kLock.first, kLease);
+    renew_lease();
+    fence.record_grant(kLock);
   }
 
-  LockLeases leases{client_process.get_loop()};
+  void renew_lease() {
+    leases.record_renewal(get_partition(kLock.first), kLease, loop.get_monotonic_time() + 10s,
+                          loop.get_wall_time() + 10s);
+  }
+
+  Result<void> confirm_locks(std::uint64_t sequence) {
+    return simulation.run_task(fence.confirm_locks(sequence, loop.get_monotonic_time() + 1s));
+  }
+
+  runtime::EventLoop& loop = client_process.get_loop();
+  LockLeases leases{loop};
   LockFence fence{leases};
 };
 
-TEST_F(LockFenceTest, ProcessesWithTheSameLocksCanShareABlock) {
-  const HeldLock lock{ObjectId{2}, {}};
-  fence.record_grant(lock);
-  EXPECT_EQ(resolve_origin(11).caller, nullptr);
-  fence.add_holder(lock, resolve_opener(1, 0));
-  EXPECT_TRUE(resolve_origin(11).has_same_locks(resolve_origin(12)));
-  EXPECT_TRUE(resolve_origin(21).has_same_locks(resolve_origin(31)));
-  EXPECT_FALSE(resolve_origin(11).has_same_locks(resolve_origin(21)));
-  fence.record_release(lock, /*has_expired=*/false);
-  EXPECT_EQ(resolve_origin(11).caller, nullptr);
+TEST_F(LockFenceTest, ChangeWaitsUntilTheLeaseIsRenewed) {
+  const std::uint64_t sequence = fence.allocate_sequence();
+  EXPECT_TRUE(confirm_locks(sequence));
+  simulation.run_for(11s);
+  EXPECT_TRUE(confirm_locks(sequence).has_error(Error::kUnavailable));
+  EXPECT_TRUE(confirm_locks(0));
+  renew_lease();
+  EXPECT_TRUE(confirm_locks(sequence));
 }
 
-// An unlock drops the pages of recorded holders, which can discard their direct I/O.
-TEST_F(LockFenceTest, InferredHolderIsFencedButNotRecorded) {
-  const HeldLock lock{ObjectId{2}, {}};
-  fence.record_grant(lock);
-  fence.add_holder(lock,
-                   std::make_shared<Caller>(Caller{.ancestry = {11, 1}, .is_inferred = true}));
-  EXPECT_TRUE(fence.depends_on_lock(resolve_origin(11), lock));
-  EXPECT_FALSE(fence.is_recorded_holder(11, lock));
+TEST_F(LockFenceTest, ExpiryRefusesTheChangesBeforeTheUnlockRequestAndItsWriteBacks) {
+  leases.set_lease(kLock.first, kExpiredLease);
+  const std::uint64_t earlier_change = fence.allocate_sequence();
+  fence.record_unlock_request(kLock, fence.allocate_sequence());
+  const std::uint64_t later_change = fence.allocate_sequence();
+  const std::uint64_t write_back = fence.get_write_back_sequence();
+  const auto expect_refusals = [&] {
+    EXPECT_TRUE(confirm_locks(earlier_change).has_error(Error::kLockLost));
+    EXPECT_TRUE(confirm_locks(write_back).has_error(Error::kLockLost));
+    EXPECT_TRUE(confirm_locks(later_change));
+  };
+  expect_refusals();
+  fence.record_release(kLock, /*has_expired=*/true);
+  leases.set_lease(kLock.first, 0);
+  expect_refusals();
+  EXPECT_TRUE(fence.has_dependency(earlier_change));
+  EXPECT_TRUE(confirm_locks(fence.get_write_back_sequence()));
+}
+
+TEST_F(LockFenceTest, ReleaseBeforeTheExpiryFreesEarlierChanges) {
+  const std::uint64_t sequence = fence.allocate_sequence();
+  fence.record_release(kLock, /*has_expired=*/false);
+  EXPECT_FALSE(fence.has_dependency(sequence));
 }
 
 }  // namespace

@@ -148,13 +148,50 @@ TEST_F(FileLockTest, RenewedLockSurvivesFailovers) {
 TEST_F(FileLockTest, ExpiredLockIsReleasedAndFencesItsWriter) {
   const std::uint64_t lease = set_lock(1, make_range(Range::EXCLUSIVE)).value().mutation().lease();
   run_for(kLockLease * 3 / 2);
-  EXPECT_EQ(renew_lease(1), 0);
   EXPECT_TRUE(set_lock(2, make_range(Range::SHARED)));
+  EXPECT_EQ(renew_lease(1), 0);
   EXPECT_NE(set_lock(1, make_range(Range::SHARED)).value().mutation().lease(), lease);
   EXPECT_TRUE(write_under_lease(lease).has_error(Error::kLockLost));
 }
 
+TEST_F(FileLockTest, LapsedLeaseWithoutAConflictCanBeRenewed) {
+  const std::uint64_t lease = set_lock(1, make_range(Range::SHARED)).value().mutation().lease();
+  run_for(10 * kLockLease);
+  EXPECT_TRUE(set_lock(2, make_range(Range::SHARED)));
+  EXPECT_EQ(renew_lease(1), lease);
+  EXPECT_TRUE(set_lock(2, make_range(Range::EXCLUSIVE)).has_error(Error::kWouldBlock));
+}
+
+TEST_F(FileLockTest, TestOfALockExpiresEachLapsedHolder) {
+  for (const std::uint64_t client : {1, 2})
+    ASSERT_TRUE(set_lock(client, make_range(Range::SHARED)));
+  run_for(2 * kLockLease);
+  const Call& test = start_waiting(make_range(Range::EXCLUSIVE));
+  run_for(std::chrono::milliseconds(100));
+  EXPECT_FALSE(test.value().value().query().test_file_lock().has_conflict());
+  EXPECT_EQ(renew_lease(1), 0);
+  EXPECT_EQ(renew_lease(2), 0);
+}
+
+TEST_F(FileLockTest, LapsedLeaseWithoutLocksEnds) {
+  ASSERT_TRUE(set_lock(1, make_range(Range::SHARED)));
+  ASSERT_TRUE(set_lock(1, make_range(Range::UNLOCKED)));
+  run_for(2 * kLockLease);
+  EXPECT_EQ(count_lease_cells(), 0);
+}
+
+TEST_F(FileLockTest, OldestLapsedLeaseEndsAboveTheLimit) {
+  ASSERT_TRUE(set_lock(1, make_range(Range::SHARED)));
+  run_for(kLockLease);
+  for (std::uint64_t client = 2; client <= 4097; ++client)
+    ASSERT_TRUE(set_lock(client, make_range(Range::SHARED)));
+  run_for(2 * kLockLease);
+  EXPECT_EQ(renew_lease(1), 0);
+  EXPECT_NE(renew_lease(2), 0);
+}
+
 TEST_F(FileLockTest, ExpiryReleasesAllLocksAtOnceAndErasesThemInBatches) {
+  cluster_map_.set_feature_version(4);  // Needs no conflict.
   const std::uint64_t lease = lock_many_files();
   ASSERT_TRUE(
       simulation_.run_until([&] { return count_lease_cells() < kLockCount; }, 2 * kLockLease));

@@ -34,7 +34,7 @@ class KernelLocksTest : public client::ClientTest, public testing::WithParamInte
     constexpr LockMode kMode = LockMode::kExclusive;
     return simulation.run_task(
         GetParam() == LockKind::kFlock
-            ? locks.set_flock_lock(kFile, /*descriptor=*/1, kMode, OnLockConflict::kFail)
+            ? locks.set_flock_lock(kFile, /*descriptor=*/1, {kMode}, OnLockConflict::kFail)
             : locks.set_fcntl_lock(kFile, /*descriptor=*/1, /*owner=*/1, {kMode},
                                    OnLockConflict::kFail));
   }

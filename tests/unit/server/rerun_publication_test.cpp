@@ -29,6 +29,12 @@ class RerunPublicationTest : public testing::Test {
     }
   }
 
+  void expire_first_lock() {
+    simulation_.run_for(20s);
+    ASSERT_FALSE(simulation_.run_task(rerun_->test_lock({}, output_.id, {}, {LockMode::kExclusive}))
+                     .value());
+  }
+
   Attributes create_file(Client& client, const std::string& name) {
     return simulation_.run_task(client.create_file({}, kRootId, name, {})).value().attributes;
   }
@@ -82,7 +88,7 @@ class RerunPublicationTest : public testing::Test {
 };
 
 TEST_F(RerunPublicationTest, LostWriteBlocksItsClientUntilTheRerunHasPublishedTheFile) {
-  simulation_.run_for(20s);
+  expire_first_lock();
   change_output({.size = 0});
   write_output();
   reconnect_first_job();
@@ -96,7 +102,7 @@ TEST_F(RerunPublicationTest, LostWriteBlocksItsClientUntilTheRerunHasPublishedTh
 }
 
 TEST_F(RerunPublicationTest, LostWriteKeepsBlockingTheOutputOfAnUnfinishedRerun) {
-  simulation_.run_for(20s);
+  expire_first_lock();
   change_output({.size = 0});
   change_output({.mode = 0600});
   reconnect_first_job();

@@ -8,25 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Every caller has `file` open.
-class SingleProcessResolver final : public client::CallerResolver {
- public:
-  explicit SingleProcessResolver(ObjectId file)
-      : caller_(std::make_shared<client::Caller>(client::Caller{{1}, {file}})) {}
-
-  Task<client::SharedCaller> resolve_caller(std::int32_t /*thread*/,
-                                            std::uint32_t /*uid*/) override {
-    co_return caller_;
-  }
-  client::SharedCaller resolve_opener(std::int32_t /*thread*/, std::uint32_t /*uid*/) override {
-    return caller_;
-  }
-  Task<void> wait_for_closed_descriptors(ObjectId /*file*/) override { co_return; }
-
- private:
-  client::SharedCaller caller_;
-};
-
 Task<void> create_output(const RemoteClient& client, bool& has_returned) {
   EXPECT_TRUE(co_await client->create_file({.timeout = std::nullopt}, kRootId, "output", {}));
   has_returned = true;
@@ -55,10 +36,6 @@ TEST(ResentMutationTest, StoredReplyDoesNotRaiseTheVersionOfACachedListing) {
       holder->set_lock({}, lock, {}, {.mode = LockMode::kExclusive}, OnLockConflict::kFail)));
   const auto other = cluster.create_client();
   ASSERT_TRUE(simulation.run_task(other->lookup({}, kRootId, "locks")));
-  SingleProcessResolver resolver(lock);
-  dynamic_cast<client::ExtendedClient&>(*holder.operator->())
-      .get_lock_fence()
-      .set_resolver(&resolver);
 
   // The reply is lost, and the next attempt waits for a renewal.
   for (const std::uint32_t server : cluster.list_running_servers()) {

@@ -41,6 +41,13 @@ class UnstoredWritesTest : public testing::Test {
     disconnect_writer();
     ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
     simulation_.run_for(20s);
+    expire_lock();
+  }
+
+  // The lease of the writer must have lapsed.
+  void expire_lock() {
+    ASSERT_FALSE(
+        run_task(other_->test_lock({}, attributes_.id, {}, {LockMode::kExclusive})).value());
   }
 
   Result<void> reconnect_and_flush() {
@@ -68,8 +75,13 @@ class UnstoredWritesTest : public testing::Test {
                                            OnLockConflict::kFail)));
     ASSERT_TRUE(run_task(writer_->lookup({}, kRootId, "out")));
     disconnect_writer();
-    runtime::Timer timer(cluster_.get_client_loop());
-    timer.start_after(20s, [this] { simulation_.get_network().heal_partitions(); });
+    const auto lock_and_heal = [this]() -> Task<void> {
+      EXPECT_TRUE(co_await other_->set_lock({}, attributes_.id, {}, {LockMode::kExclusive},
+                                            OnLockConflict::kWait));
+      simulation_.get_network().heal_partitions();
+    };
+    runtime::TaskScope scope;
+    scope.spawn(lock_and_heal());
     EXPECT_FALSE(run_task(publication({.timeout = std::nullopt})));
     EXPECT_TRUE(run_task(other_->lookup({}, kRootId, "done")).has_error(Error::kNotFound));
   }
@@ -330,7 +342,7 @@ TEST_F(UnstoredWritesTest, WriteUnderAnExpiredLockDoesNotBlockTheRerun) {
   lose_write_at_lock_expiry();
   ASSERT_TRUE(truncate_file());
   simulation_.run_for(50ms);
-  ASSERT_TRUE(run_task(file_->write({}, 0, "stale")));
+  ASSERT_TRUE(run_task(file_->write({}, 0, "stale")).has_error(Error::kUnavailable));
   ASSERT_FALSE(reconnect_and_flush());
   EXPECT_TRUE(publish_file());
 }
@@ -465,9 +477,11 @@ TEST_F(KnownIssueUnstoredWritesTest, OutputOfAnotherClientIsOlderThanBufferedByt
             read_stored_file(attributes_.id).attributes.modification_time);
 }
 
-TEST_F(KnownIssueUnstoredWritesTest, LibraryFencesOnlyTheLockedFile) {
+TEST_F(UnstoredWritesTest, ExpiredLockFencesEveryMutationUntilItsUnlock) {
   lose_write_at_lock_expiry();
   ASSERT_TRUE(reconnect_and_flush().has_error(Error::kLockLost));
+  EXPECT_TRUE(run_task(writer_->create_file({}, results_, "done", {})).has_error(Error::kLockLost));
+  ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {}, OnLockConflict::kFail)));
   EXPECT_TRUE(run_task(writer_->create_file({}, results_, "done", {})));
 }
 
