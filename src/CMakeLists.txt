@@ -31,7 +31,7 @@ add_layer(mount tetherfs_vfs PkgConfig::fuse3)
 add_layer(verify tetherfs_client)
 add_layer(bench tetherfs_client tetherfs_control tetherfs_verify)
 
-file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
+file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(tetherfs ${cli_sources})
 # These archives precede the shared libraries, and so replace them. That saves an indirect call for
 # each field and allocation: see journal/request-path.md.

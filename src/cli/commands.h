@@ -23,5 +23,6 @@ void add_key_command(CLI::App& app);
 void add_scrub_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
+void add_import_command(CLI::App& fs_command);
 
 }  // namespace tetherfs::cli

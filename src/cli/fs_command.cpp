@@ -189,6 +189,7 @@ void add_fs_command(CLI::App& app) {
       ->required();
   add_file_subcommand(command, "rm", "Remove a file or an empty directory", arguments,
                       remove_entry);
+  add_import_command(command);
 }
 
 }  // namespace tetherfs::cli

@@ -1,0 +1,197 @@
+#include "cli/import/leaf_importer.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "cli/import/attribute_copy.h"
+#include "cli/import/content_copy.h"
+
+namespace tetherfs::cli {
+namespace {
+
+constexpr std::string_view kTemporaryPrefix = ".tetherfs-import-";
+constexpr std::size_t kHashDigitCount = 32;
+// Nobody else can open an object before it has its owner and mode.
+constexpr std::uint32_t kInitialMode = 0600;
+
+std::string make_temporary_name(const Attributes& source, const std::string& name) {
+  const std::string version =
+      fmt::format("{}/{}/{}/{}", name, to_underlying(source.id), source.size,
+                  source.change_time.time_since_epoch().count());
+  const XXH128_hash_t hash = XXH3_128bits(version.data(), version.size());
+  return fmt::format("{}{:016x}{:016x}", kTemporaryPrefix, hash.high64, hash.low64);
+}
+
+void remove_temporary_name(const TargetEntry& target, const std::string& name) {
+  const Result<void> status = target.client.unlink(target.directory, name);
+  if (!status.has_error(Error::kNotFound)) require_success("remove a temporary name", status);
+}
+
+void rename_to_target(const TargetEntry& target, const std::string& temporary_name) {
+  const RenameMode mode = target.existing ? RenameMode::kReplace : RenameMode::kNoReplace;
+  require_success(
+      "rename the temporary file",
+      target.client.rename(target.directory, temporary_name, target.directory, target.name, mode));
+}
+
+// Returns whether one request can create the object with its content.
+bool is_creation_atomic(const SourceEntry& source) {
+  const Attributes& attributes = source.get_attributes();
+  return attributes.type != ObjectType::kFile || attributes.size == 0 ||
+         (attributes.size <= kMaxInlineBytes &&
+          source.list_data_ranges() == std::vector{ByteRange{0, attributes.size}});
+}
+
+bool is_equivalent(ImportState& state, const SourceEntry& source, BlockingClient& client,
+                   const Attributes& target) {
+  const Attributes& expected = source.get_attributes();
+  // Changing the attributes of an object with more names would change those of another entry.
+  if (target.type != expected.type || target.link_count > expected.link_count) return false;
+  if (expected.type == ObjectType::kSymlink) {
+    return require_success("read the target", client.read_symlink(target.id)) ==
+           source.read_link_target();
+  }
+  if (expected.type != ObjectType::kFile) return target.device == expected.device;
+  // The change time reveals a program that has restored the modification time.
+  const bool is_verified = target.size == expected.size &&
+                           target.modification_time == expected.modification_time &&
+                           target.change_time > expected.change_time;
+  return (is_verified && !state.options.should_compare_content) ||
+         has_same_content(state, source, target);
+}
+
+}  // namespace
+
+bool is_temporary_name(std::string_view name) {
+  return name.starts_with(kTemporaryPrefix) &&
+         name.size() == kTemporaryPrefix.size() + kHashDigitCount &&
+         std::ranges::all_of(name.substr(kTemporaryPrefix.size()), absl::ascii_isxdigit);
+}
+
+bool LeafImporter::import_entry(const SourceEntry& source, const TargetEntry& target) {
+  std::promise<ObjectId> promise;
+  std::shared_future<ObjectId> object = promise.get_future();
+  bool is_first_name = true;
+  if (const std::uint32_t link_count = source.get_attributes().link_count; link_count > 1) {
+    const std::scoped_lock lock(mutex_);
+    const auto [group, is_new] =
+        link_groups_.try_emplace(source.get_inode(), LinkGroup{object, link_count});
+    is_first_name = is_new;
+    object = group->second.object;
+    if (--group->second.remaining_name_count == 0) link_groups_.erase(group);
+  }
+  if (is_first_name) {
+    try {
+      promise.set_value(import_object(source, target));
+    } catch (const std::exception&) {
+      promise.set_exception(std::current_exception());
+    }
+  }
+  if (target.existing && target.existing->id == object.get()) return false;
+  if (const ObjectId id = object.get(); !is_first_name) import_link(source, target, id);
+  return true;
+}
+
+ObjectId LeafImporter::import_object(const SourceEntry& source, const TargetEntry& target) {
+  const auto xattrs = source.read_xattrs(state_.options.ignored_xattr_names);
+  const auto finish_object = [&](const Attributes& object, bool is_new) {
+    copy_attributes(state_, target.client, source.get_attributes(), xattrs, object, is_new);
+    return object.id;
+  };
+  if (target.existing && validate_existing(source, target)) {
+    return finish_object(*target.existing, /*is_new=*/false);
+  }
+  const bool is_atomic = is_creation_atomic(source);
+  if (is_atomic && !target.existing) {
+    return finish_object(create_object(source, target, target.name), /*is_new=*/true);
+  }
+  const std::string name = make_temporary_name(source.get_attributes(), target.name);
+  Attributes object;
+  if (is_atomic) {
+    remove_temporary_name(target, name);
+    object = create_object(source, target, name);
+  } else {
+    object = open_temporary_file(source, target, name);
+    copy_content(state_, source, object);
+    object = require_success("read the target", target.client.get_attributes(object.id));
+  }
+  finish_object(object, /*is_new=*/true);
+  rename_to_target(target, name);
+  return object.id;
+}
+
+// After an interruption, this name can have an equivalent object and the first name a new one.
+void LeafImporter::import_link(const SourceEntry& source, const TargetEntry& target,
+                               ObjectId object) {
+  std::string name = target.name;
+  if (target.existing) {
+    validate_existing(source, target);
+    name = make_temporary_name(source.get_attributes(), target.name);
+    remove_temporary_name(target, name);
+  }
+  require_success("create the hard link",
+                  target.client.create_link(object, target.directory, name));
+  if (target.existing) rename_to_target(target, name);
+}
+
+bool LeafImporter::validate_existing(const SourceEntry& source, const TargetEntry& target) {
+  if (target.existing->type == ObjectType::kDirectory) {
+    throw std::runtime_error("the target is a directory and the source is not; remove the target");
+  }
+  if (is_equivalent(state_, source, target.client, *target.existing)) return true;
+  if (state_.options.should_overwrite) return false;
+  throw std::runtime_error("the target exists and differs; --overwrite replaces it");
+}
+
+Attributes LeafImporter::create_object(const SourceEntry& source, const TargetEntry& target,
+                                       const std::string& name) {
+  constexpr const char* kAction = "create the target";
+  const Attributes& attributes = source.get_attributes();
+  BlockingClient& client = target.client;
+  if (attributes.type == ObjectType::kSymlink) {
+    return require_success(
+        kAction, client.create_symlink(target.directory, name, source.read_link_target()));
+  }
+  if (attributes.type != ObjectType::kFile) {
+    const SpecialFileOptions options{attributes.type, kInitialMode, attributes.device};
+    return require_success(kAction, client.create_special_file(target.directory, name, options));
+  }
+  const std::string content = source.read_range({0, attributes.size});
+  source.validate_unchanged();
+  const Attributes file =
+      require_success(kAction, client.create_file(target.directory, name, {kInitialMode, content}))
+          .attributes;
+  if (!content.empty() &&
+      require_success("read the target", client.read(file.id, 0, kMaxInlineBytes)).data !=
+          content) {
+    throw std::runtime_error("verification failed: the target differs");
+  }
+  state_.counters.copied_bytes += content.size();
+  return file;
+}
+
+Attributes LeafImporter::open_temporary_file(const SourceEntry& source, const TargetEntry& target,
+                                             const std::string& name) {
+  const auto create_file = [&](bool is_exclusive) {
+    const CreateOptions options{.mode = kInitialMode, .exclusive = is_exclusive};
+    return require_success("create a temporary file",
+                           target.client.create_file(target.directory, name, options));
+  };
+  const auto [file, is_new] = create_file(/*is_exclusive=*/false);
+  // Any other user who has created the file may hold it open.
+  const bool has_trusted_owner =
+      file.uid == state_.credentials.uid || file.uid == source.get_attributes().uid;
+  if (is_new || (file.type == ObjectType::kFile && file.link_count == 1 && has_trusted_owner)) {
+    return make_writable(state_, target.client, file);
+  }
+  remove_temporary_name(target, name);
+  return create_file(/*is_exclusive=*/true).attributes;
+}
+
+}  // namespace tetherfs::cli

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <future>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cli/import/import_state.h"
+#include "cli/import/source_entry.h"
+
+namespace tetherfs::cli {
+
+// Where an entry of the source goes.
+struct TargetEntry {
+  BlockingClient& client;
+  ObjectId directory;
+  std::string name;
+  std::optional<Attributes> existing;  // The object that has the name.
+};
+
+// Returns whether LeafImporter could have chosen `name` for an incomplete object.
+[[nodiscard]] bool is_temporary_name(std::string_view name);
+
+// Imports the entries that are not directories. Thread-safe.
+//
+// The target is the only record of progress. A name appears with all its content: atomically with
+// the creation, or by a rename from a temporary name, which is derived from the source's version so
+// that a later import continues the same file. The modification time is set after the content has
+// been verified, and so marks a file that a later import need not read.
+class LeafImporter {
+ public:
+  explicit LeafImporter(ImportState& state) : state_(state) {}
+
+  // Returns false if the existing object was kept. Throws std::runtime_error.
+  bool import_entry(const SourceEntry& source, const TargetEntry& target);
+
+ private:
+  // The names of one inode.
+  struct LinkGroup {
+    std::shared_future<ObjectId> object;  // Set by the thread that has found the first name.
+    std::uint32_t remaining_name_count = 0;
+  };
+
+  ObjectId import_object(const SourceEntry& source, const TargetEntry& target);
+  void import_link(const SourceEntry& source, const TargetEntry& target, ObjectId object);
+  // Returns whether `target.existing` has the content of `source`. Throws if it has not, and may
+  // not be replaced.
+  bool validate_existing(const SourceEntry& source, const TargetEntry& target);
+  Attributes create_object(const SourceEntry& source, const TargetEntry& target,
+                           const std::string& name);
+  Attributes open_temporary_file(const SourceEntry& source, const TargetEntry& target,
+                                 const std::string& name);
+
+  ImportState& state_;
+  std::mutex mutex_;  // Guards `link_groups_`.
+  absl::flat_hash_map<std::pair<dev_t, ObjectId>, LinkGroup> link_groups_;
+};
+
+}  // namespace tetherfs::cli
