@@ -17,6 +17,8 @@ void add_remove_server_command(CLI::App& app);
 void add_configure_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
 void add_fs_command(CLI::App& app);
+void add_incomplete_command(CLI::App& fs_command);
+void add_host_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_bench_merge_command(CLI::App& app);
 void add_key_command(CLI::App& app);

@@ -187,6 +187,7 @@ void add_fs_command(CLI::App& app) {
   add_file_subcommand(command, "mv", "Rename atomically", arguments, rename_entry)
       .add_option("TARGET", arguments->target_path, "The new path; an existing one is replaced")
       ->required();
+  add_incomplete_command(command);
   add_file_subcommand(command, "rm", "Remove a file or an empty directory", arguments,
                       remove_entry);
   add_import_command(command);

@@ -92,6 +92,7 @@ void print_json(const verify::FsckReport& report) {
                {"entry_count", report.entry_count},
                {"orphan_count", report.orphan_count},
                {"intent_count", report.intent_count},
+               {"incomplete_file_count", report.incomplete_file_count},
                {"allocated_bytes", report.allocated_bytes},
                {"chunk_count", report.chunk_count},
                {"chunk_bytes", report.chunk_bytes},

@@ -34,6 +34,7 @@ void add_commands(CLI::App& app) {
   add_key_command(app);
   add_handle_command(app);
   add_fs_command(app);
+  add_host_command(app);
   add_bench_command(app);
   add_bench_merge_command(app);
   add_scrub_command(app);

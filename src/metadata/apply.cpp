@@ -7,6 +7,8 @@
 #include "base/probe.h"
 #include "metadata/identifier_skip.h"
 #include "metadata/transaction_applier.h"
+#include "metadata/writers/report_indexer.h"
+#include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -90,6 +92,7 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
   TransactionApplier transactions(state, point, applied);
   if (command.feature_version() > state.header->feature_version()) {
     state.header.update([&](proto::PartitionHeader& header) {
+      schedule_report_indexing(header, command.feature_version());
       header.set_feature_version(command.feature_version());
     });
   }
@@ -157,11 +160,16 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       applied.unlocked_files = state.file_locks.expire(command.expire_lease());
       break;
     case proto::PartitionCommand::kRevokeWriters:
+      applied.outcome = apply_revocation(state, command.revoke_writers());
+      break;
     case proto::PartitionCommand::kIndexReports:
+      apply_index_reports(state, command.index_reports());
+      break;
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;
   }
+  applied.ended_registrations = state.writers.take_ended_registrations();
   return applied;
 }
 

@@ -27,6 +27,7 @@ struct AppliedCommand {
   std::vector<Lock> released_locks;
   absl::InlinedVector<AttemptId, 4> resolved_attempts;  // By a ResolveRequest.
   std::vector<ObjectId> unlocked_files;                 // Their advisory locks have changed.
+  std::vector<WriterTable::EndedRegistration> ended_registrations;
 };
 
 // The deterministic transition function of a partition.

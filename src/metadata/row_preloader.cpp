@@ -12,6 +12,7 @@ namespace {
 
 // Cells from the first extent of a read or a write on.
 constexpr std::size_t kExtentCellCount = 2;
+constexpr std::size_t kWriterCellCount = 2;
 
 class RowPreloader {
  public:
@@ -25,12 +26,14 @@ class RowPreloader {
     if (request.has_query()) return load_query(request.query());
     if (request.has_mutation()) return load_mutation(request.mutation());
     if (request.has_prepare()) return load_step(request.prepare().step());
+    if (request.has_flush_writers()) load_writers(request.flush_writers().file());
     for (const std::uint64_t id : request.read_links().objects()) load_object(id);
   }
 
   void load_command(const proto::PartitionCommand& command) {
     if (command.has_mutate()) return load_mutation(command.mutate().mutation());
     if (command.has_prepare()) return load_step(command.prepare().step());
+    if (command.has_revoke_writers()) load_writers(command.revoke_writers().file());
     for (const auto& orphan : command.collect_orphans().orphans()) load_object(orphan.object());
     if (const auto& orphans = command.collect_orphans().orphans(); !orphans.empty()) {
       load_cells(kOrphanRow, make_column({orphans[0].queue_index()}), orphans.size());
@@ -57,6 +60,8 @@ class RowPreloader {
   void load_content(std::uint64_t id, std::uint64_t offset) {
     load_object(id, ColumnBuffer(kExtentPrefix, {offset + 1, {}}), kExtentCellCount);
   }
+
+  void load_writers(std::uint64_t id) { load_object(id, kLossColumn, kWriterCellCount); }
 
   bool load_entry(std::uint64_t directory, std::string_view name) {
     return load_object(directory, state_.entries.get_column(name));
@@ -112,6 +117,9 @@ class RowPreloader {
 
   void load_mutation(const proto::Mutation& mutation) {
     load_cells({kSessionTable, mutation.id().client()}, kRecordColumn, 0);
+    if (mutation.write().has_writer()) load_writers(mutation.write().object());
+    if (mutation.set_attributes().has_writer()) load_writers(mutation.set_attributes().object());
+    if (mutation.has_accept_file()) load_writers(mutation.accept_file().object());
     if (mutation.has_create()) {
       load_entry(mutation.create().directory(), mutation.create().name());
     } else if (mutation.has_remove()) {

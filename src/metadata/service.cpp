@@ -98,8 +98,11 @@ class PartitionReplica final : public Partition {
     shard_.clock.observe(protocol::decode_time(static_cast<std::int64_t>(
         storage::RecordReader(command).read_fixed64(proto::PartitionCommand::kTimeFieldNumber))));
     bool has_header_changed = false;
-    while (!effects.empty())
-      has_header_changed |= storage::consume_effect(effects).row == kHeaderRow;
+    while (!effects.empty()) {
+      const storage::Effect effect = storage::consume_effect(effects);
+      has_header_changed |= effect.row == kHeaderRow;
+      state_.writers.observe_effect(effect);
+    }
     if (has_header_changed) state_.header.load();
     report_serial_skip();
   }
@@ -269,6 +272,8 @@ class ShardService final : public Service {
             {"recall_acknowledgements", counters.recall_acknowledgements},
             {"recall_waits", counters.recall_waits},
             {"recall_timeouts", counters.recall_timeouts},
+            {"writer_callbacks", counters.writer_callbacks},
+            {"writers_revoked", counters.writers_revoked},
             {"chunks_released", counters.chunks_released}};
   }
 

@@ -37,6 +37,8 @@ struct Counters {
   std::uint64_t writes_of_collected_chunks = 0;
   std::uint64_t windows_compacted = 0;
   std::uint64_t chunks_released = 0;
+  std::uint64_t writer_callbacks = 0;
+  std::uint64_t writers_revoked = 0;
   std::uint64_t lease_sessions_opened = 0;
   std::uint64_t lease_renewals = 0;
   std::uint64_t lease_batches = 0;

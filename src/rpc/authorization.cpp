@@ -20,6 +20,8 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kReportOpenBatch:
     case Request::kRenewLease:
     case Request::kUpdateLease:
+    case Request::kPollWriterCallbacks:
+    case Request::kFlushWriters:
     case Request::kGetSpace:
     case Request::kAdmitChunk:
     case Request::kWriteChunk:
@@ -27,12 +29,16 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kGetClusterMap:
     case Request::kGetShardStatus:
       return Privilege::kSquashedClient;
+    case Request::kListWriters:
+      return request.list_writers().is_single_file() ? Privilege::kSquashedClient
+                                                     : Privilege::kClient;
     // For fsck. They ignore permissions, but show nothing that root could not list.
     case Request::kScan:
     case Request::kLookupChunks:
       return Privilege::kClient;
     case Request::kChangeMembership:
     case Request::kScrub:
+    case Request::kDeclareHostDead:
     case Request::kForceRecovery:
     case Request::kAddTrustPolicy:
       return Privilege::kAdmin;

@@ -78,6 +78,8 @@ std::string_view get_name(DefectKind kind) {
       return "chunk_mismatch";
     case DefectKind::kAliasedDirectory:
       return "aliased_directory";
+    case DefectKind::kWriterMismatch:
+      return "writer_mismatch";
   }
   abort_process("invalid DefectKind");
 }
@@ -89,6 +91,10 @@ std::string format_report(const FsckReport& report) {
   text += fmt::format("allocated bytes: {}, chunks: {}, chunk bytes: {}, unreferenced chunks: {}\n",
                       report.allocated_bytes, report.chunk_count, report.chunk_bytes,
                       report.get_unreferenced_chunk_count());
+  if (report.incomplete_file_count > 0) {
+    text += fmt::format("incomplete files: {} (see `tetherfs fs incomplete list`)\n",
+                        report.incomplete_file_count);
+  }
   if (report.changed_count > 0) {
     text += fmt::format("objects skipped because they changed during the check: {}\n",
                         report.changed_count);

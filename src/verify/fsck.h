@@ -33,6 +33,7 @@ enum class DefectKind : std::uint8_t {
   kMissingChunk,             // An extent references a chunk that its group does not list.
   kChunkMismatch,            // A referenced chunk is listed with another owner or length.
   kAliasedDirectory,         // Several entries name a directory, or any names the root.
+  kWriterMismatch,  // A file's registrations and marks disagree with its record or the index.
 };
 
 // Returns the name used in reports, such as "dangling_entry".
@@ -61,9 +62,10 @@ struct FsckReport {
   std::uint64_t entry_count = 0;
   std::uint64_t orphan_count = 0;
   std::uint64_t intent_count = 0;
-  std::uint64_t allocated_bytes = 0;  // Of all files and symbolic links.
-  std::uint64_t chunk_count = 0;      // Listed by the chunk groups.
-  std::uint64_t chunk_bytes = 0;      // Of one replica of each.
+  std::uint64_t incomplete_file_count = 0;  // With a lost write or an abandoned mark.
+  std::uint64_t allocated_bytes = 0;        // Of all files and symbolic links.
+  std::uint64_t chunk_count = 0;            // Listed by the chunk groups.
+  std::uint64_t chunk_bytes = 0;            // Of one replica of each.
   std::uint64_t referenced_chunk_count = 0;
   // Objects whose records disagreed but which changed during the check, and so were not judged.
   std::uint64_t changed_count = 0;

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "base/error_table.h"
+#include "base/planted_bug.h"
 #include "base/probe.h"
 #include "metadata/apply.h"
 #include "metadata/leader/known_fields.h"
@@ -24,14 +26,16 @@ constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(32);
 
 }  // namespace
 
-Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const proto::Request& request,
-                         Priority priority, std::optional<GroupId> directory_partition)
+Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMonitor& writers,
+                         const proto::Request& request, Priority priority,
+                         std::optional<GroupId> directory_partition)
     : term_(term),
       registry_(registry),
       command_(arena_.create_message<proto::PartitionCommand>()),
       mutation_(keep_known_fields(request.mutation(), arena_)),
       leases_(request.leases()),
       plan_(*command_.mutable_mutate()->mutable_plan()),
+      barrier_(term, writers, mutation_),
       deadline_(term.shard.make_deadline()),
       expiry_time_(term.get_expiry_time(request)),
       priority_(priority),
@@ -40,10 +44,14 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, const prot
       move_slot_(term.shard.move_admission) {
   command_.mutable_mutate()->unsafe_arena_set_allocated_mutation(borrow_message(mutation_));
   plan_.set_is_out_of_space(term.shard.options.is_out_of_space(term.state.partition));
+  plan_.set_writer_barrier_index(barrier_.get_barrier_index());
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
 }
 
 Task<Result<proto::ReplyRecord>> Coordinator::run() {
+  if (barrier_.has_unflushed_operand()) {
+    if (const auto status = co_await barrier_.flush_operand(); !status) co_return status.error();
+  }
   if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
     if (const auto status = co_await change_.wait_until_ready(); !status) co_return status.error();
   }
@@ -78,6 +86,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     }
     Prerequisites prerequisites = find_prerequisites();
     if (blocking_lock) prerequisites.blocking_lock = std::exchange(blocking_lock, std::nullopt);
+    if (unflushed_object_) prerequisites.unflushed_object = std::exchange(unflushed_object_, {});
     if (!prerequisites.are_met()) {
       is_just_validated = prerequisites.unchecked_move.has_value();
       const auto status = co_await meet_prerequisites(std::move(prerequisites));
@@ -188,6 +197,7 @@ void Coordinator::count_outdated_recall() {
 }
 
 Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) {
+  if (prerequisites.unflushed_object) return flush_object(*prerequisites.unflushed_object);
   if (prerequisites.blocking_lock) {
     return term_.wait_for_lock(waiter_, std::move(*prerequisites.blocking_lock),
                                {.attempt = get_attempt(plan_),
@@ -199,6 +209,16 @@ Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) 
     return prepare_steps(std::move(prerequisites.missing_steps));
   }
   return validate_ancestors(*prerequisites.unchecked_move);
+}
+
+Task<Result<void>> Coordinator::flush_object(EntryTarget object) {
+  if (const auto status = co_await abort_attempt(); !status) co_return status;
+  const auto status = co_await barrier_.flush_file(object.id, deadline_);
+  if (!status && !is_publication_error(status.error())) co_return status;
+  proto::Plan::FlushedObject& flushed = *plan_.add_flushed_objects();
+  flushed.set_object(to_underlying(object.id));
+  flushed.set_error(encode_status(barrier_.convert_verdict(status)));
+  co_return {};
 }
 
 // An exchange learns only from an intent that its target is a directory. It releases that intent
@@ -279,12 +299,19 @@ Task<Result<void>> Coordinator::prepare_step(const Step& step, bool is_only_lock
     request.set_expiry_milliseconds(rpc::encode_clock(expiry_time_));
   }
   prepare.set_is_only_lock(is_only_lock);
+  request.set_requires_writer_barrier(barrier_.is_publication() && step.is_publication() &&
+                                      find_flushed_object(plan_, step.object) == nullptr &&
+                                      !is_planted(PlantedBug::kNoRemoteWriterBarrier));
   for (const proto::LeaseRequest& lease : leases_) {
     if (lease.partition() == request.group()) *request.add_leases() = lease;
   }
 
   const auto response =
       co_await term_.shard.partition_monitor.call_partition(std::move(request), deadline_);
+  if (response.has_error(Error::kFlushRequired)) {
+    unflushed_object_ = {step.object, ObjectType::kFile};
+    co_return Error::kConflict;
+  }
   if (response.has_error(Error::kConflict)) contended_lock_ = step.get_lock();
   const bool partition_exists = !response.has_error(Error::kStale);
   if (!response && partition_exists) co_return response.error();

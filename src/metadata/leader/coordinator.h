@@ -8,12 +8,14 @@
 #include "metadata/leases/pending_change.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/small_arena.h"
+#include "metadata/writers/mutation_barrier.h"
 
 namespace tetherfs::metadata {
 
 // Runs one mutation on the leader of its home partition.
 //
-//   1. Run the operation against the applied state, without effect, to learn what it needs.
+//   1. Run the operation against the applied state, without effect, to learn what it needs. If it
+//      publishes a file that has writers, release all intents and run the writer barrier.
 //   2. Prepare each step of another partition: an intent that checks the step and holds its lock.
 //   3. For a directory that changes parent, and only after its intent is durable, read the links
 //      from the new parent to the root (CycleDetector). A move that is proved to be a cycle
@@ -32,8 +34,9 @@ namespace tetherfs::metadata {
 class Coordinator {
  public:
   // `directory_partition` is set for a new directory that belongs in another partition.
-  Coordinator(LeaderTerm& term, AttemptRegistry& registry, const proto::Request& request,
-              Priority priority, std::optional<GroupId> directory_partition);
+  Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMonitor& writers,
+              const proto::Request& request, Priority priority,
+              std::optional<GroupId> directory_partition);
 
   // An Error is not the mutation's answer: the client must send it again.
   Task<Result<proto::ReplyRecord>> run();
@@ -55,6 +58,7 @@ class Coordinator {
   void begin_staging_recall(Steps local_steps);
   void count_outdated_recall();
   Task<Result<void>> meet_prerequisites(Prerequisites prerequisites);
+  Task<Result<void>> flush_object(EntryTarget object);
   Task<Result<void>> acquire_move_slot();
   Task<Result<void>> prepare_steps(std::vector<Step> steps);
   Task<Result<void>> stage_attempt();
@@ -68,6 +72,8 @@ class Coordinator {
   const proto::Mutation& mutation_;
   const google::protobuf::RepeatedPtrField<proto::LeaseRequest>& leases_;
   proto::Plan& plan_;  // Part of command_.
+  MutationBarrier barrier_;
+  std::optional<EntryTarget> unflushed_object_;  // Its leader has refused a prepare.
   runtime::MonotonicTime deadline_;
   // After this the caller may have been killed and run again, so the mutation must not commit.
   runtime::MonotonicTime expiry_time_;

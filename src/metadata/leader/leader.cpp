@@ -13,6 +13,8 @@
 #include "metadata/leader/space_reclamation.h"
 #include "metadata/leader/staging.h"
 #include "metadata/operations/queries.h"
+#include "metadata/writers/report_indexer.h"
+#include "metadata/writers/writer_administration.h"
 #include "protocol/request_cost.h"
 #include "runtime/timer.h"
 
@@ -45,6 +47,14 @@ Task<Result<void>> run_lock_test(FileLockMonitor& monitor,
   co_return status;
 }
 
+bool needs_registered_writers(const proto::Request& request) {
+  const proto::Mutation& mutation = request.mutation();
+  return mutation.create().has_writer() || mutation.write().has_writer() ||
+         mutation.set_attributes().has_writer() || mutation.rename().has_host() ||
+         mutation.link().has_host() || mutation.has_accept_file() ||
+         request.has_declare_host_dead();
+}
+
 Task<Result<void>> return_status(Result<void> status) { co_return status; }
 
 }  // namespace
@@ -56,6 +66,7 @@ Leader::Leader(ShardContext& shard, replication::Replica& replica, const Partiti
       participant_(term_),
       orphan_collector_(term_),
       file_lock_monitor_(term_),
+      writer_monitor_(term_),
       placement_(term_) {}
 
 void Leader::start() {
@@ -63,7 +74,9 @@ void Leader::start() {
   term_.spawn(expire_sessions_periodically(term_));
   term_.spawn(reclaim_space_periodically(term_));
   term_.spawn(compact_extents_periodically(term_));
+  term_.spawn(index_reports(term_));
   file_lock_monitor_.start();
+  writer_monitor_.start();
   attempts_.start();
   recover_staged_attempts(term_, attempts_);
   participant_.watch_intents();
@@ -73,6 +86,7 @@ void Leader::start() {
 void Leader::stop() {
   term_.end();
   file_lock_monitor_.stop();
+  writer_monitor_.stop();
 }
 
 Task<void> Leader::initialize_partition() {
@@ -89,12 +103,18 @@ void Leader::on_command_applied(const AppliedCommand& applied) {
   for (const AttemptId attempt : applied.resolved_attempts) term_.settlements.on_resolved(attempt);
   for (const Lock& lock : applied.released_locks) term_.wait_queue.notify_released(lock);
   for (const ObjectId file : applied.unlocked_files) file_lock_monitor_.notify_changed(file);
+  for (const auto& ended : applied.ended_registrations)
+    writer_monitor_.on_registration_ended(ended);
   participant_.watch_intents();
 }
 
 Task<Result<void>> Leader::handle_request(const proto::Request& request,
                                           proto::Response& response) {
   if (!term_.state.is_initialized()) return return_status(Error::kUnavailable);
+  // The sender has a later cluster map than this server.
+  if (needs_registered_writers(request) && !writer_monitor_.is_enabled()) {
+    return return_status(Error::kOverloaded);
+  }
   placement_.count_request();
   if (request.sender_time() != 0) {
     term_.skip_policy.observe_remote_time(protocol::decode_time(request.sender_time()),
@@ -153,6 +173,10 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kScan:
       return handle_scan(request.scan(), response);
     case proto::Request::kPrepare:
+      if (request.requires_writer_barrier() &&
+          is_flush_required(term_.state, request.prepare().step())) {
+        return return_status(Error::kFlushRequired);
+      }
       return store_reply(
           participant_.handle_prepare(request.prepare(), term_.get_expiry_time(request)),
           *response.mutable_prepare());
@@ -170,6 +194,17 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kRenewLease:
       return store_reply(file_lock_monitor_.handle_renewal(request.renew_lease()),
                          *response.mutable_renew_lease());
+    case proto::Request::kPollWriterCallbacks:
+      return store_reply(writer_monitor_.handle_poll(request.poll_writer_callbacks()),
+                         *response.mutable_poll_writer_callbacks());
+    case proto::Request::kFlushWriters:
+      return writer_monitor_.handle_flush(request.flush_writers());
+    case proto::Request::kListWriters:
+      return store_reply(list_writers(term_, writer_monitor_, request.list_writers()),
+                         *response.mutable_list_writers());
+    case proto::Request::kDeclareHostDead:
+      return store_reply(declare_host_dead(term_, writer_monitor_, request.declare_host_dead()),
+                         *response.mutable_declare_host_dead());
     case proto::Request::kHandOverLeases:
       return return_status(term_.leases.accept_handover(request.hand_over_leases()));
     case proto::Request::kRelayLeases:
@@ -208,9 +243,12 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   }
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
   const runtime::MonotonicTime deadline = term_.shard.make_deadline();
-  coordinator.emplace(term_, attempts_, request, priority,
+  writer_monitor_.record_mutation(mutation);
+  coordinator.emplace(term_, attempts_, writer_monitor_, request, priority,
                       placement_.choose_partition(mutation.create()));
   auto record = co_await coordinator->run();
+  // A session begins to poll only after this reply, however long the commit has taken.
+  writer_monitor_.record_mutation(mutation);
   if (!record) {
     priorities_.expect_retry(mutation.id(), priority);
     if (record.has_error(Error::kUnavailable)) {

@@ -58,6 +58,7 @@ class Leader {
   Participant participant_;
   OrphanCollector orphan_collector_;
   FileLockMonitor file_lock_monitor_;
+  WriterMonitor writer_monitor_;
   DirectoryPlacement placement_;
 };
 

@@ -59,6 +59,7 @@ LeaseItems list_changed_items(const View& view, const proto::Mutation& mutation,
     case proto::Mutation::kSetXattr:
       return list_object_items(mutation.set_xattr().object(), false);
     case proto::Mutation::kSetFileLock:
+    case proto::Mutation::kAcceptFile:
       return {};
     default:
       abort_process("the items that a mutation changes are not defined");

@@ -3,6 +3,7 @@
 #include "metadata/operations/changed_items.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
+#include "metadata/writers/writer_updates.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -69,9 +70,12 @@ MutationResult apply_create(const proto::CreateRequest& request, const LocalMuta
   object.id = *id;
   mark_created(object, mutation.point.time);
   state.extents.write_initial_content(object, request.content(), mutation.point.index);
-  state.objects.put(object);
+  if (request.has_writer()) apply_writer_update(mutation, object, request.writer());
+  state.writers.put_file(object);
   execution.set_entry(object.first_link, EntryTarget{object.id, object.type});
-  return make_attributes_reply(object);
+  proto::MutationReply reply = make_attributes_reply(object);
+  if (request.has_writer()) add_writer_reply(state, object, 0, reply);
+  return reply;
 }
 
 MutationResult plan_remote_create(const proto::CreateRequest& request, Execution& execution,

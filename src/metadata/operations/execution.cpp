@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error_table.h"
 #include "base/planted_bug.h"
 #include "protocol/conversions.h"
 
@@ -23,6 +24,12 @@ const proto::PreparedStep* find_prepared_step(const PreparedSteps& prepared_step
   return nullptr;
 }
 
+const proto::Plan::FlushedObject* find_flushed_object(const proto::Plan& plan, ObjectId object) {
+  const auto flushed = std::ranges::find(plan.flushed_objects(), to_underlying(object),
+                                         &proto::Plan::FlushedObject::object);
+  return flushed == plan.flushed_objects().end() ? nullptr : &*flushed;
+}
+
 Execution::Execution(const PartitionState& state, const proto::Credentials& caller,
                      const proto::Plan& plan, VisibleCommits commits)
     : View(state, caller, get_attempt(plan), commits), plan_(plan) {}
@@ -33,11 +40,32 @@ Result<StepResult> Execution::run_step(Step step) {
     return run_prepared_step(std::move(step));
   }
   auto result = check_step(*this, step);
+  if (result && step.is_publication() && has_unflushed_writers(step.object)) {
+    const auto status = require_flush({step.object, ObjectType::kFile});
+    if (!status) return status.error();
+  }
   if (result) local_steps_.push_back(std::move(step));
   return result;
 }
 
+bool Execution::has_unflushed_writers(ObjectId object) const {
+  if (plan_.writer_barrier_index() == 0) return false;
+  const auto file = get_state().objects.find(object);
+  return file && (file->abandoned_count != 0 || !file->pending_writers.empty() ||
+                  get_state().writers.has_registration_since(*file, plan_.writer_barrier_index()));
+}
+
+Result<void> Execution::require_flush(EntryTarget object) {
+  if (const auto* flushed = find_flushed_object(plan_, object.id)) {
+    return decode_status(flushed->error());
+  }
+  prerequisites_.unflushed_object = object;
+  return Error::kConflict;
+}
+
 Result<StepResult> Execution::run_prepared_step(Step step) {
+  const auto* flushed = step.is_publication() ? find_flushed_object(plan_, step.object) : nullptr;
+  if (flushed != nullptr && flushed->error() != 0) return decode_error(flushed->error());
   const proto::PreparedStep* prepared = find_prepared_step(plan_.prepared_steps(), step);
   if (prepared == nullptr) {
     prerequisites_.missing_steps.push_back(std::move(step));

@@ -21,13 +21,14 @@ struct Prerequisites {
   std::vector<Step> missing_steps;
   bool marks_directory = false;  // One of `missing_steps` gives a directory another parent.
   std::optional<DirectoryMove> unchecked_move;
+  std::optional<EntryTarget> unflushed_object;  // Its writer barrier must run, without intents.
 
   [[nodiscard]] bool are_met() const {
-    return !blocking_lock && missing_steps.empty() && !unchecked_move;
+    return !blocking_lock && missing_steps.empty() && !unchecked_move && !unflushed_object;
   }
   // A directory move is never staged, because no log holds the result of its validation.
   [[nodiscard]] bool allow_staging() const {
-    return !blocking_lock && !missing_steps.empty() && !marks_directory;
+    return !blocking_lock && !missing_steps.empty() && !marks_directory && !unflushed_object;
   }
 };
 
@@ -64,6 +65,9 @@ class Execution : public View {
   // Returns Error::kInvalidArgument if `move` would form a cycle. Its step must be prepared.
   Result<void> check_no_cycle(DirectoryMove move);
 
+  // Returns the verdict of the writer barrier for `object`.
+  Result<void> require_flush(EntryTarget object);
+
   [[nodiscard]] Prerequisites take_prerequisites();
   // Returns the steps without an intent whose checks have succeeded.
   [[nodiscard]] const Steps& get_local_steps() const { return local_steps_; }
@@ -75,6 +79,9 @@ class Execution : public View {
   void encode_commit(Timestamp time, proto::CommitRecord& record) const;
 
  private:
+  // The leader of a file in another partition makes this check when it receives the prepare.
+  [[nodiscard]] bool has_unflushed_writers(ObjectId object) const;
+
   const proto::Plan& plan_;
   Prerequisites prerequisites_;
   Steps local_steps_;
@@ -86,6 +93,10 @@ using PreparedSteps = google::protobuf::RepeatedPtrField<proto::PreparedStep>;
 // Returns the first element for `step`, or null.
 [[nodiscard]] const proto::PreparedStep* find_prepared_step(const PreparedSteps& prepared_steps,
                                                             const Step& step);
+
+// Returns null unless the writer barrier for `object` has ended.
+[[nodiscard]] const proto::Plan::FlushedObject* find_flushed_object(const proto::Plan& plan,
+                                                                    ObjectId object);
 
 // Returns the attempt that `plan` belongs to, if it has begun to prepare steps.
 [[nodiscard]] std::optional<AttemptId> get_attempt(const proto::Plan& plan);

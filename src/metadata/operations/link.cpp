@@ -1,4 +1,5 @@
 #include "metadata/operations/mutations.h"
+#include "metadata/writers/buffer_reports.h"
 
 namespace tetherfs::metadata {
 
@@ -11,7 +12,7 @@ MutationResult plan_link(const proto::LinkRequest& request, Execution& execution
   if (execution.get_plan().is_out_of_space()) return Error::kNoSpace;
 
   const auto added = execution.run_step(
-      {ObjectId{request.object()}, Step::AddLink{link, get_write_barrier_time(request)}});
+      {ObjectId{request.object()}, Step::AddLink{link, get_step_barrier_time(request)}});
   if (!added) return added.error();
 
   // The object is locked until its step is applied, so these will be its attributes.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "metadata/operations/changed_items.h"
+#include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -37,6 +38,8 @@ MutationResult run_mutation(const proto::Mutation& mutation, Execution& executio
       return apply_set_xattr(mutation.set_xattr(), local);
     case proto::Mutation::kSetFileLock:
       return apply_set_file_lock(mutation.set_file_lock(), local);
+    case proto::Mutation::kAcceptFile:
+      return apply_accept_file(mutation.accept_file(), local);
     default:
       return Error::kUnsupported;
   }

@@ -1,5 +1,6 @@
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
+#include "metadata/writers/buffer_reports.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -70,7 +71,7 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   // Both steps run before either result is used, so that they are prepared in one round.
   const auto target_step =
       execution.run_step({target.directory, Step::SetEntry{target.name, moved}});
-  const LinkMove move(execution, *source_entry, source, target, get_write_barrier_time(request),
+  const LinkMove move(execution, *source_entry, source, target, get_step_barrier_time(request),
                       request.has_source_change_time() ? std::optional(request.source_change_time())
                                                        : std::nullopt);
   if (!target_step) return target_step.error();
@@ -97,7 +98,7 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
 
   if (mode == RenameMode::kExchange) {
     const LinkMove reverse_move(execution, target_entry, target, source,
-                                get_write_barrier_time(request));
+                                get_step_barrier_time(request));
     if (const auto status = reverse_move.check_step_result(); !status) return status.error();
     if (const auto status = reverse_move.check_no_cycle(); !status) return status.error();
     execution.set_entry(source, displaced);

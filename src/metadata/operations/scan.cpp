@@ -37,13 +37,35 @@ class PageBuilder {
       add_link({ObjectId{link->number}, std::string(link->name)});
     } else if (column.starts_with(kExtentPrefix)) {
       add_extent(parse_record<proto::ExtentRecord>(value));
+    } else if (column == kLossColumn || column.starts_with(kAbandonedPrefix) ||
+               column.starts_with(kRegistrationPrefix)) {
+      add_writer_file();
     } else if (column.starts_with(kChunkUsePrefix)) {
       add_chunk_use(column, parse_record<proto::ChunkUseRecord>(value));
     }
   }
 
+  // Call after the last cell. Registrations leave the change time, by which fsck recognizes
+  // concurrent changes, so each file is checked here at one log index.
+  void check_writers() {
+    for (const Object& file : writer_files_) {
+      if (!state_.writers.is_consistent(file)) page_.add_writer_mismatches(to_underlying(file.id));
+    }
+  }
+
  private:
+  void add_writer_file() {
+    if (writer_files_.empty() || writer_files_.back().id != owner_.id)
+      writer_files_.push_back(owner_);
+  }
+
   void add_object() {
+    if (owner_.has_writer_state() || state_.writers.get_indexed_files().contains(owner_.id)) {
+      add_writer_file();
+    }
+    if (!owner_.is_orphan() && (owner_.has_lost_write || owner_.abandoned_count != 0)) {
+      page_.set_incomplete_file_count(page_.incomplete_file_count() + 1);
+    }
     auto& item = *page_.add_objects();
     protocol::encode(owner_, *item.mutable_attributes());
     item.set_has_dead_extents(owner_.has_dead_extents);
@@ -75,6 +97,7 @@ class PageBuilder {
   const PartitionState& state_;
   proto::ScanReply& page_;
   Object owner_;  // The object of the current row.
+  std::vector<Object> writer_files_;
 };
 
 }  // namespace
@@ -103,6 +126,7 @@ Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
         builder.add_cell(number, column, value);
         return true;
       });
+  builder.check_writers();
   return page;
 }
 

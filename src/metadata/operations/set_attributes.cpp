@@ -1,8 +1,8 @@
 #include <sys/stat.h>
 
-#include "metadata/operations/buffer_reports.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
+#include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -60,6 +60,11 @@ Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
   const auto permitted = check_permissions(request, view.get_caller(), *object);
   if (!permitted) return permitted.error();
   if (const auto status = mutation.check_lease(request.lease()); !status) return status.error();
+  if (request.has_writer()) {
+    const auto status =
+        check_writer_update(mutation.state, *object, request.writer(), /*changes_content=*/true);
+    if (!status) return status.error();
+  }
   return object;
 }
 
@@ -67,14 +72,18 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
                                     const LocalMutation& mutation) {
   auto object = check_set_attributes(request, mutation);
   if (!object) return object.error();
+  const std::uint64_t previous_content_version = object->content_version;
   if (request.has_size()) {
     const auto status = mutation.state.trims.resize(*object, request.size(), mutation.point.index);
     if (!status) return status.error();
     mark_modified(*object, mutation.point.time);
     if (request.size() == 0 &&
         mutation.state.header.has_feature(protocol::Feature::kBufferReports)) {
-      clear_buffer_reports(*object);
+      object->truncation_time = object->change_time;
+      object->is_published = false;
+      mutation.state.writers.clear_marks(*object);
     }
+    if (request.has_writer()) apply_writer_update(mutation, *object, request.writer());
   } else {
     const Attributes previous_attributes = static_cast<const Attributes&>(*object);
     mutation.state.objects.mark_metadata_changed(*object, mutation.point.time);
@@ -85,8 +94,11 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
   if (request.has_modification_time()) {
     object->modification_time = get_new_time(request.modification_time(), *object);
   }
-  mutation.state.objects.put(*object);
-  return make_attributes_reply(*object);
+  mutation.state.writers.put_file(*object);
+  proto::MutationReply reply = make_attributes_reply(*object);
+  if (request.has_size())
+    add_writer_reply(mutation.state, *object, previous_content_version, reply);
+  return reply;
 }
 
 }  // namespace tetherfs::metadata

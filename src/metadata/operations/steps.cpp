@@ -3,8 +3,8 @@
 #include <sys/stat.h>
 
 #include "base/limits.h"
-#include "metadata/operations/buffer_reports.h"
 #include "metadata/operations/permissions.h"
+#include "metadata/writers/buffer_reports.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -131,6 +131,8 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
     state.objects.remove_link(*object, *removed_link);
     if (object->is_orphan()) state.orphans.push({point.index, object->id});
   }
+  object->is_published |= step.is_publication() && object->type == ObjectType::kFile &&
+                          state.header.has_feature(protocol::Feature::kRegisteredWriters);
   const Timestamp previous_change_time = object->change_time;
   state.objects.mark_metadata_changed(*object, point.time);
   state.link_changes.record_change(*object, previous_change_time, removed_link);

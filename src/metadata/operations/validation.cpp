@@ -32,6 +32,12 @@ class Validator {
       check_batch(request.report_open().objects(), kMaxOpenReportBatch);
     if (request.has_read_links()) check_batch(request.read_links().objects(), kMaxAttributeBatch);
     if (request.has_prepare()) check_local(request.prepare().step().object());
+    if (request.has_flush_writers()) {
+      check_local(request.flush_writers().file());
+      require(proto::WriterBarrier::Purpose_IsValid(request.flush_writers().barrier().purpose()));
+    }
+    if (request.list_writers().is_single_file()) check_local(request.list_writers().first_file());
+    if (request.has_declare_host_dead()) require(!request.declare_host_dead().host().empty());
     if (request.has_inquire()) require(GroupId{request.inquire().attempt().home()} == partition_);
     for (const auto& item : request.fence_chunks().items()) check_local(item.owner());
     require(std::cmp_less_equal(request.leases_size(), protocol::kMaxLeaseRequests));
@@ -80,8 +86,26 @@ class Validator {
             kMaxSupplementaryGroups);
   }
 
+  void check_host(const proto::WriterHost& host) {
+    require(std::max({host.name().size(), host.id().size(), host.boot_id().size()}) <=
+            kMaxHostFieldBytes);
+  }
+
+  template <typename Request>
+  void check_writer(const Request& request, bool may_report_loss = false) {
+    if (!request.has_writer()) return;
+    const proto::WriterUpdate& update = request.writer();
+    require(proto::WriterUpdate::Action_IsValid(update.action()) && update.session() != 0 &&
+            update.registration() != 0 &&
+            (may_report_loss || update.action() != proto::WriterUpdate::REPORT_LOSS));
+    check_host(update.host());
+  }
+
   void check_create(const proto::CreateRequest& request) {
     check_entry(request);
+    check_writer(request);
+    require(!request.has_writer() || (request.type() == to_underlying(ObjectType::kFile) &&
+                                      request.writer().action() == proto::WriterUpdate::REGISTER));
     const std::string& content = request.content();
     if (request.type() == to_underlying(ObjectType::kFile)) {
       require(content.size() <= kMaxInlineBytes, Error::kFileTooLarge);
@@ -106,6 +130,7 @@ class Validator {
 
   void check_write(const proto::WriteRequest& request) {
     check_local(request.object());
+    check_writer(request, /*may_report_loss=*/request.extents().empty());
     std::size_t inline_bytes = 0;
     std::size_t total_bytes = 0;
     for (const proto::Extent& extent : request.extents()) {
@@ -118,8 +143,15 @@ class Validator {
             inline_bytes <= kMaxInlineBytes && total_bytes <= kMaxWriteBytes);
     if (!request.has_attribute_changes()) return;
     const proto::SetAttributesRequest& changes = request.attribute_changes();
-    require(changes.object() == request.object() && !changes.has_size() &&
+    require(changes.object() == request.object() && !changes.has_size() && !changes.has_writer() &&
             !request.extents().empty());
+  }
+
+  void check_set_attributes(const proto::SetAttributesRequest& request) {
+    check_local(request.object());
+    check_writer(request);
+    require(request.has_size() || !request.has_writer());
+    require(request.size() <= kMaxFileBytes, Error::kFileTooLarge);
   }
 
   void check_xattr_name(std::string_view name) {
@@ -147,6 +179,7 @@ class Validator {
     check_name(request.source_name());
     check_name(request.target_name());
     check_id(request.target_directory());
+    check_host(request.host());
     require(request.mode() <= to_underlying(RenameMode::kExchange));
   }
 
@@ -169,6 +202,7 @@ class Validator {
         return check_create(mutation.create());
       case proto::Mutation::kLink:
         check_entry(mutation.link());
+        check_host(mutation.link().host());
         return check_id(mutation.link().object());
       case proto::Mutation::kRemove:
         return check_entry(mutation.remove());
@@ -177,8 +211,7 @@ class Validator {
       case proto::Mutation::kRepairEntry:
         return check_repair_entry(mutation.repair_entry());
       case proto::Mutation::kSetAttributes:
-        check_local(mutation.set_attributes().object());
-        return require(mutation.set_attributes().size() <= kMaxFileBytes, Error::kFileTooLarge);
+        return check_set_attributes(mutation.set_attributes());
       case proto::Mutation::kWrite:
         return check_write(mutation.write());
       case proto::Mutation::kSetXattr:
@@ -187,6 +220,7 @@ class Validator {
         require(mutation.set_file_lock().owner().client() == mutation.id().client());
         return check_file_lock(mutation.set_file_lock());
       case proto::Mutation::kAcceptFile:
+        return check_local(mutation.accept_file().object());
       case proto::Mutation::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }

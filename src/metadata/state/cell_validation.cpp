@@ -38,6 +38,8 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
       return has_numbers(column, 2);
     case kTrimRow.id:
       return has_numbers(column, 1);
+    case kWriterIndexRow.id:
+      return column.size() == sizeof(ObjectId);
     case kGarbageRow.id:
       return is_record<proto::OwnedChunk>(value);
     case kWindowRow.id:
@@ -69,6 +71,9 @@ bool is_object_cell_valid(std::string_view column, std::string_view value) {
   if (prefix == kLinkPrefix) return has_numbers(suffix, 1);
   if (prefix == kChunkUsePrefix)
     return has_numbers(suffix, 3) && is_record<proto::ChunkUseRecord>(value);
+  if (prefix == kLossColumn) return is_record<proto::WriterHost>(value);
+  if (prefix == kAbandonedPrefix || prefix == kRegistrationPrefix)
+    return has_numbers(suffix, 1) && is_record<proto::WriterRecord>(value);
   return prefix != kFileLockPrefix || is_record<proto::FileLockRecord>(value);
 }
 
@@ -93,7 +98,7 @@ bool is_cell_valid(storage::RowKey row, std::string_view column, std::string_vie
 
 bool can_effects_change_row(storage::RowKey row) {
   return row.table == kObjectTable || row.table == kSessionTable || row == kHeaderRow ||
-         row == kOrphanRow;
+         row == kOrphanRow || row == kWriterIndexRow;
 }
 
 bool are_partition_effects_valid(std::string_view effects) {

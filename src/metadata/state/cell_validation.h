@@ -11,7 +11,7 @@ namespace tetherfs::metadata {
 [[nodiscard]] bool is_cell_valid(storage::RowKey row, std::string_view column,
                                  std::string_view value);
 
-// False for a row that also has state in memory, which effects would not update.
+// False for a row that also has state in memory, which the follower does not update from effects.
 [[nodiscard]] bool can_effects_change_row(storage::RowKey row);
 
 // `effects` must have passed storage::are_effects_complete.

@@ -28,7 +28,7 @@ Timestamp decode_offset(std::uint64_t offset, std::uint64_t base) {
 void encode_record(const Object& object, unsigned number_bits,
                    absl::FunctionRef<void(std::string_view)> store_bytes) {
   const std::uint64_t change_time = protocol::encode_time(object.change_time);
-  storage::RecordWriter record(Record::kAbandonedCountFieldNumber,
+  storage::RecordWriter record(Record::kIsPublishedFieldNumber,
                                object.first_link.name.size() + object.pending_writers.size());
   record.add_varint(Record::kGenerationFieldNumber,
                     (to_underlying(object.id) & kMaxSerial) >> number_bits);
@@ -61,6 +61,7 @@ void encode_record(const Object& object, unsigned number_bits,
                     encode_offset(decode_offset(0, object.content_version), change_time));
   record.add_varint(Record::kRegistrationCountFieldNumber, object.registration_count);
   record.add_varint(Record::kAbandonedCountFieldNumber, object.abandoned_count);
+  record.add_varint(Record::kIsPublishedFieldNumber, object.is_published ? 1 : 0);
   store_bytes(record.get_bytes());
 }
 
@@ -100,6 +101,7 @@ namespace {
       decode_offset(record.read_varint(Record::kContentVersionOffsetFieldNumber), change_time));
   object.registration_count = record.read_varint(Record::kRegistrationCountFieldNumber);
   object.abandoned_count = record.read_varint(Record::kAbandonedCountFieldNumber);
+  object.is_published = record.read_varint(Record::kIsPublishedFieldNumber) != 0;
   object.has_writers = object.registration_count != 0;
 }
 

@@ -35,6 +35,7 @@ struct Object : Attributes {
   bool is_deleted = false;
   // As in ObjectRecord.
   bool has_lost_write = false;
+  bool is_published = false;
   Timestamp truncation_time{};
   std::string pending_writers{};
   // The file's cells in WriterTable, which alone changes these.

@@ -30,6 +30,7 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex 
       hit_probe<"orphan.retained_by_report">();
       push({index, ObjectId{orphan.object()}});
     } else {
+      writers_.remove_from_index(ObjectId{orphan.object()});
       trims_.delete_object(ObjectId{orphan.object()}, index);
     }
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "metadata/state/trim_queue.h"
+#include "metadata/writers/writer_table.h"
 
 namespace tetherfs::metadata {
 
@@ -15,7 +16,8 @@ class OrphanQueue {
     ObjectId object{};
   };
 
-  OrphanQueue(storage::RowStore& store, TrimQueue& trims) : store_(store), trims_(trims) {}
+  OrphanQueue(storage::RowStore& store, TrimQueue& trims, WriterTable& writers)
+      : store_(store), trims_(trims), writers_(writers) {}
 
   void push(Item item);
 
@@ -28,6 +30,7 @@ class OrphanQueue {
  private:
   storage::RowStore& store_;
   TrimQueue& trims_;
+  WriterTable& writers_;
 };
 
 }  // namespace tetherfs::metadata

@@ -11,6 +11,7 @@
 #include "metadata/state/recent_link_changes.h"
 #include "metadata/state/session_table.h"
 #include "metadata/state/xattr_table.h"
+#include "metadata/writers/writer_table.h"
 #include "protocol/cluster.pb.h"
 
 namespace tetherfs::metadata {
@@ -33,7 +34,8 @@ struct PartitionState {
         trims(store, objects, extents),
         xattrs(store, objects),
         file_locks(store, objects),
-        orphans(store, trims),
+        writers(store, header, objects),
+        orphans(store, trims, writers),
         sessions(store, header),
         intents(store),
         receipts(store),
@@ -49,6 +51,7 @@ struct PartitionState {
     undo_ring.load();
     intents.load();
     receipts.load();
+    writers.load();
     file_locks.load();
     file_locks.end_leases_below(header->min_lease());
   }
@@ -69,6 +72,7 @@ struct PartitionState {
   TrimQueue trims;
   XattrTable xattrs;
   FileLockTable file_locks;
+  WriterTable writers;
   OrphanQueue orphans;
   SessionTable sessions;
   IntentTable intents;

@@ -69,6 +69,10 @@ struct Step {
     return get_if<AddLink>() != nullptr || get_if<RemoveLink>() != nullptr ||
            get_if<MoveLink>() != nullptr;
   }
+  // Returns whether the step gives its object a new name for a rename or a link.
+  [[nodiscard]] bool is_publication() const {
+    return get_if<AddLink>() != nullptr || get_if<MoveLink>() != nullptr;
+  }
   // Returns the lock that an intent for the step holds.
   [[nodiscard]] Lock get_lock() const;
 

@@ -37,8 +37,9 @@ inline constexpr storage::RowKey kGarbageRow{kPartitionTable, 5};  // By chunk i
 inline constexpr storage::RowKey kFenceRow{kPartitionTable, 6};    // By chunk group.
 inline constexpr storage::RowKey kWindowRow{kPartitionTable, 7};   // By object id and window.
 inline constexpr storage::RowKey kReceiptRow{kPartitionTable, 8};  // By log index.
-inline constexpr storage::RowKey kFencedTermRow{kPartitionTable, 9};  // By home partition.
-inline constexpr storage::RowKey kUndoRow{kPartitionTable, 10};       // By slot.
+inline constexpr storage::RowKey kFencedTermRow{kPartitionTable, 9};    // By home partition.
+inline constexpr storage::RowKey kUndoRow{kPartitionTable, 10};         // By slot.
+inline constexpr storage::RowKey kWriterIndexRow{kPartitionTable, 20};  // By object id.
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;
@@ -47,7 +48,10 @@ inline constexpr std::string_view kEntryPrefix = "e";     // Followed by the coo
 inline constexpr std::string_view kFileLockPrefix = "k";  // Followed by the owner.
 inline constexpr std::string_view kLinkPrefix = "l";      // Followed by the directory and the name.
 inline constexpr std::string_view kChunkUsePrefix = "r";  // Followed by the chunk id.
-inline constexpr std::string_view kExtentPrefix = "x";    // Followed by the extent's end offset.
+inline constexpr std::string_view kLossColumn = "u";
+inline constexpr std::string_view kAbandonedPrefix = "v";     // Followed by a session and a number.
+inline constexpr std::string_view kRegistrationPrefix = "w";  // Followed by the session.
+inline constexpr std::string_view kExtentPrefix = "x";  // Followed by the extent's end offset.
 
 // Returns a column that sorts by `numbers`.
 [[nodiscard]] inline std::string make_column(std::initializer_list<std::uint64_t> numbers) {

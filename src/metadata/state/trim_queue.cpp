@@ -40,7 +40,7 @@ void TrimQueue::delete_object(ObjectId id, LogIndex index) {
 
 bool TrimQueue::erase_deleted_object(Object& object, LogIndex index) {
   if (object.allocated_bytes > 0) extents_.trim(object, index);
-  // What remains after the extents is extended attributes and file locks.
+  // What remains after the extents is extended attributes, file locks and writers.
   const storage::RowKey row = objects_.get_row(object.id);
   std::vector<std::string> columns;
   if (object.allocated_bytes == 0) {

@@ -34,6 +34,11 @@ ScanSummary::ScanSummary(FsckReport& counts, ObjectSums& sums) : counts_(counts)
 
 void ScanSummary::add_page(GroupId partition, const proto::ScanReply& page) {
   if (page.next_cursor().empty()) counts_.intent_count += page.intent_count();
+  counts_.incomplete_file_count += page.incomplete_file_count();
+  for (const std::uint64_t file : page.writer_mismatches()) {
+    counts_.defects.push_back({DefectKind::kWriterMismatch, ObjectId{file},
+                               "its writer cells disagree with its record or the writer index"});
+  }
   for (const proto::ScanReply::Object& object : page.objects()) add_object(object);
   add_content(partition, page);
   for (const proto::ScanReply::Link& item : page.links()) {

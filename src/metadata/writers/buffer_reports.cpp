@@ -1,4 +1,4 @@
-#include "metadata/operations/buffer_reports.h"
+#include "metadata/writers/buffer_reports.h"
 
 #include <chrono>
 #include <string_view>
@@ -43,10 +43,14 @@ void apply_buffer_report(const proto::WriteRequest& request, Timestamp time, Obj
   }
 }
 
-void clear_buffer_reports(Object& file) {
-  file.truncation_time = file.change_time;
-  file.has_lost_write = false;
-  file.pending_writers.clear();
+std::vector<PendingReport> list_pending_reports(const Object& file) {
+  std::vector<PendingReport> reports;
+  for (std::size_t offset = 0; offset < file.pending_writers.size(); offset += kWriterBytes) {
+    const auto change_time =
+        static_cast<std::int64_t>(read_writer_field(file, offset + kFieldBytes));
+    reports.push_back({read_writer_field(file, offset), protocol::decode_time(change_time)});
+  }
+  return reports;
 }
 
 Result<void> check_writes_stored(const Object& object, Timestamp time,

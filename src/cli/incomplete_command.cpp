@@ -1,0 +1,175 @@
+#include <algorithm>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "base/error_table.h"
+#include "base/escape.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/partition_caller.h"
+#include "cli/process_credentials.h"
+#include "protocol/conversions.h"
+#include "tetherfs/blocking_client.h"
+
+namespace tetherfs::cli {
+namespace {
+
+using Writer = proto::ListWritersReply::Writer;
+
+struct IncompleteArguments {
+  std::filesystem::path config_path;
+  // Longer than the wait for a writer that makes no progress.
+  double timeout_seconds = 90;
+  bool is_json = false;
+  std::vector<std::string> paths;
+};
+
+struct Row {
+  std::string path;
+  std::string state;
+  std::string host;
+
+  auto operator<=>(const Row&) const = default;
+};
+
+// The next barrier turns a silent registration into an abandoned mark.
+const char* get_state_name(Writer::State state) {
+  return state == Writer::LOST ? "lost" : "abandoned";
+}
+
+Task<Result<void>> add_rows(PartitionCaller& caller, proto::ListWritersReply page,
+                            std::vector<Row>& rows) {
+  proto::Request request;
+  for (const auto& file : page.files()) request.mutable_resolve_paths()->add_objects(file.id());
+  if (page.files().empty()) co_return {};
+  const auto response = co_await caller.call(std::move(request));
+  if (!response) co_return response.error();
+  const auto& paths = response->resolve_paths().items();
+  for (int index = 0; index < std::min(page.files_size(), paths.size()); ++index) {
+    const Result<void> status = decode_status(paths[index].error());
+    if (status.has_error(Error::kStale)) continue;
+    if (!status) co_return status;
+    for (const Writer& writer : page.files(index).writers()) {
+      if (writer.state() == Writer::REGISTERED) continue;
+      rows.push_back({escape_name(paths[index].path()), get_state_name(writer.state()),
+                      escape_name(writer.host().name())});
+    }
+  }
+  co_return {};
+}
+
+Task<Result<std::vector<Row>>> list_rows(PartitionCaller& caller) {
+  std::vector<Row> rows;
+  for (const proto::GroupPlacement& partition : caller.get_map().partitions()) {
+    proto::Request request;
+    request.set_group(partition.group());
+    request.mutable_list_writers();
+    do {
+      const auto response = co_await caller.call(request);
+      if (!response) co_return response.error();
+      const auto status = co_await add_rows(caller, response->list_writers(), rows);
+      if (!status) co_return status.error();
+      request.mutable_list_writers()->set_first_file(response->list_writers().next_file());
+    } while (request.list_writers().first_file() != 0);
+  }
+  std::ranges::sort(rows);
+  rows.erase(std::ranges::unique(rows).begin(), rows.end());
+  co_return rows;
+}
+
+int list_files(const IncompleteArguments& arguments) {
+  PartitionCaller caller(arguments.config_path, arguments.timeout_seconds,
+                         protocol::Feature::kRegisteredWriters);
+  const auto rows = caller.run_task(list_rows(caller));
+  if (rows.has_error(Error::kNotPermitted)) {
+    throw SetupError("this command needs a key that does not squash root");
+  }
+  if (rows.has_error(Error::kUnavailable)) {
+    throw UnavailableError("a partition has no leader, or is still indexing after an upgrade");
+  }
+  if (!rows) throw std::runtime_error(std::string(get_message(rows.error())));
+  auto json = nlohmann::ordered_json::array();
+  for (const Row& row : *rows) {
+    if (arguments.is_json) {
+      json.push_back({{"path", row.path}, {"state", row.state}, {"host", row.host}});
+    } else {
+      fmt::print("{}\t{}\t{}\n", row.state, row.host.empty() ? "-" : row.host, row.path);
+    }
+  }
+  if (arguments.is_json) fmt::print("{}\n", json.dump(2));
+  return kExitSuccess;
+}
+
+Task<Result<void>> accept_file(PartitionCaller& caller, ObjectId file) {
+  proto::Request request;
+  request.set_group(to_underlying(get_partition(file)));
+  proto::Mutation& mutation = *request.mutable_mutation();
+  mutation.mutable_id()->set_client(caller.get_loop().generate_random());
+  mutation.mutable_id()->set_sequence(1);
+  mutation.mutable_id()->set_first_send_time(
+      protocol::encode_time(caller.get_loop().get_wall_time()));
+  protocol::encode(get_process_credentials(), *mutation.mutable_credentials());
+  mutation.mutable_accept_file()->set_object(to_underlying(file));
+  const auto response = co_await caller.call(std::move(request));
+  if (!response) co_return response.error();
+  co_return {};
+}
+
+Task<int> accept_files(PartitionCaller& caller, const std::vector<std::string>& paths,
+                       std::vector<Result<Attributes>> files) {
+  int exit_status = kExitSuccess;
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    Result<void> status;
+    if (files[index]) {
+      status = co_await accept_file(caller, files[index]->id);
+    } else {
+      status = files[index].error();
+    }
+    if (status) continue;
+    print_error(fmt::format("{}: {}", escape_name(paths[index]), get_message(status.error())));
+    exit_status = status.has_error(Error::kUnavailable) ? kExitUnavailable : kExitFailure;
+  }
+  co_return exit_status;
+}
+
+int accept_paths(const IncompleteArguments& arguments) {
+  PartitionCaller caller(arguments.config_path, arguments.timeout_seconds,
+                         protocol::Feature::kRegisteredWriters);
+  BlockingClient client(arguments.config_path, {.credentials = get_process_credentials()},
+                        {.cache_bytes = 0});
+  std::vector<Result<Attributes>> files;
+  files.reserve(arguments.paths.size());
+  for (const std::string& path : arguments.paths) files.push_back(client.lookup_path(path));
+  return caller.run_task(accept_files(caller, arguments.paths, std::move(files)));
+}
+
+}  // namespace
+
+void add_incomplete_command(CLI::App& fs_command) {
+  const auto arguments = std::make_shared<IncompleteArguments>();
+  CLI::App& command = *fs_command.add_subcommand(
+      "incomplete", "Find and accept the files that may lack writes, and so cannot be renamed");
+  command.require_subcommand(1);
+  set_examples(command, {"tetherfs fs incomplete list --config client.toml",
+                         "tetherfs fs incomplete accept --config client.toml /runs/42/out.tmp"});
+
+  CLI::App& list = *command.add_subcommand("list", "Print the state, host and path of each");
+  add_config_option(list, arguments->config_path);
+  add_json_flag(list, arguments->is_json);
+  add_timeout_option(list, arguments->timeout_seconds);
+  set_action(list, [arguments] { return list_files(*arguments); });
+
+  CLI::App& accept = *command.add_subcommand(
+      "accept", "Allow renames and links of files with their present bytes");
+  add_config_option(accept, arguments->config_path);
+  add_timeout_option(accept, arguments->timeout_seconds);
+  accept.add_option("PATH", arguments->paths, "Paths from the root of the file system")->required();
+  set_action(accept, [arguments] { return accept_paths(*arguments); });
+}
+
+}  // namespace tetherfs::cli

@@ -1,0 +1,84 @@
+#include "metadata/writers/mutation_barrier.h"
+
+#include "base/planted_bug.h"
+#include "metadata/writers/buffer_reports.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using Barrier = proto::WriterBarrier;
+
+bool has_host(const proto::Mutation& mutation) {
+  return mutation.rename().has_host() || mutation.link().has_host();
+}
+
+}  // namespace
+
+LogIndex MutationBarrier::get_barrier_index() const {
+  if (!is_publication() || is_planted(PlantedBug::kNoLocalWriterBarrier)) return 0;
+  return monitor_.is_enabled() ? term_.get_applied_index() : 0;
+}
+
+Barrier MutationBarrier::make_barrier(Barrier::Purpose purpose) const {
+  Barrier barrier;
+  barrier.set_client(mutation_.id().client());
+  barrier.set_sequence(mutation_.id().sequence());
+  barrier.set_purpose(purpose);
+  barrier.set_skipped_session(mutation_.set_attributes().writer().session());
+  *barrier.mutable_host() =
+      mutation_.has_link() ? mutation_.link().host() : mutation_.rename().host();
+  barrier.set_ignores_reports(is_publication() && !has_host(mutation_));
+  return barrier;
+}
+
+ObjectId MutationBarrier::get_operand() const {
+  if (mutation_.set_attributes().has_size() && !is_planted(PlantedBug::kNoTruncationBarrier)) {
+    return ObjectId{mutation_.set_attributes().object()};
+  }
+  return ObjectId{mutation_.accept_file().object()};
+}
+
+bool MutationBarrier::has_unflushed_operand() const {
+  const ObjectId file = get_operand();
+  return file != ObjectId{} && term_.is_active() &&
+         term_.state.writers.get_indexed_files().contains(file) &&
+         !term_.state.sessions.find_reply(mutation_.id());
+}
+
+Task<Result<void>> MutationBarrier::flush_operand() {
+  const auto status = co_await monitor_.flush_file(
+      get_operand(),
+      make_barrier(mutation_.has_accept_file() ? Barrier::PUBLICATION : Barrier::TRUNCATION));
+  if (!status && is_publication_error(status.error())) co_return {};
+  co_return status;
+}
+
+Task<Result<void>> MutationBarrier::flush_file(ObjectId file, runtime::MonotonicTime deadline) {
+  if (!term_.is_active()) co_return Error::kNotLeader;
+  const Barrier barrier = make_barrier(Barrier::PUBLICATION);
+  if (term_.state.is_local(file)) co_return co_await monitor_.flush_file(file, barrier);
+  proto::Request request = make_request(get_partition(file));
+  request.mutable_flush_writers()->set_file(to_underlying(file));
+  *request.mutable_flush_writers()->mutable_barrier() = barrier;
+  const auto response = co_await term_.shard.caller.call(std::move(request), deadline);
+  if (!response) co_return response.error();
+  co_return {};
+}
+
+Result<void> MutationBarrier::convert_verdict(Result<void> verdict) const {
+  if (verdict || has_host(mutation_)) return verdict;
+  const bool knows_lost_writes =
+      mutation_.rename().has_write_barrier_time() || mutation_.link().has_write_barrier_time();
+  return knows_lost_writes ? Error::kWriteLost : Error::kCorrupt;
+}
+
+bool is_flush_required(const PartitionState& state, const proto::Step& step) {
+  const auto file = state.objects.find(ObjectId{step.object()});
+  if (!file) return false;
+  const bool ignores_reports = step.move_link().write_barrier_time() == kBeforeAllReports ||
+                               step.add_link().write_barrier_time() == kBeforeAllReports;
+  return file->registration_count != 0 || file->abandoned_count != 0 ||
+         (ignores_reports && !file->pending_writers.empty());
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "metadata/writers/writer_monitor.h"
+
+namespace tetherfs::metadata {
+
+// The writer barrier of one mutation, on the leader of its home partition. Each transmission of the
+// mutation has its own instance, and continues the waits of the earlier ones.
+//
+// Callers must hold no intent: it would block the commits for which the barrier waits.
+class MutationBarrier {
+ public:
+  // `mutation` must outlive the instance.
+  MutationBarrier(LeaderTerm& term, WriterMonitor& monitor, const proto::Mutation& mutation)
+      : term_(term), monitor_(monitor), mutation_(mutation) {}
+
+  // Returns whether the mutation is a rename or a link.
+  [[nodiscard]] bool is_publication() const {
+    return mutation_.has_rename() || mutation_.has_link();
+  }
+  // Returns Plan.writer_barrier_index.
+  [[nodiscard]] LogIndex get_barrier_index() const;
+
+  // Returns whether the mutation is a truncation or an acceptance of a file that has writers.
+  [[nodiscard]] bool has_unflushed_operand() const;
+  // Runs the barrier of such a mutation. After an error, the client must send it again.
+  Task<Result<void>> flush_operand();
+
+  // Runs the barrier of a publication for `file`, which may be in any partition. An error for which
+  // is_publication_error is true answers the mutation. After another, the client must send it
+  // again.
+  Task<Result<void>> flush_file(ObjectId file, runtime::MonotonicTime deadline);
+  // Replaces an error that a client of an earlier release does not know.
+  [[nodiscard]] Result<void> convert_verdict(Result<void> verdict) const;
+
+ private:
+  [[nodiscard]] ObjectId get_operand() const;
+  [[nodiscard]] proto::WriterBarrier make_barrier(proto::WriterBarrier::Purpose purpose) const;
+
+  LeaderTerm& term_;
+  WriterMonitor& monitor_;
+  const proto::Mutation& mutation_;
+};
+
+// Returns whether the participant must refuse `step` until its barrier has run. That is never so
+// before kRegisteredWriters, because replicas of an earlier release ignore Plan.flushed_objects.
+[[nodiscard]] bool is_flush_required(const PartitionState& state, const proto::Step& step);
+
+}  // namespace tetherfs::metadata

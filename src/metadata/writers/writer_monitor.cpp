@@ -1,0 +1,205 @@
+#include "metadata/writers/writer_monitor.h"
+
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+#include "base/escape.h"
+#include "base/planted_bug.h"
+#include "metadata/leases/pending_change.h"
+#include "metadata/writers/buffer_reports.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using Barrier = proto::WriterBarrier;
+
+// Below the lifetime of a mutation's transmission, so that a killed caller's rename cannot commit.
+constexpr runtime::Duration kMaxWait = std::chrono::seconds(1);
+constexpr runtime::Duration kReportCheckInterval = std::chrono::milliseconds(10);
+// A barrier that is not continued for this long begins again. So does one that finds no free entry.
+constexpr Tick kBarrierLifetime = to_ticks(std::chrono::seconds(10));
+constexpr std::size_t kMaxBarrierCount = 65536;
+
+// Cloned machines share an id, and usually differ in their names.
+bool has_rebooted(const proto::WriterHost& writer, const proto::WriterHost& publisher) {
+  return !writer.id().empty() && writer.id() == publisher.id() &&
+         writer.name() == publisher.name() && !writer.boot_id().empty() &&
+         !publisher.boot_id().empty() && writer.boot_id() != publisher.boot_id();
+}
+
+}  // namespace
+
+bool WriterMonitor::is_enabled() const {
+  constexpr auto kFeature = protocol::Feature::kRegisteredWriters;
+  return term_.state.header.has_feature(kFeature) ||
+         protocol::is_feature_active(term_.shard.cluster_map, kFeature);
+}
+
+Task<void> WriterMonitor::advance_ticks() {
+  while (true) {
+    co_await runtime::sleep_for(term_.shard.loop, kTickInterval);
+    activity_.advance_tick();
+    const Tick min_use_tick = activity_.get_tick() - kBarrierLifetime;
+    rounds_.expire_rounds(min_use_tick);
+    absl::erase_if(starts_,
+                   [&](const auto& entry) { return entry.second.use_tick < min_use_tick; });
+  }
+}
+
+void WriterMonitor::record_mutation(const proto::Mutation& mutation) {
+  for (const std::uint64_t session :
+       {mutation.create().writer().session(), mutation.set_attributes().writer().session(),
+        mutation.write().writer().session(), mutation.write().buffer_report().client()}) {
+    if (session != 0) activity_.record_message(session);
+  }
+}
+
+Task<Result<proto::PollWriterCallbacksReply>> WriterMonitor::handle_poll(
+    const proto::PollWriterCallbacksRequest& request) {
+  if (!term_.is_active()) co_return Error::kNotLeader;
+  activity_.record_poll(request.session(), request.progress());
+  auto reply = co_await rounds_.handle_poll(request);
+  if (!term_.is_active()) co_return Error::kNotLeader;
+  co_return reply;
+}
+
+Task<Result<void>> WriterMonitor::handle_flush(const proto::FlushWritersRequest& request) {
+  if (const auto status = co_await term_.wait_for_read_barrier(); !status) co_return status;
+  if (request.barrier().purpose() == Barrier::OPEN && is_planted(PlantedBug::kNoOpenBarrier)) {
+    co_return {};
+  }
+  co_return co_await flush_file(ObjectId{request.file()}, request.barrier());
+}
+
+Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier) {
+  runtime::EventLoop& loop = term_.shard.loop;
+  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxWait;
+  const BarrierId barrier_id{barrier.client(), barrier.sequence(), id};
+  std::optional<BarrierStart> start;
+  while (term_.is_active()) {
+    const auto file = term_.state.objects.find(id);
+    if (!file || !file->has_writer_state()) co_return {};
+    if (!start) start = find_start(barrier_id, *file);
+    CallbackRounds::Round* round = advance_rounds(*file, barrier, *start);
+    if (round == nullptr) {
+      const auto status = check_file(*file, barrier, *start);
+      if (!status.has_error(Error::kOverloaded)) co_return status;
+    }
+    store_start(barrier_id, *start);
+    if (loop.get_monotonic_time() >= deadline) co_return Error::kOverloaded;
+    if (round != nullptr) {
+      co_await round->changed.wait(deadline);
+    } else {
+      co_await runtime::sleep_for(loop, kReportCheckInterval);
+    }
+  }
+  co_return Error::kNotLeader;
+}
+
+WriterMonitor::BarrierStart WriterMonitor::find_start(const BarrierId& id,
+                                                      const Object& file) const {
+  if (const auto start = starts_.find(id); start != starts_.end()) return start->second;
+  return {.index = term_.get_applied_index(),
+          .round_number = rounds_.get_last_number(),
+          .change_time = file.change_time,
+          .tick = activity_.get_tick()};
+}
+
+void WriterMonitor::store_start(const BarrierId& id, BarrierStart start) {
+  start.use_tick = activity_.get_tick();
+  if (starts_.size() < kMaxBarrierCount || starts_.contains(id)) starts_[id] = start;
+}
+
+CallbackRounds::Round* WriterMonitor::advance_rounds(const Object& file, const Barrier& barrier,
+                                                     const BarrierStart& start) {
+  const WriterTable& writers = term_.state.writers;
+  if (!writers.has_registration_since(file, start.index, barrier.skipped_session())) return nullptr;
+  const CallbackRounds::Key key{file.id, barrier.purpose() != Barrier::TRUNCATION};
+  CallbackRounds::Round& round = rounds_.use_round(key, activity_.get_tick());
+  if (round.finished_number >
+      (is_planted(PlantedBug::kEarlierCallbackEndsBarrier) ? 0 : start.round_number)) {
+    return nullptr;
+  }
+  if (!round.is_running()) {
+    std::vector<std::uint64_t> sessions;
+    writers.visit_registrations(file, [&](std::uint64_t session, const auto& /*record*/) {
+      sessions.push_back(session);
+      return true;
+    });
+    rounds_.start_round(key, sessions, activity_.get_tick());
+    term_.shard.counters.writer_callbacks += sessions.size();
+  }
+  revoke_expired_sessions(file, round);
+  return &round;
+}
+
+void WriterMonitor::revoke_expired_sessions(const Object& file, CallbackRounds::Round& round) {
+  const Tick tick = activity_.get_tick();
+  if (std::exchange(round.timeout_check_tick, tick) == tick || revoking_files_.contains(file.id)) {
+    return;
+  }
+  proto::RevokeWritersCommand revocation;
+  revocation.set_file(to_underlying(file.id));
+  for (const std::uint64_t session : round.remaining_sessions) {
+    const bool is_silent = activity_.is_silent(session);
+    if (!is_silent && !activity_.is_stalled(session, round.start_tick)) continue;
+    const auto record = term_.state.writers.find_registration(file, session);
+    if (!record) continue;
+    auto& writer = *revocation.add_writers();
+    writer.set_session(session);
+    writer.set_registration(record->registration());
+    spdlog::warn("revoking the writer of file {} on host \"{}\": {}", to_underlying(file.id),
+                 escape_name(record->host().name()),
+                 is_silent ? "it has not polled for 10 s" : "it has stored nothing for 60 s");
+  }
+  if (revocation.writers().empty()) return;
+  revoking_files_.insert(file.id);
+  term_.spawn(run_revocation(std::move(revocation)));
+}
+
+// After a failure, the next check of the timeouts proposes it again.
+Task<void> WriterMonitor::run_revocation(proto::RevokeWritersCommand revocation) {
+  if (co_await propose_revocation(revocation)) {
+    term_.shard.counters.writers_revoked += revocation.writers().size();
+  }
+  revoking_files_.erase(ObjectId{revocation.file()});
+}
+
+Task<Result<void>> WriterMonitor::propose_revocation(proto::RevokeWritersCommand revocation) {
+  PendingChange change(term_.leases);
+  change.begin_recall(
+      [&] { return LeaseItems{LeaseItem{ObjectId{revocation.file()}, LeaseItem::kAttributes}}; });
+  if (const auto status = co_await change.wait_until_ready(); !status) co_return status;
+  proto::PartitionCommand command;
+  *command.mutable_revoke_writers() = std::move(revocation);
+  const auto applied = co_await term_.propose(command);
+  if (!applied) co_return applied.error();
+  if (!std::any_cast<bool>(*applied)) co_return Error::kOverloaded;
+  co_return {};
+}
+
+Result<void> WriterMonitor::check_file(const Object& file, const Barrier& barrier,
+                                       const BarrierStart& start) const {
+  if (barrier.purpose() != Barrier::PUBLICATION) return {};
+  if (file.has_lost_write) return Error::kWriteLost;
+  bool is_abandoned = false;
+  term_.state.writers.visit_abandoned_marks(file, [&](auto /*session*/, const auto& mark) {
+    is_abandoned = !has_rebooted(mark.host(), barrier.host());
+    return !is_abandoned;
+  });
+  if (is_abandoned) return Error::kFileAbandoned;
+  if (barrier.ignores_reports()) return {};
+  Result<void> status;
+  for (const PendingReport& report : list_pending_reports(file)) {
+    if (report.change_time > start.change_time) continue;
+    if (activity_.is_silent(report.client) ||
+        activity_.get_tick() - start.tick >= kSilenceTimeout) {
+      return Error::kWritesPending;
+    }
+    status = Error::kOverloaded;
+  }
+  return status;
+}
+
+}  // namespace tetherfs::metadata

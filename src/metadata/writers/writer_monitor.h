@@ -1,0 +1,88 @@
+#pragma once
+
+#include <tuple>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "metadata/leader/leader_term.h"
+#include "metadata/writers/callback_rounds.h"
+
+namespace tetherfs::metadata {
+
+// Runs the barriers of one partition's files for one term. specs/writers.pml is its model.
+//
+//   1. Record the start: the applied log index, and the number of the last round.
+//   2. While a registration from before the start exists and no later round has finished, start a
+//      round or wait for the running one. Revoke its sessions that are silent or stalled.
+//   3. For a publication, wait for the BufferReports from before the start, and check the marks.
+//
+// Only a revocation is logged. A new leader runs each barrier again, with new timeouts.
+class WriterMonitor {
+ public:
+  explicit WriterMonitor(LeaderTerm& term)
+      : term_(term), rounds_(term.shard.loop, term.get_term()) {}
+
+  void start() { term_.spawn(advance_ticks()); }
+  void stop() { rounds_.stop(); }
+
+  // Returns whether clients may use the messages of writer.proto.
+  [[nodiscard]] bool is_enabled() const;
+  [[nodiscard]] const SessionActivity& get_activity() const { return activity_; }
+  // Counts a mutation as a message from the session or the reporting client that it names.
+  void record_mutation(const proto::Mutation& mutation);
+  void on_registration_ended(WriterTable::EndedRegistration registration) {
+    rounds_.remove_session(registration.file, registration.session);
+  }
+
+  // Runs `barrier` for a file of this partition. An absent file needs no wait. Error::kOverloaded
+  // means that a second has passed, and that another call continues the barrier. A publication may
+  // end with an error for which is_publication_error is true.
+  //
+  // The result holds only if this replica still led at some instant after the barrier's cause.
+  Task<Result<void>> flush_file(ObjectId id, proto::WriterBarrier barrier);
+  // As flush_file, with that proof.
+  Task<Result<void>> handle_flush(const proto::FlushWritersRequest& request);
+  Task<Result<proto::PollWriterCallbacksReply>> handle_poll(
+      const proto::PollWriterCallbacksRequest& request);
+
+  // Recalls the file's attributes and logs `revocation`. Fails with Error::kOverloaded while an
+  // intent locks the file.
+  Task<Result<void>> propose_revocation(proto::RevokeWritersCommand revocation);
+
+ private:
+  struct BarrierStart {
+    LogIndex index = 0;
+    std::uint64_t round_number = 0;
+    Timestamp change_time;  // Of the file. It orders BufferReports, and is compared with no clock.
+    Tick tick = 0;
+    Tick use_tick = 0;
+  };
+  using BarrierId = std::tuple<std::uint64_t, std::uint64_t, ObjectId>;  // Client and sequence.
+
+  Task<void> advance_ticks();
+  [[nodiscard]] BarrierStart find_start(const BarrierId& id, const Object& file) const;
+  void store_start(const BarrierId& id, BarrierStart start);
+  // Returns the running round that the barrier must wait for, or null.
+  CallbackRounds::Round* advance_rounds(const Object& file, const proto::WriterBarrier& barrier,
+                                        const BarrierStart& start);
+  void revoke_expired_sessions(const Object& file, CallbackRounds::Round& round);
+  Task<void> run_revocation(proto::RevokeWritersCommand revocation);
+  // Error::kOverloaded means that the publication must still wait for a BufferReport.
+  Result<void> check_file(const Object& file, const proto::WriterBarrier& barrier,
+                          const BarrierStart& start) const;
+
+  LeaderTerm& term_;
+  SessionActivity activity_;
+  CallbackRounds rounds_;
+  absl::flat_hash_map<BarrierId, BarrierStart> starts_;  // Of the barriers that have had to wait.
+  absl::flat_hash_set<ObjectId> revoking_files_;
+};
+
+// Returns whether `error` is the verdict of a barrier on a file, and not a failure to run it.
+[[nodiscard]] inline bool is_publication_error(Error error) {
+  return error == Error::kWriteLost || error == Error::kFileAbandoned ||
+         error == Error::kWritesPending;
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,110 @@
+#include "metadata/writers/writer_updates.h"
+
+#include "base/limits.h"
+#include "base/planted_bug.h"
+#include "metadata/operations/permissions.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using Update = proto::WriterUpdate;
+
+std::uint64_t get_truncation_version(const Object& file) {
+  return protocol::encode_time(file.truncation_time);
+}
+
+// Erases the registration, or the mark that its revocation has left. Returns it if it existed.
+std::optional<proto::WriterRecord> end_registration(WriterTable& writers, Object& file,
+                                                    std::uint64_t session,
+                                                    std::uint64_t registration) {
+  auto record = writers.find_registration(file, session);
+  if (!record || record->registration() != registration) {
+    return writers.erase_abandoned_mark(file, session, registration);
+  }
+  writers.erase_registration(file, session);
+  return record;
+}
+
+// A truncation to zero that followed the revocation has removed the mark, and replaced the bytes
+// that the writer lost.
+void report_loss(WriterTable& writers, Object& file, const Update& update) {
+  const auto record = end_registration(writers, file, update.session(), update.registration());
+  if (is_planted(PlantedBug::kLossReportIgnored)) return;
+  if (record || update.truncation_version() == get_truncation_version(file) ||
+      is_planted(PlantedBug::kLateLossBlocksRerun)) {
+    writers.mark_incomplete(file, record ? record->host() : update.host());
+  }
+}
+
+}  // namespace
+
+Result<void> check_writer_update(const PartitionState& state, const Object& file,
+                                 const Update& update, bool changes_content) {
+  const auto record = state.writers.find_registration(file, update.session());
+  if (update.action() == Update::REGISTER) {
+    if (record && record->registration() > update.registration()) return Error::kWriterRevoked;
+    if (!record && file.registration_count + file.abandoned_count >= kMaxWritersPerFile) {
+      return Error::kTooManyWriters;
+    }
+    return {};
+  }
+  if (record && record->registration() == update.registration()) return {};
+  if (!changes_content && update.action() != Update::KEEP) return {};
+  if (is_planted(PlantedBug::kRevokedWriterCommits)) return {};
+  return Error::kWriterRevoked;
+}
+
+void apply_writer_update(const LocalMutation& mutation, Object& file, const Update& update) {
+  WriterTable& writers = mutation.state.writers;
+  if (update.action() == Update::REGISTER) {
+    proto::WriterRecord record;
+    record.set_registration(update.registration());
+    record.set_index(mutation.point.index);
+    *record.mutable_host() = update.host();
+    writers.put_registration(file, update.session(), std::move(record));
+  } else if (update.action() == Update::RELEASE) {
+    end_registration(writers, file, update.session(), update.registration());
+  } else if (update.action() == Update::REPORT_LOSS) {
+    report_loss(writers, file, update);
+  }
+}
+
+void add_writer_reply(const PartitionState& state, const Object& file,
+                      std::uint64_t previous_content_version, proto::MutationReply& reply) {
+  if (!state.header.has_feature(protocol::Feature::kRegisteredWriters)) return;
+  proto::WriterUpdateReply& writer = *reply.mutable_writer();
+  writer.set_previous_content_version(previous_content_version);
+  writer.set_truncation_version(get_truncation_version(file));
+  writer.set_is_published(file.is_published);
+}
+
+MutationResult apply_accept_file(const proto::AcceptFileRequest& request,
+                                 const LocalMutation& mutation) {
+  auto file = mutation.execution.read_file(ObjectId{request.object()}, Via::kHandle, 0);
+  if (!file) return file.error();
+  const proto::Credentials& caller = mutation.execution.get_caller();
+  if (!is_owner_or_root(caller, *file) && !has_access(caller, *file, kAccessWrite)) {
+    return Error::kAccessDenied;
+  }
+  mutation.state.writers.clear_marks(*file);
+  mutation.state.writers.put_file(*file);
+  return make_attributes_reply(*file);
+}
+
+bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& command) {
+  auto file = state.objects.find(ObjectId{command.file()});
+  if (!file) return true;
+  if (state.intents.is_locked({file->id, Lock::Scope::kObject, {}}, std::nullopt)) return false;
+  for (const auto& writer : command.writers()) {
+    const auto record =
+        end_registration(state.writers, *file, writer.session(), writer.registration());
+    if (record && !command.is_host_dead() && !is_planted(PlantedBug::kNoAbandonedMark)) {
+      state.writers.put_abandoned_mark(*file, writer.session(), *record);
+    }
+  }
+  state.writers.put_file(*file);
+  return true;
+}
+
+}  // namespace tetherfs::metadata

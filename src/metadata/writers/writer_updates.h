@@ -1,0 +1,26 @@
+// The commands that change registrations and marks. writer.proto defines their effects.
+#pragma once
+
+#include "metadata/operations/mutations.h"
+
+namespace tetherfs::metadata {
+
+// Returns the error with which a mutation of `file` that carries `update` must fail.
+// `changes_content` is false only for a write without extents.
+Result<void> check_writer_update(const PartitionState& state, const Object& file,
+                                 const proto::WriterUpdate& update, bool changes_content);
+// Call once check_writer_update has succeeded and the mutation has changed the caller's copy
+// `file`, which the caller then passes to WriterTable::put_file.
+void apply_writer_update(const LocalMutation& mutation, Object& file,
+                         const proto::WriterUpdate& update);
+// `file` is the state after the mutation. Has no effect before kRegisteredWriters.
+void add_writer_reply(const PartitionState& state, const Object& file,
+                      std::uint64_t previous_content_version, proto::MutationReply& reply);
+
+MutationResult apply_accept_file(const proto::AcceptFileRequest& request,
+                                 const LocalMutation& mutation);
+
+// Returns false if an intent locks the file: the result of a staged attempt must not change.
+bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& command);
+
+}  // namespace tetherfs::metadata
