@@ -139,8 +139,7 @@ void FileTable::record_cache_fill(FileState& state) {
 }
 
 void FileTable::record_write_back(FileState& state) {
-  if (lock_leases_.get_lease(state.id) == 0 || lock_leases_.is_lease_renewed(state.id))
-    state.write_back_time = session_.estimate_commit_time() + kTimeEstimateMargin;
+  state.write_back_time = session_.estimate_commit_time() + kTimeEstimateMargin;
 }
 
 Task<Result<void>> FileTable::write(const Call& call, std::shared_ptr<FileState> state,
@@ -231,12 +230,22 @@ Task<Result<void>> FileTable::drain_all(const Call& call) {
   co_return {};
 }
 
-Task<void> FileTable::store_all_writes() {
+// Dropping the pages of an unrelated process could discard its direct I/O into them.
+Task<void> FileTable::write_back_caches() {
+  const Call call;
+  std::vector<Task<Result<void>>> write_backs;
+  for (const ObjectId file : possibly_dirty_files_)
+    write_backs.push_back(evict_and_drain(call, file, EvictedCaches::kNone));
+  co_await runtime::when_all(session_.get_loop(), std::move(write_backs));
+}
+
+Task<void> FileTable::drain_buffers() const {
   const Call call;
   std::vector<Task<Result<void>>> drains;
-  // Dropping the pages of an unrelated process could discard its direct I/O into them.
-  for (const ObjectId file : possibly_dirty_files_)
-    drains.push_back(evict_and_drain(call, file, EvictedCaches::kNone));
+  for (const ObjectId file : possibly_dirty_files_) {
+    if (const auto state = find(file); state && state->is_writing_back)
+      drains.push_back(drain(call, file));
+  }
   co_await runtime::when_all(session_.get_loop(), std::move(drains));
 }
 
@@ -349,6 +358,7 @@ Task<Result<void>> FileTable::evict_and_drain(const Call& call, ObjectId file,
     update_unflushed(*state);
   }
   std::move(finish_eviction).Invoke();
+  if (keeps_bytes) co_return {};
   co_return co_await state->buffer.drain(call.deadline);
 }
 

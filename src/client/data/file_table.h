@@ -83,9 +83,10 @@ class FileTable {
   // Call after a lock is granted, which may guard any file. Evicts the writable external caches of
   // the files that have changed since their last eviction.
   Task<void> revalidate_caches();
-  // Call before an exclusive lock is released. Stores the buffered writes and the modified bytes
-  // in the external caches of all files. A write error is kept for flush and rename.
-  Task<void> store_all_writes();
+  // Moves the modified bytes in the external caches of all files to their buffers.
+  Task<void> write_back_caches();
+  // Waits until the buffered writes of all files are committed or lost.
+  Task<void> drain_buffers() const;
   [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
 
   // Attributes
@@ -112,11 +113,10 @@ class FileTable {
   [[nodiscard]] std::shared_ptr<FileState> find(ObjectId file) const;
   [[nodiscard]] CacheRegistration add_external_cache(FileState& state, ExternalCache cache);
   void remove_external_cache(FileState& state, CacheRegistration registration);
-  // Call before bytes enter an external cache. store_all_writes skips empty caches.
+  // Call before bytes enter an external cache. write_back_caches skips empty caches.
   void record_cache_fill(FileState& state);
   // Call when modified bytes of an external cache arrive, before they can be refused. The time of
-  // their stores is unknown, so their loss counts against every truncation so far, unless a lock on
-  // the file may have expired.
+  // their stores is unknown, so their loss counts against every truncation so far.
   void record_write_back(FileState& state);
   // Returns the files with buffered or lost writes, or with a writable external cache.
   [[nodiscard]] const absl::btree_set<ObjectId>& get_unflushed_files() const { return unflushed_; }
@@ -158,7 +158,7 @@ class FileTable {
                                           Via via);
 
  private:
-  // With kNone, the caches only write back.
+  // With kNone, the caches only write back, and nothing is drained.
   enum class EvictedCaches : std::uint8_t { kAll, kWritable, kNone };
 
   Task<Result<void>> evict_and_drain(const Call& call, ObjectId file, EvictedCaches caches);

@@ -230,9 +230,11 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
     std::ignore = co_await files_.synchronize(call, file.id);
     // A lock may guard other files, such as the journal of a database, and any process's writes.
     // After an expiry the fence must refuse the modified pages, whose age it cannot know later.
-    if (strongest.mode == LockMode::kExclusive ||
-        !files_.get_lock_leases().is_lease_renewed(file.id))
-      co_await store_client_writes();
+    const bool guards_other_files =
+        strongest.mode == LockMode::kExclusive && !is_planted(PlantedBug::kUnlockSkipsOtherFiles);
+    if (guards_other_files || !files_.get_lock_leases().is_lease_renewed(file.id))
+      co_await write_back_caches();
+    if (guards_other_files && file.lease != kExpiredLease) co_await files_.drain_buffers();
   }
   const auto status = co_await store_range(file, change.owner, change.range);
   if (!status || mode <= weakest.mode) co_return change.result.set_value(status);
@@ -250,18 +252,17 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
   }
 }
 
-Task<void> LockManager::store_client_writes() {
-  if (is_planted(PlantedBug::kUnlockSkipsOtherFiles)) co_return;
-  const std::uint64_t earlier_count = started_store_count_;
-  while (finished_store_count_ <= earlier_count) {
-    if (finished_store_count_ < started_store_count_) {
-      co_await store_finished_.wait();
+Task<void> LockManager::write_back_caches() {
+  const std::uint64_t earlier_count = started_write_back_count_;
+  while (finished_write_back_count_ <= earlier_count) {
+    if (finished_write_back_count_ < started_write_back_count_) {
+      co_await write_back_finished_.wait();
       continue;
     }
-    ++started_store_count_;
-    co_await files_.store_all_writes();
-    ++finished_store_count_;
-    store_finished_.notify_all();
+    ++started_write_back_count_;
+    co_await files_.write_back_caches();
+    ++finished_write_back_count_;
+    write_back_finished_.notify_all();
   }
 }
 

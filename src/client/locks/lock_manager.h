@@ -78,8 +78,8 @@ class LockManager {
                                     std::optional<LockRange> range);
   Task<void> run_changes(LockedFile& file);
   Task<void> run_change(LockedFile& file, Change& change);
-  // Returns after a FileTable::store_all_writes that started after the call.
-  Task<void> store_client_writes();
+  // Returns after a FileTable::write_back_caches that started after the call.
+  Task<void> write_back_caches();
   Task<Result<void>> store_range(LockedFile& file, LockOwner owner, LockRange range);
   Task<Result<std::uint64_t>> send_range(ObjectId file, LockOwner owner, LockRange range);
   Task<Result<std::optional<LockRange>>> find_conflict(const Call& call, ObjectId file,
@@ -95,10 +95,10 @@ class LockManager {
   Session& session_;
   FileTable& files_;
   std::map<GroupId, LockedFiles> partitions_;  // Each has a task that renews, and later erases it.
-  // Concurrent unlocks share calls of FileTable::store_all_writes, which run one at a time.
-  std::uint64_t started_store_count_ = 0;
-  std::uint64_t finished_store_count_ = 0;
-  Notifier store_finished_{session_.get_loop()};
+  // Concurrent unlocks share calls of FileTable::write_back_caches, which run one at a time.
+  std::uint64_t started_write_back_count_ = 0;
+  std::uint64_t finished_write_back_count_ = 0;
+  Notifier write_back_finished_{session_.get_loop()};
   runtime::TaskScope scope_;
 };
 
