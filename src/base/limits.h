@@ -55,6 +55,7 @@ inline constexpr int kMaxFurtherNames = 64;
 inline constexpr std::size_t kMaxPrefetchBytes = 256 * kKibibyte;
 // Objects per request. The client splits larger batches.
 inline constexpr std::size_t kMaxAttributeBatch = 4096;
+inline constexpr std::size_t kMaxSubtreeBatch = 512;
 inline constexpr std::size_t kMaxPathBatch = 64;
 inline constexpr std::size_t kMaxOpenReportBatch = 65536;
 inline constexpr std::size_t kMaxOpenReportPartitions = 64;

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/limits.h"
+#include "metadata/writers/subtree_reads.h"
 #include "protocol/request_cost.h"
 
 namespace tetherfs::metadata {
@@ -28,6 +29,14 @@ class RowPreloader {
     if (request.has_prepare()) return load_step(request.prepare().step());
     if (request.has_flush_writers()) load_writers(request.flush_writers().file());
     for (const std::uint64_t id : request.read_links().objects()) load_object(id);
+    for (const auto& position : request.read_subtree().directories()) {
+      if (state_.is_local(ObjectId{position.directory()})) {
+        is_complete_ &= prefetch_entries(state_, position);
+      }
+    }
+    for (const auto& version : request.read_subtree().expected_versions()) {
+      load_object(version.directory());
+    }
   }
 
   void load_command(const proto::PartitionCommand& command) {

@@ -273,6 +273,7 @@ class ShardService final : public Service {
             {"recall_waits", counters.recall_waits},
             {"recall_timeouts", counters.recall_timeouts},
             {"writer_callbacks", counters.writer_callbacks},
+            {"writer_scans", counters.writer_scans},
             {"writers_revoked", counters.writers_revoked},
             {"chunks_released", counters.chunks_released}};
   }

@@ -12,6 +12,7 @@
 #include "metadata/read_scheduler.h"
 #include "metadata/service.h"
 #include "metadata/state/lock.h"
+#include "metadata/writers/writer_scanner.h"
 #include "protocol/conversions.h"
 #include "runtime/task_scope.h"
 
@@ -38,6 +39,7 @@ struct Counters {
   std::uint64_t windows_compacted = 0;
   std::uint64_t chunks_released = 0;
   std::uint64_t writer_callbacks = 0;
+  std::uint64_t writer_scans = 0;
   std::uint64_t writers_revoked = 0;
   std::uint64_t lease_sessions_opened = 0;
   std::uint64_t lease_renewals = 0;
@@ -99,6 +101,7 @@ struct ShardContext {
   PartitionMonitor partition_monitor{loop, caller};
   AncestorSearch ancestor_search{loop, partition_monitor};
   MoveAdmission move_admission{loop, options.max_directory_moves};
+  WriterScanner writer_scanner{*this};
 };
 
 [[nodiscard]] inline proto::Request make_request(GroupId partition) {

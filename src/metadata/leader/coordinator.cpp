@@ -27,15 +27,15 @@ constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(32);
 }  // namespace
 
 Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMonitor& writers,
-                         const proto::Request& request, Priority priority,
-                         std::optional<GroupId> directory_partition)
+                         SubtreeBarriers& subtrees, const proto::Request& request,
+                         Priority priority, std::optional<GroupId> directory_partition)
     : term_(term),
       registry_(registry),
       command_(arena_.create_message<proto::PartitionCommand>()),
       mutation_(keep_known_fields(request.mutation(), arena_)),
       leases_(request.leases()),
       plan_(*command_.mutable_mutate()->mutable_plan()),
-      barrier_(term, writers, mutation_),
+      barrier_(term, writers, subtrees, mutation_),
       deadline_(term.shard.make_deadline()),
       expiry_time_(term.get_expiry_time(request)),
       priority_(priority),
@@ -213,7 +213,7 @@ Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) 
 
 Task<Result<void>> Coordinator::flush_object(EntryTarget object) {
   if (const auto status = co_await abort_attempt(); !status) co_return status;
-  const auto status = co_await barrier_.flush_file(object.id, deadline_);
+  const auto status = co_await barrier_.flush_object(object, deadline_);
   if (!status && !is_publication_error(status.error())) co_return status;
   proto::Plan::FlushedObject& flushed = *plan_.add_flushed_objects();
   flushed.set_object(to_underlying(object.id));

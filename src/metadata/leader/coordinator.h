@@ -35,7 +35,7 @@ class Coordinator {
  public:
   // `directory_partition` is set for a new directory that belongs in another partition.
   Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMonitor& writers,
-              const proto::Request& request, Priority priority,
+              SubtreeBarriers& subtrees, const proto::Request& request, Priority priority,
               std::optional<GroupId> directory_partition);
 
   // An Error is not the mutation's answer: the client must send it again.

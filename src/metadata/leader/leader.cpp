@@ -14,6 +14,7 @@
 #include "metadata/leader/staging.h"
 #include "metadata/operations/queries.h"
 #include "metadata/writers/report_indexer.h"
+#include "metadata/writers/subtree_reads.h"
 #include "metadata/writers/writer_administration.h"
 #include "protocol/request_cost.h"
 #include "runtime/timer.h"
@@ -67,6 +68,7 @@ Leader::Leader(ShardContext& shard, replication::Replica& replica, const Partiti
       orphan_collector_(term_),
       file_lock_monitor_(term_),
       writer_monitor_(term_),
+      subtree_barriers_(term_, writer_monitor_),
       placement_(term_) {}
 
 void Leader::start() {
@@ -87,6 +89,7 @@ void Leader::stop() {
   term_.end();
   file_lock_monitor_.stop();
   writer_monitor_.stop();
+  subtree_barriers_.stop();
 }
 
 Task<void> Leader::initialize_partition() {
@@ -189,6 +192,9 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
       return store_reply(attempts_.handle_inquire(request.inquire()), *response.mutable_inquire());
     case proto::Request::kReadLinks:
       return handle_read_links(request.read_links(), response);
+    case proto::Request::kReadSubtree:
+    case proto::Request::kListWrittenFiles:
+      return handle_subtree_search(request, response);
     case proto::Request::kGetLoad:
       return handle_get_load(response);
     case proto::Request::kRenewLease:
@@ -244,7 +250,7 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
   const runtime::MonotonicTime deadline = term_.shard.make_deadline();
   writer_monitor_.record_mutation(mutation);
-  coordinator.emplace(term_, attempts_, writer_monitor_, request, priority,
+  coordinator.emplace(term_, attempts_, writer_monitor_, subtree_barriers_, request, priority,
                       placement_.choose_partition(mutation.create()));
   auto record = co_await coordinator->run();
   // A session begins to poll only after this reply, however long the commit has taken.
@@ -305,6 +311,19 @@ Task<Result<void>> Leader::handle_read_links(const proto::ReadLinksRequest& requ
   const auto status = co_await read;
   term_.shard.counters.parent_link_reads += response.read_links().items().size();
   co_return status;
+}
+
+Task<Result<void>> Leader::handle_subtree_search(const proto::Request& request,
+                                                 proto::Response& response) {
+  if (const auto status = co_await term_.wait_to_read(ReadClass::kBulk); !status) co_return status;
+  if (request.has_list_written_files()) {
+    co_return store_reply(list_written_files(request.list_written_files(), term_.state),
+                          *response.mutable_list_written_files());
+  }
+  *response.mutable_read_subtree() = read_subtree(request.read_subtree(), term_.state);
+  // The intents of a finished operation would otherwise wait for the next command.
+  if (response.read_subtree().is_changing()) term_.settlements.flush();
+  co_return {};
 }
 
 Task<Result<void>> Leader::handle_scan(const proto::ScanRequest& request,

@@ -43,6 +43,8 @@ class Leader {
   Task<Result<void>> handle_query(const proto::Query& query, proto::Response& response);
   Task<Result<void>> handle_read_links(const proto::ReadLinksRequest& request,
                                        proto::Response& response);
+  Task<Result<void>> handle_subtree_search(const proto::Request& request,
+                                           proto::Response& response);
   Task<Result<void>> handle_scan(const proto::ScanRequest& request, proto::Response& response);
   Task<Result<void>> handle_report_open(const proto::ReportOpenRequest& request,
                                         proto::Response& response);
@@ -59,6 +61,7 @@ class Leader {
   OrphanCollector orphan_collector_;
   FileLockMonitor file_lock_monitor_;
   WriterMonitor writer_monitor_;
+  SubtreeBarriers subtree_barriers_;
   DirectoryPlacement placement_;
 };
 

@@ -38,6 +38,16 @@ class LinkMove {
   std::optional<DirectoryMove> directory_move_;
 };
 
+// Returns the verdict of the writer barrier on the files below a directory.
+Result<void> check_subtree(Execution& execution, const EntryState& entry) {
+  if (!entry.target->is_directory() || !entry.is_writable ||
+      execution.get_plan().writer_barrier_index() == 0 ||
+      is_planted(PlantedBug::kNoDirectoryBarrier)) {
+    return {};
+  }
+  return execution.require_flush(*entry.target);
+}
+
 Result<void> replace_target(Execution& execution, EntryTarget moved, const EntryState& target_entry,
                             const Link& target) {
   const auto replaced = target_entry.target;
@@ -68,6 +78,10 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
     return Error::kInvalidArgument;
   }
 
+  // The barrier precedes the intents, but the rename's own errors precede its verdict.
+  const auto subtree_status = check_subtree(execution, *source_entry);
+  if (subtree_status.has_error(Error::kConflict)) return Error::kConflict;
+
   // Both steps run before either result is used, so that they are prepared in one round.
   const auto target_step =
       execution.run_step({target.directory, Step::SetEntry{target.name, moved}});
@@ -97,6 +111,7 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   if (const auto status = move.check_step_result(); !status) return status.error();
 
   if (mode == RenameMode::kExchange) {
+    if (const auto status = check_subtree(execution, target_entry); !status) return status.error();
     const LinkMove reverse_move(execution, target_entry, target, source,
                                 get_step_barrier_time(request));
     if (const auto status = reverse_move.check_step_result(); !status) return status.error();
@@ -108,6 +123,7 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
     execution.set_entry(source, std::nullopt);
   }
   if (const auto status = move.check_no_cycle(); !status) return status.error();
+  if (!subtree_status) return subtree_status.error();
   return {};
 }
 

@@ -31,6 +31,7 @@ class Validator {
     if (request.has_report_open())
       check_batch(request.report_open().objects(), kMaxOpenReportBatch);
     if (request.has_read_links()) check_batch(request.read_links().objects(), kMaxAttributeBatch);
+    if (request.has_read_subtree()) check_subtree_read(request.read_subtree());
     if (request.has_prepare()) check_local(request.prepare().step().object());
     if (request.has_flush_writers()) {
       check_local(request.flush_writers().file());
@@ -63,6 +64,14 @@ class Validator {
   void check_batch(const google::protobuf::RepeatedField<std::uint64_t>& ids, std::size_t limit) {
     require(static_cast<std::size_t>(ids.size()) <= limit);
     for (const std::uint64_t id : ids) check_local(id);
+  }
+
+  void check_subtree_read(const proto::ReadSubtreeRequest& request) {
+    check_batch(request.files(), kMaxSubtreeBatch);
+    require(std::cmp_less_equal(request.directories_size() + request.expected_versions_size(),
+                                kMaxSubtreeBatch));
+    for (const auto& position : request.directories()) check_local(position.directory());
+    for (const auto& version : request.expected_versions()) check_local(version.directory());
   }
 
   // For an object of any partition. Other groups must not receive a step.

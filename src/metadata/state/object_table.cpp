@@ -1,6 +1,7 @@
 #include "metadata/state/object_table.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -126,6 +127,20 @@ void ObjectTable::erase(ObjectId id) {
 
 bool ObjectTable::has_link(const Object& object, const Link& link) const {
   return object.first_link == link || store_.get(get_row(object.id), make_link_column(link));
+}
+
+std::vector<ObjectId> ObjectTable::list_link_directories(const Object& object,
+                                                         std::size_t max_count) const {
+  std::set<ObjectId> directories = {object.first_link.directory};
+  if (object.link_count > 1) {
+    store_.scan_row(get_row(object.id), kLinkPrefix,
+                    [&](std::string_view column, std::string_view /*value*/) {
+                      const auto link = parse_column(kLinkPrefix, column);
+                      if (link) directories.insert(ObjectId{link->number});
+                      return link && directories.size() < max_count;
+                    });
+  }
+  return {directories.begin(), directories.end()};
 }
 
 // A link outlives its entry if a forced recovery of the directory's partition has lost that entry.

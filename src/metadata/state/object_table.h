@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "metadata/state/header.h"
@@ -39,6 +40,9 @@ class ObjectTable {
   void erase(ObjectId id);
 
   [[nodiscard]] bool has_link(const Object& object, const Link& link) const;
+  // Returns up to `max_count` of the directories that have a link of `object`, by ascending id.
+  [[nodiscard]] std::vector<ObjectId> list_link_directories(const Object& object,
+                                                            std::size_t max_count) const;
   void add_link(Object& object, const Link& link);
   void remove_link(Object& object, const Link& link);
   // Returns the `first_link` that `object` gets when that link is removed.

@@ -53,16 +53,11 @@ Task<Result<void>> MutationBarrier::flush_operand() {
   co_return status;
 }
 
-Task<Result<void>> MutationBarrier::flush_file(ObjectId file, runtime::MonotonicTime deadline) {
-  if (!term_.is_active()) co_return Error::kNotLeader;
-  const Barrier barrier = make_barrier(Barrier::PUBLICATION);
-  if (term_.state.is_local(file)) co_return co_await monitor_.flush_file(file, barrier);
-  proto::Request request = make_request(get_partition(file));
-  request.mutable_flush_writers()->set_file(to_underlying(file));
-  *request.mutable_flush_writers()->mutable_barrier() = barrier;
-  const auto response = co_await term_.shard.caller.call(std::move(request), deadline);
-  if (!response) co_return response.error();
-  co_return {};
+Task<Result<void>> MutationBarrier::flush_object(EntryTarget object,
+                                                 runtime::MonotonicTime deadline) {
+  Barrier barrier = make_barrier(Barrier::PUBLICATION);
+  if (object.is_directory()) return subtrees_.flush_directory(object.id, std::move(barrier));
+  return monitor_.flush_any_file(object.id, std::move(barrier), deadline);
 }
 
 Result<void> MutationBarrier::convert_verdict(Result<void> verdict) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/writers/subtree_barriers.h"
 #include "metadata/writers/writer_monitor.h"
 
 namespace tetherfs::metadata {
@@ -11,8 +12,9 @@ namespace tetherfs::metadata {
 class MutationBarrier {
  public:
   // `mutation` must outlive the instance.
-  MutationBarrier(LeaderTerm& term, WriterMonitor& monitor, const proto::Mutation& mutation)
-      : term_(term), monitor_(monitor), mutation_(mutation) {}
+  MutationBarrier(LeaderTerm& term, WriterMonitor& monitor, SubtreeBarriers& subtrees,
+                  const proto::Mutation& mutation)
+      : term_(term), monitor_(monitor), subtrees_(subtrees), mutation_(mutation) {}
 
   // Returns whether the mutation is a rename or a link.
   [[nodiscard]] bool is_publication() const {
@@ -26,10 +28,10 @@ class MutationBarrier {
   // Runs the barrier of such a mutation. After an error, the client must send it again.
   Task<Result<void>> flush_operand();
 
-  // Runs the barrier of a publication for `file`, which may be in any partition. An error for which
-  // is_publication_error is true answers the mutation. After another, the client must send it
-  // again.
-  Task<Result<void>> flush_file(ObjectId file, runtime::MonotonicTime deadline);
+  // Runs the barrier of a publication for `object`, a file or a directory of any partition. An
+  // error for which is_publication_error is true answers the mutation. After another, the client
+  // must send it again.
+  Task<Result<void>> flush_object(EntryTarget object, runtime::MonotonicTime deadline);
   // Replaces an error that a client of an earlier release does not know.
   [[nodiscard]] Result<void> convert_verdict(Result<void> verdict) const;
 
@@ -39,6 +41,7 @@ class MutationBarrier {
 
   LeaderTerm& term_;
   WriterMonitor& monitor_;
+  SubtreeBarriers& subtrees_;
   const proto::Mutation& mutation_;
 };
 

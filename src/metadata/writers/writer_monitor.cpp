@@ -14,8 +14,6 @@ namespace {
 
 using Barrier = proto::WriterBarrier;
 
-// Below the lifetime of a mutation's transmission, so that a killed caller's rename cannot commit.
-constexpr runtime::Duration kMaxWait = std::chrono::seconds(1);
 constexpr runtime::Duration kReportCheckInterval = std::chrono::milliseconds(10);
 // A barrier that is not continued for this long begins again. So does one that finds no free entry.
 constexpr Tick kBarrierLifetime = to_ticks(std::chrono::seconds(10));
@@ -72,9 +70,21 @@ Task<Result<void>> WriterMonitor::handle_flush(const proto::FlushWritersRequest&
   co_return co_await flush_file(ObjectId{request.file()}, request.barrier());
 }
 
+Task<Result<void>> WriterMonitor::flush_any_file(ObjectId id, Barrier barrier,
+                                                 runtime::MonotonicTime deadline) {
+  if (!term_.is_active()) co_return Error::kNotLeader;
+  if (term_.state.is_local(id)) co_return co_await flush_file(id, std::move(barrier));
+  proto::Request request = make_request(get_partition(id));
+  request.mutable_flush_writers()->set_file(to_underlying(id));
+  *request.mutable_flush_writers()->mutable_barrier() = std::move(barrier);
+  const auto response = co_await term_.shard.caller.call(std::move(request), deadline);
+  if (!response) co_return response.error();
+  co_return {};
+}
+
 Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier) {
   runtime::EventLoop& loop = term_.shard.loop;
-  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxWait;
+  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxBarrierWait;
   const BarrierId barrier_id{barrier.client(), barrier.sequence(), id};
   std::optional<BarrierStart> start;
   while (term_.is_active()) {

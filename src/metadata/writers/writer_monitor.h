@@ -10,6 +10,9 @@
 
 namespace tetherfs::metadata {
 
+// Below the lifetime of a mutation's transmission, so that a killed caller's rename cannot commit.
+inline constexpr runtime::Duration kMaxBarrierWait = std::chrono::seconds(1);
+
 // Runs the barriers of one partition's files for one term. specs/writers.pml is its model.
 //
 //   1. Record the start: the applied log index, and the number of the last round.
@@ -41,6 +44,9 @@ class WriterMonitor {
   //
   // The result holds only if this replica still led at some instant after the barrier's cause.
   Task<Result<void>> flush_file(ObjectId id, proto::WriterBarrier barrier);
+  // As flush_file, for a file of any partition. A request to another one ends at `deadline`.
+  Task<Result<void>> flush_any_file(ObjectId id, proto::WriterBarrier barrier,
+                                    runtime::MonotonicTime deadline);
   // As flush_file, with that proof.
   Task<Result<void>> handle_flush(const proto::FlushWritersRequest& request);
   Task<Result<proto::PollWriterCallbacksReply>> handle_poll(

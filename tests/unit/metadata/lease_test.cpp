@@ -139,9 +139,9 @@ TEST_F(LeaseTest, FailingMutationRecallsNothing) {
   EXPECT_EQ(reader_.notification_count, 0);
 }
 
-// The second rename is planned while "b" is absent, and applied when "b" is a directory.
+// The second rename is planned while "b" is absent, and applied when "b" is a file.
 TEST_F(LeaseTest, PipelinedCommandIsRepeatedIfItWouldChangeAnUnrecalledItem) {
-  create(make_mkdir(kRootId, "a", 0));
+  create(make_create(kRootId, "a"));
   ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"c"})));
   const Call& first_rename = start(make_rename(kRootId, "a", kRootId, "b"));
   EXPECT_TRUE(send(make_rename(kRootId, "b", kRootId, "c")));

@@ -130,6 +130,7 @@ TEST_F(UnavailablePartitionTest, MoveDoesNotWaitForAFormerAncestor) {
   create_directory(kRootId, "first", 0);
   run(move_entry(kRootId, "first", target));  // Caches the ancestors of `target`.
   run(move_entry(former_parent, "target", kRootId));
+  run(move_entry(incoming_, "former", kRootId));  // A rename reads the subtree that it moves.
   run_for(3s);
   cluster_.stop_server(3);
   EXPECT_TRUE(run(client_->rename({.timeout = 10s}, kRootId, "incoming", target, "incoming",

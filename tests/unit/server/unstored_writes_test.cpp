@@ -444,11 +444,11 @@ TEST_F(KnownIssueUnstoredWritesTest, FileOfAWriterThatWasAlreadyCutOffIsPublishe
   EXPECT_TRUE(publish_file());
 }
 
-TEST_F(KnownIssueUnstoredWritesTest, AnotherClientPublishesADirectoryWithALostWrite) {
+TEST_F(UnstoredWritesTest, AnotherClientCannotPublishADirectoryWithALostWrite) {
   ASSERT_TRUE(publish_file());
   lose_write_at_lock_expiry();
   ASSERT_FALSE(reconnect_and_flush());
-  EXPECT_TRUE(publish_directory());
+  EXPECT_FALSE(publish_directory());
 }
 
 TEST_F(KnownIssueUnstoredWritesTest, LongOutageHidesThatATruncationPrecededTheWrite) {
